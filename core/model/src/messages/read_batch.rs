@@ -29,7 +29,7 @@ pub struct Member {
 }
 
 /// What a leader has read at once. None of the keys has a commit later than the batch's timestamp,
-/// or a time at which it expires.
+/// or could expire while a request lives.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchResult {
     /// The members that are answered.

@@ -11,19 +11,29 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     protocol::{Confirmation, ReadPass, RequestId, ToCoordinator},
     read_batch::{BatchResult, Member},
-    step::{Op, Output, Step},
+    step::{Op, Output, Step, UnixMillis},
 };
 
 use super::readers::ReadRequest;
 use crate::{
     Effect, Leader,
     ids::{KeyId, RoundId},
-    keyspace::clocks,
+    keyspace::clocks::{self, Arrival},
     mvcc::{
         fields::MAX_PACKED_FIELDS,
         key::{Key, Part},
     },
 };
+
+/// When a batch takes place.
+#[derive(Clone, Copy)]
+struct Moment {
+    at: Timestamp,
+    /// The leader's clock, which is above all that is known of any intent.
+    position: Timestamp,
+    /// The latest that the wall time can have been, if that is known.
+    came_by: Option<UnixMillis>,
+}
 
 impl Leader {
     pub(crate) fn read_batch(
@@ -41,6 +51,11 @@ impl Leader {
         let position = clock.issue();
         self.outbox.note_read(position);
         let is_open = !self.is_too_busy_to_read() && !self.restoration.shuts_shard(now);
+        let came_by = self.cache.expiry_index.may_have_rows().then(|| {
+            Arrival::of_request(from.node, self.node, clock, &self.outbox)
+                .limit(clock, &mut self.outbox)
+        });
+        let moment = Moment { at, position, came_by: came_by.flatten() };
 
         let mut outputs = Vec::with_capacity(steps.len());
         let (mut rest, mut room, mut expired) = (&steps[..], self.tuning.large, None);
@@ -50,7 +65,7 @@ impl Leader {
             let is_answered = is_open
                 && !self.turn_budget.is_spent(&mut self.cache.cost, now)
                 && steps.iter().all(|step| {
-                    let Some((id, output)) = self.read_settled(step, at, position) else {
+                    let Some((id, output)) = self.read_settled(step, moment, clock) else {
                         return false;
                     };
                     expired = expired.max(self.cache.census.expired_through(Some(id)));
@@ -94,20 +109,23 @@ impl Leader {
         self.outbox.send_after_round(round, covered_in, Effect::Reply { to: from, message });
     }
 
-    /// Runs a step, unless its key may expire, has changed since `at`, or needs anything to be waited
+    /// Runs a step, unless its key may soon expire, has changed since `at`, or needs anything to be waited
     /// for: a load, the log, or an intent that could commit at or below `position`.
     #[inline]
     fn read_settled(
         &mut self,
         step: &Step,
-        at: Timestamp,
-        position: Timestamp,
+        Moment { at, position, came_by }: Moment,
+        clock: &Clock,
     ) -> Option<(KeyId, Output)> {
         let id = self.cache.find_if_present(&step.key)?;
         let key = &self.cache[id];
         let lock = self.locks.pending_write(id, step.op.field());
+        let is_far_off =
+            |time| came_by.is_some_and(|it| it <= time) && clocks::is_far_off(time, clock);
         let is_settled = is_small_and_loaded(step, key)
-            && key.meta.expires.is_none()
+            && key.meta.expires.is_none_or(|time| is_far_off(time.get()))
+            && !key.meta.is_overdue(clock)
             && key.version <= at
             && self.outbox.has_committed(key.certain_after)
             && !lock
