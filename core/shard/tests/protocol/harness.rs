@@ -49,6 +49,8 @@ pub enum Kind {
     CheckStatus,
     Status,
     Read,
+    Reading,
+    BatchReading,
     LeaderAckRequest,
     Applied,
     Wound,
@@ -101,7 +103,9 @@ impl Letter {
             Message::Shard(ToShard::Push { .. }) => Kind::Push,
             Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
-            Message::Shard(ToShard::Read { .. }) => Kind::Read,
+            Message::Shard(ToShard::Read { .. } | ToShard::ReadBatch { .. }) => Kind::Read,
+            Message::Coordinator(ToCoordinator::Read { .. }) => Kind::Reading,
+            Message::Coordinator(ToCoordinator::ReadBatch { .. }) => Kind::BatchReading,
             Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
             Message::Shard(ToShard::FinalizeOutcome { receipt: Some(_), .. }) => Kind::StoreOutcome,
             Message::Shard(ToShard::Control { control, .. })
@@ -162,7 +166,10 @@ impl Directory for Nodes {
     }
 }
 
-pub struct Harness {
+/// Its reads all take the general path. See [`crate::batched`] for the other.
+pub type Harness = Cluster<false>;
+
+pub struct Cluster<const BATCHES_READS: bool> {
     pub now: Instant,
     tuning: Tuning,
     shards: Vec<Shard>,
@@ -181,12 +188,12 @@ pub struct Harness {
     pub pressure: Pressure,
 }
 
-impl Harness {
-    pub fn new() -> Harness {
-        Harness::tuned(|_| ())
+impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
+    pub fn new() -> Self {
+        Self::tuned(|_| ())
     }
 
-    pub fn tuned(tune: impl FnOnce(&mut Tuning)) -> Harness {
+    pub fn tuned(tune: impl FnOnce(&mut Tuning)) -> Self {
         let (now, mut tuning) = (Instant(0), Tuning::default());
         // Most stories start all of their requests at one instant, before a window could grow.
         tuning.coordinator.initial_window = 256;
@@ -197,7 +204,7 @@ impl Harness {
         let shards = (0..SHARDS).map(elect).collect();
         let (coordinators, wire, delays, delayed, sent, answers, last_snapshot) =
             Default::default();
-        let mut harness = Harness {
+        let mut harness = Cluster {
             now,
             tuning,
             shards,
@@ -228,6 +235,9 @@ impl Harness {
         self.now = self.now + Duration::from_micros(1);
         let number = self.coordinators.len() as u64;
         let mut coordinator = Coordinator::new(number, self.tuning.coordinator.clone());
+        if BATCHES_READS {
+            coordinator = coordinator.with_read_batches();
+        }
         let mut clock = Clock::new(self.now, Timestamp(self.now.0 + (1 + hours) * HOUR));
         coordinator.set_routes(Arc::new(Nodes(self.nodes.clone())));
         for shard in (0..SHARDS).map(GroupId) {
@@ -318,13 +328,23 @@ impl Harness {
 
     /// As [`Harness::send`], for a request that no line can spell.
     pub fn submit(&mut self, request: Request) -> Ticket {
+        let ticket = self.submit_in_this_turn(request);
+        self.settle();
+        ticket
+    }
+
+    /// Gives the coordinator a request, and lets nothing else happen yet.
+    pub fn send_in_this_turn(&mut self, line: &str) -> Ticket {
+        self.submit_in_this_turn(script::request(line, self.last_snapshot))
+    }
+
+    fn submit_in_this_turn(&mut self, request: Request) -> Ticket {
         let ticket = Ticket(self.answers.len() as u64);
         self.answers.push(None);
         let (coordinator, clock) =
             self.coordinators.iter_mut().flatten().last().expect("one lives");
         clock.advance(self.now);
         coordinator.submit(ticket, request, clock);
-        self.settle();
         ticket
     }
 
@@ -474,7 +494,8 @@ impl Harness {
                         });
                     }
                     (Endpoint::Group(GroupId(number)), Message::Shard(mut message)) => {
-                        if let ToShard::Read { confirmation, .. } = &mut message
+                        if let ToShard::Read { confirmation, .. }
+                        | ToShard::ReadBatch { confirmation, .. } = &mut message
                             && let Confirmation::FollowerAsked(_) = confirmation
                         {
                             *confirmation = Confirmation::AckRequired(FOLLOWER_ACK);
@@ -516,6 +537,7 @@ impl Harness {
             if coordinator.deadline().is_some_and(|due| due <= self.now) {
                 coordinator.tick(clock);
             }
+            coordinator.send_reads(clock);
             for effect in coordinator.effects() {
                 match effect {
                     coordinator::Effect::Send { to, message } => letters.push(Letter {
@@ -546,7 +568,7 @@ impl Harness {
     }
 }
 
-impl Drop for Harness {
+impl<const BATCHES_READS: bool> Drop for Cluster<BATCHES_READS> {
     fn drop(&mut self) {
         if std::thread::panicking() {
             return;

@@ -5,6 +5,7 @@
 //! to show that its story fails.
 
 mod backups;
+mod batched;
 mod batches;
 mod cache;
 mod conflicts;

@@ -4,7 +4,7 @@ use tallyport_model::request::Ticket;
 
 use tallyport_model::{ReplicaId, protocol::LeaderAck};
 
-use crate::harness::{FOLLOWER_ACK, Harness, Kind::*, Letter, TRANSFER, WAITING};
+use super::harness::{FOLLOWER_ACK, Harness, Kind::*, Letter, TRANSFER, WAITING};
 
 const BOTH: &str = "ADD a -2, ADD b 1, ADD c 1";
 

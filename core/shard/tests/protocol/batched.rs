@@ -1,0 +1,124 @@
+//! Reads that share a message. Every story about reads is told again with those.
+
+#[expect(clippy::duplicate_mod, reason = "it runs on this module's harness")]
+#[path = "reads.rs"]
+mod reads;
+
+mod harness {
+    pub use crate::harness::*;
+
+    pub type Harness = Cluster<true>;
+}
+
+use self::harness::{Harness, Kind::*, TRANSFER, WAITING};
+
+#[test]
+fn a_turns_reads_share_one_message_and_one_ack_for_each_shard() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET a1.x 1, SET b 2"), "ok");
+    harness.add_followers();
+    harness.pass(10);
+    let lines = ["GET a", "GET b, GET a1.x, GET b", "GET a1.y", "GET b"];
+    let reads = lines.map(|line| harness.send_in_this_turn(line));
+    assert_eq!(reads.map(|read| harness.wait(read)), ["10", "2 1 2", "nil", "2"]);
+    let sent = [Read, LeaderAckRequest, BatchReading, Reading].map(|kind| harness.sent(kind));
+    assert_eq!(sent, [2, 2, 2, 0]);
+}
+
+#[test]
+fn a_member_that_must_wait_holds_up_no_other_and_is_not_sent_again() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b1 7"), "ok");
+    let transfer = harness.prepare(TRANSFER);
+    harness.shard('b').stalls.loads = true;
+    harness.delay(CheckStatus);
+    let reads = ["GET b", "GET b1", "GET c, GET b2"].map(|line| harness.send_in_this_turn(line));
+    harness.pass(5);
+    assert_eq!(reads.map(|read| harness.answer(read)), [WAITING, "7", WAITING]);
+    harness.shard('b').stalls.loads = false;
+    assert_eq!(harness.decide(&transfer), "ok");
+    assert_eq!(reads.map(|read| harness.wait(read)), ["11", "7", "10 nil"]);
+    assert_eq!(harness.sent(Read), 2);
+}
+
+#[test]
+fn a_silent_shard_holds_up_only_the_reads_that_name_it_and_those_end_in_time() {
+    let mut harness = Harness::new();
+    harness.shard('b').cut_off();
+    let reads = ["GET b", "GET a", "GET a, GET b"].map(|line| harness.send_in_this_turn(line));
+    harness.pass(5);
+    assert_eq!(reads.map(|read| harness.answer(read)), [WAITING, "10", WAITING]);
+    harness.pass(2900);
+    assert_eq!(reads.map(|read| harness.answer(read)), ["Unavailable", "10", "Unavailable"]);
+}
+
+#[test]
+fn reads_that_have_queued_go_in_batches_within_their_window() {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_window = 4);
+    let reads = [(); 12].map(|()| harness.send_in_this_turn("GET a"));
+    assert_eq!(reads.map(|read| harness.wait(read)), ["10"; 12]);
+    assert_eq!([BatchReading, Reading].map(|kind| harness.sent(kind)), [3, 0]);
+}
+
+#[test]
+fn a_read_whose_rights_are_revoked_before_it_leaves_asks_no_shard() {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_window = 1);
+    let reads = [(); 2].map(|()| harness.send_in_this_turn("GET a"));
+    harness.revoke_all();
+    assert_eq!(reads.map(|read| harness.wait(read)), ["Overloaded"; 2]);
+    assert_eq!(harness.sent(Read), 0);
+}
+
+#[test]
+fn a_batch_that_is_lost_is_sent_again_as_single_reads() {
+    let mut harness = Harness::new();
+    harness.delay(Read);
+    let reads = ["GET a", "GET b, GET a"].map(|line| harness.send_in_this_turn(line));
+    harness.pass(1);
+    let batches = harness.intercept(Read);
+    harness.deliver(&batches[1..]);
+    assert_eq!(reads.map(|read| harness.wait(read)), ["10", "10 10"]);
+    assert_eq!([BatchReading, Reading].map(|kind| harness.sent(kind)), [1, 2]);
+}
+
+#[test]
+fn a_batchs_reply_is_never_large() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.large = 5);
+    let reads = [(); 3].map(|()| harness.send_in_this_turn("GET a"));
+    assert_eq!(reads.map(|read| harness.wait(read)), ["10"; 3]);
+    assert_eq!([BatchReading, Reading].map(|kind| harness.sent(kind)), [1, 1]);
+}
+
+#[test]
+fn a_key_that_expires_is_read_in_a_batch_only_while_its_time_is_far_off() {
+    let mut harness = Harness::new();
+    let time = harness.shard('d').clock.wall() + 11_000;
+    assert_eq!(harness.run(&format!("SET d 7, EXPIRE d {time}")), "ok");
+    harness.shard('d').stalls.loads = true;
+    for (wait, seen, alone) in [(10, "7", 0), (10_000, "7", 1), (1100, "nil", 2)] {
+        harness.pass(wait);
+        assert_eq!((&*harness.run("GET d"), harness.sent(Reading)), (seen, alone));
+    }
+}
+
+/// The snapshot is an hour ahead, so the expiry of `e` falls below it.
+#[test]
+fn a_batch_shows_no_half_of_keys_that_expire_together() {
+    let mut harness = Harness::new();
+    let soon = harness.shard('d').clock.wall() + 100;
+    assert_eq!(harness.run(&format!("SET d 1, SET e 1, EXPIRE d {soon}, EXPIRE e {soon}")), "ok");
+    harness.pass(90);
+    harness.use_coordinator_ahead_by(1);
+    harness.delay(Read);
+    let read = harness.send("GET d, GET e");
+    let batches = harness.intercept(Read);
+    harness.delay(Reading);
+    harness.deliver(&batches[..1]);
+    harness.pass(20);
+    harness.use_coordinator_ahead_by(0);
+    assert_eq!(harness.run("ADD e1 1, DEL e"), "ok");
+    harness.deliver(&batches[1..]);
+    assert_eq!(harness.sent(BatchReading), 1);
+    harness.allow(Reading);
+    assert_eq!(harness.wait(read), "nil nil");
+}
