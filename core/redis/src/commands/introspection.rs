@@ -9,6 +9,7 @@ use super::{
 use crate::{
     client::Client,
     error::{Error, Result},
+    plan::Plan,
     resp::{Arguments, Replies},
 };
 
@@ -61,6 +62,9 @@ fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
     replies.statuses(match command.run {
         _ if keys == Keys::Clauses => &["write", "movablekeys", "no_multi"],
         _ if command.keys == Keys::Clauses => &["write", "no_multi"],
+        Run::Write(_) if matches!(keys, Keys::Counted | Keys::FirstAndCounted) => {
+            &["write", "movablekeys"]
+        }
         _ if keys == Keys::Counted => &["readonly", "movablekeys"],
         Run::Read(_) => &["readonly"],
         Run::Write(_) => &["write"],
@@ -71,7 +75,7 @@ fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
         Keys::None | Keys::Clauses | Keys::Counted => [0, 0, 0],
         Keys::Second => [2, 2, 1],
         Keys::FirstTwo => [1, 2, 1],
-        Keys::First => [1, 1, 1],
+        Keys::First | Keys::FirstAndCounted => [1, 1, 1],
         Keys::All => [1, -1, 1],
         Keys::EveryOther => [1, -1, 2],
     };
@@ -107,18 +111,21 @@ fn getkeys(
         .resolve(words)
         .map_err(|_| "ERR Invalid number of arguments specified for command")?;
     let arguments = words.skip(1);
-    let steps;
+    let mut plan = Plan::default();
     let keys: Vec<&[u8]> = match keys_of(command) {
         Keys::None => return Err("ERR The command has no key arguments".into()),
         Keys::First => vec![&arguments[0]],
         Keys::Second => arguments.get(1).into_iter().collect(),
         Keys::FirstTwo => arguments.first(2).iter().collect(),
         Keys::Counted => counted(arguments)?.0.iter().collect(),
+        Keys::FirstAndCounted => {
+            arguments.first(1).iter().chain(counted(arguments.skip(1))?.0.iter()).collect()
+        }
         Keys::All => arguments.iter().collect(),
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {
-            (steps, _) = txn_clauses::compile(arguments)?;
-            steps.iter().map(|step| &*step.key).collect()
+            txn_clauses::compile(arguments, &mut plan)?;
+            plan.steps.iter().map(|step| &*step.key).collect()
         }
     };
     replies.array(keys.len());

@@ -90,7 +90,7 @@ pub fn insert(member: Blob) -> Op {
     Op::WriteOp { field: None, edit: Box::new(WriteOp::Insert(member)) }
 }
 
-fn remove(member: Blob) -> Op {
+pub fn remove(member: Blob) -> Op {
     Op::WriteOp { field: None, edit: Box::new(WriteOp::Remove(member)) }
 }
 
@@ -98,7 +98,7 @@ fn test(member: Blob) -> Op {
     Op::ReadOp(ReadOp::IsMember(member))
 }
 
-fn member(bytes: &[u8]) -> Result<Blob> {
+pub fn member(bytes: &[u8]) -> Result<Blob> {
     if bytes.len() > MAX_KEY_BYTES { Err(Limit::Member.into()) } else { Ok(bytes.into()) }
 }
 

@@ -20,6 +20,7 @@ use crate::{
     cost::MAX_OUTPUT_BYTES,
     eval::{
         edit::{self, MAX_SLICE_BYTES},
+        ordered::MAX_LACKED_ROWS,
         probe,
         sample::{Draws, MAX_DRAWN},
     },
@@ -75,6 +76,8 @@ pub struct Progress {
     /// See [`Plan::replaced_by`].
     replaced_by: SmallVec<[u32; 4]>,
     excess: Option<usize>,
+    /// The rows that the last trial of its steps lacked, and that are still to be asked for.
+    lacked: Vec<(KeyId, Part)>,
 }
 
 /// What a plan will cost, as far as its keys' heads tell.
@@ -188,7 +191,7 @@ impl Plan {
                         bytes += need::memory_for_all(&key.value);
                         key.has(&Part::LongString) && key.fields.is_complete()
                     }
-                    Need::Rows => key.fields.is_complete(),
+                    Need::Rows { .. } => key.fields.is_complete(),
                     _ => false,
                 }
             })
@@ -319,6 +322,10 @@ impl Loader<'_> {
     }
 
     fn missing_contents(&mut self, limits: Limits, cache: &Cache) -> LoadBatch {
+        let lacked = self.next_lacked(cache);
+        if !lacked.is_empty() {
+            return lacked;
+        }
         if self.progress.steps > 0 {
             let wave = self.next_load_batch(limits, cache);
             if !wave.is_empty() || self.progress.excess.is_some() {
@@ -335,19 +342,28 @@ impl Loader<'_> {
         }
         let wave = self.next_load_batch(limits, cache);
         match wave.is_empty() && self.progress.excess.is_none() {
-            true => self.missing_rows(limits, cache),
+            true => {
+                self.progress.lacked = self.missing_rows(limits, cache);
+                self.next_lacked(cache)
+            }
             false => wave,
         }
     }
 
+    fn next_lacked(&mut self, cache: &Cache) -> LoadBatch {
+        let lacked = std::iter::from_fn(|| self.progress.lacked.pop());
+        lacked.filter(|(id, part)| !cache[*id].has(part)).take(LOAD_BATCH_ROWS.get()).collect()
+    }
+
     /// Tries the steps on each large collection that has ordered rows or is drawn from, to learn which rows they lack.
     /// All else that the plan needs must be in memory.
-    fn missing_rows(&self, limits: Limits, cache: &Cache) -> LoadBatch {
-        let on_rows =
-            self.needs_from(0).filter(|(.., need)| matches!(need, Need::Rows | Need::Draw(_)));
+    fn missing_rows(&self, limits: Limits, cache: &Cache) -> Vec<(KeyId, Part)> {
+        let on_rows = self
+            .needs_from(0)
+            .filter(|(.., need)| matches!(need, Need::Rows { .. } | Need::Draw(_)));
         let keys = on_rows.map(|(_, place, _)| self.plan.keys[place]);
         let partial: BTreeSet<_> = keys.filter(|&id| !cache[id].fields.is_complete()).collect();
-        let mut wave = LoadBatch::new();
+        let mut wave = Vec::new();
         if partial.is_empty() {
             return wave;
         }
@@ -367,7 +383,7 @@ impl Loader<'_> {
                     bytes += expected_bytes(&part, &cache[id]);
                     wave.push((id, part));
                 }
-                if wave.len() >= LOAD_BATCH_ROWS.get() || bytes >= LOAD_BATCH_BYTES {
+                if wave.len() >= MAX_LACKED_ROWS.get() || bytes >= LOAD_BATCH_BYTES {
                     return wave;
                 }
             }
@@ -436,7 +452,7 @@ impl Loader<'_> {
                 demand.reply += need.reply_bytes(value);
             }
             match need {
-                Need::Field(_) | Need::Rows if cache.is_huge(id) => {
+                Need::Field(_) | Need::Rows { .. } if cache.is_huge(id) => {
                     demand.guessed_memory += need::memory_for_fields(value, 1);
                 }
                 Need::Draw(count) if cache.is_huge(id) => {
@@ -501,7 +517,7 @@ fn memory_for(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> usize {
     let is_whole = match need {
         Need::Nothing | Need::Draw(_) | Need::StringToEdit(_) => false,
         Need::String | Need::StringInside => value.fields() == 0,
-        Need::AllFields | Need::Rows => value.fields() > 0,
+        Need::AllFields | Need::Rows { .. } => value.fields() > 0,
         Need::Contents => edit::can_copy(value),
         Need::Deletion => part_to_delete(id, in_bulk, cache) != Part::Head,
         // Any one field of a hash that is not large may be nearly all of it.
@@ -525,13 +541,14 @@ pub(super) fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) 
         Need::String | Need::StringInside | Need::StringToEdit(_) => Part::LongString,
         Need::Field(name) if key.fields.knows(name) => return None,
         Need::Field(name) => return Some(Part::Field(FieldKey::of(name.clone()))),
-        Need::Rows if cache.is_huge(id) => return None,
+        // One that has shrunk from a large size lies among deleted rows, which a whole load would pass.
+        Need::Rows { .. } if cache.is_huge(id) || key.fields.is_partial() => return None,
         Need::Contents if key.value.fields() == 0 => Part::LongString,
         Need::Contents if !edit::can_copy(&key.value) => return None,
         Need::Slice { from, count, .. } if cache.is_huge(id) => {
             return missing_from_slice(key, from.into(), count);
         }
-        Need::AllFields | Need::Contents | Need::Slice { .. } | Need::Rows => {
+        Need::AllFields | Need::Contents | Need::Slice { .. } | Need::Rows { .. } => {
             rest_of_hash(id, cache)
         }
         Need::Deletion => part_to_delete(id, in_bulk, cache),
