@@ -1,108 +1,138 @@
-//! All that a script can reach. The tables here are constants, so a run need not build them and cannot
-//! change them.
+//! The parts of a script's library that are written in Rust.
 
-/// An [`Entry`] for a native function.
-macro_rules! native {
-    ($name:literal, $run:expr) => {
-        ($name, $crate::value::Value::Native(&$crate::library::Native { name: $name, run: $run }))
-    };
+/// A table of functions, each of which takes a `&Lua` and its [`Arguments`].
+macro_rules! functions {
+    ($lua:expr, $($name:literal => $function:expr),+ $(,)?) => {{
+        let table = $lua.create_table()?;
+        $(table.raw_set($name, $crate::library::function($lua, $name, $function)?)?;)+
+        table
+    }};
 }
 
 mod arguments;
-mod base;
-mod bit;
-mod format;
 mod json;
-mod math;
 mod msgpack;
-mod pattern;
-mod redis;
-mod search;
-mod string;
+pub mod redis;
 mod structs;
-mod table;
 
-pub use self::arguments::Arguments;
-use crate::{
-    Input,
-    table::Table,
-    value::{TableId, Value},
-    vm::{Result, Vm},
-};
+use mlua::{Error, Function, IntoLuaMulti, Lua, Result, Table, Value};
 
-pub type Entry = (&'static str, Value<'static>);
+pub use self::arguments::{Arguments, number_in};
+use crate::{Halt, meter};
 
-/// A function written in Rust. It [gives](Vm::give) its results in order.
-pub struct Native {
-    pub name: &'static str,
-    pub run: for<'a> fn(&mut Vm<'a>, &Arguments<'a>) -> Result,
+/// Nested tables are read and written to this depth, which bounds the thread's stack.
+pub const MAX_NESTING: usize = 200;
+/// The work of moving one value between Rust and Luau.
+pub const WORK_PER_VALUE: usize = 16;
+
+/// What the prelude is given.
+pub fn natives(lua: &Lua) -> Result<Table> {
+    let natives = functions!(lua,
+        "find_literal" => find_literal,
+        "sha1hex" => redis::sha1hex,
+        "locate" => locate,
+        "line" => |lua, _| Ok(line(lua)),
+        "run_out_of_memory" => |_, _| {
+            meter::halt(Halt::Memory);
+            Ok(())
+        },
+    );
+    let freeze = |_: &Lua, table: Table| {
+        table.set_readonly(true);
+        Ok(())
+    };
+    natives.raw_set("freeze", lua.create_function(freeze)?)?;
+    natives
+        .raw_set("charge", lua.create_function(|_, units: f64| meter::charge(units as usize))?)?;
+    natives.raw_set("afford", lua.create_function(|_, units| afford(units))?)?;
+    natives.raw_set("cjson", json::library(lua)?)?;
+    natives.raw_set("cmsgpack", msgpack::library(lua)?)?;
+    natives.raw_set("struct", structs::library(lua)?)?;
+    Ok(natives)
 }
 
-/// The first tables of every run, in order. `KEYS` and `ARGV` follow.
-static LIBRARIES: [&[Entry]; 9] = [
-    GLOBALS,
-    string::LIBRARY,
-    table::LIBRARY,
-    math::LIBRARY,
-    bit::LIBRARY,
-    structs::LIBRARY,
-    json::LIBRARY,
-    msgpack::LIBRARY,
-    redis::LIBRARY,
-];
-pub const GLOBAL: TableId = TableId(0);
-pub const STRING: TableId = TableId(1);
+fn function<T: IntoLuaMulti + 'static>(
+    lua: &Lua,
+    name: &'static str,
+    run: fn(&Lua, &Arguments) -> Result<T>,
+) -> Result<Function> {
+    lua.create_function(move |lua, values| run(lua, &Arguments::new(name, values)?))
+}
 
-pub static GLOBALS: &[Entry] = &[
-    ("_G", Value::Table(GLOBAL)),
-    ("string", Value::Table(STRING)),
-    ("table", Value::Table(TableId(2))),
-    ("math", Value::Table(TableId(3))),
-    ("bit", Value::Table(TableId(4))),
-    ("struct", Value::Table(TableId(5))),
-    ("cjson", Value::Table(TableId(6))),
-    ("cmsgpack", Value::Table(TableId(7))),
-    ("redis", Value::Table(TableId(8))),
-    ("KEYS", Value::Table(TableId(9))),
-    ("ARGV", Value::Table(TableId(10))),
-    ("_VERSION", Value::String(b"Lua 5.1")),
-    ("next", Value::Native(&base::NEXT)),
-    native!("assert", base::assert),
-    native!("error", base::error),
-    native!("getmetatable", base::getmetatable),
-    native!("ipairs", base::ipairs),
-    native!("pairs", base::pairs),
-    native!("pcall", base::pcall),
-    native!("rawequal", base::rawequal),
-    native!("rawget", base::rawget),
-    native!("rawset", base::rawset),
-    native!("select", base::select),
-    native!("setmetatable", base::setmetatable),
-    native!("tonumber", base::tonumber),
-    native!("tostring", base::tostring),
-    native!("type", |vm, arguments| arguments.any(vm, 0).and_then(|it| vm.give(it.type_name()))),
-    native!("unpack", base::unpack),
-    native!("xpcall", base::xpcall),
-];
+/// Ends the run unless it has so much work left. Returns what it has.
+fn afford(units: f64) -> Result<u64> {
+    let left = meter::work_left();
+    meter::charge(if units as u64 > left { usize::MAX } else { 0 }).map(|()| left)
+}
 
-/// Gives a new run its first tables.
-pub fn install<'a>(vm: &mut Vm<'a>, input: &Input<'a>) -> Result {
-    for entries in LIBRARIES {
-        vm.add_table(Table::of_library(entries))?;
+/// An error's own words, without the traceback that it has gathered.
+pub fn message_of(error: &Error) -> String {
+    match error {
+        Error::CallbackError { cause, .. } => message_of(cause),
+        Error::RuntimeError(message) | Error::SyntaxError { message, .. } => message.clone(),
+        Error::MemoryError(message) => {
+            meter::halt(Halt::Memory);
+            message.clone()
+        }
+        other => other.to_string(),
     }
-    for words in [input.keys, input.arguments] {
-        let table = vm.new_table()?;
-        words.iter().try_for_each(|word| vm.give(&**word))?;
-        vm.fill_list(table, 0)?;
+}
+
+/// The line of the script that is running.
+fn line(lua: &Lua) -> usize {
+    let line_at = |level| {
+        lua.inspect_stack(level, |frame| {
+            frame
+                .current_line()
+                .filter(|_| frame.source().source.as_deref() == Some("=user_script"))
+        })
+    };
+    (0..16).map_while(line_at).flatten().next().unwrap_or(0)
+}
+
+/// An error as a script is to see it. One that arose in the library is given the script's line.
+fn locate(lua: &Lua, arguments: &Arguments) -> Result<Value> {
+    let message = match arguments.get(0) {
+        Value::Error(error) => message_of(error).into_bytes(),
+        // Redis has a capital here.
+        Value::String(text) if text.as_bytes().ends_with(b"attempt to modify a readonly table") => {
+            b"Attempt to modify a readonly table".to_vec()
+        }
+        Value::String(text) if let Some(rest) = text.as_bytes().strip_prefix(b"library:") => {
+            rest.splitn(2, |&byte| byte == b' ').last().unwrap_or_default().to_vec()
+        }
+        other => return Ok(other.clone()),
+    };
+    let place = format!("user_script:{}: ", line(lua));
+    lua.create_string([place.as_bytes(), &message].concat()).map(Value::String)
+}
+
+/// `string.find` for plain text, which in Luau takes the product of the two lengths. For any other
+/// pattern it returns false, and where the search begins.
+fn find_literal(lua: &Lua, arguments: &Arguments) -> Result<(Value, usize)> {
+    let (text, pattern) = (arguments.string(lua, 0)?, arguments.string(lua, 1)?);
+    let (text, pattern) = (text.as_bytes(), pattern.as_bytes());
+    let from = match arguments.integer_or(2, 1)? {
+        from_end @ ..0 => text.len().saturating_sub(-from_end as usize),
+        position => (position as usize).saturating_sub(1).min(text.len()),
+    };
+    meter::charge(pattern.len())?;
+    let is_plain = !matches!(arguments.get(3), Value::Nil | Value::Boolean(false));
+    if !is_plain && pattern.iter().any(|byte| b"^$*+?.([%-".contains(byte)) {
+        return Ok((Value::Boolean(false), from + 1));
     }
-    Ok(())
+    let found = memchr::memmem::find(&text[from..], &pattern);
+    meter::charge(found.unwrap_or(text.len() - from) / 4)?;
+    let positions = |at| (Value::Number((from + at + 1) as f64), from + at + pattern.len());
+    Ok(found.map_or((Value::Nil, 0), positions))
 }
 
-pub fn find(entries: &[Entry], name: &[u8]) -> Value<'static> {
-    entries.iter().find(|(own, _)| own.as_bytes() == name).map_or(Value::Nil, |&(_, value)| value)
-}
-
-/// The field of this name, if the table is a library that has one.
-pub fn field(table: TableId, name: &[u8]) -> Option<Value<'static>> {
-    Some(find(LIBRARIES.get(table.0)?, name)).filter(|value| !value.is_nil())
+/// A table's keys and values, paid for, and without regard to its metatable.
+pub fn entries(table: &Table) -> Result<Vec<(Value, Value)>> {
+    let mut entries = Vec::new();
+    meter::charge(WORK_PER_VALUE)?;
+    table.for_each(|key, value| {
+        meter::charge(WORK_PER_VALUE).map(|()| entries.push((key, value)))
+    })?;
+    Ok(entries)
 }

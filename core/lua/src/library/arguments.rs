@@ -1,72 +1,65 @@
 //! A native function's arguments, counted from 0, with Lua's coercions and its errors for wrong ones.
 
-use smallvec::SmallVec;
+use mlua::{Error, Lua, LuaString, MultiValue, Result, Value};
 
-use crate::{
-    number,
-    value::{TableId, Value},
-    vm::{Result, Throw, Vm},
-};
+use super::WORK_PER_VALUE;
+use crate::{meter, number};
 
-pub struct Arguments<'a> {
+pub struct Arguments {
     function: &'static str,
-    pub values: SmallVec<[Value<'a>; 4]>,
-    /// Whether the call is a statement, so that nobody sees its results.
-    pub is_discarded: bool,
+    pub values: MultiValue,
 }
 
-impl<'a> Arguments<'a> {
-    #[inline]
-    pub fn new(function: &'static str, values: &[Value<'a>], is_discarded: bool) -> Arguments<'a> {
-        Arguments { function, values: SmallVec::from_slice(values), is_discarded }
+/// The value, if it is a number. A script has only one kind of those.
+pub fn number_in(value: &Value) -> Option<f64> {
+    match *value {
+        Value::Integer(integer) => Some(integer as f64),
+        Value::Number(number) => Some(number),
+        _ => None,
     }
+}
 
-    pub fn len(&self) -> usize {
-        self.values.len()
+impl Arguments {
+    pub fn new(function: &'static str, values: MultiValue) -> Result<Arguments> {
+        meter::charge(WORK_PER_VALUE * (1 + values.len())).map(|()| Arguments { function, values })
     }
 
     /// Nil if it is missing.
-    #[inline]
-    pub fn get(&self, place: usize) -> Value<'a> {
-        self.values.get(place).copied().unwrap_or_default()
+    pub fn get(&self, place: usize) -> &Value {
+        self.values.get(place).unwrap_or(&Value::Nil)
     }
 
-    #[cold]
-    pub fn bad(&self, vm: &mut Vm, place: usize, why: &str) -> Throw {
-        vm.error(format!("bad argument #{} to '{}' ({why})", place + 1, self.function))
+    pub fn bad(&self, place: usize, why: &str) -> Error {
+        Error::runtime(format!("bad argument #{} to '{}' ({why})", place + 1, self.function))
     }
 
-    #[cold]
-    pub fn wrong_type(&self, vm: &mut Vm, place: usize, wanted: &str) -> Throw {
+    fn wrong_type(&self, place: usize, wanted: &str) -> Error {
         let found = self.values.get(place).map_or("no value", |value| value.type_name());
-        self.bad(vm, place, &format!("{wanted} expected, got {found}"))
+        self.bad(place, &format!("{wanted} expected, got {found}"))
     }
 
-    pub fn any(&self, vm: &mut Vm, place: usize) -> Result<Value<'a>> {
-        self.values.get(place).copied().ok_or_else(|| self.bad(vm, place, "value expected"))
-    }
-
-    pub fn table(&self, vm: &mut Vm, place: usize) -> Result<TableId> {
+    pub fn string(&self, lua: &Lua, place: usize) -> Result<LuaString> {
         match self.get(place) {
-            Value::Table(table) => Ok(table),
-            _ => Err(self.wrong_type(vm, place, "table")),
+            Value::String(text) => Ok(text.clone()),
+            other if let Some(it) = number_in(other) => lua.create_string(number::spell(it, 14)?),
+            _ => Err(self.wrong_type(place, "string")),
         }
     }
 
-    pub fn string(&self, vm: &mut Vm<'a>, place: usize) -> Result<&'a [u8]> {
-        vm.text_of(self.get(place))?.ok_or_else(|| self.wrong_type(vm, place, "string"))
-    }
-
-    pub fn number(&self, vm: &mut Vm, place: usize) -> Result<f64> {
-        vm.number_of(self.get(place))?.ok_or_else(|| self.wrong_type(vm, place, "number"))
+    pub fn number(&self, place: usize) -> Result<f64> {
+        let number = match self.get(place) {
+            Value::String(text) => number::parse(&text.as_bytes())?,
+            other => number_in(other),
+        };
+        number.ok_or_else(|| self.wrong_type(place, "number"))
     }
 
     /// It is small enough that a few can be added without overflow.
-    pub fn integer(&self, vm: &mut Vm, place: usize) -> Result<i64> {
-        Ok(number::truncate(self.number(vm, place)?).clamp(-1 << 53, 1 << 53))
+    pub fn integer(&self, place: usize) -> Result<i64> {
+        Ok(number::truncate(self.number(place)?).clamp(-1 << 53, 1 << 53))
     }
 
-    pub fn integer_or(&self, vm: &mut Vm, place: usize, default: i64) -> Result<i64> {
-        if self.get(place).is_nil() { Ok(default) } else { self.integer(vm, place) }
+    pub fn integer_or(&self, place: usize, default: i64) -> Result<i64> {
+        if self.get(place).is_nil() { Ok(default) } else { self.integer(place) }
     }
 }

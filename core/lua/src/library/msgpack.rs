@@ -1,33 +1,29 @@
 //! `cmsgpack`: values to and from MessagePack.
 
-use super::{Arguments, Entry};
-use crate::{
-    number,
-    value::{TableId, Value},
-    vm::{Result, Vm},
-};
+use mlua::{Error, Lua, LuaString, MultiValue, Result, Table, Value};
 
-pub static LIBRARY: &[Entry] = &[
-    native!("pack", pack),
-    native!("unpack", |vm, arguments| {
-        arguments.string(vm, 0).and_then(|mut input| unpack_some(vm, &mut input, i64::MAX))
-    }),
-    native!("unpack_one", |vm, arguments| unpack_from_offset(vm, arguments, 1, 1)),
-    native!("unpack_limit", |vm, arguments| {
-        arguments.integer(vm, 1).and_then(|limit| unpack_from_offset(vm, arguments, limit, 2))
-    }),
-];
+use super::{Arguments, MAX_NESTING, WORK_PER_VALUE, entries, number_in};
+use crate::{meter, number};
 
 /// A table that lies deeper than this is packed as nil, which is what ends a cycle.
-const MAX_NESTING: usize = 16;
+const MAX_PACKED_NESTING: usize = 16;
 
-fn pack<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
+pub fn library(lua: &Lua) -> Result<Table> {
+    Ok(functions!(lua,
+        "pack" => pack,
+        "unpack" => |lua, arguments| unpack_some(lua, &mut &*arguments.string(lua, 0)?.as_bytes(), i64::MAX),
+        "unpack_one" => |lua, arguments| unpack_from_offset(lua, arguments, 1, 1),
+        "unpack_limit" => |lua, arguments| unpack_from_offset(lua, arguments, arguments.integer(1)?, 2),
+    ))
+}
+
+fn pack(lua: &Lua, arguments: &Arguments) -> Result<LuaString> {
     if arguments.values.is_empty() {
-        return Err(vm.error("bad argument #0 to 'pack' (MessagePack pack needs input.)"));
+        return Err(arguments.bad(0, "MessagePack pack needs input."));
     }
     let mut output = Vec::with_capacity(128);
-    arguments.values.iter().try_for_each(|&value| pack_value(vm, value, 0, &mut output))?;
-    vm.give_string(output)
+    arguments.values.iter().try_for_each(|value| pack_value(value, 0, &mut output))?;
+    lua.create_string(output)
 }
 
 /// Writes a tag, and the last `size` bytes of a number.
@@ -62,80 +58,74 @@ fn pack_number(number: f64, output: &mut Vec<u8>) {
     tagged(first_tag + size.ilog2() as u8, integer as u64, size as usize, output);
 }
 
-fn pack_value<'a>(vm: &mut Vm<'a>, value: Value<'a>, depth: usize, output: &mut Vec<u8>) -> Result {
-    vm.charge(3)?;
+fn pack_value(value: &Value, depth: usize, output: &mut Vec<u8>) -> Result<()> {
     match value {
-        Value::Boolean(truth) => output.push(0xc2 + u8::from(truth)),
-        Value::Number(number) => pack_number(number, output),
+        Value::Boolean(truth) => output.push(0xc2 + u8::from(*truth)),
+        _ if let Some(number) = number_in(value) => pack_number(number, output),
         Value::String(text) => {
+            let text = text.as_bytes();
             match text.len() {
                 length @ ..32 => output.push(0xa0 | length as u8),
                 length @ 32..256 => tagged(0xd9, length as u64, 1, output),
                 length => pack_length(length, 0xa0, 0xda, output),
             }
-            vm.append(output, text)?;
+            meter::append(output, &text)?;
         }
-        Value::Table(table) if depth < MAX_NESTING => pack_table(vm, table, depth + 1, output)?,
+        Value::Table(table) if depth < MAX_PACKED_NESTING => pack_table(table, depth + 1, output)?,
         _ => output.push(0xc0),
     }
     Ok(())
 }
 
-fn pack_table(vm: &mut Vm, table: TableId, depth: usize, output: &mut Vec<u8>) -> Result {
-    let (mut place, mut count, mut is_array) = (0, 0, true);
-    while let Some((key, _)) = vm.next_entry(table, &mut place)? {
-        count += 1;
-        is_array &= key == Value::from(count);
+fn pack_table(table: &Table, depth: usize, output: &mut Vec<u8>) -> Result<()> {
+    let mut all = entries(table)?;
+    let indexes = 1.0..=all.len() as f64;
+    let index = |key: &Value| number_in(key).filter(|it| indexes.contains(it) && it.fract() == 0.0);
+    if all.iter().all(|(key, _)| index(key).is_some()) {
+        all.sort_by_key(|(key, _)| index(key).map(f64::to_bits));
+        pack_length(all.len(), 0x90, 0xdc, output);
+        return all.iter().try_for_each(|(_, item)| pack_value(item, depth, output));
     }
-    let (short, long) = if is_array { (0x90, 0xdc) } else { (0x80, 0xde) };
-    pack_length(count, short, long, output);
-    place = 0;
-    while let Some((key, value)) = vm.next_entry(table, &mut place)? {
-        if !is_array {
-            pack_value(vm, key, depth, output)?;
-        }
-        pack_value(vm, value, depth, output)?;
-    }
-    Ok(())
+    pack_length(all.len(), 0x80, 0xde, output);
+    all.iter()
+        .flat_map(|(key, value)| [key, value])
+        .try_for_each(|it| pack_value(it, depth, output))
 }
 
-fn unpack_some<'a>(vm: &mut Vm<'a>, input: &mut &'a [u8], mut limit: i64) -> Result {
-    while limit > 0 && !input.is_empty() {
-        unpack_value(vm, input).and_then(|value| vm.give(value))?;
-        limit -= 1;
-    }
-    Ok(())
+fn unpack_some(lua: &Lua, input: &mut &[u8], limit: i64) -> Result<MultiValue> {
+    (0..limit).map_while(|_| (!input.is_empty()).then(|| unpack_value(lua, input, 0))).collect()
 }
 
-/// Gives the offset of what is left, or -1, and then the values. The argument at `place` is the first offset.
-fn unpack_from_offset<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>, limit: i64, place: usize) -> Result {
-    let (all, offset) = (arguments.string(vm, 0)?, arguments.integer_or(vm, place, 0)?);
-    if offset < 0 || limit < 0 {
-        return Err(vm.error(format!("Invalid request to unpack with offset of {offset} and limit of {limit}.")));
-    }
-    let Some(mut input) = all.get(offset as usize..) else {
-        return Err(vm.error(format!("Start offset {offset} greater than input length {}.", all.len())));
-    };
-    let base = vm.stack.len();
-    vm.give(-1.0)?;
-    unpack_some(vm, &mut input, limit)?;
-    if !input.is_empty() {
-        vm.stack[base] = (all.len() - input.len()).into();
-    }
-    Ok(())
+/// Returns the offset of what is left, or -1, and then the values. The argument at `place` is the first offset.
+fn unpack_from_offset(
+    lua: &Lua,
+    arguments: &Arguments,
+    limit: i64,
+    place: usize,
+) -> Result<MultiValue> {
+    let (all, offset) = (arguments.string(lua, 0)?.as_bytes(), arguments.integer_or(place, 0)?);
+    let input = usize::try_from(offset).ok().and_then(|offset| all.get(offset..));
+    let mut input = input.ok_or_else(|| arguments.bad(place, "offset is outside the input"))?;
+    let mut values = unpack_some(lua, &mut input, limit)?;
+    values.push_front(Value::Number(if input.is_empty() {
+        -1.0
+    } else {
+        (all.len() - input.len()) as f64
+    }));
+    Ok(values)
 }
 
-fn take<'a>(vm: &mut Vm, input: &mut &'a [u8], size: u64) -> Result<&'a [u8]> {
-    input.split_off(..size as usize).ok_or_else(|| vm.error("Missing bytes in input."))
+fn take<'a>(input: &mut &'a [u8], size: u64) -> Result<&'a [u8]> {
+    input.split_off(..size as usize).ok_or_else(|| Error::runtime("Missing bytes in input."))
 }
 
-fn take_number(vm: &mut Vm, input: &mut &[u8], size: u64) -> Result<u64> {
-    Ok(take(vm, input, size)?.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+fn take_number(input: &mut &[u8], size: u64) -> Result<u64> {
+    Ok(take(input, size)?.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
 }
 
-fn unpack_value<'a>(vm: &mut Vm<'a>, input: &mut &'a [u8]) -> Result<Value<'a>> {
-    vm.charge(3)?;
-    let tag = take_number(vm, input, 1)?;
+fn unpack_value(lua: &Lua, input: &mut &[u8], depth: usize) -> Result<Value> {
+    meter::charge(2 * WORK_PER_VALUE)?;
+    let tag = take_number(input, 1)?;
     // A value, or a length, is in the tag or in so many bytes after it.
     let (size, in_tag) = match tag {
         0x80..=0x9f => (0, tag & 0x0f),
@@ -145,27 +135,39 @@ fn unpack_value<'a>(vm: &mut Vm<'a>, input: &mut &'a [u8]) -> Result<Value<'a>> 
         0xdc..=0xdf => (2 << (tag & 1), 0),
         _ => (0, tag),
     };
-    let number = take_number(vm, input, size)? | in_tag;
-    Ok(match tag {
-        0xc0 => Value::Nil,
-        0xc2 | 0xc3 => (tag == 0xc3).into(),
-        0x00..=0x7f | 0xcc..=0xcf => (number as f64).into(),
-        0xe0..=0xff => f64::from(tag as i8).into(),
-        0xd0..=0xd3 => (((number << (64 - 8 * size)) as i64 >> (64 - 8 * size)) as f64).into(),
-        0xca => f64::from(f32::from_bits(number as u32)).into(),
-        0xcb => f64::from_bits(number).into(),
-        0xa0..=0xbf | 0xc4..=0xc6 | 0xd9..=0xdb => take(vm, input, number)?.into(),
-        0x90..=0x9f | 0xdc | 0xdd => vm.nested(2, |vm| unpack_table(vm, input, number, false))?,
-        0x80..=0x8f | 0xde | 0xdf => vm.nested(2, |vm| unpack_table(vm, input, number, true))?,
-        _ => return Err(vm.error("Bad data format in input.")),
-    })
+    let number = take_number(input, size)? | in_tag;
+    Ok(Value::Number(match tag {
+        0x00..=0x7f | 0xcc..=0xcf => number as f64,
+        0xe0..=0xff => (tag as i8).into(),
+        0xd0..=0xd3 => ((number << (64 - 8 * size)) as i64 >> (64 - 8 * size)) as f64,
+        0xca => f32::from_bits(number as u32).into(),
+        0xcb => f64::from_bits(number),
+        0xc0 => return Ok(Value::Nil),
+        0xc2 | 0xc3 => return Ok(Value::Boolean(tag == 0xc3)),
+        0xa0..=0xbf | 0xc4..=0xc6 | 0xd9..=0xdb => {
+            return lua.create_string(take(input, number)?).map(Value::String);
+        }
+        _ if depth == MAX_NESTING => {
+            return Err(Error::runtime("Too many nested data structures in input."));
+        }
+        0x90..=0x9f | 0xdc | 0xdd => return unpack_table(lua, input, number, false, depth + 1),
+        0x80..=0x8f | 0xde | 0xdf => return unpack_table(lua, input, number, true, depth + 1),
+        _ => return Err(Error::runtime("Bad data format in input.")),
+    }))
 }
 
-fn unpack_table<'a>(vm: &mut Vm<'a>, input: &mut &'a [u8], entries: u64, has_keys: bool) -> Result<Value<'a>> {
-    let table = vm.new_table()?;
-    for index in 1..=entries as usize {
-        let key = if has_keys { unpack_value(vm, input)? } else { index.into() };
-        unpack_value(vm, input).and_then(|value| vm.raw_set(table, key, value))?;
+fn unpack_table(
+    lua: &Lua,
+    input: &mut &[u8],
+    count: u64,
+    has_keys: bool,
+    depth: usize,
+) -> Result<Value> {
+    let table = lua.create_table()?;
+    for index in 1..=count {
+        let key =
+            if has_keys { unpack_value(lua, input, depth)? } else { Value::Number(index as f64) };
+        table.raw_set(key, unpack_value(lua, input, depth)?)?;
     }
     Ok(Value::Table(table))
 }

@@ -1,128 +1,68 @@
-//! `redis`: calling commands, and the helpers around that.
+//! Calling commands.
 
-use smallvec::SmallVec;
+use std::ops::Range;
 
-use super::{Arguments, Entry};
-use crate::{
-    Call, reply,
-    value::Value,
-    vm::{Result, Throw, Vm},
-};
+use mlua::{Error, Lua, MultiValue, Result, Value};
 
-pub static LIBRARY: &[Entry] = &[
-    native!("call", call),
-    native!("pcall", |vm, arguments| run_command(vm, arguments, false).and_then(|it| vm.give(it))),
-    native!("error_reply", error_reply),
-    native!("status_reply", status_reply),
-    native!("sha1hex", sha1hex),
-    native!("setresp", setresp),
-    native!("acl_check_cmd", acl_check_cmd),
-    native!("log", log),
-    // It is a script's effects that are replicated, always.
-    native!("replicate_commands", |vm, _| vm.give(true)),
-    ("LOG_DEBUG", Value::Number(0.0)),
-    ("LOG_VERBOSE", Value::Number(1.0)),
-    ("LOG_NOTICE", Value::Number(2.0)),
-    ("LOG_WARNING", Value::Number(3.0)),
-    ("REDIS_VERSION", Value::String(b"7.0.0")),
-    ("REDIS_VERSION_NUM", Value::Number(0x07_00_00 as f64)),
-];
+use super::{Arguments, WORK_PER_VALUE, number_in};
+use crate::{Call, Commands, Halt, meter, number, reply};
 
-const WRONG_ARGUMENTS: &str = "ERR wrong number or type of arguments";
+const NO_WORDS: &[u8] = b"-ERR Please specify at least one argument for this redis lib call\r\n";
+const NOT_A_WORD: &[u8] = b"-ERR Lua redis lib command arguments must be strings or integers\r\n";
 
-/// An error in Redis's form, which no position is put before.
-fn raise(vm: &mut Vm, text: &str) -> Throw {
-    let error = vm.string(text.as_bytes()).and_then(|text| vm.record("err", text.into()));
-    vm.throw(error)
+/// What one run calls its commands through.
+pub struct Caller<'a> {
+    commands: &'a mut dyn Commands,
+    /// The words of the latest call.
+    bytes: Vec<u8>,
+    spans: Vec<Range<usize>>,
 }
 
-type Words<'a> = SmallVec<[&'a [u8]; 8]>;
-
-/// A command's words, or the error that says why the arguments make none.
-fn words<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result<std::result::Result<Words<'a>, &'static str>> {
-    let mut words = Words::new();
-    for &value in &arguments.values {
-        // The word is copied into the command, and again into its step.
-        vm.allocate(value.bytes()).and_then(|()| vm.charge_scan(value.bytes()))?;
-        words.push(match value {
-            Value::String(text) => text,
-            Value::Number(number) => vm.spell(number, 17)?,
-            _ => return Ok(Err("ERR Lua redis lib command arguments must be strings or integers")),
-        });
+impl Caller<'_> {
+    pub fn new(commands: &mut dyn Commands) -> Caller<'_> {
+        Caller { commands, bytes: Vec::with_capacity(256), spans: Vec::with_capacity(8) }
     }
-    Ok(match words.is_empty() {
-        true => Err("ERR Please specify at least one argument for this redis lib call"),
-        false => Ok(words),
-    })
-}
 
-fn run_command<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>, is_blind: bool) -> Result<Value<'a>> {
-    let words = match words(vm, arguments)? {
-        Ok(words) => words,
-        Err(error) => return vm.record("err", error.into()),
-    };
-    let call = Call { words: &words, is_resp3: vm.is_resp3, is_blind, work_left: vm.work_left() };
-    let (reply, work) = vm.commands.call(call).ok_or(Throw::Halted)?;
-    vm.charge(work as usize)?;
-    let mut reply = vm.string(&reply)?;
-    reply::from_resp(vm, &mut reply)
-}
-
-fn call<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    let is_blind = arguments.is_discarded && vm.protected_calls == 0;
-    let reply = run_command(vm, arguments, is_blind)?;
-    if vm.error_field(reply).is_some() { Err(vm.throw(Ok(reply))) } else { vm.give(reply) }
-}
-
-/// An error of one word gets `ERR` for its code.
-fn error_reply<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    let text = match arguments.values[..] {
-        [Value::String(text)] => {
-            let text = text.strip_prefix(b"-").unwrap_or(text);
-            vm.join(&[if text.contains(&b' ') { b"" } else { b"ERR " }, text])?
+    /// Takes [`Call::is_resp3`], [`Call::is_blind`] and the words. Returns the reply, and whether that
+    /// is an error.
+    pub fn call(&mut self, lua: &Lua, mut values: MultiValue) -> Result<(Value, bool)> {
+        let convert = |mut reply: &[u8]| {
+            let is_error = reply.starts_with(b"-");
+            reply::from_resp(lua, &mut reply).map(|value| (value, is_error))
+        };
+        let [is_resp3, is_blind] =
+            [(); 2].map(|()| values.pop_front() == Some(Value::Boolean(true)));
+        meter::charge(WORK_PER_VALUE * (1 + values.len()))?;
+        self.bytes.clear();
+        self.spans.clear();
+        for value in &values {
+            let start = self.bytes.len();
+            match (value, number_in(value)) {
+                (Value::String(text), _) => meter::append(&mut self.bytes, &text.as_bytes())?,
+                (_, Some(number)) => self.bytes.extend(number::spell(number, 17)?.as_bytes()),
+                _ => return convert(NOT_A_WORD),
+            }
+            self.spans.push(start..self.bytes.len());
         }
-        _ => WRONG_ARGUMENTS.as_bytes(),
-    };
-    vm.record("err", text.into()).and_then(|error| vm.give(error))
-}
-
-fn status_reply<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    let reply = match arguments.values[..] {
-        [text @ Value::String(_)] => vm.record("ok", text)?,
-        _ => vm.record("err", WRONG_ARGUMENTS.into())?,
-    };
-    vm.give(reply)
-}
-
-fn sha1hex<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    let [value] = arguments.values[..] else { return Err(raise(vm, "ERR wrong number of arguments")) };
-    let text = vm.text_of(value)?.unwrap_or_default();
-    vm.charge(60 + text.len() / 3)?;
-    vm.give_string(crate::sha1_hex(text))
-}
-
-fn setresp<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    vm.is_resp3 = match vm.number_of(arguments.get(0))? {
-        Some(2.0) => false,
-        Some(3.0) => true,
-        _ => return Err(raise(vm, "ERR RESP version must be 2 or 3.")),
-    };
-    Ok(())
-}
-
-fn acl_check_cmd<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    let words = words(vm, arguments)?.map_err(|error| raise(vm, error))?;
-    vm.charge(words.iter().map(|word| 50 + word.len()).sum())?;
-    let is_permitted = vm.commands.is_permitted(&words).map_err(|error| raise(vm, &error))?;
-    vm.give(is_permitted)
-}
-
-/// A script may run several times on several nodes for one effect, so its messages are dropped.
-fn log<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    match vm.number_of(arguments.get(0))? {
-        _ if arguments.len() < 2 => Err(raise(vm, "ERR redis.log() requires two arguments or more.")),
-        Some(0.0..=3.0) => Ok(()),
-        Some(_) => Err(raise(vm, "ERR Invalid debug level.")),
-        None => Err(raise(vm, "ERR First argument must be a number (log level).")),
+        if self.spans.is_empty() {
+            return convert(NO_WORDS);
+        }
+        let (bytes, spans, work_left) = (&self.bytes, &self.spans, meter::work_left());
+        let Some((reply, work)) =
+            self.commands.call(Call { bytes, spans, is_resp3, is_blind, work_left })
+        else {
+            meter::halt(Halt::Call);
+            return Ok((Value::Nil, false));
+        };
+        meter::charge(work as usize)?;
+        if is_blind && !reply.starts_with(b"-") { Ok((Value::Nil, false)) } else { convert(&reply) }
     }
+}
+
+pub fn sha1hex(lua: &Lua, arguments: &Arguments) -> Result<String> {
+    if arguments.values.len() != 1 {
+        return Err(Error::runtime("wrong number of arguments"));
+    }
+    let text = arguments.string(lua, 0)?.as_bytes();
+    meter::charge(60 + text.len() / 3).map(|()| crate::sha1_hex(&text))
 }

@@ -1,13 +1,13 @@
 //! `struct`: values to and from the layouts of C.
 
-use super::{Arguments, Entry};
-use crate::{
-    number,
-    value::Value,
-    vm::{Result, Vm},
-};
+use mlua::{Error, Lua, LuaString, MultiValue, Result, Table, Value};
 
-pub static LIBRARY: &[Entry] = &[native!("pack", pack), native!("unpack", unpack), native!("size", size)];
+use super::{Arguments, WORK_PER_VALUE};
+use crate::{meter, number};
+
+pub fn library(lua: &Lua) -> Result<Table> {
+    Ok(functions!(lua, "pack" => pack, "unpack" => unpack, "size" => size))
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -29,9 +29,8 @@ struct Layout<'f> {
 }
 
 impl<'f> Layout<'f> {
-    fn of(vm: &mut Vm<'f>, arguments: &Arguments<'f>) -> Result<Layout<'f>> {
-        let rest = arguments.string(vm, 0)?;
-        vm.charge(5 + 3 * rest.len())?;
+    fn of(rest: &'f [u8]) -> Result<Layout<'f>> {
+        meter::charge(WORK_PER_VALUE * rest.len())?;
         Ok(Layout { rest, is_big_endian: false, alignment: 1 })
     }
 
@@ -42,7 +41,7 @@ impl<'f> Layout<'f> {
     }
 
     /// The next item's kind and size, and the offset at which it begins if the last one ended at `at`.
-    fn next_item(&mut self, vm: &mut Vm, at: usize) -> Result<Option<(Kind, usize, usize)>> {
+    fn next_item(&mut self, at: usize) -> Result<Option<(Kind, usize, usize)>> {
         while let Some(&letter) = self.rest.split_off_first() {
             let integer = if letter.is_ascii_lowercase() { Kind::Signed } else { Kind::Unsigned };
             let (kind, size) = match letter {
@@ -51,7 +50,11 @@ impl<'f> Layout<'f> {
                 b'l' | b'L' | b'T' => (integer, 8),
                 b'i' | b'I' => match self.number_or(4) {
                     size @ 1..=8 => (integer, size),
-                    size => return Err(vm.error(format!("integral size {size} is not from 1 to 8"))),
+                    size => {
+                        return Err(Error::runtime(format!(
+                            "integral size {size} is not from 1 to 8"
+                        )));
+                    }
                 },
                 b'f' => (Kind::Float, 4),
                 b'd' => (Kind::Float, 8),
@@ -59,7 +62,7 @@ impl<'f> Layout<'f> {
                 b'c' => return Ok(Some((Kind::Characters, self.number_or(1), at))),
                 b's' => return Ok(Some((Kind::Terminated, 0, at))),
                 setting => {
-                    self.configure(vm, setting)?;
+                    self.configure(setting)?;
                     continue;
                 }
             };
@@ -68,15 +71,22 @@ impl<'f> Layout<'f> {
         Ok(None)
     }
 
-    fn configure(&mut self, vm: &mut Vm, setting: u8) -> Result {
+    fn configure(&mut self, setting: u8) -> Result<()> {
         match setting {
             b' ' => {}
             b'<' | b'>' => self.is_big_endian = setting == b'>',
             b'!' => match self.number_or(8) {
                 alignment if alignment.is_power_of_two() => self.alignment = alignment,
-                other => return Err(vm.error(format!("alignment {other} is not a power of 2"))),
+                other => {
+                    return Err(Error::runtime(format!("alignment {other} is not a power of 2")));
+                }
             },
-            _ => return Err(vm.error(format!("invalid format option '{}'", char::from(setting)))),
+            _ => {
+                return Err(Error::runtime(format!(
+                    "invalid format option '{}'",
+                    char::from(setting)
+                )));
+            }
         }
         Ok(())
     }
@@ -89,22 +99,23 @@ impl<'f> Layout<'f> {
     }
 }
 
-fn pack<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    let (mut layout, mut output, mut place) = (Layout::of(vm, arguments)?, Vec::new(), 0);
-    while let Some((kind, size, at)) = layout.next_item(vm, output.len())? {
+fn pack(lua: &Lua, arguments: &Arguments) -> Result<LuaString> {
+    let format = arguments.string(lua, 0)?.as_bytes();
+    let (mut layout, mut output, mut place) = (Layout::of(&format)?, Vec::new(), 0);
+    while let Some((kind, size, at)) = layout.next_item(output.len())? {
         output.resize(at, 0);
         place += usize::from(kind != Kind::Padding);
         match kind {
             Kind::Padding => output.push(0),
             Kind::Characters | Kind::Terminated => {
-                let text = arguments.string(vm, place)?;
-                let text = if size == 0 { Some(text) } else { text.get(..size) };
-                let text = text.ok_or_else(|| arguments.bad(vm, place, "string too short"))?;
-                vm.append(&mut output, text)?;
+                let text = arguments.string(lua, place)?.as_bytes();
+                let text = if size == 0 { Some(&*text) } else { text.get(..size) };
+                let text = text.ok_or_else(|| arguments.bad(place, "string too short"))?;
+                meter::append(&mut output, text)?;
                 output.extend((kind == Kind::Terminated).then_some(0));
             }
             _ => {
-                let bits = match (kind, size, arguments.number(vm, place)?) {
+                let bits = match (kind, size, arguments.number(place)?) {
                     (Kind::Float, 4, number) => (number as f32).to_bits().into(),
                     (Kind::Float, _, number) => number.to_bits(),
                     (.., number @ ..0.0) => number::truncate(number) as u64,
@@ -115,56 +126,63 @@ fn pack<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
             }
         }
     }
-    vm.give_string(output)
+    lua.create_string(output)
 }
 
-fn unpack<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    let (mut layout, data, base) = (Layout::of(vm, arguments)?, arguments.string(vm, 1)?, vm.stack.len());
-    let Ok(mut end) = usize::try_from(arguments.integer_or(vm, 2, 1)? - 1) else {
-        return Err(arguments.bad(vm, 2, "offset must be 1 or greater"));
+fn unpack(lua: &Lua, arguments: &Arguments) -> Result<MultiValue> {
+    let (format, data) =
+        (arguments.string(lua, 0)?.as_bytes(), arguments.string(lua, 1)?.as_bytes());
+    let (mut layout, mut values) = (Layout::of(&format)?, MultiValue::new());
+    let Ok(mut end) = usize::try_from(arguments.integer_or(2, 1)? - 1) else {
+        return Err(arguments.bad(2, "offset must be 1 or greater"));
     };
-    while let Some((kind, size, at)) = layout.next_item(vm, end)? {
+    while let Some((kind, size, at)) = layout.next_item(end)? {
         let size = match (kind, size) {
             (Kind::Terminated, _) => {
                 let length = memchr::memchr(0, data.get(at..).unwrap_or_default());
-                vm.charge_scan(length.unwrap_or(data.len()))?;
-                length.ok_or_else(|| vm.error("unfinished string in data"))?
+                meter::charge(length.unwrap_or(data.len()) / 32)?;
+                length.ok_or_else(|| Error::runtime("unfinished string in data"))?
             }
-            (Kind::Characters, 0) => match (vm.stack.len() > base).then(|| vm.stack.pop()).flatten() {
+            (Kind::Characters, 0) => match values.pop_back() {
                 Some(Value::Number(size)) => size as u32 as usize,
-                _ => return Err(vm.error("format 'c0' needs a previous size")),
+                _ => return Err(Error::runtime("format 'c0' needs a previous size")),
             },
             _ => size,
         };
-        let bytes = data.get(at..at + size).ok_or_else(|| arguments.bad(vm, 1, "data string too short"))?;
+        let bytes =
+            data.get(at..at + size).ok_or_else(|| arguments.bad(1, "data string too short"))?;
         end = at + size + usize::from(kind == Kind::Terminated);
         match kind {
             Kind::Padding => {}
-            Kind::Characters | Kind::Terminated => vm.give(bytes)?,
+            Kind::Characters | Kind::Terminated => {
+                values.push_back(Value::String(lua.create_string(bytes)?))
+            }
             _ => {
                 let mut word = [0; 8];
                 word[..size].copy_from_slice(bytes);
                 layout.reorder(&mut word[..size]);
                 let (bits, spare) = (u64::from_le_bytes(word), 64 - 8 * size);
-                vm.give(match (kind, size) {
+                values.push_back(Value::Number(match (kind, size) {
                     (Kind::Float, 4) => f32::from_bits(bits as u32).into(),
                     (Kind::Float, _) => f64::from_bits(bits),
                     (Kind::Signed, _) => ((bits << spare) as i64 >> spare) as f64,
                     _ => bits as f64,
-                })?;
+                }));
             }
         }
     }
-    vm.give(end + 1)
+    values.push_back(Value::Number((end + 1) as f64));
+    Ok(values)
 }
 
-fn size<'a>(vm: &mut Vm<'a>, arguments: &Arguments<'a>) -> Result {
-    let (mut layout, mut end) = (Layout::of(vm, arguments)?, 0);
-    while let Some((_, size, at)) = layout.next_item(vm, end)? {
+fn size(lua: &Lua, arguments: &Arguments) -> Result<usize> {
+    let format = arguments.string(lua, 0)?.as_bytes();
+    let (mut layout, mut end) = (Layout::of(&format)?, 0);
+    while let Some((_, size, at)) = layout.next_item(end)? {
         if size == 0 {
-            return Err(arguments.bad(vm, 0, "options 'c0' - 's' have undefined sizes"));
+            return Err(arguments.bad(0, "options 'c0' - 's' have undefined sizes"));
         }
         end = at + size;
     }
-    vm.give(end)
+    Ok(end)
 }

@@ -1,20 +1,22 @@
 //! JSON to values.
 
+use mlua::{Error, Lua, Result, Value};
+
 use super::ESCAPES;
 use crate::{
-    number,
-    value::Value,
-    vm::{Result, Throw, Vm},
+    library::{MAX_NESTING, WORK_PER_VALUE},
+    meter, number,
 };
 
-pub fn decode<'a>(vm: &mut Vm<'a>, text: &'a [u8]) -> Result<Value<'a>> {
-    vm.charge(text.len() / 6)?;
-    let mut reader = Reader { rest: text, length: text.len() };
-    let value = reader.value(vm)?;
-    if reader.peek().is_some() { Err(reader.expected(vm, "the end")) } else { Ok(value) }
+pub fn decode(lua: &Lua, text: &[u8]) -> Result<Value> {
+    meter::charge(text.len() / 6)?;
+    let mut reader = Reader { lua, rest: text, length: text.len() };
+    let value = reader.value(0)?;
+    if reader.peek().is_some() { Err(reader.expected("the end")) } else { Ok(value) }
 }
 
 struct Reader<'a> {
+    lua: &'a Lua,
     rest: &'a [u8],
     length: usize,
 }
@@ -34,73 +36,75 @@ impl<'a> Reader<'a> {
         self.rest.split_off(..length).unwrap_or_default()
     }
 
-    fn expected(&self, vm: &mut Vm, what: &str) -> Throw {
+    fn expected(&self, what: &str) -> Error {
         let found = if self.rest.is_empty() { "T_END" } else { "invalid token" };
         let at = self.length - self.rest.len() + 1;
-        vm.error(format!("Expected {what} but found {found} at character {at}"))
+        Error::runtime(format!("Expected {what} but found {found} at character {at}"))
     }
 
-    fn value(&mut self, vm: &mut Vm<'a>) -> Result<Value<'a>> {
-        vm.charge(4)?;
+    fn value(&mut self, depth: usize) -> Result<Value> {
+        meter::charge(3 * WORK_PER_VALUE)?;
+        if depth > MAX_NESTING {
+            return Err(Error::runtime("Found too many nested data structures"));
+        }
         if self.accept(b'"') {
-            return self.string(vm);
+            return self.string();
         } else if self.accept(b'[') {
-            return vm.nested(2, |vm| self.array(vm));
+            return self.array(depth + 1);
         } else if self.accept(b'{') {
-            return vm.nested(2, |vm| self.object(vm));
+            return self.object(depth + 1);
         }
         let before = Reader { ..*self };
         match self.take_while(|byte| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte)) {
-            b"true" => Ok(true.into()),
-            b"false" => Ok(false.into()),
-            b"null" => Ok(Value::Null),
-            word => vm.number_of(word.into())?.map(Value::Number).ok_or_else(|| before.expected(vm, "value")),
+            b"true" => Ok(Value::Boolean(true)),
+            b"false" => Ok(Value::Boolean(false)),
+            b"null" => Ok(Value::NULL),
+            word => number::parse(word)?.map(Value::Number).ok_or_else(|| before.expected("value")),
         }
     }
 
-    fn array(&mut self, vm: &mut Vm<'a>) -> Result<Value<'a>> {
-        let (table, base) = (vm.new_table()?, vm.stack.len());
+    fn array(&mut self, depth: usize) -> Result<Value> {
+        let (table, mut is_first) = (self.lua.create_table()?, true);
         while !self.accept(b']') {
-            if vm.stack.len() > base && !self.accept(b',') {
-                return Err(self.expected(vm, "comma or array end"));
+            if !std::mem::take(&mut is_first) && !self.accept(b',') {
+                return Err(self.expected("comma or array end"));
             }
-            self.value(vm).and_then(|item| vm.give(item))?;
+            table.raw_push(self.value(depth)?)?;
         }
-        vm.fill_list(table, base)
+        Ok(Value::Table(table))
     }
 
-    fn object(&mut self, vm: &mut Vm<'a>) -> Result<Value<'a>> {
-        let (table, mut is_first) = (vm.new_table()?, true);
+    fn object(&mut self, depth: usize) -> Result<Value> {
+        let (table, mut is_first) = (self.lua.create_table()?, true);
         while !self.accept(b'}') {
             if !std::mem::take(&mut is_first) && !self.accept(b',') {
-                return Err(self.expected(vm, "comma or object end"));
+                return Err(self.expected("comma or object end"));
             }
             if !self.accept(b'"') {
-                return Err(self.expected(vm, "object key string"));
+                return Err(self.expected("object key string"));
             }
-            let key = self.string(vm)?;
+            let key = self.string()?;
             if !self.accept(b':') {
-                return Err(self.expected(vm, "colon"));
+                return Err(self.expected("colon"));
             }
-            self.value(vm).and_then(|value| vm.raw_set(table, key, value))?;
+            table.raw_set(key, self.value(depth)?)?;
         }
         Ok(Value::Table(table))
     }
 
     /// From after the opening quote. A string without escapes is not copied.
-    fn string(&mut self, vm: &mut Vm<'a>) -> Result<Value<'a>> {
+    fn string(&mut self) -> Result<Value> {
         let mut unescaped = Vec::new();
         loop {
             let plain = self.take_while(|byte| !matches!(byte, b'"' | b'\\'));
+            meter::append(&mut unescaped, plain)?;
             match self.rest.split_off_first() {
-                Some(b'"') if unescaped.is_empty() => return Ok(plain.into()),
-                Some(b'"') => return vm.join(&[&unescaped, plain]).map(Value::String),
+                Some(b'"') => return self.lua.create_string(unescaped).map(Value::String),
                 Some(_) => {
-                    let letter = self.escape().ok_or_else(|| self.expected(vm, "an escape code"))?;
-                    vm.append(&mut unescaped, plain)?;
-                    vm.append(&mut unescaped, letter.encode_utf8(&mut [0; 4]).as_bytes())?;
+                    let letter = self.escape().ok_or_else(|| self.expected("an escape code"))?;
+                    meter::append(&mut unescaped, letter.encode_utf8(&mut [0; 4]).as_bytes())?;
                 }
-                None => return Err(self.expected(vm, "the end of a string")),
+                None => return Err(self.expected("the end of a string")),
             }
         }
     }

@@ -1,43 +1,47 @@
 //! Values to JSON.
 
+use mlua::{Error, Result, Table, Value};
+
 use super::ESCAPES;
 use crate::{
-    value::{TableId, Value},
-    vm::{Result, Throw, Vm},
+    library::{MAX_NESTING, WORK_PER_VALUE, entries, number_in},
+    meter, number,
 };
 
-pub fn encode<'a>(vm: &mut Vm<'a>, value: Value<'a>, output: &mut Vec<u8>) -> Result {
-    let text: &[u8] = match value {
-        Value::Nil | Value::Null => b"null",
-        Value::Boolean(true) => b"true",
-        Value::Boolean(false) => b"false",
-        Value::Number(number) if number.is_finite() => vm.spell(number, 14)?,
-        Value::Number(_) => return Err(refuse(vm, value, "must not be NaN or Inf")),
-        Value::String(text) => return string(vm, text, output),
-        Value::Table(table) => {
-            return vm.nested(2, |vm| match array_length(vm, table)? {
-                0 => object(vm, table, output),
-                length => array(vm, table, length, output),
-            });
+pub fn encode(value: &Value, depth: usize, output: &mut Vec<u8>) -> Result<()> {
+    match (value, number_in(value)) {
+        (Value::Nil | Value::LightUserData(_), _) => meter::append(output, b"null"),
+        (Value::Boolean(truth), _) => {
+            meter::append(output, if *truth { b"true" } else { b"false" })
         }
-        _ => return Err(refuse(vm, value, "type not supported")),
-    };
-    vm.append(output, text)
+        (_, Some(it)) if it.is_finite() => meter::append(output, number::spell(it, 14)?.as_bytes()),
+        (_, Some(_)) => Err(refuse("number", "must not be NaN or Inf")),
+        (Value::String(text), _) => string(&text.as_bytes(), output),
+        (Value::Table(_), _) if depth == MAX_NESTING => Err(refuse("table", "excessive nesting")),
+        (Value::Table(table), _) => {
+            let all = entries(table)?;
+            match array_length(&all)? {
+                0 => object(&all, depth + 1, output),
+                length => array(table, length, depth + 1, output),
+            }
+        }
+        _ => Err(refuse(value.type_name(), "type not supported")),
+    }
 }
 
-fn refuse(vm: &mut Vm, value: Value, why: &str) -> Throw {
-    vm.error(format!("Cannot serialise {}: {why}", value.type_name()))
+fn refuse(kind: &str, why: &str) -> Error {
+    Error::runtime(format!("Cannot serialise {kind}: {why}"))
 }
 
-fn string(vm: &mut Vm, text: &[u8], output: &mut Vec<u8>) -> Result {
-    vm.charge(2 + text.len() / 4)?;
+fn string(text: &[u8], output: &mut Vec<u8>) -> Result<()> {
+    meter::charge(2 + text.len() / 4)?;
     output.push(b'"');
     for &byte in text {
         if !byte.is_ascii_control() && !matches!(byte, b'"' | b'\\' | b'/') {
             output.push(byte);
             continue;
         }
-        vm.charge(2)?;
+        meter::charge(2)?;
         let hex = |digit: u8| b"0123456789abcdef"[usize::from(digit)];
         match ESCAPES.iter().find(|(plain, _)| *plain == byte) {
             Some(&(_, letter)) => output.extend([b'\\', letter]),
@@ -49,39 +53,37 @@ fn string(vm: &mut Vm, text: &[u8], output: &mut Vec<u8>) -> Result {
 }
 
 /// The highest key, if all are positive integers, and otherwise 0.
-fn array_length(vm: &mut Vm, table: TableId) -> Result<usize> {
-    let (mut place, mut count, mut highest) = (0, 0, 0);
-    vm.charge(3)?;
-    while let Some((key, _)) = vm.next_entry(table, &mut place)? {
-        match key {
-            Value::Number(key) if key >= 1.0 && key.fract() == 0.0 => highest = highest.max(key as usize),
-            _ => return Ok(0),
+fn array_length(entries: &[(Value, Value)]) -> Result<usize> {
+    let index = |key| number_in(key).filter(|key| *key >= 1.0 && key.fract() == 0.0);
+    match entries.iter().try_fold(0, |highest, (key, _)| Some(highest.max(index(key)? as usize))) {
+        Some(highest) if highest > (2 * entries.len()).max(10) => {
+            Err(refuse("table", "excessively sparse array"))
         }
-        count += 1;
+        highest => Ok(highest.unwrap_or(0)),
     }
-    if highest > (2 * count).max(10) {
-        return Err(refuse(vm, Value::Table(table), "excessively sparse array"));
-    }
-    Ok(highest)
 }
 
-fn array(vm: &mut Vm, table: TableId, length: usize, output: &mut Vec<u8>) -> Result {
+fn array(table: &Table, length: usize, depth: usize, output: &mut Vec<u8>) -> Result<()> {
+    meter::charge(length * WORK_PER_VALUE)?;
     for index in 1..=length {
         output.push(if index == 1 { b'[' } else { b',' });
-        vm.raw_get(table, index.into()).and_then(|item| encode(vm, item, output))?;
+        encode(&table.raw_get(index)?, depth, output)?;
     }
-    vm.append(output, b"]")
+    meter::append(output, b"]")
 }
 
-fn object(vm: &mut Vm, table: TableId, output: &mut Vec<u8>) -> Result {
-    let (mut place, mut separator) = (0, None);
+fn object(entries: &[(Value, Value)], depth: usize, output: &mut Vec<u8>) -> Result<()> {
+    let mut separator = None;
     output.push(b'{');
-    while let Some((key, value)) = vm.next_entry(table, &mut place)? {
+    for (key, value) in entries {
         output.extend(separator.replace(b','));
-        let name = vm.text_of(key)?.ok_or_else(|| refuse(vm, key, "table key must be a number or string"))?;
-        string(vm, name, output)?;
+        match (key, number_in(key)) {
+            (Value::String(name), _) => string(&name.as_bytes(), output)?,
+            (_, Some(number)) => string(number::spell(number, 14)?.as_bytes(), output)?,
+            _ => return Err(refuse(key.type_name(), "table key must be a number or string")),
+        }
         output.push(b':');
-        encode(vm, value, output)?;
+        encode(value, depth, output)?;
     }
-    vm.append(output, b"}")
+    meter::append(output, b"}")
 }

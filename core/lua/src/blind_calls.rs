@@ -1,0 +1,103 @@
+//! Finds each `redis.call(...)` that is a whole statement, and renames it to `redis._run`.
+//!
+//! Nobody sees such a call's reply. So a script across shards need not wait for it, and does not conflict
+//! with others that change it: many can add to one counter at once. Lua does not tell a function whether
+//! its result is wanted, so that is read from the source. In any doubt a call is left as it is.
+
+/// The source with its blind calls renamed. No line or column moves.
+pub fn mark(source: &[u8]) -> Vec<u8> {
+    let mut marked = source.to_vec();
+    for at in find(source).unwrap_or_default() {
+        marked[at..at + 4].copy_from_slice(b"_run");
+    }
+    marked
+}
+
+/// Where the word `call` of each begins. It gives up on a script that may have a `redis` of its own, or
+/// that has Luau's `if` expressions or backticks.
+fn find(source: &[u8]) -> Option<Vec<usize>> {
+    let tokens = tokenize(source)?;
+    let word = |place: usize| tokens.get(place).map_or(&b";"[..], |(_, word)| word);
+    // For each bracket that is open, the blind call whose arguments it began, and whether it is a `{`.
+    let (mut open, mut found) = (Vec::new(), Vec::new());
+    for place in 0..tokens.len() {
+        let before = |distance: usize| word(place.wrapping_sub(distance));
+        let is_in_table = matches!(open.last(), Some((_, true)));
+        let ends_statement =
+            |word: &[u8]| may_end_statement(word) && !(word == b";" && is_in_table);
+        match word(place) {
+            b"`" => return None,
+            b"if" if !ends_statement(before(1)) => return None,
+            b"redis" if word(place + 1) != b"." => return None,
+            b"(" if [3, 2, 1].map(before) == [&b"redis"[..], b".", b"call"]
+                && ends_statement(before(4)) =>
+            {
+                open.push((Some(tokens[place - 1].0), false));
+            }
+            bracket @ (b"(" | b"[" | b"{") => open.push((None, bracket == b"{")),
+            b")" | b"]" | b"}" => {
+                let next = word(place + 1);
+                found.extend(open.pop()?.0.filter(|_| next == b";" || is_in_word(next[0])));
+            }
+            _ => {}
+        }
+    }
+    Some(found)
+}
+
+/// Whether a name after this token must begin a statement.
+fn may_end_statement(token: &[u8]) -> bool {
+    match token {
+        b"and" | b"or" | b"not" | b"if" | b"elseif" | b"while" | b"until" | b"in" | b"return" => {
+            false
+        }
+        b"function" | b"local" | b"for" => false,
+        [b')' | b']' | b'}' | b';' | b'"' | b'\'', ..] | [b'[', _, ..] => true,
+        _ => is_in_word(token[0]),
+    }
+}
+
+fn is_in_word(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_'
+}
+
+/// Words, strings and single signs, each with its offset.
+fn tokenize(source: &[u8]) -> Option<Vec<(usize, &[u8])>> {
+    let (mut tokens, mut at) = (Vec::new(), 0);
+    while let rest @ [first, ..] = &source[at..] {
+        let run = |test: fn(u8) -> bool| rest.iter().take_while(|&&byte| test(byte)).count();
+        let length = match rest {
+            [b'-', b'-', comment @ ..] if let Some(level) = long_bracket(comment) => {
+                2 + long_length(comment, level)?
+            }
+            [b'-', b'-', ..] => run(|byte| !matches!(byte, b'\n' | b'\r')),
+            _ if let Some(level) = long_bracket(rest) => long_length(rest, level)?,
+            [b'"' | b'\'', ..] => quoted_length(rest)?,
+            _ => run(is_in_word).max(1),
+        };
+        if !first.is_ascii_whitespace() && !rest.starts_with(b"--") {
+            tokens.push((at, &rest[..length]));
+        }
+        at += length;
+    }
+    Some(tokens)
+}
+
+/// How many `=` the long bracket that begins the text has, if one does.
+fn long_bracket(text: &[u8]) -> Option<usize> {
+    let level = text.strip_prefix(b"[")?.iter().take_while(|&&byte| byte == b'=').count();
+    (text.get(1 + level) == Some(&b'[')).then_some(level)
+}
+
+fn long_length(text: &[u8], level: usize) -> Option<usize> {
+    let end = [&b"]"[..], &b"=".repeat(level), b"]"].concat();
+    Some(memchr::memmem::find(text, &end)? + end.len())
+}
+
+fn quoted_length(text: &[u8]) -> Option<usize> {
+    let mut at = 1;
+    while *text.get(at)? != text[0] {
+        at += 1 + usize::from(text[at] == b'\\');
+    }
+    Some(at + 1)
+}

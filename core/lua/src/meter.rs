@@ -1,0 +1,122 @@
+//! Counts the work of the run that is under way on this thread.
+//!
+//! Luau calls an *interrupt* at each call, return and turn of a loop, and at each move of a pattern. It
+//! does not say what it did in between. But garbage is not collected during a run, so all that was
+//! allocated shows, and the library's functions charge for themselves whatever grows with their input.
+//!
+//! That leaves operators on long strings and sparse tables, such as `<` or a string used as a number.
+//! An interrupt costs more the more memory there is for those to go through. A server also lends its CPU
+//! clock, which ends a run whose count has fallen far behind. The simulator lends none.
+
+use std::{cell::RefCell, sync::OnceLock, time::Duration};
+
+use mlua::{Error, Lua, Result};
+
+use crate::Halt;
+
+const WORK_PER_INTERRUPT: usize = 8;
+/// For one unit of work, so many bytes are written to fresh memory, or are there at an interrupt.
+const BYTES_ALLOCATED_PER_UNIT: usize = 16;
+const BYTES_HELD_PER_UNIT: usize = 16 << 10;
+/// A run may take so long for each unit that it was given. That is about three times the usual.
+const TIME_PER_UNIT: Duration = Duration::from_nanos(14);
+/// The clock is read once in so much work, so a small script reads it once or never.
+const WORK_PER_READING: u64 = 1024;
+
+static CPU_CLOCK: OnceLock<fn() -> Duration> = OnceLock::new();
+
+/// Gives every later run a clock of the CPU time that its thread has used.
+pub fn set_cpu_clock(clock: fn() -> Duration) {
+    _ = CPU_CLOCK.set(clock);
+}
+
+#[derive(Default)]
+struct Meter {
+    work_left: u64,
+    /// The interpreter's memory when the run began, and at its last interrupt.
+    first_memory: usize,
+    last_memory: usize,
+    time_allowed: Duration,
+    /// The clock's first reading, and the work that will be left at its next.
+    began: Option<Duration>,
+    next_reading: u64,
+    halt: Option<Halt>,
+}
+
+thread_local! {
+    static METER: RefCell<Meter> = RefCell::default();
+}
+
+impl Meter {
+    /// Once it has failed it always does, so a script that catches the error gets no further.
+    #[inline]
+    fn charge(&mut self, units: usize) -> Result<()> {
+        match self.work_left.checked_sub(units as u64) {
+            Some(left) => self.work_left = left,
+            None => (self.work_left, self.halt) = (0, self.halt.or(Some(Halt::Work))),
+        }
+        if self.halt.is_some() {
+            Err(Error::runtime("the script has been stopped"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn read_clock(&mut self) {
+        self.next_reading = self.work_left.saturating_sub(WORK_PER_READING);
+        if let Some(now) = CPU_CLOCK.get().map(|clock| clock())
+            && now > *self.began.get_or_insert(now) + self.time_allowed
+        {
+            self.halt.get_or_insert(Halt::Time);
+        }
+    }
+}
+
+pub fn start(work: u64, memory: usize) {
+    METER.set(Meter {
+        work_left: work,
+        first_memory: memory,
+        last_memory: memory,
+        time_allowed: TIME_PER_UNIT * work as u32,
+        next_reading: work.saturating_sub(WORK_PER_READING),
+        ..Meter::default()
+    });
+}
+
+pub fn work_left() -> u64 {
+    METER.with_borrow(|meter| meter.work_left)
+}
+
+pub fn halted() -> Option<Halt> {
+    METER.with_borrow(|meter| meter.halt)
+}
+
+/// Ends the run, at its next interrupt at the latest.
+pub fn halt(halt: Halt) {
+    METER.with_borrow_mut(|meter| _ = meter.halt.get_or_insert(halt));
+}
+
+/// Pays for work that is about to be done.
+#[inline]
+pub fn charge(units: usize) -> Result<()> {
+    METER.with_borrow_mut(|meter| meter.charge(units))
+}
+
+/// Adds to a buffer outside the interpreter, and pays for that memory.
+pub fn append(buffer: &mut Vec<u8>, text: &[u8]) -> Result<()> {
+    charge(1 + text.len() / BYTES_ALLOCATED_PER_UNIT).map(|()| buffer.extend_from_slice(text))
+}
+
+pub fn interrupt(lua: &Lua) -> Result<()> {
+    let memory = lua.used_memory();
+    METER.with_borrow_mut(|meter| {
+        if meter.work_left < meter.next_reading {
+            meter.read_clock();
+        }
+        let allocated = memory.saturating_sub(std::mem::replace(&mut meter.last_memory, memory));
+        let held = memory.saturating_sub(meter.first_memory) / BYTES_HELD_PER_UNIT;
+        // The more that it holds, the longer one operator can take, and so the sooner the clock is read.
+        meter.next_reading += 16 * held as u64;
+        meter.charge(WORK_PER_INTERRUPT + allocated / BYTES_ALLOCATED_PER_UNIT + held)
+    })
+}

@@ -1,0 +1,368 @@
+-- Builds a script's globals, and returns them with the function that runs a script.
+--
+-- Only what is named here can be reached. A function of Luau's that can take longer than it allocates
+-- is wrapped, so that it pays beforehand.
+
+local native = ...
+local charge, afford = native.charge, native.afford
+
+local function pick(library, names)
+  local picked = {}
+  for name in string.gmatch(names, "%S+") do
+    picked[name] = library[name]
+  end
+  return picked
+end
+
+local function length(value)
+  local kind = type(value)
+  return (kind == "string" or kind == "table") and rawlen(value) or 0
+end
+
+-- Lua 5.1 writes a number with 14 digits, and Luau with as many as it has.
+local function text(value)
+  if type(value) == "number" and not (value % 1 == 0 and value < 1e14 and value > -1e14) then
+    charge(30)
+    return string.format("%.14g", value)
+  end
+  return value
+end
+
+local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal rawget rawset select setmetatable type")
+globals._G, globals._VERSION = globals, "Lua 5.1"
+globals.cjson, globals.cmsgpack, globals.struct = native.cjson, native.cmsgpack, native.struct
+
+-- The state of the run that is under way.
+local call, is_resp3, protected_calls
+
+---------------------------------------------------------------------------------------------------- errors
+
+local function halt_if_out_of_memory(problem)
+  if problem == "not enough memory" then
+    native.run_out_of_memory()
+  end
+end
+
+-- An error of the library's own is made to name the script's line, as in Redis.
+local function caught(problem)
+  halt_if_out_of_memory(problem)
+  charge(type(problem) == "userdata" and 2500 or 700)
+  if type(problem) == "userdata" or type(problem) == "string" then
+    return native.locate(problem)
+  end
+  return problem
+end
+
+-- As in Redis, `pcall` catches a command's error as its text.
+local function caught_as_text(problem)
+  problem = caught(problem)
+  local err = type(problem) == "table" and rawget(problem, "err")
+  return type(err) == "string" and err or problem
+end
+
+-- Luau may call no handler when it is out of memory.
+local function leave(has_succeeded, ...)
+  protected_calls -= 1
+  if not has_succeeded then
+    halt_if_out_of_memory(...)
+  end
+  return has_succeeded, ...
+end
+
+local function protect(task, handler, ...)
+  protected_calls += 1
+  return leave(xpcall(task, handler, ...))
+end
+
+function globals.pcall(task, ...)
+  return protect(task, caught_as_text, ...)
+end
+
+function globals.xpcall(task, handler)
+  return protect(task, function(problem)
+    return handler(caught(problem))
+  end)
+end
+
+---------------------------------------------------------------------------------------------------- base
+
+function globals.tostring(value)
+  return tostring(text(value))
+end
+
+function globals.tonumber(value, base)
+  if type(value) == "string" and #value > 32 then
+    charge(#value)
+  end
+  return tonumber(value, base)
+end
+
+function globals.unpack(list, first, last)
+  local count = (last or length(list)) - (first or 1)
+  if count >= 8000 then
+    error("too many results to unpack", 2)
+  end
+  charge(count)
+  return unpack(list, first, last)
+end
+
+---------------------------------------------------------------------------------------------------- string
+
+local strings = pick(string, "char len")
+globals.string = strings
+
+-- A result that exists already is not allocated again.
+for _, name in { "lower", "reverse", "upper" } do
+  local change = string[name]
+  strings[name] = function(subject)
+    charge(length(subject) / 4)
+    return change(text(subject))
+  end
+end
+
+function strings.sub(subject, first, last)
+  local part = string.sub(text(subject), first, last)
+  if #part > 256 then
+    charge(#part / 16)
+  end
+  return part
+end
+
+function strings.byte(subject, first, last)
+  if last then
+    charge(math.min(length(subject), 8000))
+  end
+  return string.byte(subject, first, last)
+end
+
+function strings.rep(unit, count)
+  local repeated = string.rep(text(unit), count)
+  charge(#repeated / 32)
+  return repeated
+end
+
+function strings.format(template, ...)
+  local values, work = table.pack(...), length(template) / 2
+  for place = 1, values.n do
+    local value = values[place]
+    work += 30 + (type(value) == "number" and math.abs(select(2, math.frexp(value))) or length(value) / 2)
+  end
+  charge(work)
+  return string.format(template, ...)
+end
+
+-- Luau counts a pattern's moves, but not its runs along the subject. This is the most that they can be.
+local function scanning(bytes, pattern)
+  local may_rescan = type(pattern) == "string" and string.find(pattern, "%%[b1-9]")
+  return (bytes + 1) * (length(pattern) + (may_rescan and bytes / 8 or 0)) / 8
+end
+
+local function paid(pattern, first, last, ...)
+  if not first then
+    return nil
+  end
+  charge(scanning(last - first + 1, pattern))
+  return first, last, ...
+end
+
+local function find(subject, pattern, start, is_plain)
+  subject, pattern = text(subject), text(pattern)
+  local first, last = native.find_literal(subject, pattern, start, is_plain)
+  if first then
+    return first, last
+  elseif first == nil then
+    return nil
+  end
+  afford(scanning(length(subject), pattern))
+  return paid(pattern, string.find(subject, pattern, last))
+end
+strings.find = find
+
+local function matched(subject, first, last, ...)
+  if select("#", ...) > 0 then
+    return ...
+  end
+  return first and string.sub(subject, first, last)
+end
+
+function strings.match(subject, pattern, start)
+  return matched(text(subject), find(subject, pattern, start))
+end
+
+function strings.gmatch(subject, pattern)
+  charge(scanning(length(subject), pattern))
+  return string.gmatch(text(subject), pattern)
+end
+
+function strings.gsub(subject, pattern, with, most)
+  local template = type(with) == "string" and #with or 0
+  charge(scanning(length(subject), pattern))
+  -- Each match goes through all of the template, even if that adds nothing.
+  local affordable = afford(0) // (template + 1) + 1
+  local result, count = string.gsub(text(subject), pattern, text(with), math.min(most or affordable, affordable))
+  charge(count * (template + 1) + 1)
+  return result, count
+end
+
+getmetatable("").__index = strings
+
+---------------------------------------------------------------------------------------------------- table
+
+local tables = pick(table, "foreach foreachi getn maxn")
+globals.table = tables
+
+function tables.insert(list, ...)
+  if select("#", ...) > 1 then
+    charge((length(list) - ...) / 4)
+  end
+  table.insert(list, ...)
+end
+
+function tables.remove(list, place)
+  if place then
+    charge((length(list) - place) / 4)
+  end
+  return table.remove(list, place)
+end
+
+function tables.concat(list, separator, first, last)
+  charge(4 * ((last or length(list)) - (first or 1)))
+  local joined = table.concat(list, separator, first, last)
+  charge(#joined / 16)
+  return joined
+end
+
+function tables.sort(list, order)
+  charge(2 * length(list) * math.log(length(list) + 1, 2))
+  -- Luau's own comparison would never be interrupted, however long the strings.
+  table.sort(list, order or function(a, b)
+    return a < b
+  end)
+end
+
+---------------------------------------------------------------------------------------------------- math, bit
+
+globals.math = pick(math, [[
+  abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log log10
+  max min modf pi pow rad random randomseed sin sinh sqrt tan tanh
+]])
+globals.math.mod = math.fmod
+
+local bit = {}
+globals.bit = bit
+
+-- These differ from Luau's in their names, and in giving signed results.
+for name, operation in {
+  tobit = bit32.bor, bnot = bit32.bnot, band = bit32.band, bor = bit32.bor, bxor = bit32.bxor,
+  rol = bit32.lrotate, ror = bit32.rrotate, bswap = bit32.byteswap,
+} do
+  bit[name] = function(first, ...)
+    local bits = operation(first, ...)
+    return bits < 2 ^ 31 and bits or bits - 2 ^ 32
+  end
+end
+
+for _, name in { "lshift", "rshift", "arshift" } do
+  bit[name] = function(bits, by)
+    return bit.tobit(bit32[name](bits, by % 32))
+  end
+end
+
+function bit.tohex(bits, width)
+  width = width or 8
+  local digits = string.format(width < 0 and "%08X" or "%08x", bit32.bor(bits))
+  return string.sub(digits, 9 - math.min(math.abs(width), 8))
+end
+
+---------------------------------------------------------------------------------------------------- redis
+
+local redis = {
+  LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3,
+  REDIS_VERSION = "7.0.0", REDIS_VERSION_NUM = 0x070000,
+  sha1hex = native.sha1hex,
+}
+globals.redis = redis
+
+local WRONG_ARGUMENTS = "ERR wrong number or type of arguments"
+
+function redis.pcall(...)
+  return (call(is_resp3, false, ...))
+end
+
+function redis.call(...)
+  local reply, is_error = call(is_resp3, false, ...)
+  if is_error then
+    error(reply)
+  end
+  return reply
+end
+
+-- What `redis.call` becomes where it is a statement.
+function redis._run(...)
+  local reply, is_error = call(is_resp3, protected_calls == 0, ...)
+  if is_error then
+    error(reply)
+  end
+end
+
+-- An error of one word gets `ERR` for its code.
+function redis.error_reply(message)
+  if type(message) ~= "string" then
+    return { err = WRONG_ARGUMENTS }
+  end
+  message = string.sub(message, string.byte(message) == string.byte("-") and 2 or 1)
+  return { err = find(message, " ") and message or "ERR " .. message }
+end
+
+function redis.status_reply(message)
+  return type(message) == "string" and { ok = message } or { err = WRONG_ARGUMENTS }
+end
+
+function redis.setresp(version)
+  if tonumber(version) ~= 2 and tonumber(version) ~= 3 then
+    error({ err = "ERR RESP version must be 2 or 3." })
+  end
+  is_resp3 = tonumber(version) == 3
+end
+
+-- A script may run several times on several nodes for one effect, so its messages are dropped.
+function redis.log() end
+
+-- It is always a script's effects that are replicated.
+function redis.replicate_commands()
+  return true
+end
+
+---------------------------------------------------------------------------------------------------- running
+
+setmetatable(globals, table.freeze({
+  __index = function(_, name)
+    error(`Script attempted to access nonexistent global variable '{name}'`, 2)
+  end,
+}))
+for _, value in pairs(globals) do
+  if type(value) == "table" then
+    native.freeze(value)
+  end
+end
+native.freeze(getmetatable(""))
+
+local line
+
+local function uncaught(problem)
+  line = native.line()
+  problem = caught(problem)
+  if type(problem) ~= "table" then
+    return "ERR " .. tostring(text(problem))
+  end
+  local err = rawget(problem, "err")
+  return type(err) == "string" and err or "ERR unknown error"
+end
+
+-- Returns the script's value and whether it chose RESP3, or else its error and, third, the line of that.
+return globals, function(script, new_call, seed)
+  call, is_resp3, protected_calls, line = new_call, false, 0, 0
+  math.randomseed(seed)
+  local has_succeeded, value = leave(xpcall(script, uncaught))
+  return value, is_resp3, not has_succeeded and line or nil
+end
