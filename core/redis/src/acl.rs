@@ -21,14 +21,14 @@ use tallyport_model::{
 
 use crate::{
     api::{Call, SlowLogCall},
-    error::{Error, Result, quote},
+    error::{Error, NO_ID, Result, quote},
     glob::Pattern,
+    script_cache::{ScriptCache, is_for_library},
 };
 
 pub const NOT_LOGGED_IN: &str = "NOAUTH Authentication required.";
 const WRONG_PASSWORD: &str = "WRONGPASS invalid username-password pair or user is disabled.";
 const NOT_JOINED: &str = "UNAVAILABLE this node is not yet part of a cluster";
-const NO_ID: &str = "ERR this server refuses writes that have no ID; use TXN, or TXID after MULTI";
 
 /// What a node demands of its clients.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,6 +42,8 @@ pub struct Policy {
     pub require_ids: bool,
     /// The key patterns of the users that have logged in. Begin with none.
     pub compiled: CompiledPatterns,
+    /// The scripts that the node's connections have used. Begin with none.
+    pub scripts: ScriptCache,
 }
 
 /// Each user's key patterns, compiled once for all of its connections. It is only a cache, so a
@@ -54,13 +56,9 @@ type Patterns = Arc<[Vec<Pattern>; 2]>;
 
 impl CompiledPatterns {
     fn of(&self, name: &str, user: &User) -> Patterns {
-        // `ACL SETUSER` refuses a pattern that does not compile. Any other grants nothing.
-        let compile = |right| {
-            patterns(user, right).filter_map(|pattern| Pattern::new(&pattern.glob).ok()).collect()
-        };
         let mut compiled = self.0.lock().expect("a panic stops the node");
         let entry = compiled.entry(name.to_owned());
-        entry.or_insert_with(|| Arc::new([Right::Read, Right::Write].map(compile))).clone()
+        entry.or_insert_with(|| compile_patterns(user)).clone()
     }
 }
 
@@ -94,6 +92,7 @@ impl Default for Policy {
             provisional: false,
             require_ids: false,
             compiled: CompiledPatterns::default(),
+            scripts: ScriptCache::default(),
         }
     }
 }
@@ -139,6 +138,20 @@ struct Login {
     proven: Option<String>,
     user: Arc<User>,
     patterns: Patterns,
+}
+
+/// A user's rights on keys, for a script that runs away from its connection.
+pub struct Rights(Login);
+
+impl Rights {
+    pub fn of(name: &str, user: &User) -> Rights {
+        let (patterns, user) = (compile_patterns(user), Arc::new(user.clone()));
+        Rights(Login { name: name.to_owned(), proven: None, user, patterns })
+    }
+
+    pub fn may_take(&self, step: &Step) -> Result {
+        self.0.may_take(step)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -197,6 +210,17 @@ impl Access {
         Ok(keeps(Right::Read) && keeps(Right::Write) && (new.is_admin || !old.is_admin))
     }
 
+    /// The user's name and rights, without its passwords, unless it may do anything.
+    pub fn restricted_user(&self) -> Option<Arc<(String, User)>> {
+        let user = |it: &Login| {
+            (
+                it.name.clone(),
+                User { passwords: Vec::new(), keys: it.user.keys.clone(), ..*it.user },
+            )
+        };
+        (!self.unchecked).then(|| Arc::new(self.login.as_ref().map(user).unwrap_or_default()))
+    }
+
     pub fn sender(&self) -> Result<Sender> {
         let login = self.login.as_ref().ok_or(NOT_LOGGED_IN)?;
         Ok(Sender { name: login.name.clone(), proven: login.proven.clone() })
@@ -249,6 +273,7 @@ impl Access {
     /// An ID counts as a key: to use it is to write it, and the answer may be anyone's receipt.
     fn examine_request(&self, login: &Login, request: &Request) -> Result {
         match request {
+            _ if is_for_library(request) => Ok(()),
             Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
                 steps.iter().try_for_each(|step| login.may_on(Right::Read, step))
             }
@@ -300,6 +325,10 @@ impl Access {
 impl Login {
     /// A step needs the right to read unless it is known to give nothing away.
     fn may_take(&self, step: &Step) -> Result {
+        // A script's own steps use no key. Those of its calls are checked wherever it runs.
+        if step.script_op().is_some() {
+            return Ok(());
+        }
         if !step.op.writes() {
             return self.may_on(Right::Read, step);
         }
@@ -350,6 +379,14 @@ fn patterns(user: &User, right: Right) -> impl Iterator<Item = &KeyPattern> {
         Right::Read => user.may_read && pattern.read,
         Right::Write => user.may_write && pattern.write,
     })
+}
+
+/// `ACL SETUSER` refuses a pattern that does not compile. Any other grants nothing.
+fn compile_patterns(user: &User) -> Patterns {
+    let compile = |right| {
+        patterns(user, right).filter_map(|pattern| Pattern::new(&pattern.glob).ok()).collect()
+    };
+    Arc::new([Right::Read, Right::Write].map(compile))
 }
 
 fn reaches_all(user: &User, right: Right) -> bool {

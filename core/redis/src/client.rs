@@ -6,10 +6,10 @@ pub mod read_modify_write;
 
 use slab::Slab;
 use tallyport_model::{
-    Blob, Instant,
+    Blob, Instant, SlotMap,
     control::{ControlRequest, Pin},
     request::{Outcome, Request},
-    step::Op,
+    step::{Op, Writes},
 };
 
 use crate::{
@@ -22,8 +22,10 @@ use crate::{
     commands::{listing_guard, scans},
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
+    plan::scripts::{Scripts, Setting},
     reply::{ReplyFormat, outcome},
     resp::{Protocol, Replies},
+    script_cache::is_for_library,
 };
 
 const ONLY_READS: &str = "ERR only keys can be read inside a snapshot; send SNAPSHOT END first";
@@ -53,6 +55,8 @@ pub struct Client {
     /// Whether it has ever had a name for which `CLUSTER` shows this node alone. Lettuce renames the
     /// connections that fetch its map.
     pub sees_one_node: bool,
+    /// Which shard owns which slots, as far as the node knows.
+    pub slots: SlotMap,
     /// No more commands will run.
     pub closing: bool,
     /// A call that the node has yet to collect.
@@ -194,7 +198,27 @@ impl Client {
                 _ => block.starts_listing,
             };
         let call = if is_guarded { Call::Topology } else { Call::Moment };
-        self.call(call, Awaited::ReadModifyWrite(Box::new(ReadModifyWrite::new(block))))
+        let has_script = block.has_script || multi::is_scripting(self.command);
+        let scripts = has_script.then(|| Box::new(Scripts::new(self.setting_of(&block))));
+        self.call(call, Awaited::ReadModifyWrite(Box::new(ReadModifyWrite::new(block, scripts))))
+    }
+
+    fn setting_of(&self, block: &Block) -> Setting {
+        let (policy, id) =
+            (self.access.policy().clone(), block.idempotency_key(&[]).map(|it| it.id));
+        Setting {
+            user: self.access.restricted_user(),
+            slots: self.slots.clone(),
+            writes: if policy.require_ids && id.is_none() {
+                Writes::NeedId
+            } else {
+                Writes::Allowed
+            },
+            is_pinned: self.pin.is_some(),
+            is_txn: block.txn.is_some(),
+            policy,
+            id,
+        }
     }
 
     /// The call as this connection's user and snapshot allow it, if they do.
@@ -240,6 +264,8 @@ fn confine(request: Request, pin: Pin) -> Result<Request> {
         Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
         Request::KeyScan(scope) => Ok(Request::KeyScanPinned(pin, scope)),
         Request::Control { control: ControlRequest::Retain(None), .. } => Ok(request),
+        Request::ScriptTime { .. } => Ok(request),
+        _ if is_for_library(&request) => Ok(request),
         // A block that has read first only asks that its keys be unchanged, and in a snapshot they are.
         Request::Write { steps, idempotency_key: None }
             if steps.iter().any(|step| matches!(step.op, Op::Unchanged { .. }))

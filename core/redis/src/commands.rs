@@ -14,6 +14,7 @@ mod keys;
 pub mod listing_guard;
 mod random_key;
 pub mod scans;
+pub mod scripts;
 pub mod server;
 mod sets;
 pub mod slowlog;

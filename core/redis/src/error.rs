@@ -24,6 +24,11 @@ pub const NOT_FLOAT: &str = "ERR value is not a valid float";
 pub const SYNTAX: &str = "ERR syntax error";
 pub const NO_AGREED_TIME: &str =
     "UNAVAILABLE no other node confirms this node's wall clock; the command had no effect";
+pub const NO_ID: &str =
+    "ERR this server refuses writes that have no ID; use TXN, or TXID after MULTI";
+pub const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
+pub const SCRIPT_TOO_SLOW: &str =
+    "ERR script used too much CPU time, and had no effect: the limit is 7 ms";
 pub const STALE: &str = "OVERLOADED this request may have waited while the node stood still, and had no effect; send it again with an ID, on a new connection, or after 2 idle seconds";
 pub const UNREAD: &str = "OVERLOADED the node can hold no more of a pipeline whose replies are not being read; this request had no effect";
 const OUT_OF_MEMORY: &str = "OVERLOADED too many large requests are under way; this one had no effect, so back off and send it again";
@@ -39,6 +44,11 @@ impl Error {
             Error::Reply(text) => text,
             Error::Deferred => "ERR the command must wait for an answer".into(),
         }
+    }
+
+    /// Whether it says nothing of its command, and so must not become an ID's outcome.
+    pub fn may_pass(&self) -> bool {
+        matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW].contains(&&**text))
     }
 
     pub fn arity(command: &str) -> Error {

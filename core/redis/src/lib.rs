@@ -34,6 +34,7 @@ mod plan;
 mod reply;
 mod resends;
 mod resp;
+mod script_cache;
 mod session;
 
 pub use acl::{
@@ -45,6 +46,9 @@ pub use api::{
     SlowLogResponse, SlowRequest,
 };
 pub use commands::history::json::line as transaction_json;
+pub use commands::scripts::calls::evaluate_script;
 pub use reply::outcome::explain;
 pub use resends::{RefusalMarks, ResendDetector};
+pub use script_cache::ScriptCache;
 pub use session::Session;
+pub use tallyport_lua::{reset as reset_interpreter, set_cpu_clock};

@@ -2,6 +2,7 @@
 
 mod questions;
 pub mod read_phase;
+pub mod scripts;
 
 use tallyport_model::{
     Blob,

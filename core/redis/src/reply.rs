@@ -116,6 +116,8 @@ pub enum ReplyFormat {
         seed: u64,
     },
     SortedSet(Box<SortedSetReply>),
+    /// A reply in RESP3, such as that of a script which ran in its session.
+    Script(Blob),
 }
 
 #[cfg(test)]
@@ -146,6 +148,7 @@ impl ReplyFormat {
             ReplyFormat::Nil
             | ReplyFormat::Integer(_)
             | ReplyFormat::Time(_)
+            | ReplyFormat::Script(_)
             | ReplyFormat::Members(_) => 0,
             ReplyFormat::Values(count)
             | ReplyFormat::Total(count)
@@ -188,6 +191,7 @@ impl ReplyFormat {
             ReplyFormat::Type => replies.status(collections::type_name(integer(&outputs[0]))),
             ReplyFormat::FieldNames => list(pairs(&outputs[0]).map(|(name, _)| name), replies),
             ReplyFormat::FieldValues => list(pairs(&outputs[0]).map(|(_, value)| value), replies),
+            ReplyFormat::Script(reply) => replies.transcribe(reply),
             ReplyFormat::Nil => replies.nil(),
             ReplyFormat::Integer(integer) => replies.integer(*integer),
             ReplyFormat::Time(micros) => {

@@ -132,6 +132,9 @@ impl Session {
     /// Until it is told, a session supposes that there is one.
     pub fn set_slots(&mut self, slots: &SlotMap) {
         self.pipeline.set_slots(slots);
+        if !self.client.slots.is_clone_of(slots) {
+            self.client.slots = slots.clone();
+        }
     }
 
     /// Applies from the next call. The session ends if its user could no longer log in as it did.

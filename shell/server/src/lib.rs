@@ -61,6 +61,7 @@ pub fn run(config: &Config) -> Result<()> {
         "admin.hash is damaged; copy it again from where `tallyport certs` made it"
     );
     worker::watchdog::log_panics();
+    tallyport_redis::set_cpu_clock(system::thread_cpu_time);
     // Peers do not check the host, so only clients would notice a certificate for an old address.
     if config
         .security

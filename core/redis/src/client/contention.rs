@@ -5,21 +5,18 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, Instant,
+    Instant,
     request::Request,
     step::{Claimant, Op, Reservation, Step},
 };
 
-use crate::api::Moment;
+use crate::{api::Moment, plan::scripts::Place};
 
 /// A command reserves no more keys and fields than this.
 const MAX_PLACES: usize = 32;
 /// A lease begins with this and doubles with each try, so a silent command holds up a fast queue only
 /// briefly, and a slow one still gets through.
 const FIRST_LEASE: Duration = Duration::from_millis(25);
-
-/// A key, or one field of it.
-pub type Place = (Blob, Option<Blob>);
 
 #[derive(Default)]
 pub struct Contention {
@@ -50,12 +47,15 @@ impl Contention {
         self.note_changed(consulted);
     }
 
-    pub fn note_changed(&mut self, places: impl IntoIterator<Item = Place>) {
+    /// Returns whether any of them is to be reserved that was not before.
+    pub fn note_changed(&mut self, places: Vec<Place>) -> bool {
+        let before = self.places.len();
         for place in places {
             if self.places.len() < MAX_PLACES && !self.places.contains(&place) {
                 self.places.push(place);
             }
         }
+        self.places.len() > before
     }
 
     /// Puts its reservations before a request's steps. Its last request gives them up.

@@ -19,6 +19,7 @@ use crate::{
     plan::{Compile, Fingerprint, Plan},
     reply::{ReplyFormat, outcome::BLOCK_POSITIONS},
     resp::{Arguments, KeptArguments, Size},
+    script_cache::identity,
 };
 
 #[derive(Default)]
@@ -38,6 +39,8 @@ pub struct Block {
     pub has_write: bool,
     /// One of its commands lists all keys, and it has no ID, for which any node must give one reply.
     pub starts_listing: bool,
+    /// One of its commands runs or names a script.
+    pub has_script: bool,
     /// The watches, and then the commands.
     pub plan: Plan,
     pub reply_formats: Vec<ReplyFormat>,
@@ -50,6 +53,11 @@ pub struct Block {
     /// Of the commands alone: a client that reconnects to resend a block has lost its watches.
     fingerprint: Fingerprint,
     size: Size,
+}
+
+/// Whether the command of this name runs or names a script.
+pub fn is_scripting(name: &str) -> bool {
+    name == "script" || name.starts_with("eval")
 }
 
 /// A command whose steps and reply format are not yet known.
@@ -131,7 +139,13 @@ impl Block {
             }
             reply_format => self.reply_formats.push(reply_format?),
         }
-        if self.id.is_some() {
+        self.has_script |= is_scripting(name);
+        if self.id.is_some() && name.starts_with("eval") {
+            self.fingerprint.add(name.replace("sha", ""));
+            self.fingerprint.add((arguments.len() as u64).to_le_bytes());
+            self.fingerprint.add(identity(&arguments[0], name.contains("sha")));
+            arguments.skip(1).iter().for_each(|argument| self.fingerprint.add(argument));
+        } else if self.id.is_some() {
             self.fingerprint.add(name);
             // Without the count, an argument could pass for the name of the next command.
             self.fingerprint.add((arguments.len() as u64).to_le_bytes());
@@ -167,7 +181,8 @@ impl Block {
             fault: StepError { reason, position: 0 },
         };
         let only_reads = |step: &Step| {
-            !step.op.writes() && !matches!(step.op, Op::Watch { .. } | Op::Unchanged { .. })
+            !step.op.writes()
+                && !matches!(step.op, Op::Watch { .. } | Op::Unchanged { .. } | Op::Script(_))
         };
         let request = match self.idempotency_key(&reply_formats) {
             // Only the receipt can say whether an earlier copy committed, so even these must ask.

@@ -18,8 +18,12 @@ use crate::{
         contention::Contention,
         multi::{Block, Exec},
     },
-    error::{Error, NO_AGREED_TIME, Result},
-    plan::{Plan, read_phase::ReadPhase},
+    error::{Error, Result},
+    plan::{
+        Plan,
+        read_phase::ReadPhase,
+        scripts::{Purpose, Scripts},
+    },
     reply::{
         ReplyFormat,
         outcome::{BLOCK_POSITIONS, settled},
@@ -63,13 +67,15 @@ pub struct ReadModifyWrite {
     /// A command's number and its error, while it is checked that what led to it still holds.
     unproven_failure: Option<(usize, Error)>,
     contention: Contention,
+    /// Until the first read phase takes it.
+    scripts: Option<Box<Scripts>>,
     /// How it ends, while it gives up its places in queues.
     parting: Option<Compiled>,
 }
 
 impl ReadModifyWrite {
     /// It must first be resumed with the time.
-    pub fn new(block: Block) -> ReadModifyWrite {
+    pub fn new(block: Block, scripts: Option<Box<Scripts>>) -> ReadModifyWrite {
         ReadModifyWrite {
             block,
             plan: Plan::default(),
@@ -78,6 +84,7 @@ impl ReadModifyWrite {
             ending: None,
             unproven_failure: None,
             contention: Contention::default(),
+            scripts,
             parting: None,
         }
     }
@@ -86,12 +93,19 @@ impl ReadModifyWrite {
         if let Some(compiled) = self.parting.take() {
             return self.conclude(compiled);
         }
+        let purpose = self.plan.scripts().ok().and_then(|scripts| scripts.purpose.take());
         match (response, self.ending.take()) {
             (Response::Moment(moment), _) => {
                 self.contention.note_try(moment);
-                self.restart(moment)
+                self.restart(moment);
+                self.plan.scripts().into_iter().for_each(Scripts::restart);
+            }
+            (Response::Refused(line), _) => return Err(line.into()),
+            (Response::Answer(answer), _) if let Some(purpose) = purpose => {
+                self.tell_scripts(purpose, answer)?;
             }
             (Response::Answer(Answer::Outdated), _) => {
+                self.plan.scripts().into_iter().for_each(|scripts| scripts.run_here = true);
                 coverage::reached("a read-modify-write starts again");
                 return Ok(Next::AskTime(self));
             }
@@ -121,6 +135,33 @@ impl ReadModifyWrite {
         self.proceed()
     }
 
+    /// As [`ReadModifyWrite::resume`], for a command in the pipeline. Its first response is to the
+    /// request with which it was queued, or to one that stood for that.
+    pub fn resume_queued(mut self: Box<Self>, response: Response) -> Result<Next> {
+        match (self.plan.scripts().is_ok_and(|scripts| scripts.is_queuing), response) {
+            (true, Response::Answer(Answer::Snapshot { .. })) => {
+                self.resume(Response::Answer(Answer::Outdated))
+            }
+            (_, response) => self.resume(response),
+        }
+    }
+
+    /// If it has scripts, whether they are to run in the session.
+    pub fn scripts_run_here(&self) -> Option<bool> {
+        Some(self.plan.read_phase.as_ref()?.scripts.as_ref()?.run_here)
+    }
+
+    fn tell_scripts(&mut self, purpose: Purpose, answer: Answer) -> Result {
+        self.read_phase().rewind();
+        let scripts = self.plan.scripts()?;
+        scripts.tell(purpose, answer)?;
+        if self.contention.note_changed(std::mem::take(&mut scripts.changed)) {
+            coverage::reached("a script reserves what it has found changed");
+            scripts.snapshots.values_mut().for_each(|snapshot| snapshot.is_stale = true);
+        }
+        Ok(())
+    }
+
     pub fn memory(&self) -> usize {
         // The last request has taken what was read with it.
         let read_phase = self.plan.read_phase.as_ref().filter(|_| self.ending.is_none());
@@ -138,7 +179,10 @@ impl ReadModifyWrite {
     /// counts from then.
     pub fn compile_at(&mut self, moment: Moment) -> Option<(Request, Ending)> {
         self.restart(moment);
-        match self.compile() {
+        self.plan.scripts().into_iter().for_each(|scripts| scripts.is_queuing = true);
+        let compiled = self.compile();
+        self.plan.scripts().into_iter().for_each(|scripts| scripts.purpose = None);
+        match compiled {
             Ok(Exec::Ask(request, reply_formats)) => Some((request, self.ending(reply_formats))),
             _ => None,
         }
@@ -155,7 +199,9 @@ impl ReadModifyWrite {
 
     fn restart(&mut self, moment: Moment) {
         let draws_first = self.plan.draws_first();
-        let read_phase = Some(Box::new(ReadPhase::new(moment, self.block.open, draws_first)));
+        let mut read_phase = Box::new(ReadPhase::new(moment, self.block.open, draws_first));
+        read_phase.scripts = self.scripts.take().or_else(|| self.plan.read_phase.take()?.scripts);
+        let read_phase = Some(read_phase);
         (self.plan, self.done, self.copied) = (Plan { read_phase, ..Plan::default() }, 0, 0);
     }
 
@@ -164,7 +210,7 @@ impl ReadModifyWrite {
             Err((number, error)) => match self.read_phase().take_question() {
                 Some(question) => self.ask(question, None),
                 // This says nothing of the block, so it must not become its ID's outcome.
-                None if error == NO_AGREED_TIME.into() => Err(error),
+                None if error.may_pass() => Err(error),
                 None => self.fail_unless_outdated(number, error),
             },
             compiled => self.conclude(compiled),
@@ -199,9 +245,14 @@ impl ReadModifyWrite {
             let (before, number) = (self.plan.steps.len(), command.number);
             (self.copied, self.plan.position) = (command.place, BLOCK_POSITIONS + number as u32);
             let (key_bytes, drew_first) = (self.plan.key_bytes, self.plan.draws_first());
+            let ran_here = self.scripts_run_here();
             match (command.compile)(command.arguments.borrow(), &mut self.plan) {
                 Ok(reply_format) => self.block.reply_formats[number - 1] = reply_format,
-                Err(_) if self.plan.draws_first() != drew_first => {
+                Err(_)
+                    if self.plan.draws_first() != drew_first
+                        || self.scripts_run_here() != ran_here
+                            && self.plan.has_unexpanded_script() =>
+                {
                     let moment = self.read_phase().moment();
                     self.restart(moment);
                     continue;

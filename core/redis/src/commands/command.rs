@@ -52,6 +52,8 @@ pub enum Keys {
     Counted,
     /// The first argument, and as many after the second as that says.
     FirstAndCounted,
+    /// As many after the second argument as that says.
+    OfScript,
     /// Those that `TXN`'s clauses name.
     Clauses,
 }
@@ -62,6 +64,7 @@ impl Keys {
         let (first, count, step) = match self {
             Keys::None | Keys::Counted | Keys::Clauses => (0, 0, 1),
             Keys::First | Keys::FirstAndCounted => (0, 1, 1),
+            Keys::OfScript => (2, natural(&arguments[1]).unwrap_or(0) as usize, 1),
             Keys::Second => (1, 1, 1),
             Keys::FirstTwo => (0, 2, 1),
             Keys::All => (0, usize::MAX, 1),

@@ -66,13 +66,15 @@ fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
             &["write", "movablekeys"]
         }
         _ if keys == Keys::Counted => &["readonly", "movablekeys"],
+        Run::Read(_) if keys == Keys::OfScript => &["readonly", "noscript", "movablekeys"],
+        _ if keys == Keys::OfScript => &["noscript", "movablekeys"],
         Run::Read(_) => &["readonly"],
         Run::Write(_) => &["write"],
         Run::Alone(_) => &["no_multi"],
         Run::Constant(_) | Run::Control(_) => &["fast"],
     });
     let first_last_and_step = match keys {
-        Keys::None | Keys::Clauses | Keys::Counted => [0, 0, 0],
+        Keys::None | Keys::OfScript | Keys::Clauses | Keys::Counted => [0, 0, 0],
         Keys::Second => [2, 2, 1],
         Keys::FirstTwo => [1, 2, 1],
         Keys::First | Keys::FirstAndCounted => [1, 1, 1],
@@ -121,6 +123,7 @@ fn getkeys(
         Keys::FirstAndCounted => {
             arguments.first(1).iter().chain(counted(arguments.skip(1))?.0.iter()).collect()
         }
+        Keys::OfScript => super::scripts::split_keys(arguments)?.0.iter().collect(),
         Keys::All => arguments.iter().collect(),
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {

@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use super::{
     acl, async_requests, cluster,
     command::{Command, CommandTable, Family, Keys, Run::Alone},
-    connection, expiry, hashes, history, introspection, keys, scans, server, sets, slowlog,
-    snapshots, sorted_sets, strings, transactions,
+    connection, expiry, hashes, history, introspection, keys, scans, scripts, server, sets,
+    slowlog, snapshots, sorted_sets, strings, transactions,
 };
 
 pub static TABLE: LazyLock<CommandTable> = LazyLock::new(|| CommandTable::new(FAMILIES));
@@ -26,6 +26,7 @@ const FAMILIES: &[Family] = &[
     ("generic", keys::COMMANDS),
     ("generic", expiry::COMMANDS),
     ("generic", scans::COMMANDS),
+    ("scripting", scripts::COMMANDS),
     ("connection", connection::COMMANDS),
     ("cluster", cluster::COMMANDS),
     ("server", server::COMMANDS),

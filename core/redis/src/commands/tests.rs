@@ -83,7 +83,8 @@ fn examples_with_keywords() -> Vec<String> {
     for name in ["EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT"] {
         examples.extend(["NX", "XX GT", "LT"].map(|options| format!("{name} gt 5 {options}")));
     }
-    for name in ["FLUSHALL", "FLUSHDB"] {
+    examples.extend(["SCRIPT LOAD a()", "SCRIPT EXISTS load"].map(String::from));
+    for name in ["FLUSHALL", "FLUSHDB", "SCRIPT FLUSH"] {
         examples.extend(["ASYNC", "SYNC"].map(|mode| format!("{name} {mode}")));
     }
     examples.extend(ON_SORTED_SETS.map(String::from));

@@ -49,12 +49,13 @@ const UNWATCH: Command =
 
 fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
     let mut plan = Plan::default();
-    let Compiled { idempotency_key, needs_time } = txn_clauses::compile(arguments, &mut plan)?;
-    if needs_time {
+    let Compiled { idempotency_key, needs_time, has_script } =
+        txn_clauses::compile(arguments, &mut plan)?;
+    if needs_time || has_script {
         let compile: Compile =
             |words, plan| txn_clauses::compile(words, plan).map(|_| ReplyFormat::Ok);
         let mut block = Block::of_one(compile, arguments);
-        block.txn = Some(Box::new(idempotency_key));
+        (block.txn, block.has_script) = (Some(Box::new(idempotency_key)), has_script);
         return client.start_read_modify_write(block);
     }
     let steps = plan.steps;

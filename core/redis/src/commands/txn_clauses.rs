@@ -1,6 +1,6 @@
 //! `TXN`'s clauses. Each but a note becomes one step, in one pass that also takes the fingerprint.
 //!
-//! A clause's keyword fixes how many words follow it, so no value is ever mistaken for a keyword.
+//! A clause's keyword, or a count, fixes how many words follow it, so no value is ever mistaken for a keyword.
 
 use tallyport_model::{
     Blob,
@@ -14,6 +14,7 @@ use tallyport_model::{
 
 use super::{
     expiry::{self, Unit},
+    scripts::{Invocation, split_keys},
     sets,
 };
 use crate::{
@@ -21,7 +22,8 @@ use crate::{
     limits::{MAX_CLAUSES, MAX_NOTE_BYTES},
     plan::{Fingerprint, Plan, transaction_id},
     reply::outcome,
-    resp::{Arguments, is},
+    resp::{Arguments, is, natural},
+    script_cache::identity,
 };
 
 pub const SYNTAX: &str = "id (\
@@ -33,10 +35,11 @@ pub const SYNTAX: &str = "id (\
     ZIF key member (EXISTS | ABSENT | (EQ | NE | LT | LE | GT | GE) score) | \
     ZADD key score member | ZINCRBY key increment member | ZREM key member | ZSCORE key member | \
     (EXPIRE | EXPIREAT) key seconds | (PEXPIRE | PEXPIREAT) key milliseconds | PERSIST key | \
+    (EVAL script | EVALSHA sha) numkeys [key...] numargs [argument...] | \
     NOTE text)...";
 
 /// What a clause does, and whether it names a field or a member.
-const CLAUSES: [(&str, (Verb, bool)); 24] = [
+const CLAUSES: [(&str, (Verb, bool)); 26] = [
     ("IF", (Verb::If, false)),
     ("ADD", (Verb::Add, false)),
     ("SET", (Verb::Set, false)),
@@ -61,6 +64,8 @@ const CLAUSES: [(&str, (Verb, bool)); 24] = [
     ("PEXPIREAT", (Verb::Expire(expiry::PXAT), false)),
     ("PERSIST", (Verb::Persist, false)),
     ("NOTE", (Verb::Note, false)),
+    ("EVAL", (Verb::Eval { is_by_sha: false }, false)),
+    ("EVALSHA", (Verb::Eval { is_by_sha: true }, false)),
 ];
 
 const TESTS: [(&str, ReadTest); 8] = [
@@ -104,6 +109,7 @@ enum Verb {
     Expire(Unit),
     Persist,
     Note,
+    Eval { is_by_sha: bool },
 }
 
 /// What a `TXN` comes to, besides its steps.
@@ -111,6 +117,8 @@ pub struct Compiled {
     pub idempotency_key: IdempotencyKey,
     /// Whether its expiries are placeholders, so that it must be compiled again once the time is known.
     pub needs_time: bool,
+    /// A script too is compiled only then.
+    pub has_script: bool,
 }
 
 pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
@@ -121,6 +129,7 @@ pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
         fingerprint: Default::default(),
         memo: Blob::default(),
         needs_time: false,
+        has_script: false,
     };
     // Nearly every clause has three words or more, so this is nearly always the only allocation.
     plan.steps.reserve_exact(MAX_CLAUSES.min(arguments.len() / 3 + 1));
@@ -133,7 +142,7 @@ pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
         clause(&mut words, plan)?;
     }
     let idempotency_key = IdempotencyKey { id, fingerprint: words.fingerprint.0, memo: words.memo };
-    Ok(Compiled { idempotency_key, needs_time: words.needs_time })
+    Ok(Compiled { idempotency_key, needs_time: words.needs_time, has_script: words.has_script })
 }
 
 /// Finds the keys that the clauses name, without compiling them. It stops at a malformed clause.
@@ -142,13 +151,20 @@ pub fn find_keys<'a>(arguments: Arguments<'a>, keys: &mut Vec<&'a [u8]>) -> Opti
     while let Some(word) = arguments.get(place) {
         let &(_, (verb, on_field)) =
             CLAUSES.iter().find(|(name, _)| word.eq_ignore_ascii_case(name.as_bytes()))?;
+        if let Verb::Eval { .. } = verb {
+            let (declared, rest) = split_keys(arguments.skip(place + 1)).ok()?;
+            keys.extend(declared.iter());
+            place =
+                (arguments.len() - rest.len() + 1).checked_add(natural(rest.get(0)?)? as usize)?;
+            continue;
+        }
         let key = arguments.get(place + 1)?;
         if keys.last() != Some(&key) && !matches!(verb, Verb::Note) {
             keys.push(key);
         }
         place += 2 + usize::from(on_field);
         place += match verb {
-            Verb::Get | Verb::Delete | Verb::Persist | Verb::Note => 0,
+            Verb::Get | Verb::Delete | Verb::Persist | Verb::Note | Verb::Eval { .. } => 0,
             Verb::OnSet(_) | Verb::RemoveScore | Verb::GetScore => 0,
             Verb::Add | Verb::Set | Verb::SetScore | Verb::AddScore | Verb::Expire(_) => 1,
             // Every comparison's name has two letters, and the other tests take no operand.
@@ -162,6 +178,9 @@ pub fn find_keys<'a>(arguments: Arguments<'a>, keys: &mut Vec<&'a [u8]>) -> Opti
 
 fn clause(words: &mut Words, plan: &mut Plan) -> Result {
     let (verb, on_field) = words.keyword(&CLAUSES)?;
+    if let Verb::Eval { is_by_sha } = verb {
+        return words.script(is_by_sha, plan);
+    }
     let key = words.operand()?;
     let mut field = || if on_field { words.blob().map(Some) } else { Ok(None) };
     let only = Only::default();
@@ -195,6 +214,7 @@ fn clause(words: &mut Words, plan: &mut Plan) -> Result {
         Verb::Expire(unit) => expiry::change(words.lifetime(unit, plan)?, Conditions::default()),
         Verb::Persist => expiry::removal(),
         Verb::Note => return words.note(key),
+        Verb::Eval { .. } => unreachable!("it has no key of its own"),
     };
     plan.apply(key, op)
 }
@@ -206,6 +226,7 @@ struct Words<'a> {
     fingerprint: Fingerprint,
     memo: Blob,
     needs_time: bool,
+    has_script: bool,
 }
 
 impl<'a> Words<'a> {
@@ -222,7 +243,8 @@ impl<'a> Words<'a> {
             let (word, keywords) = (quote(word), keywords.join(", "));
             return Err(self.fault(&format!("syntax error: {word} is not one of {keywords}")));
         };
-        self.fingerprint.add(keyword);
+        // A resend may name its script in the other way.
+        self.fingerprint.add(keyword.trim_end_matches("SHA"));
         Ok(*meaning)
     }
 
@@ -252,6 +274,26 @@ impl<'a> Words<'a> {
         let lifetime = unit.lifetime("txn", self.integer()?, plan);
         self.needs_time |= lifetime == Err(Error::Deferred);
         if lifetime == Err(Error::Deferred) { Ok(Lifetime::Unchanged) } else { lifetime }
+    }
+
+    /// Until the time is known, a script only names its keys.
+    fn script(&mut self, is_by_sha: bool, plan: &mut Plan) -> Result {
+        let mut script = Invocation::parse(self.rest, is_by_sha)?;
+        let (rest, count) = (script.arguments, script.arguments.get(0).and_then(natural));
+        let count = count.filter(|&count| count < rest.len() as u64);
+        let count =
+            count.ok_or_else(|| self.fault("numargs is not a count of the words after it"))?;
+        script.arguments = rest.skip(1).first(count as usize);
+        let source = self.take()?;
+        self.fingerprint.add(identity(source, is_by_sha));
+        while self.rest.len() >= rest.len() - count as usize {
+            self.operand()?;
+        }
+        self.has_script = true;
+        match plan.read_phase {
+            Some(_) => script.compile(true, plan).map(drop),
+            None => script.declare(0, true, plan),
+        }
     }
 
     fn note(&mut self, text: &[u8]) -> Result {

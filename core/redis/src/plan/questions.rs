@@ -7,7 +7,10 @@ use tallyport_model::{
     step::{Op, Output, Reason, Step, UnixMillis, WriteOp},
 };
 
-use super::Plan;
+use super::{
+    Plan,
+    scripts::{Purpose, Scripts},
+};
 use crate::{
     api::Moment,
     error::{Error, Limit, NO_AGREED_TIME, Result},
@@ -48,25 +51,8 @@ impl Plan {
         let mut asking = Plan::default();
         reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
         let reads = asking.steps;
-        let keys: HashSet<_> = reads.iter().map(|step| &step.key).collect();
-        // A trial read makes a draw of its own, and nothing may rest on the transaction's being the same.
-        let pops = |op: &Op| matches!(op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Draw { .. }));
-        if let Some(read_phase) = &mut self.read_phase
-            && self.steps.iter().any(|step| pops(&step.op) && keys.contains(&step.key))
-        {
-            read_phase.draws_first = true;
-            return Err(Error::Deferred);
-        }
-        let answer = self.run_read_phase(|earlier| {
-            // A flush deletes keys that no step names.
-            let flush = earlier.iter().rposition(|it| it.op.writes() && is_on_all_keys(it));
-            let delete = |read: &Step| Step { op: Op::Delete { field: None }, ..read.clone() };
-            let flushed = reads.iter().filter(|_| flush.is_some()).map(delete);
-            let earlier = earlier[flush.map_or(0, |last| last + 1)..].iter();
-            let earlier = earlier.filter(|step| step.op.writes() && keys.contains(&step.key));
-            let replayed = flushed.chain(earlier.cloned()).map(|it| Step { answered: false, ..it });
-            Request::Read(replayed.chain(reads.iter().cloned()).collect())
-        })?;
+        let rehearsal = self.rehearsal(&reads)?;
+        let answer = self.run_read_phase(|| rehearsal)?;
         let Answer::Snapshot { at, outputs } = answer else { panic!("a read got {answer:?}") };
         for same in reads.chunk_by(|a, b| a.key == b.key) {
             self.apply(&same[0].key, Op::Unchanged { since: at })?;
@@ -83,6 +69,30 @@ impl Plan {
         Ok(outputs)
     }
 
+    /// The request for these reads, after those of the steps so far that they depend on.
+    pub fn rehearsal(&mut self, reads: &[Step]) -> Result<Request> {
+        let keys: HashSet<_> = reads.iter().map(|step| &step.key).collect();
+        // A trial read makes a draw of its own, and nothing may rest on the transaction's being the same.
+        let pops = |op: &Op| matches!(op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Draw { .. }));
+        if let Some(read_phase) = &mut self.read_phase
+            && self.steps.iter().any(|step| pops(&step.op) && keys.contains(&step.key))
+        {
+            read_phase.draws_first = true;
+            return Err(Error::Deferred);
+        }
+        let earlier = &self.steps;
+        // A flush deletes keys that no step names.
+        let flush = earlier.iter().rposition(|it| it.op.writes() && is_on_all_keys(it));
+        let delete = |read: &Step| Step { op: Op::Delete { field: None }, ..read.clone() };
+        let flushed = reads.iter().filter(|_| flush.is_some()).map(delete);
+        let earlier = earlier[flush.map_or(0, |last| last + 1)..].iter();
+        let sees_all = reads.iter().any(is_on_all_keys);
+        let earlier =
+            earlier.filter(|step| step.op.writes() && (sees_all || keys.contains(&step.key)));
+        let replayed = flushed.chain(earlier.cloned()).map(|it| Step { answered: false, ..it });
+        Ok(Request::Read(replayed.chain(reads.iter().cloned()).collect()))
+    }
+
     /// Reads one snapshot, for a command outside any block. Nothing depends on it afterwards, and a
     /// read that fails is the command's error.
     pub fn read<'a>(
@@ -91,7 +101,7 @@ impl Plan {
     ) -> Result<Vec<Output>> {
         let mut asking = Plan::default();
         reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
-        let answer = self.run_read_phase(|_| Request::Read(asking.steps))?;
+        let answer = self.run_read_phase(|| Request::Read(asking.steps))?;
         let Answer::Snapshot { outputs, .. } = answer else { panic!("a read got {answer:?}") };
         match reply::failure(&outputs) {
             Some(reason) => Err(ReplyFormat::Ok.error(reason)),
@@ -100,7 +110,7 @@ impl Plan {
     }
 
     pub fn key_scan(&mut self, scope: Scope) -> Result<KeyScan> {
-        match self.run_read_phase(|_| Request::KeyScan(scope))? {
+        match self.run_read_phase(|| Request::KeyScan(scope))? {
             Answer::KeyScan(key_scan) => Ok(key_scan),
             answer => panic!("a key scan got {answer:?}"),
         }
@@ -131,8 +141,36 @@ impl Plan {
         }
     }
 
-    fn run_read_phase(&mut self, question: impl FnOnce(&[Step]) -> Request) -> Result<Answer> {
-        self.read_phase.as_mut().ok_or(Error::Deferred)?.ask(|| question(&self.steps))
+    fn run_read_phase(&mut self, question: impl FnOnce() -> Request) -> Result<Answer> {
+        if self.has_unexpanded_script() {
+            self.run_scripts_here()?;
+        }
+        self.read_phase.as_mut().ok_or(Error::Deferred)?.ask(question)
+    }
+
+    pub fn scripts(&mut self) -> Result<&mut Scripts> {
+        self.read_phase.as_mut().and_then(|it| it.scripts.as_deref_mut()).ok_or(Error::Deferred)
+    }
+
+    /// Whether a script has been left to its leader, so that nobody here knows what it writes.
+    pub fn has_unexpanded_script(&self) -> bool {
+        self.steps.iter().any(|step| step.script().is_some())
+    }
+
+    /// From now on scripts run in the session. If an earlier one has not, the block is compiled again.
+    pub fn run_scripts_here(&mut self) -> Result {
+        let is_new = !std::mem::replace(&mut self.scripts()?.run_here, true);
+        if is_new && self.has_unexpanded_script() { Err(Error::Deferred) } else { Ok(()) }
+    }
+
+    /// Defers the command until this request has been answered.
+    pub fn ask_for_script(&mut self, request: Request, purpose: Purpose) -> Error {
+        if let Some(read_phase) = &mut self.read_phase {
+            read_phase.put_question(request);
+            read_phase.scripts.as_mut().expect("only a client's command asks").purpose =
+                Some(purpose);
+        }
+        Error::Deferred
     }
 }
 

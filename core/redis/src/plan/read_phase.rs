@@ -8,6 +8,7 @@
 
 use tallyport_model::request::{Answer, Request};
 
+use super::scripts::Scripts;
 use crate::{
     api::Moment,
     error::{Error, Result},
@@ -19,6 +20,8 @@ pub struct ReadPhase {
     /// Whether each `SPOP` draws its members by a read, and then removes exactly those. A trial read
     /// sets this when it meets one that has not, and the block is then compiled again.
     pub draws_first: bool,
+    /// Missing for a command that a script has called.
+    pub scripts: Option<Box<Scripts>>,
     /// What the current command has been told, and how much of that it has asked for on this run.
     answers: Vec<Answer>,
     asked: usize,
@@ -35,6 +38,7 @@ impl ReadPhase {
             moment,
             is_in_block,
             draws_first,
+            scripts: None,
             answers: Vec::new(),
             asked: 0,
             answer_bytes: 0,
@@ -64,7 +68,8 @@ impl ReadPhase {
 
     /// About the memory of what has been read: the answers, and the steps' names and values.
     pub fn memory(&self) -> usize {
-        self.answer_bytes + self.spent.0 + self.spent.1
+        let scripts = self.scripts.as_ref().map_or(0, |it| it.memory());
+        self.answer_bytes + self.spent.0 + self.spent.1 + scripts
     }
 
     /// The answer to the command's next question. If there is none yet, the question is kept.
@@ -75,6 +80,16 @@ impl ReadPhase {
             self.question = Some(question());
         }
         answer.ok_or(Error::Deferred)
+    }
+
+    /// Keeps a question whose answer is not for [`ReadPhase::tell`].
+    pub fn put_question(&mut self, question: Request) {
+        self.question = Some(question);
+    }
+
+    /// The command is about to run again.
+    pub fn rewind(&mut self) {
+        (self.asked, self.spent.1) = (0, 0);
     }
 
     pub fn tell(&mut self, answer: Answer) {
@@ -88,7 +103,7 @@ impl ReadPhase {
             _ => 0,
         };
         self.answers.push(answer);
-        (self.asked, self.spent.1) = (0, 0);
+        self.rewind();
     }
 
     pub fn next_command(&mut self) {

@@ -14,6 +14,10 @@ pub struct Arguments<'a> {
 }
 
 impl<'a> Arguments<'a> {
+    pub fn new(bytes: &'a [u8], spans: &'a [Range<usize>]) -> Arguments<'a> {
+        Arguments { bytes, spans }
+    }
+
     pub fn len(self) -> usize {
         self.spans.len()
     }

@@ -6,12 +6,13 @@
 //! plain and none waits for another. A reply that is ready early is held until those before it have
 //! been written.
 //!
-//! Only a command that is one request, on keys that it names, is queued here. The session runs any
+//! Only a command that is one request, on keys that it names, is queued here, and so is a [script](scripts). The session runs any
 //! other once the pipeline is empty. A command that depends on the time, as `SET ... EX` does, is
 //! compiled again when it starts, so that its wait here does not shorten a key's life.
 
 mod batch;
 mod key_order;
+mod scripts;
 mod verify;
 
 use std::{
@@ -89,6 +90,8 @@ struct Entry {
     later_replies: Vec<u8>,
     is_plain: bool,
     must_go_alone: bool,
+    /// Whether its [scripts] have begun to run in the session.
+    is_in_session: bool,
     has_failed: bool,
     /// How many unanswered commands it waits for because of a key, and which wait for it.
     blockers: u32,
@@ -167,6 +170,7 @@ impl Pipeline {
     /// Attaches its read-modify-write to the command that was queued last.
     pub fn attach_read_modify_write(&mut self, read_modify_write: Box<ReadModifyWrite>) {
         let entry = self.entries.back_mut().expect("a command has just been queued");
+        entry.must_go_alone |= read_modify_write.scripts_run_here() == Some(true);
         let bytes = size_of::<ReadModifyWrite>() + read_modify_write.memory();
         (entry.read_modify_write, entry.bytes) = (Some(read_modify_write), entry.bytes + bytes);
         self.request_bytes += bytes;
@@ -200,6 +204,9 @@ impl Pipeline {
 
     pub fn finish_single(&mut self, client: &mut Client, sequence: Sequence, response: Response) {
         self.in_flight -= 1;
+        let Some(response) = self.continue_scripts(client, sequence, response) else {
+            return self.ready.push(Reverse(sequence));
+        };
         if let Some(bytes) = self.answer(client, sequence, response) {
             client.async_requests.note_reply(bytes);
         }
@@ -246,6 +253,9 @@ impl Pipeline {
     fn start_alone(&mut self, sequence: Sequence, client: &mut Client) -> Request {
         self.note_start(sequence, client);
         self.update_time(sequence);
+        if let Some(request) = self.start_scripts(sequence) {
+            return request;
+        }
         self.drop_read_modify_write(sequence);
         self.entry(sequence).request.take().expect("a command goes alone only once")
     }
@@ -254,8 +264,9 @@ impl Pipeline {
     fn update_time(&mut self, sequence: Sequence) {
         let Some(moment) = self.moment else { return };
         let entry = self.entry(sequence);
-        if let Some((request, ending)) =
-            entry.read_modify_write.as_mut().and_then(|it| it.recompile_at(moment))
+        if !entry.is_in_session
+            && let Some((request, ending)) =
+                entry.read_modify_write.as_mut().and_then(|it| it.recompile_at(moment))
         {
             coverage::reached("a queued command is compiled again with a later time");
             (entry.request, entry.awaited) = (Some(request), Some(ending.into()));
@@ -338,6 +349,7 @@ fn id_and_steps(request: &Request) -> (Option<&Blob>, &[Step]) {
         }
         Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), &[]),
         Request::Outcome { id } | Request::Peek { id } => (Some(id), &[]),
+        Request::KeyScan(_) | Request::ScriptTime { .. } => (None, &[]),
         other => unreachable!("{other:?} is never queued"),
     }
 }

@@ -139,6 +139,7 @@ impl PolicyStore {
             provisional,
             require_ids: self.require_ids,
             compiled: Default::default(),
+            scripts: Default::default(),
         })
     }
 }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Op, Output, Reason, Step, StepError, UnixMillis};
-use crate::{Blob, Timestamp, users::User};
+use crate::{Blob, Timestamp, key_scan::Scope, users::User};
 
-/// The most work that the scripts of one request may do. A unit is about one operator.
+/// The most work that the scripts of one request may do. A unit takes about 5 ns.
 pub const MAX_SCRIPT_WORK: u64 = 500_000;
 /// A run that does more than this is *long*, and a thread leaves time between such runs.
 pub const SHORT_SCRIPT_WORK: u64 = MAX_SCRIPT_WORK / 16;
@@ -177,8 +177,12 @@ pub enum ScriptEnd {
     OutOfWork(Blob),
     /// It needs an output that is not known yet.
     Waiting,
-    /// It has called a command that lists the keys of all shards.
-    Listing,
+    /// It has used too much CPU time, which may not happen again.
+    TooSlow,
+    /// It needs this scan of the keys of all shards.
+    Listing(Scope),
+    /// It needs the [time](Script::agreed), and was not told it.
+    NeedsTime,
 }
 
 /// A place in the queue for a key, or for one field, of a command that has found it changed.

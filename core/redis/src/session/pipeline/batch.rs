@@ -230,6 +230,10 @@ impl Pipeline {
     pub fn finish_batch(&mut self, client: &mut Client, mut response: Response) {
         let (count, is_write) =
             (std::mem::take(&mut self.batching.in_flight), self.batching.is_write);
+        if count == 1 {
+            let Some(last) = self.continue_scripts(client, self.plain[0], response) else { return };
+            response = last;
+        }
         let (is_unavailable, is_overloaded) = (
             response == Response::Answer(Answer::Unavailable),
             response == Response::Answer(Answer::Overloaded),
@@ -286,6 +290,7 @@ impl Pipeline {
     fn update_failing_keys(&mut self, response: &Response) -> bool {
         let is_own_failure = match response {
             Response::Answer(Answer::Final(Outcome::Aborted(it))) => it.reason != Reason::Watch,
+            Response::Answer(Answer::Final(Outcome::Stopped(_))) => true,
             // Its batch was split although no shard is lost, so its key is held by a stuck intent.
             Response::Answer(Answer::Unavailable) => self.entry(self.plain[0]).must_go_alone,
             _ => false,
@@ -509,7 +514,10 @@ fn may_succeed_apart(response: &Response, is_write: bool) -> bool {
         Response::Answer(Answer::Overloaded) => is_write,
         Response::Answer(answer) => matches!(
             answer,
-            Answer::Snapshot { .. } | Answer::Final(Outcome::Aborted(_)) | Answer::DiskFull
+            Answer::Snapshot { .. }
+                | Answer::Final(Outcome::Aborted(_) | Outcome::Stopped(_))
+                | Answer::DiskFull
+                | Answer::Outdated
         ),
         _ => true,
     }

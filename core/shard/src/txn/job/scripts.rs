@@ -150,7 +150,8 @@ impl Leader {
                 if is_elsewhere || is_costly { None } else { trial.run(step, cache) }
             };
             let expansion = evaluator(script, step.position, &mut work_left, &mut try_step);
-            is_elsewhere |= expansion.end == ScriptEnd::Listing;
+            is_elsewhere |= matches!(expansion.end, ScriptEnd::Listing(_) | ScriptEnd::NeedsTime);
+            is_costly |= expansion.end == ScriptEnd::TooSlow;
             if is_elsewhere || is_costly {
                 break;
             }
@@ -165,11 +166,11 @@ impl Leader {
             let ending = |op: ScriptOp| Step { key: step.key.clone(), op: op.into(), ..*step };
             match expansion.end {
                 ScriptEnd::Reply(reply) => steps.push(ending(ScriptOp::Reply(reply))),
-                ScriptEnd::Waiting | ScriptEnd::Listing => is_complete = false,
                 ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) => {
                     steps.push(ending(ScriptOp::Stop(text)));
                     break;
                 }
+                _ => is_complete = false,
             }
         }
         let work = most_work - work_left + work_of(trial.cost());

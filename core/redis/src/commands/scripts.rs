@@ -1,0 +1,161 @@
+//! `EVAL`, its kin, and `SCRIPT`.
+//!
+//! A script whose declared keys are on one shard is a step that the shard's leader runs. Any other, and
+//! one that turns out to need more than that shard, [runs in its session](in_session). Either way
+//! [`calls`] turns its commands into steps. The [`library`] keeps scripts by their SHA.
+
+pub mod calls;
+mod in_session;
+pub mod library;
+
+use tallyport_model::{
+    Blob,
+    step::{Script, ScriptOp, Writes},
+};
+
+use super::command::{
+    Command, Keys,
+    Run::{Constant, Read, Write},
+    subcommand,
+};
+use crate::{
+    error::{Error, Limit, NO_SCRIPT, Result},
+    limits::MAX_KEY_BYTES,
+    plan::Plan,
+    reply::ReplyFormat,
+    resp::{Arguments, Replies, integer, is},
+    script_cache::{Sha, parse_sha, sha_of},
+};
+
+const BY_TEXT: &str = "script numkeys [key...] [argument...]";
+const BY_SHA: &str = "sha numkeys [key...] [argument...]";
+
+pub const COMMANDS: &[Command] = &[
+    Command::new("eval", -3, Keys::OfScript, Write(eval::<false, true>))
+        .doc(BY_TEXT, "Runs a Lua script as one transaction."),
+    Command::new("evalsha", -3, Keys::OfScript, Write(eval::<true, true>))
+        .doc(BY_SHA, "Runs a script that has been loaded."),
+    Command::new("eval_ro", -3, Keys::OfScript, Read(eval::<false, false>))
+        .doc(BY_TEXT, "Runs a script that may not write."),
+    Command::new("evalsha_ro", -3, Keys::OfScript, Read(eval::<true, false>))
+        .doc(BY_SHA, "Runs a loaded script that may not write."),
+    Command::new("script", -2, Keys::None, Constant(script)).doc(
+        "(LOAD script | EXISTS sha... | FLUSH [ASYNC | SYNC])",
+        "Loads, finds or forgets the cluster's scripts.",
+    ),
+];
+
+/// A script with its keys and arguments, as a client has sent them.
+pub struct Invocation<'a> {
+    source: Source,
+    keys: Arguments<'a>,
+    pub arguments: Arguments<'a>,
+}
+
+enum Source {
+    Text(Blob),
+    /// Nothing, if what was sent is no SHA.
+    Sha(Option<Sha>),
+}
+
+/// The keys after a script and `numkeys`, and what follows them.
+pub fn split_keys(words: Arguments) -> Result<(Arguments, Arguments)> {
+    let count = integer(words.get(1).unwrap_or_default())?;
+    let count = usize::try_from(count).map_err(|_| "ERR Number of keys can't be negative")?;
+    if count > words.len() - 2 {
+        return Err("ERR Number of keys can't be greater than number of args".into());
+    }
+    Ok((words.skip(2).first(count), words.skip(2 + count)))
+}
+
+impl<'a> Invocation<'a> {
+    /// Checks all that can be checked before an ID is at stake.
+    pub fn parse(words: Arguments<'a>, is_by_sha: bool) -> Result<Invocation<'a>> {
+        let (keys, arguments) = split_keys(words)?;
+        if keys.iter().any(|key| key.len() > MAX_KEY_BYTES) {
+            return Err(Limit::Key.into());
+        }
+        if is_by_sha {
+            return Ok(Invocation { source: Source::Sha(parse_sha(&words[0])), keys, arguments });
+        }
+        let text = Blob::new(&words[0]);
+        tallyport_lua::compile(&text)?;
+        Ok(Invocation { source: Source::Text(text), keys, arguments })
+    }
+
+    pub fn compile(&self, may_write: bool, plan: &mut Plan) -> Result<ReplyFormat> {
+        let (moment, seed, is_in_block) = (plan.moment()?, plan.seed()?, plan.is_in_block());
+        let source = match &self.source {
+            Source::Text(text) => library::remember(text, plan).map(|()| text.clone())?,
+            Source::Sha(sha) => library::find(&sha.ok_or(NO_SCRIPT)?, plan)?.ok_or(NO_SCRIPT)?,
+        };
+        let may_write = may_write && !tallyport_lua::forbids_writes(&source);
+        let setting = &plan.scripts()?.setting;
+        let script = Script {
+            source,
+            keys: self.keys.iter().map(Blob::new).collect(),
+            arguments: self.arguments.iter().map(Blob::new).collect(),
+            wall: moment.wall,
+            agreed: moment.agreed,
+            seed,
+            writes: if may_write { setting.writes } else { Writes::ReadOnly },
+            is_in_block: is_in_block || setting.is_txn,
+            user: setting.user.clone(),
+        };
+        let mut shards = self.keys.iter().map(|key| setting.slots.owner_of_key(key));
+        if shards.next().is_none_or(|first| shards.any(|other| other != first)) {
+            plan.run_scripts_here()?;
+        }
+        let scripts = plan.scripts()?;
+        if scripts.run_here && !scripts.is_queuing {
+            return in_session::run(&script, plan);
+        }
+        let may_write = script.writes == Writes::Allowed;
+        plan.ask(self.keys.get(0).ok_or(Error::Deferred)?, ScriptOp::Run(script).into())?;
+        self.declare(1, may_write, plan).map(|()| ReplyFormat::Value)
+    }
+
+    /// Names its keys from this one on.
+    pub fn declare(&self, first: usize, may_write: bool, plan: &mut Plan) -> Result {
+        let mut keys = self.keys.iter().skip(first);
+        keys.try_for_each(|key| plan.apply(key, ScriptOp::Declare { may_write }.into()))
+    }
+}
+
+fn eval<const IS_BY_SHA: bool, const MAY_WRITE: bool>(
+    words: Arguments,
+    plan: &mut Plan,
+) -> Result<ReplyFormat> {
+    Invocation::parse(words, IS_BY_SHA)?.compile(MAY_WRITE, plan)
+}
+
+fn script(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    let (name, arguments) = subcommand(arguments);
+    match (&*name, arguments.len()) {
+        (b"load", 1) => {
+            let source = Blob::new(&arguments[0]);
+            tallyport_lua::compile(&source)?;
+            library::load(&source, plan)?;
+            Ok(ReplyFormat::Echo(Blob::new(&sha_of(&source))))
+        }
+        (b"exists", 1..) => {
+            let mut reply = Replies::default();
+            reply.array(arguments.len());
+            for word in arguments.iter() {
+                let found = parse_sha(word).map(|sha| library::find(&sha, plan)).transpose()?;
+                reply.integer(found.flatten().is_some().into());
+            }
+            Ok(ReplyFormat::Script(reply.unsent().into()))
+        }
+        (b"flush", ..=1) if arguments.iter().all(|mode| is(mode, "ASYNC") || is(mode, "SYNC")) => {
+            library::flush(plan).map(|()| ReplyFormat::Ok)
+        }
+        (b"flush", _) => Err("ERR SCRIPT FLUSH only support SYNC|ASYNC option".into()),
+        // Every script ends by itself within milliseconds.
+        (b"kill", 0) => Err("NOTBUSY No scripts in execution right now.".into()),
+        (b"load" | b"exists" | b"kill", _) => {
+            Err(Error::arity(&format!("script|{}", name.escape_ascii())))
+        }
+        _ => Err(Error::unknown_subcommand("SCRIPT", &name)),
+    }
+}

@@ -1,0 +1,275 @@
+//! Runs a script, and turns each command that it calls into steps. Leaders and sessions both use this.
+
+use tallyport_lua::{Call, Commands, Failure, Halt, Input, MAX_MEMORY_BYTES};
+use tallyport_model::{
+    Instant, Timestamp,
+    key_scan::{KeyScan, Scope},
+    request::{Answer, Request},
+    step::{
+        Expansion, Op, Output, ReadOp, Reason, Script, ScriptEnd, ScriptOp, Step, TryStep, Writes,
+        weigh,
+    },
+};
+
+use crate::{
+    acl::Rights,
+    api::Moment,
+    commands::{
+        command::{Keys, Run},
+        table::TABLE,
+    },
+    error::{Error, Limit, NO_AGREED_TIME, NO_ID, Result},
+    limits::MAX_VALUE_BYTES,
+    plan::{Compile, Plan, read_phase::ReadPhase},
+    reply::{self, ReplyFormat},
+    resp::{Arguments, Protocol, Replies},
+};
+
+/// What a command costs its script. A step is tried, and then planned, locked, run and logged.
+const WORK_PER_CALL: usize = 60;
+const WORK_PER_STEP: usize = 60;
+const BYTES_PER_UNIT: usize = 16;
+
+/// The [`Evaluator`](tallyport_model::step::Evaluator) for a shard's leader.
+pub fn evaluate_script(
+    script: &Script,
+    position: u32,
+    work: &mut u64,
+    try_step: &mut TryStep,
+) -> Expansion {
+    expand(script, position, work, try_step, &[])
+}
+
+/// The same with the scans of keys that have been made so far. A step whose output the script is waiting
+/// for is left answered, and the caller must give each [`Op::Unchanged`] its timestamp.
+pub fn expand(
+    script: &Script,
+    position: u32,
+    work: &mut u64,
+    try_step: &mut TryStep,
+    key_scans: &[(Scope, KeyScan)],
+) -> Expansion {
+    let rights = script.user.as_deref().map(|(name, user)| Rights::of(name, user));
+    let (steps, end) = (Vec::with_capacity(16), None);
+    let mut calls =
+        Calls { script, position, try_step, key_scans, rights, steps, end, count: 0, work: 0 };
+    let input = Input { keys: &script.keys, arguments: &script.arguments, seed: script.seed };
+    let end = match tallyport_lua::run(&script.source, &input, work, &mut calls) {
+        Ok(reply) => match reply.strip_prefix(b"-").filter(|_| script.is_in_block) {
+            Some(error) => ScriptEnd::Error(tallyport_lua::error_text(error.trim_ascii_end()).as_str().into()),
+            None => ScriptEnd::Reply(reply[..].into()),
+        },
+        Err(Failure::Error { text, line }) => {
+            let sha = tallyport_lua::sha1_hex(&script.source);
+            ScriptEnd::Error(format!("{text} script: {sha}, on @user_script:{line}.").as_str().into())
+        }
+        Err(Failure::Halt(Halt::Work)) => ScriptEnd::OutOfWork(
+            "ERR script did too much work, and had no effect: the limit is about 50,000 turns of a \
+             loop or 2,000 commands"
+                .into(),
+        ),
+        Err(Failure::Halt(Halt::Memory)) => {
+            let most = MAX_MEMORY_BYTES >> 20;
+            let text = format!("ERR script used too much memory, and had no effect: the limit is {most} MiB");
+            ScriptEnd::Error(text.as_str().into())
+        }
+        Err(Failure::Halt(Halt::Time)) => ScriptEnd::TooSlow,
+        Err(Failure::Halt(Halt::Call)) => calls.end.expect("a call that ends the run says why"),
+    };
+    Expansion { steps: calls.steps, end }
+}
+
+struct Calls<'a, 'b> {
+    script: &'a Script,
+    position: u32,
+    try_step: &'a mut TryStep<'b>,
+    key_scans: &'a [(Scope, KeyScan)],
+    rights: Option<Rights>,
+    steps: Vec<Step>,
+    /// Set by a call that the script cannot go on from.
+    end: Option<ScriptEnd>,
+    count: u64,
+    /// What the latest call has cost.
+    work: usize,
+}
+
+impl Commands for Calls<'_, '_> {
+    fn call(&mut self, call: Call) -> Option<(Vec<u8>, u64)> {
+        (self.count, self.work) = (self.count + 1, WORK_PER_CALL);
+        let mut replies = Replies::default();
+        replies.protocol = if call.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        match self.run(&call, &mut replies) {
+            Ok(()) => {}
+            Err(Error::Deferred) => return None,
+            Err(error) => replies.error(error),
+        }
+        Some((replies.take_unsent(), self.work as u64))
+    }
+}
+
+impl Calls<'_, '_> {
+    /// [`Error::Deferred`] means that the run has [ended](Calls::end).
+    fn run(&mut self, call: &Call, replies: &mut Replies) -> Result {
+        let words = Arguments::new(call.bytes, call.spans);
+        let (compile, keys, is_write) = self.resolve(words)?;
+        let (reply_format, steps) = self.compile(compile, keys, words.skip(1))?;
+        let is_blind = call.is_blind && is_write;
+        let Some(outputs) =
+            self.take(steps, is_blind, |reason| Some(reply_format.error(reason)))?
+        else {
+            return Ok(());
+        };
+        if let (ReplyFormat::Lcs(_), [a, b]) = (&reply_format, &outputs[..]) {
+            self.work += a.size() * b.size() / 2;
+        }
+        if self.work as u64 <= call.work_left {
+            reply_format.reply(&outputs, replies);
+        }
+        Ok(())
+    }
+
+    fn stop(&mut self, end: ScriptEnd) -> Error {
+        self.end = Some(end);
+        Error::Deferred
+    }
+
+    /// The command that these words name, if this script may call it, and whether it is a write.
+    fn resolve(&self, words: Arguments) -> Result<(Compile, Keys, bool)> {
+        TABLE.find(&words[0]).ok_or("ERR Unknown Redis command called from script")?;
+        let command = TABLE
+            .resolve(words)
+            .map_err(|_| "ERR Wrong number of args calling Redis command from script")?;
+        if words.iter().any(|word| word.len() > MAX_VALUE_BYTES) {
+            return Err(Limit::Value.into());
+        }
+        let is_allowed = !matches!(command.name, "script" | "flushall" | "flushdb");
+        match (command.run, self.script.writes) {
+            (Run::Read(compile) | Run::Constant(compile), _) if is_allowed => {
+                Ok((compile, command.keys, false))
+            }
+            (Run::Write(compile), Writes::Allowed) if is_allowed => {
+                Ok((compile, command.keys, true))
+            }
+            (Run::Write(_), Writes::ReadOnly) => {
+                Err("ERR Write commands are not allowed from read-only scripts.".into())
+            }
+            (Run::Write(_), Writes::NeedId) => Err(NO_ID.into()),
+            _ => Err("ERR This Redis command is not allowed from script".into()),
+        }
+    }
+
+    /// Compiles a command. Whatever it must read first counts as read by the script.
+    fn compile(
+        &mut self,
+        compile: Compile,
+        keys: Keys,
+        arguments: Arguments,
+    ) -> Result<(ReplyFormat, Vec<Step>)> {
+        let Script { wall, agreed, seed, .. } = *self.script;
+        let moment = Moment { now: Instant(self.count), wall, agreed, serial: seed };
+        let read_phase = Some(Box::new(ReadPhase::new(moment, true, true)));
+        let mut plan = Plan { position: self.position, read_phase, ..Plan::default() };
+        // A listing must know of the keys that the script has written.
+        if keys == Keys::None && !self.key_scans.is_empty() {
+            self.work += self.steps.len();
+            plan.steps.extend(self.steps.iter().filter(|step| step.op.writes()).cloned());
+        }
+        let earlier = plan.steps.len();
+        loop {
+            match compile(arguments, &mut plan) {
+                Ok(reply_format) => {
+                    plan.steps.drain(..earlier);
+                    plan.steps.retain(|step| !matches!(step.op, Op::Unchanged { .. }));
+                    return Ok((reply_format, plan.steps));
+                }
+                Err(Error::Deferred) => plan.steps.truncate(earlier),
+                Err(error) if error == NO_AGREED_TIME.into() => {
+                    return Err(self.stop(ScriptEnd::NeedsTime));
+                }
+                Err(error) => return Err(error),
+            }
+            let read_phase = plan.read_phase.as_mut().expect("it was made above");
+            let question = read_phase.take_question().expect("a command is deferred by a question");
+            read_phase.tell(self.answer(question)?);
+        }
+    }
+
+    fn answer(&mut self, question: Request) -> Result<Answer> {
+        match question {
+            Request::Read(mut steps) => {
+                // The others rehearse earlier writes, which have been tried already.
+                steps.retain(|step| step.answered);
+                let outputs = self.take(steps, false, |_| None)?.unwrap_or_default();
+                Ok(Answer::Snapshot { at: Timestamp(0), outputs })
+            }
+            Request::KeyScan(scope) => {
+                match self.key_scans.iter().find(|(known, _)| *known == scope) {
+                    Some((_, found)) => {
+                        self.work += 4 * found.names.len();
+                        Ok(Answer::KeyScan(found.clone()))
+                    }
+                    None => Err(self.stop(ScriptEnd::Listing(scope))),
+                }
+            }
+            other => unreachable!("no command that a script may call asks for {other:?}"),
+        }
+    }
+
+    /// Tries a command's steps and adds them to the script's. Returns the outputs of the answered ones,
+    /// unless the call is blind. `error_for` says what a step's failure means, if it ends the command.
+    fn take(
+        &mut self,
+        steps: Vec<Step>,
+        is_blind: bool,
+        error_for: impl Fn(Reason) -> Option<Error>,
+    ) -> Result<Option<Vec<Output>>> {
+        self.work += steps.len() * WORK_PER_STEP + weigh(&steps) / BYTES_PER_UNIT;
+        if let Some(rights) = &self.rights {
+            steps.iter().try_for_each(|step| rights.may_take(step))?;
+        }
+        let (mut outputs, mut has_written, mut is_waiting) = (Vec::new(), false, false);
+        for step in steps {
+            let output = (self.try_step)(&step);
+            self.work += output.as_ref().map_or(0, Output::size) / BYTES_PER_UNIT;
+            let (answered, writes) = (step.answered, step.op.writes());
+            let cannot_fail =
+                matches!(step.op, Op::Set { field: None, .. } | Op::Delete { field: None });
+            let is_seen = !is_blind && (answered || !cannot_fail);
+            is_waiting |= is_seen && output.is_none();
+            self.record(step, output.as_ref(), is_seen);
+            match reply::failure(output.as_slice()).and_then(&error_for).filter(|_| !is_waiting) {
+                // Half of a command must not stay, so no script can catch this.
+                Some(error) if has_written => {
+                    return Err(self.stop(ScriptEnd::Error(error.into_text().as_bytes().into())));
+                }
+                Some(error) => return Err(error),
+                None => has_written |= writes,
+            }
+            outputs.extend(output.filter(|_| answered));
+        }
+        if is_waiting {
+            Err(self.stop(ScriptEnd::Waiting))
+        } else {
+            Ok((!is_blind).then_some(outputs))
+        }
+    }
+
+    /// Adds a step, with whatever makes the transaction depend on what the script has seen of it.
+    fn record(&mut self, step: Step, output: Option<&Output>, is_seen: bool) {
+        let on_key =
+            |op| Step { key: step.key.clone(), op, position: step.position, answered: false };
+        let is_random = matches!(step.op, Op::ReadOp(ReadOp::Sample { .. }));
+        match output {
+            // A failure would fail the transaction, and a draw depends on the other steps of its request.
+            Some(output) if is_random || matches!(output, Output::Failed(_)) => {
+                self.steps.push(on_key(Op::Unchanged { since: Timestamp(0) }));
+            }
+            Some(output) if is_seen => {
+                let (field, output) = (step.op.field().cloned(), output.clone());
+                let check = on_key(ScriptOp::Returned { field, output }.into());
+                self.steps.extend([Step { answered: false, ..step }, check]);
+            }
+            _ => self.steps.push(Step { answered: is_seen, ..step }),
+        }
+    }
+}

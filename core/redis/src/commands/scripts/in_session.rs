@@ -1,0 +1,99 @@
+//! Running a script in its session, on a [snapshot](crate::plan::scripts::Snapshot) of any shards.
+//!
+//! Its steps then go as one transaction, each with a check that it still gives what the script saw. So
+//! the script conflicts only with a write that would have changed a reply that it looked at.
+
+use tallyport_model::{
+    Blob, HashSet, coverage,
+    request::Request,
+    step::{
+        Expansion, MAX_SCRIPT_WORK, Op, SHORT_SCRIPT_WORK, Script, ScriptEnd, ScriptOp, Step, weigh,
+    },
+};
+
+use super::calls;
+use crate::{
+    error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW},
+    plan::{Plan, scripts::Purpose},
+    reply::ReplyFormat,
+};
+
+pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
+    let position = plan.position;
+    let scripts = plan.scripts()?;
+    if scripts.allowance > SHORT_SCRIPT_WORK && !scripts.has_time {
+        return Err(ask_for_time(scripts.allowance, plan));
+    }
+    coverage::reached("a script runs in its session");
+    let spent = scripts.snapshots.range(..position).map(|(_, earlier)| earlier.work).sum();
+    let (allowance, snapshot) = (scripts.allowance, scripts.snapshots.entry(position).or_default());
+    let (mut work_left, mut replay) = (allowance.saturating_sub(spent), snapshot.replay());
+    let try_step = &mut |step: &Step| replay.try_step(step);
+    let Expansion { mut steps, end } =
+        calls::expand(script, position, &mut work_left, try_step, &snapshot.key_scans);
+    let tried = replay.steps;
+
+    let seen = steps.iter().filter(|step| step.answered || step.validates());
+    snapshot.seen = seen.map(|step| (step.key.clone(), step.op.field().cloned())).collect();
+    snapshot.work = allowance.saturating_sub(spent) - work_left;
+    match end {
+        ScriptEnd::Listing(scope) => {
+            Err(plan.ask_for_script(Request::KeyScan(scope), Purpose::KeyScan(position, scope)))
+        }
+        _ if snapshot.is_stale && !snapshot.seen.is_empty() => read(tried, plan),
+        ScriptEnd::Waiting => read(tried, plan),
+        ScriptEnd::OutOfWork(_) | ScriptEnd::TooSlow if allowance < MAX_SCRIPT_WORK => {
+            scripts.allowance = MAX_SCRIPT_WORK.min(4 * allowance);
+            Err(ask_for_time(scripts.allowance, plan))
+        }
+        ScriptEnd::NeedsTime => Err(NO_AGREED_TIME.into()),
+        ScriptEnd::TooSlow => Err(SCRIPT_TOO_SLOW.into()),
+        ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) if script.is_in_block => {
+            end_with(ScriptOp::Stop(text), script, plan)
+        }
+        ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) => {
+            Err(String::from_utf8_lossy(&text).into_owned().into())
+        }
+        ScriptEnd::Reply(reply) => {
+            for step in &mut steps {
+                if let Op::Unchanged { since } = &mut step.op {
+                    *since = snapshot.at;
+                }
+            }
+            let (is_txn, is_pinned) = (scripts.setting.is_txn, scripts.setting.is_pinned);
+            // Alone, a script that writes nothing took effect when it read.
+            if script.is_in_block && !is_pinned || steps.iter().any(|step| step.op.writes()) {
+                plan.afford(steps.len(), weigh(&steps) + reply.len())?;
+                plan.steps.append(&mut steps);
+            }
+            if is_txn {
+                end_with(ScriptOp::Reply(reply), script, plan)
+            } else {
+                Ok(ReplyFormat::Script(reply))
+            }
+        }
+    }
+}
+
+fn ask_for_time(work: u64, plan: &mut Plan) -> Error {
+    plan.ask_for_script(Request::ScriptTime { work }, Purpose::Time)
+}
+
+/// Asks for the outputs of these steps, apart from those on keys that the script has not looked at.
+fn read(mut steps: Vec<Step>, plan: &mut Plan) -> Result<ReplyFormat> {
+    let position = plan.position;
+    if !steps.iter().any(|step| matches!(step.op, Op::Keyspace(_))) {
+        let seen: HashSet<_> =
+            plan.scripts()?.snapshots[&position].seen.iter().map(|it| &it.0).collect();
+        steps.retain(|step| seen.contains(&step.key));
+    }
+    let request = plan.rehearsal(&steps)?;
+    Err(plan.ask_for_script(request, Purpose::Read(position, steps)))
+}
+
+/// Adds a step that uses no key, on a shard that the request has anyway if it can.
+fn end_with(op: ScriptOp, script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
+    let id = plan.scripts()?.setting.id.clone();
+    let key: Blob = id.or_else(|| script.keys.first().cloned()).unwrap_or_default();
+    plan.ask(&key, op.into()).map(|()| ReplyFormat::Value)
+}

@@ -1,0 +1,125 @@
+//! The cluster's scripts, by their SHA.
+//!
+//! Each is kept as the outcome of a transaction that does nothing but stop with the script's text, under
+//! an ID too long for any client to name. An outcome is written once, is no key, and goes wherever its
+//! slot does. So replication, backups and moves carry scripts, and `FLUSHALL` and the feed ignore them.
+//!
+//! An outcome cannot be deleted. So IDs hold a *generation*, and `SCRIPT FLUSH` begins the next one. A node
+//! looks for that only when it lacks a script, so a script that it knows depends on no further shard.
+
+use tallyport_model::{
+    Blob,
+    request::{IdempotencyKey, Request},
+    step::{ScriptOp, Step},
+};
+
+use crate::{
+    error::Result,
+    limits::MAX_ID_BYTES,
+    plan::{Plan, scripts::Purpose},
+    script_cache::{Sha, sha_of},
+};
+
+/// The name under which each generation but the first is begun.
+const GENERATIONS: &[u8] = b"scripts";
+
+pub fn find(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
+    if let Some(source) = plan.scripts()?.setting.policy.scripts.get(sha) {
+        return Ok(Some(source));
+    }
+    let mut library = Library { plan, is_optional: false };
+    let generation = library.generation()?;
+    let source = library.text(sha, generation, None)?;
+    let cache = &plan.scripts()?.setting.policy.scripts;
+    Ok(source.inspect(|source| cache.insert(*sha, source.clone(), generation)))
+}
+
+pub fn load(source: &Blob, plan: &mut Plan) -> Result {
+    Library { plan, is_optional: false }.store(sha_of(source), source)
+}
+
+/// Loads a script that `EVAL` has brought, unless this node knows it or the library cannot be reached.
+pub fn remember(source: &Blob, plan: &mut Plan) -> Result {
+    let sha = sha_of(source);
+    match plan.scripts()?.setting.policy.scripts.get(&sha) {
+        Some(_) => Ok(()),
+        None => Library { plan, is_optional: true }.store(sha, source),
+    }
+}
+
+pub fn flush(plan: &mut Plan) -> Result {
+    if let Some((name, _)) = plan.scripts()?.setting.user.as_deref().filter(|(_, it)| !it.is_admin)
+    {
+        return Err(
+            format!("NOPERM User {name} has no permissions to administer the cluster").into()
+        );
+    }
+    let mut library = Library { plan, is_optional: false };
+    let next = library.generation()? + 1;
+    library.text(GENERATIONS, next, Some(Blob::default()))?;
+    let scripts = plan.scripts()?;
+    scripts.setting.policy.scripts.note_generation(next);
+    scripts.generation = Some(next);
+    Ok(())
+}
+
+struct Library<'a> {
+    plan: &'a mut Plan,
+    /// Whether the command goes on if a shard cannot answer.
+    is_optional: bool,
+}
+
+impl Library<'_> {
+    /// A user who may write nothing must not fill the disks, so its scripts are only cached.
+    fn store(mut self, sha: Sha, source: &Blob) -> Result {
+        let scripts = self.plan.scripts()?;
+        let mut generation = scripts.setting.policy.scripts.generation();
+        let may_write = scripts.setting.user.as_deref().is_none_or(|(_, user)| user.may_write);
+        if may_write && !(self.is_optional && scripts.is_library_unavailable) {
+            generation = self.generation()?;
+            self.text(&sha, generation, Some(source.clone()))?;
+        }
+        self.plan.scripts()?.setting.policy.scripts.insert(sha, source.clone(), generation);
+        Ok(())
+    }
+
+    /// Finds the latest generation, by strides that double from the latest that the node knows.
+    fn generation(&mut self) -> Result<u64> {
+        let scripts = self.plan.scripts()?;
+        if let Some(generation) = scripts.generation {
+            return Ok(generation);
+        }
+        let (mut known, mut stride) = (scripts.setting.policy.scripts.generation(), 1);
+        while stride > 0 {
+            match self.text(GENERATIONS, known + stride, None)? {
+                Some(_) => (known, stride) = (known + stride, 2 * stride),
+                None => stride /= 2,
+            }
+        }
+        let scripts = self.plan.scripts()?;
+        scripts.setting.policy.scripts.note_generation(known);
+        Ok(*scripts.generation.insert(known))
+    }
+
+    /// The text under a name. If it has none and `new` is given, that is stored first.
+    fn text(&mut self, name: &[u8], generation: u64, new: Option<Blob>) -> Result<Option<Blob>> {
+        let id = Blob::from(&*format!("{{{}}}{generation:_<MAX_ID_BYTES$}", name.escape_ascii()));
+        let asked = (id.clone(), new.is_some());
+        if let Some(text) = self.plan.scripts()?.texts.get(&asked) {
+            return Ok(text.clone());
+        }
+        let request = match new {
+            None => Request::Peek { id },
+            Some(text) => Request::Write {
+                steps: vec![Step {
+                    key: id.clone(),
+                    op: ScriptOp::Stop(text).into(),
+                    position: 0,
+                    answered: false,
+                }],
+                idempotency_key: Some(IdempotencyKey { id, fingerprint: 0, memo: Blob::default() }),
+            },
+        };
+        Err(self.plan.ask_for_script(request, Purpose::Text(asked, self.is_optional)))
+    }
+}

@@ -1,0 +1,120 @@
+//! What a read-modify-write keeps for its scripts, over all of its tries.
+
+mod snapshot;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyport_model::{
+    Blob, SlotMap,
+    key_scan::Scope,
+    request::{Answer, Outcome},
+    step::{SHORT_SCRIPT_WORK, Step, Writes},
+    users::User,
+};
+
+pub use self::snapshot::{Place, Snapshot};
+use crate::{acl::Policy, error::Result, reply::outcome::settled};
+
+/// What scripts need to know of their connection and their request.
+pub struct Setting {
+    pub policy: Arc<Policy>,
+    /// See [`Script::user`](tallyport_model::step::Script::user).
+    pub user: Option<Arc<(String, User)>>,
+    pub slots: SlotMap,
+    pub writes: Writes,
+    pub is_pinned: bool,
+    pub id: Option<Blob>,
+    /// A `TXN` has no reply formats, so a script's reply must be the output of a step.
+    pub is_txn: bool,
+}
+
+/// What a script's question was for.
+pub enum Purpose {
+    /// The outputs of these steps, for the script at this position.
+    Read(u32, Vec<Step>),
+    KeyScan(u32, Scope),
+    /// Time for a long run.
+    Time,
+    /// The text under this ID, and whether the command can do without it.
+    Text(TextId, bool),
+}
+
+/// An ID of the [library](crate::commands::scripts), and whether it was written or only looked up.
+pub type TextId = (Blob, bool);
+
+pub struct Scripts {
+    pub setting: Setting,
+    /// Whether they run in the session, because no one leader can run them.
+    pub run_here: bool,
+    /// Whether they are compiled only so that a pipeline can learn their keys.
+    pub is_queuing: bool,
+    pub purpose: Option<Purpose>,
+    /// By the position of each script that has run here.
+    pub snapshots: BTreeMap<u32, Snapshot>,
+    /// Where the latest snapshot differs from the one before.
+    pub changed: Vec<Place>,
+    /// The most work that they may do together, and whether the worker has just made time for that.
+    pub allowance: u64,
+    pub has_time: bool,
+    pub texts: BTreeMap<TextId, Option<Blob>>,
+    /// The library's generation, once it has been looked up.
+    pub generation: Option<u64>,
+    pub is_library_unavailable: bool,
+}
+
+impl Scripts {
+    pub fn new(setting: Setting) -> Scripts {
+        Scripts {
+            run_here: setting.is_pinned,
+            setting,
+            is_queuing: false,
+            purpose: None,
+            snapshots: BTreeMap::new(),
+            changed: Vec::new(),
+            allowance: SHORT_SCRIPT_WORK,
+            has_time: false,
+            texts: BTreeMap::new(),
+            generation: None,
+            is_library_unavailable: false,
+        }
+    }
+
+    /// A new try begins, which must not rest on what earlier ones read.
+    pub fn restart(&mut self) {
+        (self.is_queuing, self.has_time) = (false, false);
+        self.snapshots.values_mut().for_each(Snapshot::expire);
+    }
+
+    /// Takes the answer to a question, or returns the error that it is.
+    pub fn tell(&mut self, purpose: Purpose, answer: Answer) -> Result {
+        self.has_time = matches!(purpose, Purpose::Time);
+        match (purpose, answer) {
+            (Purpose::Time, Answer::Snapshot { .. }) => {}
+            (Purpose::Read(position, steps), Answer::Snapshot { at, outputs }) => {
+                self.changed =
+                    self.snapshots.entry(position).or_default().replace(steps, outputs, at);
+            }
+            (Purpose::KeyScan(position, scope), Answer::KeyScan(found)) => {
+                self.snapshots.entry(position).or_default().key_scans.push((scope, found));
+            }
+            (Purpose::Text(id, _), Answer::NoOutcome) => _ = self.texts.insert(id, None),
+            (Purpose::Text(id, _), Answer::Final(Outcome::Stopped(stop))) => {
+                self.texts.insert(id, Some(stop.text));
+            }
+            (Purpose::Text(_, true), _) => self.is_library_unavailable = true,
+            (_, refusal) => {
+                settled(refusal)?;
+                return Err("UNAVAILABLE a shard's answer does not fit the request".into());
+            }
+        }
+        Ok(())
+    }
+
+    pub fn memory(&self) -> usize {
+        let texts = self
+            .texts
+            .iter()
+            .map(|((id, _), text)| id.len() + text.as_deref().map_or(0, <[u8]>::len));
+        texts.chain(self.snapshots.values().map(Snapshot::memory)).sum()
+    }
+}

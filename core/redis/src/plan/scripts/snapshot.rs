@@ -1,0 +1,120 @@
+//! What a script that runs in its session has read.
+//!
+//! When it needs one more output, all of its steps so far are read again, and it runs again from the top.
+//! So whatever it sees is true of one moment. A script that fails or writes nothing needs no further
+//! proof, and a retry that goes the same way needs only one read.
+
+use tallyport_model::{
+    Blob, HashMap, Timestamp,
+    key_scan::{KeyScan, Scope},
+    step::{Op, Output, Reason, Step, weigh},
+};
+
+/// A script whose way keeps changing with its keys reserves them after so many wasted reads.
+const MAX_SETBACKS: usize = 3;
+
+/// A key, or one field of it.
+pub type Place = (Blob, Option<Blob>);
+
+#[derive(Default)]
+pub struct Snapshot {
+    pub at: Timestamp,
+    /// Each key's steps in order. A step's output depends only on the earlier steps on its key.
+    by_key: HashMap<Blob, Vec<Reading>>,
+    bytes: usize,
+    pub key_scans: Vec<(Scope, KeyScan)>,
+    /// Whether it may only be used to guess which steps the script will take.
+    pub is_stale: bool,
+    /// Whether a commit that rested on it has just failed.
+    has_failed: bool,
+    /// How many reads have got the script no further than the one before, or have followed a failed commit.
+    setbacks: usize,
+    /// The places whose outputs the latest run looked at, and the work that it did.
+    pub seen: Vec<Place>,
+    pub work: u64,
+}
+
+struct Reading {
+    /// How many steps came before it, on all keys.
+    number: usize,
+    op: Op,
+    output: Output,
+}
+
+/// One run of a script against a snapshot.
+pub struct Replay<'a> {
+    snapshot: &'a Snapshot,
+    /// For each key, the readings that are still to come. There are none once a step has differed.
+    ahead: HashMap<&'a Blob, &'a [Reading]>,
+    has_differed: bool,
+    pub steps: Vec<Step>,
+}
+
+impl Replay<'_> {
+    pub fn try_step(&mut self, step: &Step) -> Option<Output> {
+        let output = self.output_of(step);
+        self.has_differed |= output.is_none();
+        self.steps.push(Step { answered: true, ..step.clone() });
+        output
+    }
+
+    fn output_of(&mut self, step: &Step) -> Option<Output> {
+        let (key, all) = self.snapshot.by_key.get_key_value(&step.key)?;
+        let ahead = self.ahead.entry(key).or_insert(all);
+        let (next, rest) =
+            std::mem::take(ahead).split_first().filter(|(it, _)| it.op == step.op)?;
+        *ahead = rest;
+        // A step on all keys depends on every step before it.
+        let is_in_step = !self.has_differed && next.number == self.steps.len();
+        (is_in_step || !matches!(step.op, Op::Keyspace(_))).then(|| next.output.clone())
+    }
+}
+
+impl Snapshot {
+    pub fn replay(&self) -> Replay<'_> {
+        Replay { snapshot: self, ahead: HashMap::default(), has_differed: false, steps: Vec::new() }
+    }
+
+    pub fn memory(&self) -> usize {
+        self.bytes + self.key_scans.iter().map(|(_, it)| size_of_val(&*it.names)).sum::<usize>()
+    }
+
+    pub fn expire(&mut self) {
+        (self.is_stale, self.has_failed) = (true, true);
+        self.setbacks += MAX_SETBACKS;
+        self.key_scans.clear();
+    }
+
+    /// Takes a newer read, and returns the places that are to be reserved because they keep changing.
+    pub fn replace(&mut self, steps: Vec<Step>, outputs: Vec<Output>, at: Timestamp) -> Vec<Place> {
+        let old = std::mem::take(&mut self.by_key);
+        (self.at, self.is_stale) = (at, false);
+        self.setbacks += usize::from(steps.len() <= old.values().map(Vec::len).sum());
+        if outputs.contains(&Output::Failed(Reason::Outdated)) {
+            self.key_scans.clear();
+            return Vec::new();
+        }
+        self.bytes = weigh(&steps) + steps.len() * size_of::<Reading>();
+        for (number, (Step { key, op, .. }, output)) in steps.into_iter().zip(outputs).enumerate() {
+            self.bytes += output.size();
+            self.by_key.entry(key).or_default().push(Reading { number, op, output });
+        }
+        if self.setbacks < MAX_SETBACKS {
+            return Vec::new();
+        }
+        let mut changed = tallyport_model::HashSet::default();
+        for (key, new) in &self.by_key {
+            let pairs = old.get(key).into_iter().flatten().zip(new);
+            let differing =
+                pairs.filter(|(a, b)| a.op.field() == b.op.field() && a.output != b.output);
+            changed.extend(differing.map(|(it, _)| (key, it.op.field())));
+        }
+        let has_changed = |(key, field): &Place| changed.contains(&(key, field.as_ref()));
+        let mut places = std::mem::take(&mut self.seen);
+        // If a commit has failed and nothing differs, some value has changed and changed back.
+        if !std::mem::take(&mut self.has_failed) || places.iter().any(has_changed) {
+            places.retain(has_changed);
+        }
+        places
+    }
+}
