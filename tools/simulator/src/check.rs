@@ -12,6 +12,7 @@ mod pins;
 mod pipeline_order;
 mod replies;
 mod samples;
+mod scripts;
 mod sequential;
 mod strict;
 #[cfg(test)]
@@ -49,6 +50,7 @@ pub fn check(history: &History) -> Verdict {
         let before = (!call.exchanges.is_empty()).then(|| replay.latest_model(call));
         // A long history takes seconds to judge, which must not be taken for a turn that never ends.
         crate::campaign::heartbeat();
+        replay.expand_scripts(commit.call, call)?;
         replay.commit(commit)?;
         if let Some(before) = before {
             replay.replay_statements(commit, before)?;
@@ -181,6 +183,13 @@ impl<'a> Replay<'a> {
                 );
                 continue;
             }
+            // These steps use nothing of their keys.
+            if step.script_op().is_some()
+                && let Ok(output) = Value::Missing.apply(&step.op)
+            {
+                outputs.extend(step.answered.then_some(output));
+                continue;
+            }
             let timeline = &self.keys[&step.key];
             if let Some(wall) = call.expiry {
                 let is_due = timeline.latest().expires().is_some_and(|expires| expires < wall);
@@ -248,7 +257,8 @@ impl<'a> Replay<'a> {
     fn judge(&self, number: usize, call: &Call) -> Verdict {
         let commit = self.committed.get(&number);
         if let Some((at, _)) = commit {
-            let ordered = call.steps().iter().filter(|step| !may_share(step));
+            let ordered =
+                call.steps().iter().filter(|step| !may_share(step) && step.script_op().is_none());
             self.check_recency(number, ordered, *at)?;
         }
         if let Some(verdict) = self.judge_pinned(number, call) {
@@ -257,6 +267,7 @@ impl<'a> Replay<'a> {
         let Some((heard, answer)) = &call.heard else { return Ok(()) };
         match (answer, &call.request) {
             _ if is_refused_as_large(call) => Ok(()),
+            (Answer::Snapshot { .. }, Request::ScriptTime { .. }) => Ok(()),
             (Answer::Snapshot { at, outputs }, Request::Read(steps)) => {
                 self.moment_of_read(number, steps, *at, outputs)?;
                 self.check_keyspace_recency(number, *at)?;
@@ -430,8 +441,18 @@ impl<'a> Replay<'a> {
                 ensure!(truthful, TrueReasons, "call {number} heard {fault:?}, which never held");
             }
             Outcome::Stopped(stop) => {
-                let detail = format!("call {number} heard {stop:?}, and had no script");
-                return Err(Promise::TrueReasons.broken(detail));
+                ensure!(
+                    committed.is_none(),
+                    OneOutcome,
+                    "call {number} heard {stop:?}, and committed"
+                );
+                let is_scripted =
+                    owner.is_some_and(|it| self.calls[it].has_script_at(stop.position));
+                ensure!(
+                    is_scripted,
+                    TrueReasons,
+                    "call {number} heard {stop:?}, and had no script"
+                );
             }
         }
         Ok(())
@@ -462,6 +483,14 @@ impl<'a> Replay<'a> {
     fn could_fail(&self, call: &Call, fault: StepError, heard: Time) -> bool {
         if let Request::Abort { fault: asked, .. } = call.request {
             return fault == asked;
+        }
+        // What a script does is known only to the model of its statement, which judges the reply.
+        if call
+            .steps()
+            .iter()
+            .any(|step| step.script().is_some() && step.position <= fault.position)
+        {
+            return true;
         }
         let mut blamed = (0..call.steps().len()).filter(|&it| {
             call.steps()[it].position == fault.position

@@ -119,6 +119,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(mut rng: SeededRng, setup: Setup, trace: Trace) -> Cluster {
+        tallyport_redis::reset_interpreter();
         Threshold::shrink(setup.features.small_thresholds);
         let blank = |index| {
             let profile = DiskProfile::draw(&mut rng);

@@ -24,6 +24,8 @@ pub struct Features {
     pub expiry: bool,
     /// Clients count, list and flush all keys.
     pub keyspace: bool,
+    /// Clients send scripts: alone, in blocks and in `TXN`s.
+    pub scripts: bool,
     /// Commands with IDs have guards, and blocks follow `WATCH`.
     pub guards: bool,
     /// Commands name more keys and fields than the shrunken thresholds, and many of them fail.
@@ -63,6 +65,7 @@ impl Features {
             history,
             history_changes: history && some.is_multiple_of(3),
             backup: some % 7 < 4,
+            scripts: some % 17 < 8,
             keyspace: some % 11 < 4,
             small_thresholds: if large_values { 0 } else { rng.pick(&[0, some, some, u64::MAX]) },
         }
@@ -92,6 +95,7 @@ impl Features {
             (self.delegation, "feature: delegation"),
             (self.expiry, "feature: expiry"),
             (self.keyspace, "feature: keyspace"),
+            (self.scripts, "feature: scripts"),
             (self.guards, "feature: guards"),
             (self.large_requests, "feature: large requests"),
             (self.large_values, "feature: large values"),

@@ -4,6 +4,7 @@
 //! answer.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     hash::BuildHasher,
 };
@@ -12,7 +13,7 @@ use tallyport_model::{
     Blob, GroupId, HashMap, Slot, Timestamp,
     protocol::{Attempt, ToShard},
     request::{Answer, IdempotencyKey, Outcome, Request},
-    step::{Op, Step, UnixMillis},
+    step::{Op, ScriptOp, Step, UnixMillis},
 };
 
 use crate::{
@@ -45,6 +46,8 @@ pub struct Call {
     pub may_be_too_large: bool,
     /// If it is a batch of writes: the keys that no shard may drop.
     pub tied: Option<BTreeSet<Blob>>,
+    /// If it has committed with scripts: its steps, with those replaced by what they mean.
+    pub expanded: OnceCell<Vec<Step>>,
     /// What its label held before it was marked.
     memo: Blob,
 }
@@ -52,11 +55,16 @@ pub struct Call {
 impl Call {
     pub fn steps(&self) -> &[Step] {
         match &self.request {
+            _ if let Some(steps) = self.expanded.get() => steps,
             Request::Read(steps) | Request::ReadPinned(_, steps) | Request::Write { steps, .. } => {
                 steps
             }
             _ => &[],
         }
+    }
+
+    pub fn has_script_at(&self, position: u32) -> bool {
+        self.steps().iter().any(|step| step.position == position && step.script_op().is_some())
     }
 
     pub fn idempotency_key(&self) -> Option<&IdempotencyKey> {
@@ -257,6 +265,13 @@ impl History {
         // A reservation neither reads nor writes its key.
         if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
             steps.retain(|step| !matches!(step.op, Op::Reserve(_)));
+            // The checks need every key that a call may use, and a script's last argument may be one.
+            let undeclared = steps.iter().filter_map(|step| {
+                let key = step.script()?.arguments.last().filter(|key| !key.is_empty())?.clone();
+                let op = ScriptOp::Declare { may_write: step.op.writes() }.into();
+                Some(Step { key, op, position: step.position, answered: false })
+            });
+            steps.extend(undeclared.collect::<Vec<_>>());
         }
         exchanges.iter().for_each(|&exchange| self.exchanges[exchange].calls.push(call));
         let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
@@ -272,6 +287,7 @@ impl History {
             exchanges,
             may_be_too_large,
             tied,
+            expanded: OnceCell::new(),
             memo,
         });
         call
@@ -282,6 +298,7 @@ impl History {
         let mut answer = self.calls[call].answer()?.clone();
         match &mut answer {
             Answer::Final(Outcome::Aborted(fault)) => fault.position %= self.positions_per_call(),
+            Answer::Final(Outcome::Stopped(stop)) => stop.position %= self.positions_per_call(),
             Answer::Final(Outcome::Committed { memo, .. }) => {
                 if let Some(owner) = tallyport_model::integer(memo) {
                     *memo = self.calls[owner as usize].memo.clone();

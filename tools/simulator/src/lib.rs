@@ -42,6 +42,7 @@ mod rng;
 mod run;
 #[cfg(test)]
 mod scenarios;
+mod scripts;
 mod sessions;
 mod setup;
 mod statement;

@@ -66,6 +66,7 @@ impl Setup {
     /// Turns the features on, and changes whatever else it takes for them to be reached.
     pub fn with(mut self, features: Features, rng: &mut SeededRng) -> Setup {
         self.features = features;
+        self.tuning.shard.evaluator = Some(tallyport_redis::evaluate_script);
         self.tuning.starts_at_own_wall = self.skew >= seconds(2);
         // That is safe for as long as no disk is old.
         self.tuning.placement.prefer_availability = !features.copies && rng.chance(0.2);

@@ -21,8 +21,20 @@ impl Command {
         self.arguments.iter().filter(|argument| argument.contains(&b'{'))
     }
 
+    /// The same without a script's undeclared key, which orders nothing in a pipeline.
+    pub fn declared_keys(&self) -> impl Iterator<Item = &Blob> {
+        let undeclared = self.arguments.last().filter(|_| self.is_script());
+        self.keys().filter(move |&key| undeclared.is_none_or(|it| !std::ptr::eq(it, key)))
+    }
+
+    pub fn is_script(&self) -> bool {
+        self.name.starts_with("EVAL")
+    }
+
     pub fn is_read(&self) -> bool {
-        ["GET", "MGET", "EXISTS", "HGET", "HMGET", "HGETALL", "HLEN", "SCARD"].contains(&self.name)
+        self.name == "EVAL_RO"
+            || ["GET", "MGET", "EXISTS", "HGET", "HMGET", "HGETALL", "HLEN", "SCARD"]
+                .contains(&self.name)
             || self.spans_keyspace() && self.name != "FLUSHALL"
     }
 

@@ -9,6 +9,7 @@ mod extras;
 pub mod feed;
 mod large;
 mod pins;
+mod scripts;
 
 use std::collections::BTreeSet;
 

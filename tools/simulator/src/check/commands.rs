@@ -30,7 +30,10 @@ impl Model {
                 Reply::Array(id.iter().map(|_| Reply::ok()).chain(replies).collect())
             }
             Statement::Txn { .. } => {
-                let reads = replies.into_iter().zip(commands).filter(|(_, it)| it.is_read());
+                let reads = replies
+                    .into_iter()
+                    .zip(commands)
+                    .filter(|(_, it)| it.is_read() || it.is_script());
                 Reply::Array(reads.map(|(reply, _)| reply).collect())
             }
             _ => replies.remove(0),
@@ -42,6 +45,7 @@ impl Model {
         let field = |field: &Blob| Some(field.clone());
         let number = |word: &Blob| integer(word).expect("the workload sends a number here");
         match (*name, &arguments[..]) {
+            ("EVAL" | "EVAL_RO", words) => self.script(words),
             ("GET", [key]) => self.step(key, Op::Get { field: None }),
             ("HGET", [key, name]) => self.step(key, Op::Get { field: field(name) }),
             ("MGET", keys) => self.each(keys.iter().map(|key| (key, Op::GetIfString))),

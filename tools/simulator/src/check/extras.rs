@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use tallyport_model::{
     Blob,
-    step::{Kind, Lifetime, MAX_VALUE_BYTES, Op, Output, ReadOp, Reason, UnixMillis, WriteOp},
+    step::{
+        Kind, Lifetime, MAX_VALUE_BYTES, Op, Output, ReadOp, Reason, ScriptOp, UnixMillis, WriteOp,
+    },
 };
 
 use super::sequential::Value;
@@ -17,6 +19,12 @@ impl Value {
             *self = std::mem::take(value);
         }
         let output = match op {
+            Op::Script(op) => match &**op {
+                ScriptOp::Reply(reply) => Ok(Output::Reply(reply.clone())),
+                ScriptOp::Stop(_) => Err(Reason::Error),
+                // Whether a script saw the truth is judged by replaying its statement.
+                _ => Ok(Output::Nil),
+            },
             Op::ReadOp(look) => self.look(look, expires),
             Op::WriteOp { field, edit } => self.edit(field, edit, &mut expires),
             _ => self.apply_plain(op),

@@ -182,7 +182,7 @@ impl<'a> Replay<'a> {
         let is_blind = |step: &&Step| {
             let replaces =
                 matches!(step.op, Op::Set { field: None, .. } | Op::Delete { field: None });
-            replaces && !step.answered || is_flush(step)
+            replaces && !step.answered || is_flush(step) || step.script_op().is_some()
         };
         let seeing = || call.steps().iter().filter(|step| !is_blind(step));
         let keys = match seeing().any(|step| step.op == Op::Keyspace(KeyspaceOp::Count)) {

@@ -11,7 +11,7 @@ use crate::{
     history::Exchange,
     promise::{Verdict, ensure},
     rng::Time,
-    statement::{Reply, Statement},
+    statement::{Command, Reply, Statement},
 };
 
 /// Where a statement took effect, or was found to fail.
@@ -92,7 +92,8 @@ impl<'a> Predecessors<'a> {
         if statement.id().is_none() {
             earlier.extend(self.without_id.replace(effect));
         }
-        for name in statement.keys().chain(statement.id()) {
+        let keys = statement.commands().iter().flat_map(Command::declared_keys);
+        for name in keys.chain(statement.watched()).chain(statement.id()) {
             let (last, adders) = self.by_name.entry(name).or_default();
             earlier.extend(*last);
             if only_adds(statement, name) {
@@ -109,6 +110,7 @@ impl<'a> Predecessors<'a> {
 
 fn only_adds(statement: &Statement, key: &Blob) -> bool {
     let Statement::Txn { id, clauses } = statement else { return false };
-    let mut naming = clauses.iter().filter(|clause| clause.keys().any(|other| other == key));
+    let mut naming =
+        clauses.iter().filter(|clause| clause.declared_keys().any(|other| other == key));
     id != key && naming.all(|clause| ["ADD", "HADD"].contains(&clause.name))
 }

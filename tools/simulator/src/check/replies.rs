@@ -60,7 +60,10 @@ impl Replay<'_> {
             ensure!(!is_again || statement.is_read(), OneOutcome, "exchange {exchange} ran twice");
         }
         let after = self.latest_model(call).values;
-        let stray = call.steps().iter().find(|step| !after.contains_key(&step.key));
+        let stray = call
+            .steps()
+            .iter()
+            .find(|step| step.script_op().is_none() && !after.contains_key(&step.key));
         ensure!(stray.is_none(), Serializable, "call {number} has {stray:?}, which nobody sent");
         let expected = model.values;
         ensure!(after == expected, Serializable, "call {number} left {after:?}, not {expected:?}");

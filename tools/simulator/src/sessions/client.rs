@@ -249,6 +249,7 @@ impl Client {
 fn may_be_async(statement: &Statement) -> bool {
     match statement {
         Statement::Lone(command) => MAY_BE_ASYNC.contains(&command.name),
+        Statement::Txn { clauses, .. } if clauses.iter().any(|it| it.is_script()) => false,
         Statement::Txn { .. } | Statement::Outcome(_) | Statement::Peek(_) => true,
         Statement::Block { .. } | Statement::Unordered(_) => false,
     }

@@ -270,9 +270,10 @@ impl Host for Recorder<'_> {
                         format!("exchange {stale} writes without an ID after a long pause");
                     self.verdict = Err(Promise::PipelineOrder.broken(detail));
                 }
-                // A request that only gives up reservations is not what its statement is answered from.
+                // No statement is answered from a request that only gives up reservations, or waits.
                 let only_reserves = matches!(inner, Request::Read(steps) if steps.iter().all(|it| matches!(it.op, Op::Reserve(_))));
-                let exchanges = if only_reserves { Vec::new() } else { exchanges };
+                let only_waits = matches!(inner, Request::ScriptTime { .. });
+                let exchanges = if only_reserves || only_waits { Vec::new() } else { exchanges };
                 self.started.push(Started { ticket: origin.ticket, request, exchanges });
                 Route::Elsewhere
             }

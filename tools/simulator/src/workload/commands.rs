@@ -42,6 +42,9 @@ impl Style {
         if features.hot_counters && rng.chance(0.4) {
             commands = vec![Workload::command_on_counter];
         }
+        if features.scripts {
+            commands.resize(commands.len() + rng.pick(&[1, 6]), Workload::script);
+        }
         Style {
             commands,
             id_share: rng.pick(&[0.0, 0.0, 0.3, 0.9]),
@@ -239,6 +242,10 @@ impl Workload {
                 clauses.push(clause(["GET", "HGET"], &[]));
             }
         }
+        if self.features.scripts && self.rng.chance(0.4) {
+            let place = self.rng.below(clauses.len() + 1);
+            clauses.insert(place, self.call_of_script(true));
+        }
         clauses
     }
 
@@ -251,7 +258,7 @@ impl Workload {
         }
     }
 
-    fn any_place(&mut self) -> (Blob, Option<Blob>) {
+    pub(super) fn any_place(&mut self) -> (Blob, Option<Blob>) {
         let key = self.any_key();
         let field = self.field_for(&key);
         (key, field)

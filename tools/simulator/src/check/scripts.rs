@@ -1,0 +1,58 @@
+//! Judges scripts by their [meanings](crate::scripts), as statements and as steps.
+
+use tallyport_model::{
+    Blob, HashMap, integer,
+    step::{Op, Reason, ScriptOp, Step},
+};
+
+use super::{Replay, Value, commands::Model};
+use crate::{
+    history::Call,
+    promise::{Promise, Verdict},
+    scripts,
+    statement::Reply,
+};
+
+impl Model {
+    /// Takes the words after `EVAL`, of a command or of a clause.
+    pub(super) fn script(&mut self, words: &[Blob]) -> Result<Reply, Reason> {
+        let keys = &words[2..][..integer(&words[1]).expect("it is a count") as usize];
+        let arguments = &words[words.len() - scripts::ARGUMENTS..];
+        let step = |key: &Blob, op| self.values.get_mut(key).expect("it is named").apply(&op);
+        scripts::run(&words[0], keys, arguments, step).map(Reply::Integer)
+    }
+}
+
+impl Replay<'_> {
+    /// Replaces the scripts of a call that is about to be replayed with the steps that they must have made.
+    pub(super) fn expand_scripts(&self, number: usize, call: &Call) -> Verdict {
+        if call.steps().iter().all(|step| step.script().is_none()) {
+            return Ok(());
+        }
+        let (mut values, mut steps) = (HashMap::<Blob, Value>::default(), Vec::new());
+        let mut apply = |key: &Blob, op: &Op| {
+            values.entry(key.clone()).or_insert_with(|| self.keys[key].latest().clone()).apply(op)
+        };
+        for step in call.steps() {
+            let Some(script) = step.script() else {
+                _ = apply(&step.key, &step.op);
+                steps.extend(step.script_op().is_none().then(|| step.clone()));
+                continue;
+            };
+            let reply = scripts::run(&script.source, &script.keys, &script.arguments, |key, op| {
+                let output = apply(key, &op);
+                let op = if output.is_ok() { op } else { Op::Exists { field: None } };
+                steps.push(Step { key: key.clone(), op, position: step.position, answered: false });
+                output
+            });
+            let broken = |reason| {
+                Promise::Serializable
+                    .broken(format!("call {number} committed a script that has {reason:?}"))
+            };
+            let reply = format!(":{}\r\n", reply.map_err(broken)?);
+            steps.push(Step { op: ScriptOp::Reply(reply.as_str().into()).into(), ..step.clone() });
+        }
+        call.expanded.get_or_init(|| steps);
+        Ok(())
+    }
+}
