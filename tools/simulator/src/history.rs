@@ -96,6 +96,8 @@ pub struct Exchange {
     pub is_unordered: bool,
     /// The time at which it last started, from which a lifetime counts.
     pub wall: UnixMillis,
+    /// The time of its last request. A queued script may have started again at any time until then.
+    pub last_wall: UnixMillis,
     /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
     /// A block gets several. The last is the one that matters.
@@ -112,7 +114,16 @@ impl Exchange {
 
     pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
         let (calls, replies) = Default::default();
-        Exchange { connection, statement, is_unordered, wall: 0, calls, replies, heard: None }
+        Exchange {
+            connection,
+            statement,
+            is_unordered,
+            wall: 0,
+            last_wall: 0,
+            calls,
+            replies,
+            heard: None,
+        }
     }
 }
 
@@ -168,6 +179,7 @@ impl History {
     /// shared one failed, lifetimes must count from now, however long the statement was queued.
     pub fn note_start(&mut self, exchange: usize, wall: Option<UnixMillis>) {
         let exchange = &mut self.exchanges[exchange];
+        exchange.last_wall = exchange.last_wall.max(wall.unwrap_or(0));
         if exchange.calls.last().is_none_or(|&call| self.calls[call].exchanges.len() > 1) {
             exchange.note_time(wall);
         }

@@ -46,7 +46,7 @@ impl Replay<'_> {
             if statement.keys().any(|key| self.history.was_dropped(commit.attempt, key)) {
                 continue;
             }
-            model.wall = *wall;
+            model.wall = self.restart_of_scripts(call, exchange, &model).unwrap_or(*wall);
             let reply = model.run(statement).map_err(|reason| {
                 let detail = format!("call {number} committed {statement:?}, which has {reason:?}");
                 Promise::Serializable.broken(detail)

@@ -2,15 +2,15 @@
 
 use tallyport_model::{
     Blob, HashMap, integer,
-    step::{Op, Reason, ScriptOp, Step},
+    step::{Op, Reason, ScriptOp, Step, UnixMillis},
 };
 
 use super::{Replay, Value, commands::Model};
 use crate::{
-    history::Call,
+    history::{Call, Exchange},
     promise::{Promise, Verdict},
     scripts,
-    statement::Reply,
+    statement::{Command, Reply},
 };
 
 impl Model {
@@ -24,6 +24,23 @@ impl Model {
 }
 
 impl Replay<'_> {
+    /// When a block with a script started its last try, as told by the lifetimes that its commit has left.
+    pub(super) fn restart_of_scripts(
+        &self,
+        call: &Call,
+        exchange: usize,
+        before: &Model,
+    ) -> Option<UnixMillis> {
+        let Exchange { statement, wall, last_wall, .. } = &self.history.exchanges[exchange];
+        statement.commands().iter().any(Command::is_script).then_some(())?;
+        let after = self.latest_model(call).values;
+        (*wall..=*last_wall).find(|&wall| {
+            let mut model = before.clone();
+            model.wall = wall;
+            model.run(statement).is_ok() && model.values == after
+        })
+    }
+
     /// Replaces the scripts of a call that is about to be replayed with the steps that they must have made.
     pub(super) fn expand_scripts(&self, number: usize, call: &Call) -> Verdict {
         if call.steps().iter().all(|step| step.script().is_none()) {
