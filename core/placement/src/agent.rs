@@ -38,6 +38,7 @@ use crate::{
     outbox::Outbox,
     planner::Planner,
     quorum_recovery::{Recoveries, Trust},
+    settings::SettingChanges,
     startup::{
         bootstrap::Bootstrap,
         discovery::Discovery,
@@ -74,6 +75,7 @@ pub struct Agent {
     reboot_tickets: RebootTickets,
     recoveries: Recoveries,
     decommissions: Decommissions,
+    setting_changes: SettingChanges,
     user_confirmations: UserConfirmations,
     users_checks: UsersChecks,
     console_metrics: Bytes,
@@ -136,6 +138,7 @@ impl Agent {
             ),
             recoveries: Recoveries::new(Trust::new(disk, &tuning, rng.fork(), now)),
             decommissions: Decommissions::new(tuning.report_interval * 2),
+            setting_changes: SettingChanges::default(),
             user_confirmations: UserConfirmations::default(),
             users_checks: UsersChecks::default(),
             console_metrics: Bytes::new(),

@@ -8,22 +8,31 @@ pub(crate) struct FailureDomain {
     address: usize,
     machine: usize,
     zone: usize,
+    /// Whether shards should be led in its zone.
+    pub may_lead: bool,
 }
 
 impl FailureDomain {
-    pub fn of_each<'a>(nodes: impl Iterator<Item = &'a Profile>) -> Vec<FailureDomain> {
+    pub fn of_each<'a>(
+        nodes: impl Iterator<Item = &'a Profile>,
+        leader_zones: &[String],
+    ) -> Vec<FailureDomain> {
         let mut names = HashMap::default();
         let mut number = |name: String| {
             let next = names.len();
             *names.entry(name).or_insert(next)
         };
-        nodes
-            .map(|node| FailureDomain {
+        let leading: Vec<_> = leader_zones.iter().map(|zone| number(zone_key(zone))).collect();
+        let of = |node: &Profile| {
+            let zone = number(zone_key(&node.zone));
+            FailureDomain {
                 address: number(node.peer.to_ascii_lowercase()),
                 machine: number(node.machine().to_ascii_lowercase()),
-                zone: number(zone_key(&node.zone)),
-            })
-            .collect()
+                zone,
+                may_lead: leading.is_empty() || leading.contains(&zone),
+            }
+        };
+        nodes.map(of).collect()
     }
 
     /// Whether the two nodes have the same peer address.
@@ -31,17 +40,31 @@ impl FailureDomain {
         self.address == other.address
     }
 
-    /// How many of `others` share its machine, and its zone. Less is better.
-    pub fn overlaps(self, others: &[FailureDomain]) -> (usize, usize) {
-        let machines = others.iter().filter(|other| other.machine == self.machine).count();
-        (machines, others.iter().filter(|other| other.zone == self.zone).count())
+    /// What is wrong with a replica here, beside `others`.
+    pub fn overlaps(self, others: &[FailureDomain]) -> Overlaps {
+        Overlaps {
+            machines: others.iter().filter(|other| other.machine == self.machine).count(),
+            zones: others.iter().filter(|other| other.zone == self.zone).count(),
+            lacks_leader_zone: !self.may_lead && others.iter().all(|other| !other.may_lead),
+        }
     }
+}
+
+/// How badly a replica fits with the rest of its group. The fields compare in order, and less is better.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Overlaps {
+    /// How many of them share its machine.
+    machines: usize,
+    /// How many share its zone.
+    zones: usize,
+    /// None of the group is in a zone that should lead.
+    lacks_leader_zone: bool,
 }
 
 /// What two names of one zone have in common. Taking two zones for one only narrows the choice of
 /// nodes, while taking one for two puts a majority in it. So case and punctuation do not count,
 /// except that punctuation keeps two numbers apart.
-fn zone_key(name: &str) -> String {
+pub(crate) fn zone_key(name: &str) -> String {
     let words = name.split(|it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
     let mut key = String::new();
     for word in words {

@@ -8,22 +8,37 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
     ClusterId, GroupId, HashMap, NodeId, ReplicaId,
-    placement::{Assignment, Formed, Member, Profile, Role, ShardMap},
+    placement::{Assignment, DEFAULT_REPLICAS, Formed, Member, Profile, Property, Role, ShardMap},
 };
 
 use crate::{Tuning, failure_domain::FailureDomain, worker_loads::WorkerLoads};
 
-pub(crate) const REPLICAS: usize = 3;
+pub(crate) const REPLICAS: usize = DEFAULT_REPLICAS as usize;
 /// From this many nodes on, the map has as many voters, and [witnesses](crate::startup::runs) each
 /// node's runs. It then keeps a majority without any two nodes, which may be most of a shard.
 pub(crate) const WITNESSED_FROM: usize = 5;
 /// Beyond this, shards would differ by more than a quarter in their numbers of slots.
 const MAX_DEFAULT_SHARDS: usize = 4096;
 
-/// The replication factor of this group, in a cluster of this many nodes.
-pub(crate) fn replicas_wanted(group: GroupId, nodes: usize) -> usize {
+/// What an operator asks of `init`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Shape {
+    pub nodes: u16,
+    pub shards: Option<u16>,
+    pub replicas: Option<u8>,
+}
+
+/// How many replicas this group should have, among so many nodes and with this replication factor.
+pub(crate) fn replicas_wanted(group: GroupId, nodes: usize, factor: usize) -> usize {
     let is_witness = group == GroupId::MAP && nodes >= WITNESSED_FROM;
-    nodes.min(if is_witness { WITNESSED_FROM } else { REPLICAS })
+    let unwitnessed = if group == GroupId::MAP { REPLICAS } else { factor };
+    nodes.min(if is_witness { WITNESSED_FROM } else { unwitnessed })
+}
+
+/// How many replicas a shard is short without, however few nodes there are. A cluster may be too small
+/// for the default, but one whose operator has asked for more must have the nodes for that.
+pub(crate) fn replicas_promised(map: &ShardMap) -> usize {
+    Some(map.replication_factor()).filter(|&factor| factor > REPLICAS).unwrap_or(0)
 }
 
 /// The map with which these nodes start a cluster. Without `shards`, their number follows the
@@ -31,11 +46,11 @@ pub(crate) fn replicas_wanted(group: GroupId, nodes: usize) -> usize {
 pub(crate) fn first_map(
     cluster: ClusterId,
     nodes: Vec<Profile>,
-    shards: Option<u16>,
+    Shape { shards, replicas, .. }: Shape,
     tuning: &Tuning,
 ) -> ShardMap {
     let nodes = interleave(nodes);
-    let failure_domains = FailureDomain::of_each(nodes.iter());
+    let failure_domains = FailureDomain::of_each(nodes.iter(), &[]);
     let shards = shards.unwrap_or_else(|| default_shards(&nodes, tuning));
     let assign = |copyset: &[usize]| {
         let target: Vec<_> =
@@ -53,14 +68,15 @@ pub(crate) fn first_map(
     };
 
     let mut follows = vec![0; nodes.len()];
-    let size = replicas_wanted(GroupId(0), nodes.len());
+    let factor = replicas.map_or(REPLICAS, usize::from);
+    let size = replicas_wanted(GroupId(0), nodes.len(), factor);
     let led_by: Vec<_> = (0..nodes.len())
         .map(|leader| assign(&copyset(leader, size, &failure_domains, &mut follows)))
         .collect();
     let leaders = leaders(&nodes, shards).map(|(group, leader)| (group, led_by[leader].clone()));
     let mut groups: BTreeMap<_, _> = leaders.collect();
     // The last node is the likeliest to lead one shard fewer.
-    let size = replicas_wanted(GroupId::MAP, nodes.len());
+    let size = replicas_wanted(GroupId::MAP, nodes.len(), factor);
     groups.insert(
         GroupId::MAP,
         assign(&copyset(nodes.len() - 1, size, &failure_domains, &mut follows)),
@@ -69,7 +85,7 @@ pub(crate) fn first_map(
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
     let (users, lineage, properties) = Default::default();
-    ShardMap {
+    let mut map = ShardMap {
         cluster,
         version: ShardMap::FIRST_VERSION,
         stamp: 0,
@@ -79,7 +95,9 @@ pub(crate) fn first_map(
         users,
         lineage,
         properties,
-    }
+    };
+    replicas.into_iter().for_each(|count| map.properties.set(Property::Replicas(count)));
+    map
 }
 
 /// The same number for every worker thread.
@@ -162,7 +180,8 @@ pub(crate) fn describe(map: &ShardMap) -> Formed {
 }
 
 pub(crate) fn replicas_per_shard(map: &ShardMap) -> usize {
-    map.groups.range(..GroupId::MAP).map(|(_, group)| group.target.len()).max().unwrap_or(0)
+    let targets = map.groups.range(..GroupId::MAP).map(|(_, group)| group.target.len());
+    targets.fold(replicas_promised(map), usize::max)
 }
 
 /// Whether every shard would still have enough nodes without this one.

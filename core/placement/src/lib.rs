@@ -17,6 +17,7 @@
 //! | `layout`, `failure_domain`, `worker_loads` | the first map, and the measures of a good placement |
 //! | `status` | cluster health, for `tallyport status` |
 //! | `decommission` | removing a node |
+//! | `settings` | changing the number of replicas, or the zones that lead |
 //! | `quorum_recovery` | rebuilding groups that have lost their majority for good |
 //! | [`slow_nodes`] | finding a node that is slow but not dead |
 
@@ -32,6 +33,7 @@ mod local_map_store;
 mod outbox;
 mod planner;
 mod quorum_recovery;
+mod settings;
 pub mod slow_nodes;
 mod startup;
 mod status;

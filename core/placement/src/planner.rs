@@ -32,7 +32,9 @@ use tallyport_model::{
     consistency::Consistency,
     coverage,
     event::Event,
-    placement::{Assignment, Member, Message, NodeReport, Profile, Role, RunRequest, ShardMap},
+    placement::{
+        Assignment, Member, Message, NodeReport, Profile, Role, RunRequest, Setting, ShardMap,
+    },
     quorum_recovery::{Rebuild, RecoveryPlan},
     rows::Row,
     verify,
@@ -45,7 +47,7 @@ use self::{
     map_store::MapStore,
     quiescence::Quiescence,
 };
-use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery};
+use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery, settings};
 
 /// Further nodes are not admitted.
 const MAX_MEMBERS: usize = 16_384;
@@ -63,6 +65,8 @@ pub(crate) struct Planner {
     save_sync_seqs_at: Instant,
     /// The group at which the next round of rebalancing begins.
     cursor: GroupId,
+    /// No setting has changed since this version of the map.
+    configured_in: u64,
 }
 
 impl Planner {
@@ -83,6 +87,7 @@ impl Planner {
         }
         Ok(Planner {
             liveness: Liveness::new(map_store.draft(), sync_seqs, tuning.clone(), now),
+            configured_in: map_store.draft().version,
             map_store,
             quiescence: Quiescence::new(now),
             planned: now,
@@ -124,6 +129,28 @@ impl Planner {
             Message::Recover(plan) => self.recover(&plan, now),
             Message::Fence { nodes, .. } => self.fence(&nodes, now),
             _ => {}
+        }
+    }
+
+    /// Changes a setting as a node with this version of the map asks, or tells it that that is done.
+    pub fn configure(
+        &mut self,
+        node: NodeId,
+        version: u64,
+        setting: Setting,
+        now: Instant,
+        out: &mut Outbox,
+    ) {
+        let map = self.map_store.draft();
+        if setting.is_in(map) {
+            if self.map_store.committed_map().version >= self.configured_in {
+                out.send(node, Message::Configured(setting));
+            }
+        } else if version >= self.configured_in && settings::objection(&setting, map).is_none() {
+            coverage::reached("placement: a setting changes");
+            self.configured_in = map.version + 1;
+            self.map_store.set_property(setting.into());
+            self.plan_soon(now);
         }
     }
 
@@ -370,11 +397,18 @@ impl Planner {
         // once.
         let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
         repair::keep_mended_voters(&mut cluster_load, &mut self.map_store);
-        let short_of_room = repair::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
+        let repairs = repair::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
         repair::promote_second_replicas(&mut cluster_load, &mut self.map_store);
         repair::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
-        self.cursor =
-            rebalance::balance(&mut cluster_load, &mut self.map_store, self.cursor, &self.tuning);
+        repair::drop_surplus_replicas(&mut cluster_load, &mut self.map_store);
+        if !repairs.is_restoring_voters {
+            self.cursor = rebalance::balance(
+                &mut cluster_load,
+                &mut self.map_store,
+                self.cursor,
+                &self.tuning,
+            );
+        }
         let searched = rebalance::balance_stride(&cluster_load);
         let changed = leader_balance::choose(&mut cluster_load, &mut self.map_store);
         out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));
@@ -388,7 +422,7 @@ impl Planner {
         if now >= self.invite_at {
             self.invite_at = now + self.tuning.report_interval * 2;
             self.invite_silent_members(now, out);
-            short_of_room.into_iter().for_each(|node| out.send(node, Message::RoomNeeded));
+            repairs.short_of_room.into_iter().for_each(|node| out.send(node, Message::RoomNeeded));
         }
         if now >= self.save_sync_seqs_at {
             self.save_sync_seqs_at = now + self.tuning.sync_seq_save_interval;

@@ -8,6 +8,7 @@ pub(crate) mod readiness;
 pub(crate) mod requests;
 mod summary;
 mod verdict;
+mod zones;
 
 use std::collections::BTreeSet;
 
@@ -26,7 +27,7 @@ use self::{
     summary::{Responses, StatusSummary},
     verdict::verdict,
 };
-use crate::layout::REPLICAS;
+use crate::layout::{REPLICAS, replicas_promised};
 
 /// Answers a request for a status or an overview. A node's readiness does not follow from those.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
@@ -134,6 +135,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     // The planner widens groups a few at a time as a small cluster grows. Those that it has yet to
     // reach are short too, or an operator would think that a node can be spared.
     let possible = status.nodes.iter().filter(|node| can_take_replicas(node)).count().min(REPLICAS);
+    let possible = possible.max(replicas_promised(map));
     let replicas_needed = |assignment: &Assignment| assignment.replicas_needed().max(possible);
 
     // The shards, and how many more failures the weakest of them tolerates.
@@ -182,9 +184,10 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     status.map.leader = planner.and_then(|(node, _)| name(node));
     status.map.replicas = map.nodes_of(GroupId::MAP).into_iter().filter_map(name).collect();
     let map_is_whole = planner.is_some_and(|(_, leading)| {
-        // It is not short of the voters that it has yet to gain beyond three.
+        // It is not short of the voters that it has yet to gain beyond those of a shard.
         let (sound, voters) = summary.sound_voters(GroupId::MAP, leading);
-        sound >= replicas_needed(&map.groups[&GroupId::MAP]).min(voters.max(REPLICAS))
+        sound
+            >= replicas_needed(&map.groups[&GroupId::MAP]).min(voters.max(map.replication_factor()))
     });
     let map_stall = planner.and_then(|(_, leading)| leading.stall);
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0
@@ -200,6 +203,9 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     status.lost_majority = leaderless.any(|(&group, it)| !has_live_majority(group, it, responses));
     status.nodes_needed = nodes_needed(map);
     note_broken_links(map, responses, &mut status);
+    status.replication_factor = map.replication_factor();
+    status.leader_zones = map.leader_zones().to_vec();
+    zones::note_zones(map, &summary, &mut status);
     status.verdict = verdict(&status, map_is_whole);
     if let Some(cause) = map_stall {
         status.verdict +=
@@ -341,7 +347,7 @@ fn has_live_majority(group: GroupId, assignment: &Assignment, responses: &Respon
 fn nodes_needed(map: &ShardMap) -> usize {
     let active = map.members.values().filter(|member| member.role == Role::Active).count();
     let needed = map.groups.values().map(|group| group.replicas_before_loss).max();
-    usize::from(needed.unwrap_or(0)).saturating_sub(active)
+    usize::from(needed.unwrap_or(0)).max(replicas_promised(map)).saturating_sub(active)
 }
 
 /// Lists the broken links. Losing every node that could relay for one may stop a shard, which

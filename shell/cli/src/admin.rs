@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 use tallyport_client::{Client, Error, redis};
 use tallyport_model::placement::{AdminAnswer, Overview, RecoverRequest, Status};
 
+use crate::options::Shards;
+
 /// How often a command that is waiting asks again.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a command that waits goes on trying a node that does not answer.
@@ -49,11 +51,21 @@ impl Admin {
         }
     }
 
-    pub fn init(&mut self, nodes: u16, shards: Option<u16>) -> Result<AdminAnswer> {
-        match shards {
-            Some(shards) => self.ask(&["INIT", &nodes.to_string(), &shards.to_string()]),
-            None => self.ask(&["INIT", &nodes.to_string()]),
-        }
+    pub fn init(&mut self, nodes: u16, layout: &Shards) -> Result<AdminAnswer> {
+        let mut words = vec!["INIT".to_owned(), nodes.to_string()];
+        words.extend(layout.shards.map(|shards| shards.to_string()));
+        words.extend(
+            layout.replicas.iter().flat_map(|count| ["REPLICAS".into(), count.to_string()]),
+        );
+        self.ask(&words)
+    }
+
+    pub fn set_replicas(&mut self, count: u8) -> Result<AdminAnswer> {
+        self.ask(&["REPLICAS", &count.to_string()])
+    }
+
+    pub fn set_leader_zones(&mut self, zones: &[String]) -> Result<AdminAnswer> {
+        self.ask(&[&["LEADER-ZONES".into()], zones].concat())
     }
 
     pub fn decommission(&mut self, node: &str) -> Result<AdminAnswer> {
@@ -77,7 +89,7 @@ impl Admin {
         self.ask(&prefix.chain(words.iter().copied()).collect::<Vec<_>>())
     }
 
-    fn ask<T: DeserializeOwned>(&mut self, words: &[&str]) -> Result<T> {
+    fn ask<T: DeserializeOwned>(&mut self, words: &[impl redis::ToRedisArgs]) -> Result<T> {
         let json: String =
             self.0.insist(redis::cmd("TALLYPORT").arg(words)).map_err(|error| match error {
                 error if error.is_lockout() => {

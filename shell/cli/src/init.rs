@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut progress = Progress::new();
     let began = Instant::now();
     let formed = loop {
-        let reason = match admin.init(args.nodes, args.shards.shards)? {
+        let reason = match admin.init(args.nodes, &args.shards)? {
             AdminAnswer::Formed(formed) => break formed,
             other => reason_to_wait(other)?,
         };

@@ -11,6 +11,7 @@ mod init;
 mod log_queue;
 mod node;
 mod options;
+mod placement;
 mod progress;
 mod recover;
 mod salvage;
@@ -42,6 +43,10 @@ enum Command {
     Init(init::Args),
     /// Say whether the cluster is well, and how many more failures it can take
     Status(status::Args),
+    /// Change how many replicas every shard has, while the cluster serves
+    Replicas(placement::ReplicasArgs),
+    /// Keep every shard's leader in these zones, for as long as they are up
+    LeaderZones(placement::LeaderZonesArgs),
     /// Move everything off a node, and remove it from the cluster
     Decommission(decommission::Args),
     /// List the shards that lost nodes took the majority of, and rebuild them if told to
@@ -100,6 +105,8 @@ fn run(command: Command) -> Result<()> {
         Command::Node(args) => node::run(args),
         Command::Init(args) => init::run(args),
         Command::Status(args) => status::run(args),
+        Command::Replicas(args) => placement::replicas(args),
+        Command::LeaderZones(args) => placement::leader_zones(args),
         Command::Decommission(args) => decommission::run(args),
         Command::Recover(args) => recover::run(args),
         Command::TrustDisk(args) => trust_disk::run(args),

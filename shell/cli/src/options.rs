@@ -3,7 +3,10 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use clap::value_parser;
+use clap::{
+    builder::{PossibleValuesParser, TypedValueParser},
+    value_parser,
+};
 use tallyport_client::{Client, CredentialOptions, Members};
 use tallyport_model::Slot;
 
@@ -64,4 +67,11 @@ pub struct Shards {
     /// How many shards a new cluster has, for good [default: two for each worker thread]
     #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(Slot::COUNT)))]
     pub shards: Option<u16>,
+    /// How many replicas each shard of a new cluster has [default: 3, or one on each node]
+    #[arg(long, value_parser = replica_count())]
+    pub replicas: Option<u8>,
+}
+
+pub fn replica_count() -> impl TypedValueParser<Value = u8> {
+    PossibleValuesParser::new(["3", "5"]).try_map(|count| count.parse::<u8>())
 }

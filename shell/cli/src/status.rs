@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
-use tallyport_model::placement::{NodeStatus, Role, StalledShard, Status};
+use tallyport_model::placement::{DEFAULT_REPLICAS, NodeStatus, Role, StalledShard, Status};
 
 use crate::{admin::Admin, options::Host};
 
@@ -58,6 +58,11 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         1 => writeln!(out, "can take 1 more node failure"),
         many => writeln!(out, "can take {many} more node failures"),
     }?;
+    match status.weakest_zone() {
+        Some(zone) => writeln!(out, "cannot spare a zone: {}", status.describe_loss_of(zone))?,
+        None if status.can_lose_any_zone => writeln!(out, "can lose any one zone")?,
+        None => {}
+    }
     if status.lost_majority {
         writeln!(out, "{LOST_MAJORITY}")?;
     }
@@ -75,6 +80,12 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "intents  {} open, the oldest {} ms", intents.open, intents.oldest_ms)?;
     for [one, other] in status.broken_links.iter().take(LIST_ALL_UP_TO) {
         writeln!(out, "link     {one} - {other} is BROKEN, and relayed through another node")?;
+    }
+    if status.replication_factor != usize::from(DEFAULT_REPLICAS) {
+        writeln!(out, "replicas {} of each shard", status.replication_factor)?;
+    }
+    if !status.leader_zones.is_empty() {
+        writeln!(out, "leaders  preferred in {}", status.leader_zones.join(", "))?;
     }
     let planner = map.leader.as_deref().unwrap_or("nobody, so nothing moves");
     writeln!(out, "map      version {}, kept by {planner}\n", map.version)?;

@@ -205,7 +205,7 @@ impl Run {
         let machines = self.cluster.in_service();
         machines.iter().for_each(|&machine| self.cluster.start(machine));
         let Setup { nodes, shards, .. } = self.cluster.setup;
-        let init = AdminRequest::Init { nodes: nodes as u16, shards: Some(shards) };
+        let init = AdminRequest::Init { nodes: nodes as u16, shards: Some(shards), replicas: None };
         if self.rng.chance(0.2) {
             self.cluster.admin(self.rng.pick(&machines), init.clone());
         }

@@ -5,19 +5,21 @@ mod admin;
 mod history;
 mod map;
 mod properties;
+mod settings;
 mod topology;
 
 use std::{sync::Arc, time::Duration};
 
 pub use admin::{
     AdminAnswer, AdminRequest, Condition, Formed, IntentStatus, MapStatus, NodeStatus, Overview,
-    Readiness, RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status,
+    Readiness, RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status, ZoneStatus,
 };
 use bytes::Bytes;
 pub use history::{HistoryId, Lineage};
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 pub use properties::{Properties, Property};
 use serde::{Deserialize, Serialize};
+pub use settings::{DEFAULT_REPLICAS, Setting};
 pub use topology::Topology;
 
 use crate::{
@@ -135,6 +137,17 @@ pub enum Message {
         /// The whole new table.
         users: Arc<Users>,
     },
+    /// Asks the planner to change a setting, unless one has changed since this version of the map.
+    Configure {
+        /// The sender's cluster.
+        cluster: ClusterId,
+        /// The version of the sender's map.
+        version: u64,
+        /// The new value.
+        setting: Setting,
+    },
+    /// The answer to a `Configure`, if the committed map has that value.
+    Configured(Setting),
 
     /// `status` asks every node for a report.
     StatusRequest {

@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use tallyport_model::{
     ClusterId, Instant, NodeId, Slot,
-    placement::{AdminAnswer, BootstrapState, Candidate, Claim, Message, ShardMap},
+    placement::{
+        AdminAnswer, BootstrapState, Candidate, Claim, DEFAULT_REPLICAS, Message, ShardMap,
+    },
     request::Ticket,
 };
 
 use super::Agent;
 use crate::{
-    layout,
+    layout::{self, Shape},
+    settings::objection_to_replicas,
     startup::bootstrap::{self, Bootstrap, Outcome},
 };
 
@@ -20,13 +23,21 @@ const FAN_OUT: usize = 8;
 
 impl Agent {
     /// Starts an `init`, or attaches the request to the attempt that an earlier request started.
-    pub(super) fn start_init(&mut self, ticket: Ticket, wanted: (u16, Option<u16>), now: Instant) {
+    pub(super) fn start_init(&mut self, ticket: Ticket, wanted: Shape, now: Instant) {
         let refusal = if self.local_map_store.record().map.is_some() {
             bootstrap::ALREADY_FORMED.into()
         } else if self.bootstrap.as_ref().is_some_and(|init| init.ticket().is_some()) {
             bootstrap::RIVAL.into()
-        } else if wanted.0 == 0 || wanted.1.is_some_and(|it| !(1..=Slot::COUNT).contains(&it)) {
+        } else if wanted.nodes == 0
+            || wanted.shards.is_some_and(|it| !(1..=Slot::COUNT).contains(&it))
+        {
             format!("ask for at least one node, and between 1 and {} shards", Slot::COUNT)
+        } else if let Some(reason) = wanted
+            .replicas
+            .filter(|&it| it != DEFAULT_REPLICAS)
+            .and_then(|it| objection_to_replicas(it, wanted.nodes.into()))
+        {
+            reason
         } else {
             self.bootstrap.take_if(|init| init.wanted() != wanted);
             let fresh =

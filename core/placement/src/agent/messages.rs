@@ -101,6 +101,7 @@ impl Agent {
                 self.stop(Stop::OldDisk(None));
             }
             Message::OldDisk { .. } => {}
+            Message::Configured(setting) => self.setting_changes.note_confirmed(setting, now),
 
             // The map's record of each node's runs.
             Message::RecordRun(request) => {
@@ -189,6 +190,13 @@ impl Agent {
             | Message::CommitsQuery { .. } => {}
 
             // Requests for the planner, which are dropped unless it runs here.
+            Message::Configure { cluster, version, setting } => {
+                let is_ours =
+                    self.local_map_store.published().is_some_and(|it| it.cluster == cluster);
+                if let Some(planner) = self.planner.as_mut().filter(|_| is_ours) {
+                    planner.configure(from, version, setting, now, &mut self.out);
+                }
+            }
             Message::NodeReport(_)
             | Message::ForwardJoin { .. }
             | Message::Decommission { .. }

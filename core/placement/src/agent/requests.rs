@@ -7,7 +7,7 @@ use tallyport_model::{
 };
 
 use super::Agent;
-use crate::{heartbeater::AWAITING_PLANNER, status};
+use crate::{heartbeater::AWAITING_PLANNER, layout::Shape, status};
 
 impl Agent {
     /// Takes an operator's request. Its ticket gets exactly one [`Effect::Answer`].
@@ -22,7 +22,22 @@ impl Agent {
             return self.out.answer(ticket, answer);
         }
         match request {
-            AdminRequest::Init { nodes, shards } => self.start_init(ticket, (nodes, shards), now),
+            AdminRequest::Init { nodes, shards, replicas } => {
+                self.start_init(ticket, Shape { nodes, shards, replicas }, now)
+            }
+            AdminRequest::Configure(setting) => {
+                let answer = match self.local_map_store.published() {
+                    Some(map) => self.setting_changes.serve(
+                        setting,
+                        map,
+                        &self.heartbeater,
+                        now,
+                        &mut self.out,
+                    ),
+                    None => AdminAnswer::Refused(status::unformed().status.verdict),
+                };
+                self.out.answer(ticket, answer);
+            }
             AdminRequest::Status | AdminRequest::Overview | AdminRequest::Readiness
                 if self.local_map_store.published().is_some() =>
             {

@@ -57,8 +57,10 @@ pub(super) struct ClusterLoad<'a> {
 impl<'a> ClusterLoad<'a> {
     pub fn new(map: &ShardMap, liveness: &'a Liveness, now: Instant) -> ClusterLoad<'a> {
         let tuning = &liveness.tuning;
-        let failure_domains =
-            FailureDomain::of_each(map.members.values().map(|member| &member.profile));
+        let failure_domains = FailureDomain::of_each(
+            map.members.values().map(|member| &member.profile),
+            map.leader_zones(),
+        );
         let node_loads =
             map.members.iter().zip(failure_domains).map(|((&id, member), failure_domain)| {
                 let node = liveness.node(id);

@@ -187,7 +187,6 @@ impl MapStore {
         self.edits.users = Some(users);
     }
 
-    #[cfg_attr(not(test), allow(dead_code))]
     pub fn set_property(&mut self, property: Property) {
         let property = Arc::new(property);
         self.draft.properties.set(property.clone());
@@ -302,7 +301,8 @@ mod tests {
     #[test]
     fn properties_survive_a_new_planner_a_message_and_a_restart() {
         let node = Identity::default().profile(NodeId(1), 1);
-        let first = layout::first_map(ClusterId(1), vec![node], None, &Tuning::default());
+        let first =
+            layout::first_map(ClusterId(1), vec![node], Default::default(), &Tuning::default());
         let (mut store, _) = MapStore::load(Vec::new(), &first).unwrap();
         let mut rows = BTreeMap::new();
         for property in [Property::Replicas(5), Property::LeaderZones(vec!["a".into()])] {

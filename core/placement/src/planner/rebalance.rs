@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     Tuning,
+    failure_domain::Overlaps,
     worker_loads::{Level, WorkerLoads},
 };
 
@@ -87,7 +88,7 @@ struct Move {
 /// How much a move is worth. The fields compare in order, and more is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct MoveScore {
-    overlaps_removed: (usize, usize),
+    overlaps_removed: Overlaps,
     /// It takes neither node past its fair share, so no later move has to make up for it.
     is_lasting: bool,
     shared_shards_gained: i32,

@@ -1,11 +1,12 @@
 //! Re-replication: replacing the replicas that are dead, damaged, on a full disk or on a node that
 //! is leaving, and adding those that a group lacks.
 //!
-//! Repairs come before moves for balance. A group is changed only while it has a leader, and no
+//! Nothing moves for balance while a group is short of voters that it could be given, and the groups
+//! with the fewest come first. A group is changed only while it has a leader, and no
 //! node takes part in more than a few copies at once. Replicas leave a full disk a few at a time,
 //! until it is full no longer.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId, coverage,
@@ -18,8 +19,8 @@ use super::{
     liveness::GroupState,
     map_store::MapStore,
     moves::{
-        best_target, candidates, is_role_known, nodes_with_space, replacement_in_place, start_move,
-        withdraw,
+        best_target, candidates, is_role_known, nodes_with_space, other_failure_domains,
+        replacement_in_place, start_move, withdraw,
     },
 };
 use crate::{Tuning, layout};
@@ -30,15 +31,22 @@ const REPAIR_BUDGET: usize = 65_536;
 /// A new replica is given up when its node has been down for this many times `down_timeout`.
 const NEW_REPLICA_TIMEOUTS: u32 = 5;
 
+/// What a round of repairs leaves to be done.
+#[derive(Default)]
+pub(super) struct Repairs {
+    /// The nodes that have finished their copies, and lack only the room to take a replica for which
+    /// there is no other place.
+    pub short_of_room: BTreeSet<NodeId>,
+    /// Some group that is short of voters is being given one, or waits for its turn.
+    pub is_restoring_voters: bool,
+}
+
 /// Replaces replicas that are gone or have to go, and adds those that a group is short of.
-///
-/// Returns the nodes that have finished their copies, and lack only the room to take a replica for
-/// which there is no other place.
 pub(super) fn repair(
     cluster_load: &mut ClusterLoad,
     map_store: &mut MapStore,
     tuning: &Tuning,
-) -> BTreeSet<NodeId> {
+) -> Repairs {
     let active = cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active);
     // A node that has just lost its disk is a member twice over, at one address.
     let heard_within = |limit| {
@@ -50,7 +58,8 @@ pub(super) fn repair(
     // weaker until it has a fifth. It gives up a dead one for which there is no other node.
     let nodes = heard_within(tuning.down_timeout).max(active.clone().count().min(layout::REPLICAS));
     let living = heard_within(tuning.dead_timeout);
-    let mut needs = Vec::new();
+    let factor = map_store.draft().replication_factor();
+    let (mut repairs, mut needs) = (Repairs::default(), Vec::new());
     for (&group, assignment) in &map_store.draft().groups {
         let Some(state) = cluster_load.state(group) else { continue };
         // A late report from before a recovery does not show that its source has taken over.
@@ -59,26 +68,30 @@ pub(super) fn repair(
         }
         let must_be_replaced =
             |replica: &ReplicaId| must_be_replaced(cluster_load, group, state, *replica, tuning);
+        let (voters, wanted) =
+            (&state.leading.membership.voters, layout::replicas_wanted(group, nodes, factor));
+        let is_gone = |voter: &ReplicaId| is_gone(cluster_load, group, *voter, tuning);
+        let remaining = assignment.replicas().filter(|it| voters.contains(it) && !is_gone(it));
+        let shortfall = wanted.saturating_sub(remaining.count());
+        let replaced = assignment.target.iter().copied().filter(must_be_replaced).map(Some);
+        // A group of three takes two more together, since a fourth voter alone makes it no stronger.
+        let at_once = if assignment.target.len() < layout::REPLICAS { 1 } else { 2 };
+        let added = (assignment.target.len()..wanted).take(at_once).map(|_| None);
         needs.extend(
-            assignment
-                .target
-                .iter()
-                .copied()
-                .filter(must_be_replaced)
-                .map(|it| (group, state.leader, Some(it))),
+            replaced.chain(added).map(|replaced| (group, shortfall, state.leader, replaced)),
         );
-        if assignment.target.len() < layout::replicas_wanted(group, nodes) {
-            needs.push((group, state.leader, None));
-        }
+        let is_filling =
+            |it: &ReplicaId| !voters.contains(it) && !cluster_load.is_unfit(group, *it);
+        repairs.is_restoring_voters |= shortfall > 0 && assignment.target.iter().any(is_filling);
     }
     // The map's own group first, since every other repair depends on it.
-    needs.sort_by_key(|&(group, ..)| group != GroupId::MAP);
+    needs.sort_by_key(|&(group, shortfall, ..)| (group != GroupId::MAP, Reverse(shortfall)));
 
     let mut searches = REPAIR_BUDGET.div_ceil(cluster_load.node_loads.len());
-    let mut short_of_room = BTreeSet::new();
-    for (group, leader, replaced) in needs {
+    for (group, shortfall, leader, replaced) in needs {
         let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
         if searches == 0 || is_busy(cluster_load.node_load(leader)) {
+            repairs.is_restoring_voters |= shortfall > 0 && searches > 0;
             continue;
         }
         searches -= 1;
@@ -87,15 +100,19 @@ pub(super) fn repair(
         if place.is_none() {
             let idle =
                 candidates(cluster_load, group, assignment, replaced).filter(|it| it.copies == 0);
-            short_of_room.extend(idle.map(|node_load| node_load.node));
+            repairs.short_of_room.extend(idle.map(|node_load| node_load.node));
         }
+        repairs.is_restoring_voters |= shortfall > 0 && place.is_some();
         match (place, replaced) {
             (Some(node_load), _) if !is_busy(node_load) => {
                 coverage::reached("placement: a replica is rebuilt");
                 let to = node_load.node;
                 start_move(cluster_load, map_store, group, leader, replaced, to);
             }
-            (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(living) => {
+            (None, Some(replaced))
+                if group == GroupId::MAP
+                    && assignment.target.len() > layout::REPLICAS.max(living) =>
+            {
                 coverage::reached("placement: the map's group shrinks");
                 withdraw(cluster_load, map_store, group, replaced, None);
             }
@@ -113,7 +130,37 @@ pub(super) fn repair(
             _ => {}
         }
     }
-    short_of_room
+    repairs
+}
+
+/// Cuts each shard down to the replication factor. It keeps the replicas that are sound and best placed.
+pub(super) fn drop_surplus_replicas(cluster_load: &mut ClusterLoad, map_store: &mut MapStore) {
+    let factor = map_store.draft().replication_factor();
+    let shards = map_store.draft().groups.range(..GroupId::MAP);
+    let surplus = shards.flat_map(|(&group, it)| (factor..it.target.len()).map(move |_| group));
+    for group in surplus.collect::<Vec<_>>() {
+        let Some(GroupState { leading, .. }) = cluster_load.state(group) else { continue };
+        let assignment = &map_store.draft().groups[&group];
+        let is_sound = |replica: &ReplicaId| {
+            leading.membership.voters.contains(replica)
+                && leading.caught_up.contains(replica)
+                && !cluster_load.is_unfit(group, *replica)
+                && cluster_load.liveness.is_sound(group, *replica)
+        };
+        // An unsound replica may have the only other copy of some writes.
+        if assignment.target.iter().filter(|it| is_sound(it)).count() <= factor / 2 {
+            continue;
+        }
+        let worst = assignment.target.iter().copied().max_by_key(|replica| {
+            let node_load = cluster_load.node_load(replica.node());
+            let others = other_failure_domains(cluster_load, assignment, Some(*replica));
+            let overlaps = node_load.failure_domain.overlaps(&others);
+            let follows = *replica != assignment.target[0];
+            (!is_sound(replica), overlaps, follows, node_load.replicas.with(group, 0))
+        });
+        coverage::reached("placement: a surplus replica is dropped");
+        withdraw(cluster_load, map_store, group, worst.expect("a target is not empty"), None);
+    }
 }
 
 /// Calls off the replacement of a damaged voter that works again after a restart. Its group may
@@ -240,6 +287,22 @@ fn is_pure_addition(
             && !voters.contains(&replaced)
             && voters.iter().all(|voter| assignment.target.contains(voter))
     })
+}
+
+/// Whether the replica is not expected to vote again.
+fn is_gone(
+    cluster_load: &ClusterLoad,
+    group: GroupId,
+    replica: ReplicaId,
+    tuning: &Tuning,
+) -> bool {
+    let node_load = cluster_load.node_load(replica.node());
+    let timeout = match node_load.role {
+        Role::Active => tuning.dead_timeout,
+        Role::Leaving => tuning.down_timeout,
+        _ => Duration::ZERO,
+    };
+    node_load.silence >= timeout || cluster_load.is_lost(group, replica)
 }
 
 fn must_be_replaced(

@@ -21,7 +21,11 @@ use tallyport_model::{
     request::Ticket,
 };
 
-use crate::{Tuning, layout, outbox::Outbox};
+use crate::{
+    Tuning,
+    layout::{self, Shape},
+    outbox::Outbox,
+};
 
 /// Further addresses make `init` refuse, since it could not ask them all.
 const MAX_ADDRESSES: usize = 16_384;
@@ -40,8 +44,8 @@ pub(crate) enum Outcome {
 }
 
 pub(crate) struct Bootstrap {
-    /// The number of nodes, and of shards, that the operator asked for.
-    wanted: (u16, Option<u16>),
+    /// What the operator asked for.
+    wanted: Shape,
     /// The request being served. Between requests the attempt goes on, but does not commit.
     ticket: Option<Ticket>,
     /// When to answer `ticket`, or if there is none, when to give up.
@@ -81,7 +85,7 @@ impl Attempt {
 
 impl Bootstrap {
     pub fn new(
-        wanted: (u16, Option<u16>),
+        wanted: Shape,
         mut rng: Rng,
         tuning: Tuning,
         now: Instant,
@@ -99,7 +103,7 @@ impl Bootstrap {
         }
     }
 
-    pub fn wanted(&self) -> (u16, Option<u16>) {
+    pub fn wanted(&self) -> Shape {
         self.wanted
     }
 
@@ -159,7 +163,7 @@ impl Bootstrap {
                 "more than {MAX_ADDRESSES} peers; check --join"
             )));
         }
-        let enough = usize::from(self.wanted.0);
+        let enough = usize::from(self.wanted.nodes);
         if attempt.addresses.len() >= enough
             && attempt.silent().next().is_none()
             && attempt.found().len() >= enough
@@ -222,7 +226,7 @@ impl Bootstrap {
         {
             let nodes = self.attempt.found().into_values().map(|node| node.profile.clone());
             let map =
-                layout::first_map(self.attempt.id, nodes.collect(), self.wanted.1, &self.tuning);
+                layout::first_map(self.attempt.id, nodes.collect(), self.wanted, &self.tuning);
             return Some(Outcome::Formed(map));
         }
         if now >= self.timeout_ends {
@@ -247,7 +251,7 @@ impl Bootstrap {
 
     /// Tells the operator what the attempt is waiting for.
     fn describe_wait(&self) -> String {
-        let (found, wanted) = (self.attempt.found(), self.wanted.0);
+        let (found, wanted) = (self.attempt.found(), self.wanted.nodes);
         let unclaimed = self.attempt.unclaimed.iter().flatten().map(|id| &found[id].profile.peer);
         let silent: Vec<&str> =
             self.attempt.silent().chain(unclaimed).map(String::as_str).collect();

@@ -74,6 +74,17 @@ impl<'a> StatusSummary<'a> {
             .count()
     }
 
+    /// Whether the group would have a sound majority without the nodes that `is_lost` picks.
+    pub fn survives(&self, group: GroupId, is_lost: impl Fn(NodeId) -> bool) -> bool {
+        self.leader(group).is_some_and(|(_, leading)| {
+            let Membership { voters, outgoing, .. } = &leading.membership;
+            [voters, outgoing].into_iter().filter(|set| !set.is_empty()).all(|set| {
+                let left: Vec<_> = set.iter().copied().filter(|it| !is_lost(it.node())).collect();
+                self.count_sound(group, leading, &left) > set.len() / 2
+            })
+        })
+    }
+
     /// Whether the group can do without its unsound replicas, now and after any change under way.
     pub fn has_sound_majority(&self, group: GroupId) -> bool {
         self.leader(group).is_some_and(|(_, leading)| {

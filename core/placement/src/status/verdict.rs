@@ -60,7 +60,14 @@ pub(super) fn verdict(status: &Status, map_is_whole: bool) -> String {
     if shards.moving > 0 {
         parts.push(format!("{} moving", shards.moving));
     }
+    parts.extend(describe_weakest_zone(status));
     parts.join("; ")
+}
+
+/// Nothing else shows that a healthy cluster in several zones depends on one of them.
+fn describe_weakest_zone(status: &Status) -> Option<String> {
+    let zone = status.weakest_zone().filter(|_| status.healthy && status.zones.len() > 1)?;
+    Some(status.describe_loss_of(zone))
 }
 
 /// For example, "2 of 12 shards commit nothing (3, 7: too many disks are full)".

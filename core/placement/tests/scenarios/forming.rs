@@ -9,7 +9,7 @@ use tallyport_model::{
 
 use crate::harness::{Harness, seconds, spread};
 
-const INIT_5: AdminRequest = AdminRequest::Init { nodes: 5, shards: None };
+const INIT_5: AdminRequest = AdminRequest::Init { nodes: 5, shards: None, replicas: None };
 
 #[test]
 fn any_node_can_form_the_cluster_though_it_knows_only_one_other() {
@@ -99,7 +99,12 @@ fn racing_inits_crashes_and_lost_messages_never_make_two_clusters() {
         for _ in 0..60 {
             let node = harness.rng.usize(..5);
             match harness.rng.u8(..8) {
-                0..3 => _ = harness.submit(node, AdminRequest::Init { nodes: 2, shards: Some(2) }),
+                0..3 => {
+                    _ = harness.submit(
+                        node,
+                        AdminRequest::Init { nodes: 2, shards: Some(2), replicas: None },
+                    )
+                }
                 3 => harness.restart_with(node, harness.nodes[node].disk.clone()),
                 _ => {}
             }

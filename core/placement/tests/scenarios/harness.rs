@@ -503,7 +503,7 @@ impl Harness {
     }
 
     pub fn init(&mut self, index: usize, nodes: usize) -> AdminAnswer {
-        self.insist(index, AdminRequest::Init { nodes: nodes as u16, shards: None })
+        self.insist(index, AdminRequest::Init { nodes: nodes as u16, shards: None, replicas: None })
     }
 
     pub fn decommission(&mut self, asked: usize, leaver: usize) -> AdminAnswer {

@@ -77,7 +77,8 @@ fn an_added_node_is_ready_once_it_has_replicas_or_the_cluster_has_none_for_it() 
 
     let mut harness = Harness::unformed(1, 3);
     harness.run(seconds(1));
-    let ticket = harness.submit(0, AdminRequest::Init { nodes: 3, shards: Some(1) });
+    let ticket =
+        harness.submit(0, AdminRequest::Init { nodes: 3, shards: Some(1), replicas: None });
     harness.answer(ticket);
     harness.await_stable(seconds(30));
     harness.add();

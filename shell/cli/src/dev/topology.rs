@@ -120,8 +120,8 @@ impl Topology {
         Ok(())
     }
 
-    pub fn shards(&self) -> Option<u16> {
-        self.args.shards.shards
+    pub fn shards(&self) -> &Shards {
+        &self.args.shards
     }
 
     pub fn log(&self, index: u16) -> PathBuf {

@@ -1,7 +1,7 @@
 //! Parses an operator's `TALLYPORT verb ...` command, and renders its answer as JSON.
 
 use tallyport_model::{
-    placement::{AdminAnswer, AdminRequest, RecoverRequest},
+    placement::{AdminAnswer, AdminRequest, RecoverRequest, Setting},
     users::DEFAULT_USER,
 };
 
@@ -41,12 +41,21 @@ pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRe
         Ok(count @ 1..) => Ok(count),
         _ => Err("a count must be from 1 to 65535"),
     };
+    let replica_count = |word: &String| word.parse().map_err(|_| "give 3 or 5 replicas");
+    let init = |nodes, shards: &[String], replicas| {
+        let shards = shards.first().map(count).transpose()?;
+        count(nodes).map(|nodes| AdminRequest::Init { nodes, shards, replicas })
+    };
     Ok(match (verb, arguments) {
         ("status", []) => AdminRequest::Status,
-        ("init", [nodes]) => AdminRequest::Init { nodes: count(nodes)?, shards: None },
-        ("init", [nodes, shards]) => {
-            AdminRequest::Init { nodes: count(nodes)?, shards: Some(count(shards)?) }
+        ("init", [nodes, shards @ ..]) if shards.len() <= 1 => init(nodes, shards, None)?,
+        ("init", [nodes, shards @ .., word, replicas])
+            if shards.len() <= 1 && word.eq_ignore_ascii_case("replicas") =>
+        {
+            init(nodes, shards, Some(replica_count(replicas)?))?
         }
+        ("replicas", [count]) => AdminRequest::Configure(Setting::Replicas(replica_count(count)?)),
+        ("leader-zones", zones) => AdminRequest::Configure(Setting::LeaderZones(zones.to_vec())),
         ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
         ("with-key", [key, verb, arguments @ ..]) if !verb.eq_ignore_ascii_case("with-key") => {
             if !sender.key.matches(key) {

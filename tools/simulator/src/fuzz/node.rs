@@ -72,7 +72,7 @@ impl Node {
             backup,
         };
         node.start();
-        let init = AdminRequest::Init { nodes: 1, shards: Some(SHARDS) };
+        let init = AdminRequest::Init { nodes: 1, shards: Some(SHARDS), replicas: None };
         node.take(Input::Admin(Ticket(u64::MAX), init));
         node.pass(millis(1000));
         node.hear(0, b"MSET a 1 b 2 c 3\r\nHSET h a 1 b 2\r\n");

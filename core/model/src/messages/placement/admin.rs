@@ -5,7 +5,7 @@ use std::{fmt, sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Role, StallCause};
+use super::{Role, Setting, StallCause};
 use crate::{quorum_recovery::RecoveryReport, users::Users};
 
 /// A request from the `tallyport` command or the console.
@@ -17,7 +17,11 @@ pub enum AdminRequest {
         nodes: u16,
         /// How many shards to make. With `None`, the number follows from the cluster's size.
         shards: Option<u16>,
+        /// How many replicas each shard has. With `None` it has three, or one on each node.
+        replicas: Option<u8>,
     },
+    /// Changes a setting. It must be asked again until the answer is not to wait.
+    Configure(Setting),
     /// Polls every node, and summarises the cluster's health.
     Status,
     /// The status, with the details that the console draws.
@@ -70,6 +74,8 @@ pub struct RecoverRequest {
 pub enum AdminAnswer {
     /// The cluster exists. Its shards serve once they have elected leaders, as `Status` shows.
     Formed(Formed),
+    /// The setting is in force, and the planner has told each shard what it must change.
+    Configured,
     /// The answer to [`AdminRequest::Status`].
     Status(Box<Status>),
     /// The answer to [`AdminRequest::Overview`].
@@ -147,6 +153,14 @@ pub struct Status {
     pub verdict: String,
     /// How many more nodes, chosen as badly as possible, may fail with every shard still serving.
     pub tolerates: usize,
+    /// Every shard, and the map's group, would keep a caught-up majority without any one zone.
+    pub can_lose_any_zone: bool,
+    /// The zones, if any node has one.
+    pub zones: Vec<ZoneStatus>,
+    /// The zones in which shards should be led. With none, any node may lead.
+    pub leader_zones: Vec<String>,
+    /// How many replicas each shard should have, if there are enough nodes.
+    pub replication_factor: usize,
     /// Some group has too few replicas on running nodes to elect a leader.
     pub lost_majority: bool,
     /// How many nodes must be added to make up for those that a recovery declared lost.
@@ -168,6 +182,43 @@ pub struct Status {
     /// Pairs of nodes, by client address, that are both up but reach each other only through a relay.
     #[serde(default)]
     pub broken_links: Vec<[String; 2]>,
+}
+
+impl Status {
+    /// The zone whose loss would stop most, unless any may be lost.
+    pub fn weakest_zone(&self) -> Option<&ZoneStatus> {
+        let weakest = self.zones.iter().max_by_key(|zone| (zone.stops_shards, zone.stops_map));
+        weakest.filter(|_| !self.can_lose_any_zone)
+    }
+
+    /// What the loss of a zone that the cluster needs would stop, for a person.
+    pub fn describe_loss_of(&self, zone: &ZoneStatus) -> String {
+        let lost = match zone.name.as_str() {
+            "" => "the nodes that have no zone".into(),
+            name => format!("zone {name}"),
+        };
+        match zone.stops_shards {
+            0 => format!("losing {lost} would stop the shard map's group"),
+            count => format!("losing {lost} would stop {count} of {} shards", self.shards.total),
+        }
+    }
+}
+
+/// The nodes that have one zone.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneStatus {
+    /// It is empty for the nodes that were given none.
+    pub name: String,
+    /// How many nodes it has.
+    pub nodes: usize,
+    /// How many of them answered.
+    pub up: usize,
+    /// How many shards they lead.
+    pub leaders: usize,
+    /// How many shards would have no caught-up majority without the zone.
+    pub stops_shards: usize,
+    /// Whether the map's group would have none.
+    pub stops_map: bool,
 }
 
 /// One member of the cluster.
