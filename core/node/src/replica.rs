@@ -132,6 +132,7 @@ impl Replica {
     /// leader must not bring back replicas that have been dropped.
     fn apply_assignment(&mut self) {
         let target = &self.assignment.target;
+        self.raft.set_succession(target);
         self.raft.defer_promotion(self.assignment.defers_promotion);
         self.raft.set_target_generation(self.assignment.generation);
         if self.assignment.is_behind(&self.raft.report().membership) {

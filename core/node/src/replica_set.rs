@@ -398,12 +398,10 @@ impl ReplicaSet {
         self.slow_nodes = nodes;
     }
 
-    /// The groups that `node` led take turns at which follower campaigns first. A random choice often
-    /// gives one worker all of them, and that worker then limits the whole cluster.
     pub fn note_exit(&mut self, node: NodeId, now: Instant) {
         let led = self.running.iter_mut().filter(|(_, slot)| slot.replica.leader() == Some(node));
-        for (turn, (&group, slot)) in led.enumerate() {
-            slot.touch(group, &mut self.touched).raft.note_exit(node, turn, now);
+        for (&group, slot) in led {
+            slot.touch(group, &mut self.touched).raft.note_exit(node, now);
         }
     }
 

@@ -176,8 +176,10 @@ pub struct Tuning {
     pub repairs_per_node: usize,
     /// The same limit for a copy that starts for balance.
     pub moves_per_node: usize,
-    /// Requests a second below which a shard is never thought hot.
-    pub busy_rate: u64,
+    /// Leading an idle shard counts as serving this many requests a second.
+    pub idle_rate: u32,
+    /// How many nodes a full cell has.
+    pub cell_size: usize,
     /// The size of the ping that tests whether a slow node's link has bandwidth again. The default
     /// is late on a link of less than about 140 Mbit/s.
     pub bandwidth_test_bytes: usize,
@@ -209,7 +211,8 @@ impl Default for Tuning {
             sync_seq_save_interval: Duration::from_secs(5),
             repairs_per_node: 6,
             moves_per_node: 2,
-            busy_rate: 1000,
+            idle_rate: 10,
+            cell_size: 9,
             bandwidth_test_bytes: 512 << 10,
             shards_per_worker: 2,
             min_shards: 12,

@@ -6,8 +6,8 @@ use tallyport_model::{HashMap, placement::Profile};
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct FailureDomain {
     address: usize,
-    machine: usize,
-    zone: usize,
+    pub machine: usize,
+    pub zone: usize,
     /// Whether shards should be led in its zone.
     pub may_lead: bool,
 }

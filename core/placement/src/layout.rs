@@ -1,17 +1,27 @@
 //! A new cluster's first shard map, and how many replicas each group should have.
 //!
-//! Nodes form copysets of three that hold the same shards, so a node replicates to two peers (four in
-//! the last copyset, if the nodes do not divide by three) and its packets coalesce. A copyset shares no
-//! machine, and then no zone, where that can be helped. Leaders are even over worker threads.
+//! Nodes are divided into [cells](crate::cells). Each node first gives all the shards that it leads to the same
+//! few followers, which makes every worker's count even. The shards of a cell then exchange followers,
+//! until each node shares about as many with every peer. A shard's replicas share no machine, and then no
+//! zone, where that can be helped. Leaders are even over worker threads.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 
 use tallyport_model::{
-    ClusterId, GroupId, HashMap, NodeId, ReplicaId,
-    placement::{Assignment, DEFAULT_REPLICAS, Formed, Member, Profile, Property, Role, ShardMap},
+    ClusterId, Endpoint, GroupId, HashMap, NodeId, ReplicaId,
+    placement::{
+        Assignment, Cells, DEFAULT_REPLICAS, Formed, Member, Profile, Property, Role, ShardMap,
+    },
 };
 
-use crate::{Tuning, failure_domain::FailureDomain, worker_loads::WorkerLoads};
+use crate::{
+    Tuning,
+    cells::{CellMember, cell_count, divide},
+    failure_domain::FailureDomain,
+    sharing::{Sharing, is_worth_spreading},
+    successors,
+    worker_loads::WorkerLoads,
+};
 
 pub(crate) const REPLICAS: usize = DEFAULT_REPLICAS as usize;
 /// From this many nodes on, the map has as many voters, and [witnesses](crate::startup::runs) each
@@ -19,6 +29,12 @@ pub(crate) const REPLICAS: usize = DEFAULT_REPLICAS as usize;
 pub(crate) const WITNESSED_FROM: usize = 5;
 /// Beyond this, shards would differ by more than a quarter in their numbers of slots.
 const MAX_DEFAULT_SHARDS: usize = 4096;
+/// With fewer, whoever takes over one shard of a dead node gains more than a quarter.
+const MIN_SHARDS_PER_NODE: usize = 4;
+/// That holds up to this many nodes. In a fleet of one-thread nodes, the cost of idle shards matters more.
+const MAX_NODES_FOR_MIN_SHARDS: usize = 64;
+/// Each shard considers an exchange with this many of the next shards of its cell and worker.
+const EXCHANGE_PARTNERS: usize = 36;
 
 /// What an operator asks of `init`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -49,12 +65,16 @@ pub(crate) fn first_map(
     Shape { shards, replicas, .. }: Shape,
     tuning: &Tuning,
 ) -> ShardMap {
-    let nodes = interleave(nodes);
+    let factor = replicas.map_or(REPLICAS, usize::from);
+    let cell_count = cell_count(nodes.len(), 1, factor, tuning);
+    let (cells, nodes): (Vec<_>, Vec<_>) = first_cells(nodes, cell_count).into_iter().unzip();
+    let cell_of = |node: usize| {
+        cells.partition_point(|&it| it < cells[node])
+            ..cells.partition_point(|&it| it <= cells[node])
+    };
     let failure_domains = FailureDomain::of_each(nodes.iter(), &[]);
     let shards = shards.unwrap_or_else(|| default_shards(&nodes, tuning));
-    let assign = |copyset: &[usize]| {
-        let target: Vec<_> =
-            copyset.iter().map(|&node| ReplicaId::new(nodes[node].id, 0)).collect();
+    let assign = |target: Vec<ReplicaId>| {
         Arc::new(Assignment {
             initial_voters: target.clone(),
             target,
@@ -68,19 +88,24 @@ pub(crate) fn first_map(
     };
 
     let mut follows = vec![0; nodes.len()];
-    let factor = replicas.map_or(REPLICAS, usize::from);
-    let size = replicas_wanted(GroupId(0), nodes.len(), factor);
-    let led_by: Vec<_> = (0..nodes.len())
-        .map(|leader| assign(&copyset(leader, size, &failure_domains, &mut follows)))
-        .collect();
-    let leaders = leaders(&nodes, shards).map(|(group, leader)| (group, led_by[leader].clone()));
-    let mut groups: BTreeMap<_, _> = leaders.collect();
+    let mut target = |group, leader| -> Vec<ReplicaId> {
+        let size = replicas_wanted(group, nodes.len(), factor);
+        let block = block(leader, cell_of(leader), factor);
+        let copyset = copyset(leader, size, block, &failure_domains, &mut follows);
+        copyset.into_iter().map(|node| ReplicaId::new(nodes[node].id, 0)).collect()
+    };
+    let led_by: Vec<_> = (0..nodes.len()).map(|leader| target(GroupId(0), leader)).collect();
+    let leaders: Vec<_> = leaders(&nodes, shards, |node| node - cell_of(node).start).collect();
+    let mut targets: Vec<_> = leaders.iter().map(|&leader| led_by[leader].clone()).collect();
+    let of_shard: Vec<_> = leaders.iter().map(|&leader| cells[leader]).collect();
+    if is_worth_spreading(shards, nodes.len(), factor) {
+        exchange_followers(&mut targets, &of_shard, &nodes, &failure_domains);
+    }
+    let mut groups: BTreeMap<_, _> =
+        (0..shards).map(GroupId).zip(targets.into_iter().map(assign)).collect();
     // The last node is the likeliest to lead one shard fewer.
-    let size = replicas_wanted(GroupId::MAP, nodes.len(), factor);
-    groups.insert(
-        GroupId::MAP,
-        assign(&copyset(nodes.len() - 1, size, &failure_domains, &mut follows)),
-    );
+    groups.insert(GroupId::MAP, assign(target(GroupId::MAP, nodes.len() - 1)));
+    let cells = Cells { of_node: nodes.iter().map(|node| node.id).zip(cells).collect(), of_shard };
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
@@ -97,13 +122,111 @@ pub(crate) fn first_map(
         properties,
     };
     replicas.into_iter().for_each(|count| map.properties.set(Property::Replicas(count)));
+    if cell_count > 1 {
+        map.properties.set(Property::Cells(cells));
+    }
+    while let changes @ [_, ..] = &successors::improvements(&map, |_| 1, |_| true)[..] {
+        for (group, successor) in changes {
+            let shard = map.groups.get_mut(group).expect("it was found in the map");
+            successors::name(&mut Arc::make_mut(shard).target, *successor);
+        }
+    }
     map
+}
+
+/// The nodes with their cells, in order of cell. Neighbours are in different zones and on different machines.
+pub(crate) fn first_cells(nodes: Vec<Profile>, count: usize) -> Vec<(u16, Profile)> {
+    let nodes = interleave(nodes);
+    let member = |(nth, failure_domain)| CellMember {
+        failure_domain,
+        replicas: 0,
+        cell: Some((nth * count / nodes.len()) as u16),
+    };
+    let members = FailureDomain::of_each(nodes.iter(), &[]).into_iter().enumerate().map(member);
+    let cells = divide(&members.collect::<Vec<_>>(), count);
+    let mut nodes: Vec<_> = cells.into_iter().zip(nodes).collect();
+    nodes.sort_by_key(|&(cell, _)| cell);
+    nodes
+}
+
+/// Has shards exchange followers for as long as that evens out what each pair of nodes shares, or
+/// how many of one's leaderships the other could inherit.
+fn exchange_followers(
+    targets: &mut [Vec<ReplicaId>],
+    cells: &[u16],
+    nodes: &[Profile],
+    failure_domains: &[FailureDomain],
+) {
+    let index: HashMap<_, _> = nodes.iter().enumerate().map(|(nth, node)| (node.id, nth)).collect();
+    let domain = |replica: &ReplicaId| failure_domains[index[&replica.node()]];
+    let worker = |shard: usize, workers| Endpoint::Group(GroupId(shard as u16)).worker(workers);
+    let most_workers = nodes.iter().map(|node| node.workers).fold(1, u16::max);
+    let (mut sharing, mut follows) = (Sharing::default(), HashMap::<_, i32>::default());
+    let count = |sharing: &mut Sharing,
+                 follows: &mut HashMap<_, _>,
+                 target: &[ReplicaId],
+                 change| {
+        sharing.count(target, change);
+        target[1..].iter().for_each(|&it| *follows.entry((target[0], it)).or_default() += change);
+    };
+    let mut classes = BTreeMap::<_, Vec<usize>>::new();
+    for (shard, target) in targets.iter().enumerate() {
+        count(&mut sharing, &mut follows, target, 1);
+        classes.entry((cells[shard], worker(shard, most_workers))).or_default().push(shard);
+    }
+    let pairs = classes.values().flat_map(|class| {
+        let partners = |nth: usize| class[nth + 1..].iter().take(EXCHANGE_PARTNERS);
+        (0..class.len()).flat_map(move |nth| partners(nth).map(move |&other| (class[nth], other)))
+    });
+
+    let places = 1..targets[0].len();
+    let mut has_changed = true;
+    while std::mem::take(&mut has_changed) {
+        for (one, other) in pairs.clone() {
+            for (here, there) in
+                places.clone().flat_map(|it| places.clone().map(move |to| (it, to)))
+            {
+                let (given, taken) = (targets[one][here], targets[other][there]);
+                if targets[one].contains(&taken) || targets[other].contains(&given) {
+                    continue;
+                }
+                let sides =
+                    [(&targets[one][..], given, taken), (&targets[other][..], taken, given)];
+                let gain_for_leader = |(target, from, to): (&[ReplicaId], _, _)| {
+                    let follows = |follower| follows.get(&(target[0], follower)).unwrap_or(&0);
+                    follows(from) - follows(to) - 1
+                };
+                let for_leaders = match targets[one][0] == targets[other][0] {
+                    true => 0,
+                    false => sides.into_iter().map(gain_for_leader).sum(),
+                };
+                let for_pairs = sharing.gain_from_exchange(sides.map(|it| (it.0, it.1.node())));
+                let is_no_worse = |(target, from, to): (&[ReplicaId], ReplicaId, ReplicaId)| {
+                    let mates: Vec<_> =
+                        target.iter().filter(|&&it| it != from).map(domain).collect();
+                    let workers = nodes[index[&to.node()]].workers.max(1);
+                    worker(one, workers) == worker(other, workers)
+                        && domain(&to).overlaps(&mates) <= domain(&from).overlaps(&mates)
+                };
+                if (for_leaders, for_pairs) > (0, 0) && sides.into_iter().all(is_no_worse) {
+                    for (shard, place, replica) in [(one, here, taken), (other, there, given)] {
+                        count(&mut sharing, &mut follows, &targets[shard], -1);
+                        targets[shard][place] = replica;
+                        count(&mut sharing, &mut follows, &targets[shard], 1);
+                    }
+                    has_changed = true;
+                }
+            }
+        }
+    }
 }
 
 /// The same number for every worker thread.
 fn default_shards(nodes: &[Profile], tuning: &Tuning) -> u16 {
     let workers: usize = nodes.iter().map(|node| usize::from(node.workers)).sum();
-    let each = tuning.shards_per_worker.max(tuning.min_shards.div_ceil(workers));
+    let least =
+        tuning.min_shards.max(MIN_SHARDS_PER_NODE * nodes.len().min(MAX_NODES_FOR_MIN_SHARDS));
+    let each = tuning.shards_per_worker.max(least.div_ceil(workers));
     (workers * each).clamp(1, MAX_DEFAULT_SHARDS) as u16
 }
 
@@ -124,17 +247,22 @@ fn interleave(mut nodes: Vec<Profile>) -> Vec<Profile> {
     round_robin(round_robin(nodes, Profile::machine), |node| &node.zone)
 }
 
+/// The run of `size` nodes in the cell that has this one. The last run takes any that are left over.
+fn block(node: usize, cell: Range<usize>, size: usize) -> Range<usize> {
+    let last_start = cell.start + (cell.len() / size).saturating_sub(1) * size;
+    let start = (node - (node - cell.start) % size).min(last_start);
+    start..if start == last_start { cell.end } else { start + size }
+}
+
 /// `leader` and its followers. `follows` counts how many leaders each node already follows.
 fn copyset(
     leader: usize,
     size: usize,
+    block: Range<usize>,
     failure_domains: &[FailureDomain],
     follows: &mut [usize],
 ) -> Vec<usize> {
     let count = failure_domains.len();
-    let last_start = (count / REPLICAS).saturating_sub(1) * REPLICAS;
-    let start = (leader - leader % REPLICAS).min(last_start);
-    let block = start..if start == last_start { count } else { start + REPLICAS };
     let distance = |node: usize| match block.contains(&node) {
         true => (node + block.len() - leader) % block.len(),
         false => count + (node + count - leader) % count,
@@ -145,7 +273,7 @@ fn copyset(
         let follower = (0..count)
             .filter(|node| !copyset.contains(node))
             .min_by_key(|&node| {
-                let beyond_share = (follows[node] + 1).saturating_sub(REPLICAS - 1);
+                let beyond_share = (follows[node] + 1).saturating_sub(size - 1);
                 (failure_domains[node].overlaps(&taken), beyond_share, distance(node))
             })
             .expect("a copyset is no larger than the cluster");
@@ -156,18 +284,24 @@ fn copyset(
     copyset
 }
 
-/// Gives each shard to the node where the worker that would run it leads least.
-fn leaders(nodes: &[Profile], shards: u16) -> impl Iterator<Item = (GroupId, usize)> {
+/// Gives each shard to the node where the worker that would run it leads least. Ties go to the lowest
+/// `rank`, which shares them among the cells.
+fn leaders(
+    nodes: &[Profile],
+    shards: u16,
+    rank: impl Fn(usize) -> usize,
+) -> impl Iterator<Item = usize> {
+    let ranks: Vec<_> = (0..nodes.len()).map(rank).collect();
     let mut led: Vec<_> = nodes.iter().map(|node| WorkerLoads::new(node.workers)).collect();
     (0..shards).map(GroupId).map(move |group| {
         let leader = (0..led.len()).min_by_key(|&node| {
             let (worker, average) = led[node].with(group, 1);
             // Of many workers, each is offered fewer shards, so it gets first pick.
-            (worker, Reverse(led[node].workers()), average)
+            (worker, Reverse(led[node].workers()), average, ranks[node])
         });
         let leader = leader.expect("a cluster has a node");
         led[leader].add(group, 1);
-        (group, leader)
+        leader
     })
 }
 

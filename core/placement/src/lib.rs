@@ -14,7 +14,8 @@
 //! | `local_map_store` | the node's durable copy of the map |
 //! | `heartbeater` | the node's reports to the planner |
 //! | `planner` | the failure detector, repair, and rebalancing of replicas and leaders |
-//! | `layout`, `failure_domain`, `worker_loads` | the first map, and the measures of a good placement |
+//! | `layout`, `cells`, `successors` | the first map, and the parts of it that the planner keeps up |
+//! | `failure_domain`, `worker_loads`, `sharing` | the measures of a good placement |
 //! | `status` | cluster health, for `tallyport status` |
 //! | `decommission` | removing a node |
 //! | `settings` | changing the number of replicas, or the zones that lead |
@@ -25,6 +26,7 @@
 
 mod agent;
 mod api;
+mod cells;
 mod decommission;
 mod failure_domain;
 mod heartbeater;
@@ -34,9 +36,11 @@ mod outbox;
 mod planner;
 mod quorum_recovery;
 mod settings;
+mod sharing;
 pub mod slow_nodes;
 mod startup;
 mod status;
+mod successors;
 mod user_confirmations;
 mod users_check;
 mod worker_loads;

@@ -8,12 +8,15 @@
 //! |---|---|
 //! | `liveness`, `quiescence` | the failure detector, and fewer reports while nothing changes |
 //! | `cluster_load` | what each node holds, as one round of planning sees it |
-//! | `repair`, `rebalance`, `moves` | which replicas move, and where to |
-//! | `leader_balance` | which replica of each group should lead |
+//! | `repair`, `rebalance`, `exchange`, `moves` | which replicas move, and where to |
+//! | `cell_balance` | which cell each node and each shard belongs in |
+//! | `leader_balance`, `weights` | which replica of each group should lead |
 //! | `map_store` | the map as replicated rows |
 //! | `run_records` | each node's latest run, by which an old disk is known |
 
+mod cell_balance;
 mod cluster_load;
+mod exchange;
 mod leader_balance;
 mod liveness;
 mod map_store;
@@ -22,6 +25,7 @@ mod quiescence;
 mod rebalance;
 mod repair;
 mod run_records;
+mod weights;
 
 use std::{sync::Arc, time::Duration};
 
@@ -43,6 +47,7 @@ use tallyport_model::{
 pub use self::map_store::map_query;
 use self::{
     cluster_load::ClusterLoad,
+    leader_balance::LeaderBalance,
     liveness::{Liveness, ReportKind, ReportResult},
     map_store::MapStore,
     quiescence::Quiescence,
@@ -59,6 +64,7 @@ pub(crate) struct Planner {
     map_store: MapStore,
     liveness: Liveness,
     quiescence: Quiescence,
+    leader_balance: LeaderBalance,
     planned: Instant,
     plan_at: Instant,
     invite_at: Instant,
@@ -90,6 +96,7 @@ impl Planner {
             configured_in: map_store.draft().version,
             map_store,
             quiescence: Quiescence::new(now),
+            leader_balance: LeaderBalance::default(),
             planned: now,
             plan_at: now + tuning.plan_interval,
             invite_at: now,
@@ -390,18 +397,20 @@ impl Planner {
         self.detect_replaced_disks(now);
         self.retire_empty_nodes();
         self.finish_rebuilds(now);
-        self.liveness.update_weights();
+        self.liveness.update_weights(now);
         self.liveness.raise_size_estimates(self.map_store.draft(), now);
 
         // Plan moves, the most urgent first, since each uses up some of the copies that may run at
         // once.
         let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
+        cell_balance::arrange(&cluster_load, &mut self.map_store, &self.tuning);
         repair::keep_mended_voters(&mut cluster_load, &mut self.map_store);
         let repairs = repair::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
         repair::promote_second_replicas(&mut cluster_load, &mut self.map_store);
         repair::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
         repair::drop_surplus_replicas(&mut cluster_load, &mut self.map_store);
-        if !repairs.is_restoring_voters {
+        let may_copy = !repairs.is_restoring_voters;
+        if may_copy {
             self.cursor = rebalance::balance(
                 &mut cluster_load,
                 &mut self.map_store,
@@ -410,7 +419,8 @@ impl Planner {
             );
         }
         let searched = rebalance::balance_stride(&cluster_load);
-        let changed = leader_balance::choose(&mut cluster_load, &mut self.map_store);
+        let changed = self.leader_balance.choose(&mut cluster_load, &mut self.map_store, may_copy);
+        leader_balance::name_successors(&cluster_load, &mut self.map_store);
         out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));
         for group in changed {
             self.liveness.note_group_change(group, now);

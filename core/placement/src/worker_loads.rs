@@ -25,6 +25,11 @@ impl WorkerLoads {
         self.total as usize
     }
 
+    /// The load on the average worker, in thousandths.
+    pub fn average(&self) -> u32 {
+        self.total * 1000 / self.workers.len() as u32
+    }
+
     pub fn worker(&self, group: GroupId) -> usize {
         usize::from(Endpoint::Group(group).worker(self.workers.len() as u16))
     }

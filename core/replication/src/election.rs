@@ -2,17 +2,20 @@
 //!
 //! raft-rs runs the election itself, with pre-votes. The timer is ours because that of raft-rs
 //! cannot be seeded. Unlike the textbook's, it retries quickly while there is known to be no leader,
-//! and it fires early when the leader's process is known to have ended. Safety never depends on it.
+//! and it fires early when the leader's process is known to have ended. The followers of a silent leader
+//! campaign in the order that placement gave them, and not at random. Safety never depends on it.
 
 use raft::StateRole;
-use tallyport_model::NodeId;
+use tallyport_model::ReplicaId;
 
 use crate::{api::Tuning, context::Context};
 
 /// Undecided elections that are retried quickly, before settling to the usual pace, which a slow
 /// disk or network may need. A pre-vote disturbs nobody, and so uses up none.
 const QUICK_RETRIES: u8 = 4;
-/// When a leader's process has ended, its followers campaign this many ticks apart.
+/// The first follower waits this much beyond the shortest timeout, by when the others will grant votes.
+const TICKS_BEFORE_CAMPAIGN: usize = 2;
+/// The followers of a leader that is gone campaign this many ticks apart.
 const TICKS_BETWEEN_CAMPAIGNS: usize = 3;
 
 pub(crate) struct ElectionTimer {
@@ -22,6 +25,8 @@ pub(crate) struct ElectionTimer {
     retry_timeout: usize,
     quick_retries: u8,
     at_once: bool,
+    /// The order in which replicas should take over. It is empty until placement has said.
+    pub succession: Vec<ReplicaId>,
 }
 
 impl ElectionTimer {
@@ -31,6 +36,7 @@ impl ElectionTimer {
             retry_timeout: rng.usize(tuning.retry_ticks.clone()),
             quick_retries: 0,
             at_once: false,
+            succession: Vec::new(),
         }
     }
 
@@ -54,19 +60,30 @@ impl ElectionTimer {
         self.quick_retries = QUICK_RETRIES;
     }
 
-    /// Shortens the timer because the leader on `node` is gone. `turn` picks the first candidate.
-    pub fn note_leader_exit(&mut self, ctx: &mut Context, node: NodeId, turn: usize) {
-        let others = || ctx.membership.voters.iter().filter(|voter| voter.node() != node);
-        let earlier = others().filter(|&&voter| voter < ctx.replica).count();
-        let rank = (earlier + turn) % others().count().max(1);
-        // From this many ticks on, raft-rs grants votes although it has a leader.
-        let lapsed = ctx.tuning.election_ticks.start;
+    /// Winds the timer on, because the leader is gone.
+    pub fn note_leader_exit(&mut self, ctx: &mut Context) {
+        let lapsed = ctx.tuning.election_ticks.start + TICKS_BEFORE_CAMPAIGN - 1;
         ctx.raft.election_elapsed = ctx.raft.election_elapsed.max(lapsed);
-        self.timeout = lapsed + 1 + rank * TICKS_BETWEEN_CAMPAIGNS;
+        self.timeout = self.timeout_in_turn(ctx);
+    }
+
+    /// The silence after which it is this follower's turn to campaign.
+    fn timeout_in_turn(&self, ctx: &Context) -> usize {
+        let place =
+            |id| (self.succession.iter().position(|&it| it == id).unwrap_or(usize::MAX), id);
+        let followers = ctx.membership.voters.iter().filter(|&&it| Some(it) != ctx.leader());
+        let earlier = followers.filter(|&&it| place(it) < place(ctx.replica)).count();
+        // From the shortest timeout on, raft-rs grants votes although it has a leader.
+        ctx.tuning.election_ticks.start + TICKS_BEFORE_CAMPAIGN + earlier * TICKS_BETWEEN_CAMPAIGNS
     }
 
     pub fn is_due(&self, ctx: &Context, is_slow: bool) -> bool {
-        let timeout = if self.is_quick(ctx) { self.retry_timeout } else { self.timeout };
+        let has_lapsed = ctx.raft.election_elapsed >= ctx.tuning.election_ticks.start;
+        let timeout = match ctx.leader() {
+            None if self.is_quick(ctx) => self.retry_timeout,
+            Some(_) if has_lapsed && !self.succession.is_empty() => self.timeout_in_turn(ctx),
+            _ => self.timeout,
+        };
         // A slow node campaigns last, but it must in the end, since it may have the only full log.
         let delay = if is_slow { ctx.tuning.election_ticks.end } else { 0 };
         self.at_once || ctx.raft.election_elapsed >= timeout + delay

@@ -4,7 +4,7 @@
 //! be caught up and report itself fit. Unlike in the textbook, the transferee is named some time
 //! before the transfer starts, so that it can [warm up](crate::warm_up) while the leader still serves.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use tallyport_model::{
     Instant, ReplicaId, coverage,
@@ -30,6 +30,8 @@ const TURNS_PER_SETTLE: u32 = 4;
 pub(crate) struct NodeConditions<'a> {
     pub is_disk_full: bool,
     pub slow_nodes: &'a SlowNodes,
+    /// The order in which placement wants the replicas to take over.
+    pub succession: &'a [ReplicaId],
 }
 
 #[derive(Default)]
@@ -192,7 +194,7 @@ impl LeaderTransfer {
             peer.caught_up && peer.health == Health::Fit && ctx.membership.voters.contains(&peer.id)
         });
         if self.reason(ctx, node) != TransferReason::Preferred {
-            return self.choose_best(ctx, eligible, node.slow_nodes);
+            return self.choose_best(ctx, eligible, node);
         }
         let preferred = self.preferred.filter(|&replica| !node.slow_nodes.hosts(replica))?;
         let peer = eligible.find(|peer| peer.id == preferred)?;
@@ -204,14 +206,16 @@ impl LeaderTransfer {
         &self,
         ctx: &Context,
         eligible: impl Iterator<Item = &'a Peer>,
-        slow_nodes: &SlowNodes,
+        NodeConditions { slow_nodes, succession, .. }: NodeConditions,
     ) -> Option<ReplicaId> {
         let tried = self.last_attempt.map(|(transferee, _)| transferee);
         // Ties fall differently in each group, so that a node's leaderships are shared out.
         let tie_breaker =
             |id: ReplicaId| fastrand::Rng::with_seed(id.0 ^ u64::from(ctx.group.0)).u64(..);
         eligible.map(|peer| peer.id).max_by_key(|&id| {
-            (!slow_nodes.hosts(id), Some(id) != tried, Some(id) == self.preferred, tie_breaker(id))
+            let place = succession.iter().position(|&it| it == id).map(Reverse);
+            let preference = (Some(id) == self.preferred, place, tie_breaker(id));
+            (!slow_nodes.hosts(id), Some(id) != tried, preference)
         })
     }
 

@@ -69,6 +69,10 @@ impl Routes {
         }
         let may_be_remote = directory.nodes() <= tuning.max_nodes_for_remote_acks;
         let mut nodes = self.replicas(shard);
+        // The leader and one follower are no majority of five.
+        if nodes.len() >= 5 {
+            return [None; 2];
+        }
         nodes.retain(|&node| node != leader && (may_be_remote || is_local(node)));
         nodes.sort_by_key(|&node| (!is_local(node), node < leader, node));
         [0, 1].map(|place| nodes.get(place).copied())

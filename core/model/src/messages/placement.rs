@@ -2,6 +2,7 @@
 //! and what operators may ask of a node.
 
 mod admin;
+mod cells;
 mod history;
 mod map;
 mod properties;
@@ -15,6 +16,7 @@ pub use admin::{
     Readiness, RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status, ZoneStatus,
 };
 use bytes::Bytes;
+pub use cells::Cells;
 pub use history::{HistoryId, Lineage};
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 pub use properties::{Properties, Property};

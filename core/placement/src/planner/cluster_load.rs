@@ -12,8 +12,16 @@ use tallyport_model::{
 use super::{
     liveness::{GroupState, Liveness},
     map_store::MapStore,
+    weights::ORDINARY,
 };
-use crate::{failure_domain::FailureDomain, worker_loads::WorkerLoads};
+use crate::{
+    failure_domain::FailureDomain,
+    sharing::{Sharing, is_worth_spreading},
+    worker_loads::WorkerLoads,
+};
+
+/// A shard of this weight or more is hot.
+pub(super) const HOT: u32 = ORDINARY * 3 / 2;
 
 pub(super) struct NodeLoad {
     pub node: NodeId,
@@ -39,6 +47,8 @@ pub(super) struct NodeLoad {
     pub replicas: WorkerLoads,
     /// By weight.
     pub leaders: WorkerLoads,
+    /// The same, of the hot shards only.
+    pub hot_leaders: WorkerLoads,
     /// How many replicas it is sending or receiving.
     pub copies: usize,
 }
@@ -49,9 +59,13 @@ pub(super) struct ClusterLoad<'a> {
     pub node_loads: Vec<NodeLoad>,
     /// What this round has decided.
     pub events: Vec<Event>,
+    /// Some shards are much busier than others.
+    pub is_traffic_uneven: bool,
+    /// A worker may hold this many replicas for the sake of its cell, which is just over the mean.
+    pub replica_limit: u32,
+    pub sharing: Sharing,
+    pub is_worth_spreading: bool,
     index: HashMap<NodeId, usize>,
-    /// How many shards each pair of nodes has in common, lower ID first.
-    shared: HashMap<(NodeId, NodeId), i32>,
 }
 
 impl<'a> ClusterLoad<'a> {
@@ -84,17 +98,26 @@ impl<'a> ClusterLoad<'a> {
                         || node.silence(now) >= tuning.down_timeout,
                     replicas: WorkerLoads::new(member.profile.workers),
                     leaders: WorkerLoads::new(member.profile.workers),
+                    hot_leaders: WorkerLoads::new(member.profile.workers),
                     copies: 0,
                 }
             });
         let index = map.members.keys().enumerate().map(|(index, &node)| (node, index)).collect();
+        let node_loads: Vec<_> = node_loads.collect();
+        let available = node_loads.iter().filter(|node_load| node_load.is_available);
+        let workers: usize = available.map(|node_load| node_load.replicas.workers()).sum();
+        let replicas = usize::from(map.shards) * map.replication_factor();
+        let active = map.with_role(Role::Active).count();
         let mut cluster_load = ClusterLoad {
             liveness,
             now,
-            node_loads: node_loads.collect(),
+            node_loads,
             events: Vec::new(),
             index,
-            shared: HashMap::default(),
+            is_traffic_uneven: map.groups.keys().any(|&group| liveness.weight(group) != ORDINARY),
+            replica_limit: (replicas / workers.max(1)) as u32 + 1,
+            sharing: Sharing::default(),
+            is_worth_spreading: is_worth_spreading(map.shards, active, map.replication_factor()),
         };
         for (&group, assignment) in &map.groups {
             cluster_load.count(group, assignment);
@@ -173,22 +196,21 @@ impl<'a> ClusterLoad<'a> {
     }
 
     /// How many shards `node` has in common with each of the group's replicas but `replaced`, in all.
-    pub fn shared_shards(
+    /// It is negated if nodes should have few peers, so less is always better.
+    pub fn sharing_cost(
         &self,
         node: NodeId,
         assignment: &Assignment,
         replaced: Option<ReplicaId>,
     ) -> i32 {
         let others = assignment.target.iter().filter(|&&other| Some(other) != replaced);
-        others.filter_map(|other| self.shared.get(&pair(node, other.node()))).sum()
+        let shared: i32 = others.map(|other| self.sharing.between(node, other.node())).sum();
+        if self.is_worth_spreading { shared } else { -shared }
     }
 
     fn count_shared(&mut self, group: GroupId, assignment: &Assignment, change: i32) {
-        let replicas = if group == GroupId::MAP { &[] } else { &assignment.target[..] };
-        for (nth, one) in replicas.iter().enumerate() {
-            for other in &replicas[..nth] {
-                *self.shared.entry(pair(one.node(), other.node())).or_default() += change;
-            }
+        if group != GroupId::MAP {
+            self.sharing.count(&assignment.target, change);
         }
     }
 
@@ -225,7 +247,9 @@ impl<'a> ClusterLoad<'a> {
                 change(&mut self.node_load_mut(replica.node()).replicas, group, 1);
             }
             let weight = self.liveness.weight(group);
-            change(&mut self.node_load_mut(assignment.target[0].node()).leaders, group, weight);
+            let leader = self.node_load_mut(assignment.target[0].node());
+            change(&mut leader.leaders, group, weight);
+            change(&mut leader.hot_leaders, group, if weight >= HOT { weight } else { 0 });
         }
     }
 
@@ -248,8 +272,4 @@ impl<'a> ClusterLoad<'a> {
         map_store.edit_group(group, edit);
         self.count(group, &map_store.draft().groups[&group]);
     }
-}
-
-fn pair(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
-    (one.min(other), one.max(other))
 }

@@ -14,10 +14,8 @@ use tallyport_model::{
     placement::{LeaderStatus, NodeReport, ShardMap},
 };
 
+use super::weights::{ORDINARY, Traffic, Weighing};
 use crate::Tuning;
-
-/// However hot a shard is, one thread is all that it can have.
-const MAX_WEIGHT: u32 = 16;
 
 /// The furthest that a node's disk is known to have synced, and which process said so.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -83,14 +81,7 @@ pub(super) struct GroupState {
     pub leader: NodeId,
     pub leading: LeaderStatus,
     heard_at: Instant,
-    /// The count of requests when `rate` was last updated.
-    sample: (Instant, u64),
-    /// Requests a second, smoothed.
-    rate: u64,
-    /// How many ordinary shards it counts as.
-    weight: u32,
-    /// The sample since which `weight` has looked wrong.
-    weight_wrong_since: Option<Instant>,
+    traffic: Traffic,
     /// When its leader or its voters last changed.
     changed_at: Instant,
     /// What a copy that filled its disk has shown its size to be at least, and until when.
@@ -101,6 +92,7 @@ pub(super) struct Liveness {
     pub tuning: Tuning,
     nodes: BTreeMap<NodeId, NodeState>,
     groups: HashMap<GroupId, GroupState>,
+    weighing: Weighing,
 }
 
 impl Liveness {
@@ -110,7 +102,8 @@ impl Liveness {
         tuning: Tuning,
         now: Instant,
     ) -> Liveness {
-        let mut liveness = Liveness { tuning, nodes: BTreeMap::new(), groups: HashMap::default() };
+        let (nodes, groups, weighing) = Default::default();
+        let mut liveness = Liveness { tuning, nodes, groups, weighing };
         map.members.keys().for_each(|&node| liveness.expect(node, map.version, now));
         for (node, sync_seq) in sync_seqs {
             liveness.nodes.entry(node).and_modify(|node| node.sync_seq = sync_seq);
@@ -218,15 +211,11 @@ impl Liveness {
         leading: &LeaderStatus,
         now: Instant,
     ) -> ReportKind {
-        let sample = (now, leading.requests);
         let group = self.groups.entry(group).or_insert_with(|| GroupState {
             leader,
             leading: leading.clone(),
             heard_at: now,
-            sample,
-            rate: 0,
-            weight: 1,
-            weight_wrong_since: None,
+            traffic: Traffic::new(leading.requests, now),
             changed_at: now,
             min_size: (0, now),
         });
@@ -241,44 +230,26 @@ impl Liveness {
             ReportKind::Nothing
         };
         if leading.term > group.leading.term || leading.membership != group.leading.membership {
-            (group.sample, group.changed_at, report_kind) = (sample, now, ReportKind::Change);
+            group.traffic.restart(leading.requests, now);
+            (group.changed_at, report_kind) = (now, ReportKind::Change);
         }
-        let elapsed = now - group.sample.0;
-        if elapsed >= self.tuning.report_interval {
-            let requests = leading.requests.saturating_sub(group.sample.1);
-            let rate = requests.saturating_mul(1000) / (elapsed.as_millis() as u64).max(1);
-            // Over about eight reports, so that a burst moves nothing.
-            group.rate = group.rate - group.rate / 8 + rate.min(u32::MAX.into()) / 8;
-            group.sample = sample;
-        }
+        group.traffic.record(leading.requests, self.tuning.report_interval, now);
         (group.leader, group.heard_at) = (leader, now);
         group.leading.clone_from(leading);
         report_kind
     }
 
-    /// A weight is a shard's rate as a multiple of the median. It changes only when it is wrong by
-    /// nearly one, so noise moves no leaders, and an even load is balanced by count.
-    pub fn update_weights(&mut self) {
-        let mut rates: Vec<u64> = self.groups.values().map(|group| group.rate).collect();
-        rates.sort_unstable();
-        let median = rates.get(rates.len() / 2).copied().unwrap_or(0);
-        let unit = median.max(self.tuning.busy_rate).max(1);
-        for group in self.groups.values_mut() {
-            let is_wrong = group.rate.abs_diff(u64::from(group.weight) * unit) >= unit * 7 / 8;
-            let (sampled, _) = group.sample;
-            group.weight_wrong_since =
-                is_wrong.then(|| group.weight_wrong_since.unwrap_or(sampled));
-            // When traffic begins, the shards that report first look hot for a moment.
-            let has_lasted =
-                |since: &mut Instant| sampled - *since >= self.tuning.report_interval * 4;
-            if group.weight_wrong_since.take_if(has_lasted).is_some() {
-                group.weight = ((group.rate + unit / 2) / unit).clamp(1, MAX_WEIGHT.into()) as u32;
-            }
-        }
+    pub fn update_weights(&mut self, now: Instant) {
+        let shards = self.groups.iter_mut().filter(|(group, _)| **group != GroupId::MAP);
+        self.weighing.update(
+            shards.map(|(_, shard)| &mut shard.traffic).collect(),
+            &self.tuning,
+            now,
+        );
     }
 
     pub fn weight(&self, group: GroupId) -> u32 {
-        self.groups.get(&group).map_or(1, |group| group.weight)
+        self.groups.get(&group).map_or(ORDINARY, |group| group.traffic.weight())
     }
 
     /// About how many bytes a new replica of the group would take.

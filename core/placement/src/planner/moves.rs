@@ -1,16 +1,15 @@
 //! What repair and rebalancing share: which nodes can take a replica, and how a move is recorded.
 //!
 //! A node is a better target if it shares fewer machines with the group's other replicas, then
-//! fewer zones, then if its worker holds less, then if it has more shards in common with those
-//! replicas, which keeps copysets together, and then if it holds less in all. No replica goes to a
+//! fewer zones, then if its worker would hold no more than about the mean, then if it is in the group's
+//! cell, then if it holds less, and then if it has fewer shards in common with those replicas. So a dead
+//! node's cell takes what it has room for, and the whole cluster shares the rest. No replica goes to a
 //! disk that is full, or that it would fill.
-
-use std::cmp::Reverse;
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
     event::{Event, MoveReason},
-    placement::{Assignment, LeaderStatus},
+    placement::{Assignment, LeaderStatus, ShardMap},
 };
 
 use super::{
@@ -26,11 +25,12 @@ const SPACE_FOR_REPAIR: u8 = 125;
 /// The node that should get the replica which replaces `replaced`, or is added if that is `None`.
 pub(super) fn best_target<'a>(
     cluster_load: &'a ClusterLoad,
+    map: &'a ShardMap,
     group: GroupId,
-    assignment: &'a Assignment,
     replaced: Option<ReplicaId>,
     tuning: &Tuning,
 ) -> Option<&'a NodeLoad> {
+    let (assignment, cells) = (&map.groups[&group], map.cells());
     let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
     let others = other_failure_domains(cluster_load, assignment, replaced);
     // A new disk at the old address restores the layout as it was.
@@ -40,16 +40,16 @@ pub(super) fn best_target<'a>(
     };
     nodes_with_space(cluster_load, group, assignment, replaced).min_by_key(|node_load| {
         let (worker, average) = node_load.replicas.with(group, 1);
-        let shared_shards =
-            Reverse(cluster_load.shared_shards(node_load.node, assignment, replaced));
         (
             node_load.failure_domain.overlaps(&others),
             !has_vacated_address(node_load),
             node_load.slow,
             is_busy(node_load),
+            worker.max(cluster_load.replica_limit),
+            cells.is_stray(group, node_load.node),
             worker,
-            shared_shards,
             average,
+            cluster_load.sharing_cost(node_load.node, assignment, replaced),
         )
     })
 }

@@ -1,5 +1,5 @@
-//! Rebalancing: moving healthy replicas so that they spread over failure domains and worker
-//! threads.
+//! Rebalancing: moving healthy replicas so that they spread over failure domains, gather in their cells, and
+//! spread over the worker threads and the peers there.
 //!
 //! A replica moves only to a strictly better place, so moves cannot go in circles. Only groups and
 //! nodes that have been stable for `rebalance_delay` take part.
@@ -9,10 +9,14 @@ use std::{
     sync::Arc,
 };
 
-use tallyport_model::{GroupId, NodeId, ReplicaId, coverage, placement::Assignment};
+use tallyport_model::{
+    GroupId, NodeId, ReplicaId, coverage,
+    placement::{Assignment, Cells},
+};
 
 use super::{
     cluster_load::{ClusterLoad, NodeLoad},
+    exchange,
     map_store::MapStore,
     moves::{nodes_with_space, other_failure_domains, start_move},
 };
@@ -51,16 +55,23 @@ pub(super) fn balance(
     };
     // Only a few can start at once, so they should be the best.
     let possible = groups.iter().filter_map(|(group, assignment)| {
-        Some((best_move(cluster_load, *group, assignment, fair)?.score, *group, assignment))
+        Some((
+            best_move(cluster_load, map_store.draft().cells(), *group, assignment, fair)?.score,
+            *group,
+            assignment,
+        ))
     });
     let mut possible: Vec<_> = possible.collect();
     possible.sort_by_key(|&(score, ..)| Reverse(score));
+    if possible.is_empty() {
+        exchange::spread_crowded_pairs(cluster_load, map_store, &groups);
+    }
     let first_is_lasting = possible.first().is_some_and(|(score, ..)| score.is_lasting);
     for (_, group, assignment) in possible {
         let is_busy = |node| cluster_load.node_load(node).copies >= tuning.moves_per_node;
         // Waiting for the best place costs less than moving twice.
         if let Some(Move { leader, from, to, score }) =
-            best_move(cluster_load, group, assignment, fair)
+            best_move(cluster_load, map_store.draft().cells(), group, assignment, fair)
             && (score.is_lasting || !first_is_lasting)
             && !is_busy(leader)
             && !is_busy(to)
@@ -89,10 +100,13 @@ struct Move {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct MoveScore {
     overlaps_removed: Overlaps,
-    /// It takes neither node past its fair share, so no later move has to make up for it.
+    /// It gathers a stray, or takes neither node past its fair share, so that no later move
+    /// has to make up for it.
     is_lasting: bool,
-    shared_shards_gained: i32,
+    /// Strays go first, since a node that they have left may have nothing more to give up.
+    was_stray: bool,
     source_level: Level,
+    sharing_cost_saved: i32,
 }
 
 /// So many replicas are shared among so many workers.
@@ -111,6 +125,7 @@ impl FairShare {
 /// The best move of any of this group's replicas, if one would be an improvement.
 fn best_move(
     cluster_load: &ClusterLoad,
+    cells: &Cells,
     group: GroupId,
     assignment: &Assignment,
     fair: FairShare,
@@ -123,33 +138,45 @@ fn best_move(
     let improvements = assignment.target.iter().filter_map(|&from| {
         let others = other_failure_domains(cluster_load, assignment, Some(from));
         let cost = |node_load: &NodeLoad, added| {
-            let level =
+            let level @ (worker, _) =
                 if group == GroupId::MAP { (0, 0) } else { node_load.replicas.with(group, added) };
-            (node_load.failure_domain.overlaps(&others), level)
+            let excess = worker.saturating_sub(cluster_load.replica_limit);
+            let is_stray = cells.is_stray(group, node_load.node);
+            (node_load.failure_domain.overlaps(&others), excess, is_stray, level)
         };
-        let shared_shards = |node| cluster_load.shared_shards(node, assignment, Some(from));
+        let sharing_cost = |node| cluster_load.sharing_cost(node, assignment, Some(from));
         let source = cluster_load.node_load(from.node());
-        let here @ (overlaps_removed, source_level) = cost(source, 0);
+        let here @ (overlaps_removed, _, was_stray, source_level) = cost(source, 0);
+        // A leader may have been put where it is because of the load.
+        let is_pinned = cluster_load.is_traffic_uneven && from == assignment.target[0];
+        let is_better = |node_load: &&NodeLoad| {
+            let there @ (overlaps, _, is_stray, _) = cost(node_load, 1);
+            overlaps < overlaps_removed || there < here && !is_stray && !is_pinned
+        };
         let has_room = |node_load: &NodeLoad| fair.compare(&node_load.replicas).is_lt();
-        let nodes_with_space = nodes_with_space(cluster_load, group, assignment, Some(from))
-            .filter(|node_load| cluster_load.has_space(node_load, group, SPACE_FOR_BALANCE));
-        let best = nodes_with_space
-            .filter(|node_load| node_load.is_steady && cost(node_load, 1) < here)
-            .min_by_key(|node_load| {
-                let (overlaps, (worker, average)) = cost(node_load, 1);
-                (
-                    overlaps,
-                    worker,
-                    !has_room(node_load),
-                    Reverse(shared_shards(node_load.node)),
-                    average,
-                    node_load.copies,
-                )
-            })?;
-        let shared_shards_gained = shared_shards(best.node) - shared_shards(from.node());
-        let is_lasting = fair.compare(&source.replicas).is_gt() && has_room(best);
-        let score = MoveScore { overlaps_removed, is_lasting, shared_shards_gained, source_level };
+        let better =
+            steady_nodes_with_space(cluster_load, group, assignment, from).filter(is_better);
+        let best = better.min_by_key(|node_load| {
+            let (overlaps, excess, is_stray, (worker, average)) = cost(node_load, 1);
+            let spread = (!has_room(node_load), sharing_cost(node_load.node), average);
+            (overlaps, excess, is_stray, worker, spread, node_load.copies)
+        })?;
+        let sharing_cost_saved = sharing_cost(from.node()) - sharing_cost(best.node);
+        let is_lasting = was_stray || fair.compare(&source.replicas).is_gt() && has_room(best);
+        let score =
+            MoveScore { overlaps_removed, is_lasting, was_stray, source_level, sharing_cost_saved };
         Some(Move { leader, from, to: best.node, score })
     });
     improvements.max_by_key(|it| it.score)
+}
+
+/// The nodes that could take the place of `replaced` merely for balance.
+pub(super) fn steady_nodes_with_space<'a>(
+    cluster_load: &'a ClusterLoad,
+    group: GroupId,
+    assignment: &'a Assignment,
+    replaced: ReplicaId,
+) -> impl Iterator<Item = &'a NodeLoad> {
+    nodes_with_space(cluster_load, group, assignment, Some(replaced))
+        .filter(move |it| it.is_steady && cluster_load.has_space(it, group, SPACE_FOR_BALANCE))
 }

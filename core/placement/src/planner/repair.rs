@@ -96,7 +96,7 @@ pub(super) fn repair(
         }
         searches -= 1;
         let assignment = &map_store.draft().groups[&group];
-        let place = best_target(cluster_load, group, assignment, replaced, tuning);
+        let place = best_target(cluster_load, map_store.draft(), group, replaced, tuning);
         if place.is_none() {
             let idle =
                 candidates(cluster_load, group, assignment, replaced).filter(|it| it.copies == 0);
@@ -156,7 +156,8 @@ pub(super) fn drop_surplus_replicas(cluster_load: &mut ClusterLoad, map_store: &
             let others = other_failure_domains(cluster_load, assignment, Some(*replica));
             let overlaps = node_load.failure_domain.overlaps(&others);
             let follows = *replica != assignment.target[0];
-            (!is_sound(replica), overlaps, follows, node_load.replicas.with(group, 0))
+            let is_stray = map_store.draft().cells().is_stray(group, replica.node());
+            (!is_sound(replica), overlaps, follows, is_stray, node_load.replicas.with(group, 0))
         });
         coverage::reached("placement: a surplus replica is dropped");
         withdraw(cluster_load, map_store, group, worst.expect("a target is not empty"), None);
@@ -242,7 +243,7 @@ pub(super) fn relieve_full_disks(
             continue;
         };
         searches -= 1;
-        let best = best_target(cluster_load, group, assignment, Some(from), tuning);
+        let best = best_target(cluster_load, map_store.draft(), group, Some(from), tuning);
         if let Some(to) =
             best.filter(|node_load| !is_busy(node_load)).map(|node_load| node_load.node)
         {

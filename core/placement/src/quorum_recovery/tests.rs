@@ -66,7 +66,8 @@ impl Script {
 
     fn with_shards(shards: u16, silent: &[u64]) -> Script {
         let nodes = (1..=5).map(profile).collect();
-        let mut map = layout::first_map(ClusterId(7), nodes, Some(shards), &Tuning::default());
+        let shape = layout::Shape { shards: Some(shards), ..Default::default() };
+        let mut map = layout::first_map(ClusterId(7), nodes, shape, &Tuning::default());
         for assignment in map.groups.values_mut() {
             Arc::make_mut(assignment).target = (1..=5).map(replica).collect();
         }

@@ -1,6 +1,7 @@
 //! Stories of whole clusters, told to real agents over a pretend network and a pretend Raft.
 
 mod bad_files;
+mod cells;
 mod forming;
 mod full_disks;
 mod groups;
@@ -8,8 +9,10 @@ mod growing;
 mod harness;
 mod healing;
 mod large;
+mod load;
 mod readiness;
 mod runs;
+mod settings;
 mod slow_nodes;
 mod status;
 mod users;

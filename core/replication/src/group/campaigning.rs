@@ -15,17 +15,20 @@ impl Group {
     /// The process on `node` seems to have ended. If it led, this replica does not wait out the
     /// election timeout. That only moves a timer, so a false alarm costs an election at worst, and
     /// none unless a majority has the same alarm before the leader's next message.
-    ///
-    /// The other voters campaign one after another. `turn` says which is first, so that the owner
-    /// can share out a node's leaderships evenly.
-    pub fn note_exit(&mut self, node: NodeId, turn: usize, now: Instant) {
+    pub fn note_exit(&mut self, node: NodeId, now: Instant) {
         if self.leadership.is_none() && self.leader().is_some_and(|leader| leader.node() == node) {
             coverage::reached("replication: the leader's process has ended");
             // Ticks that an idle group has put off must not count towards the shorter timer, or
             // this replica would campaign before the others have noticed the exit.
             self.tick_if_due(now);
-            self.election_timer.note_leader_exit(&mut self.ctx, node, turn);
+            self.election_timer.note_leader_exit(&mut self.ctx);
         }
+    }
+
+    /// Says in which order the replicas should take over from a leader that stops or hands over, so
+    /// that the owner can share out a node's leaderships evenly.
+    pub fn set_succession(&mut self, replicas: &[ReplicaId]) {
+        self.election_timer.succession = replicas.to_vec();
     }
 
     /// Says which nodes are slow, perhaps this one among them. It replaces the last list.
@@ -107,8 +110,11 @@ impl Group {
 
     pub(super) fn transfer_if_due(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let node =
-            NodeConditions { is_disk_full: self.disk_space.is_full, slow_nodes: &self.slow_nodes };
+        let node = NodeConditions {
+            is_disk_full: self.disk_space.is_full,
+            slow_nodes: &self.slow_nodes,
+            succession: &self.election_timer.succession,
+        };
         if self.transfer.poll(&mut self.ctx, leadership, node) {
             self.start_leader_transfer();
         }
@@ -126,8 +132,11 @@ impl Group {
 
     /// Starts the leader transfer, if a transferee has been chosen.
     pub fn start_leader_transfer(&mut self) {
-        let node =
-            NodeConditions { is_disk_full: self.disk_space.is_full, slow_nodes: &self.slow_nodes };
+        let node = NodeConditions {
+            is_disk_full: self.disk_space.is_full,
+            slow_nodes: &self.slow_nodes,
+            succession: &self.election_timer.succession,
+        };
         if let Some(transferee) = self.transfer.start(&mut self.ctx, node) {
             self.wants_turn = true;
             self.step(wire::addressed(MessageType::MsgTransferLeader, transferee, 0));

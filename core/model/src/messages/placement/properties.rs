@@ -14,6 +14,8 @@ pub enum Property {
     Replicas(u8),
     /// The zones in which shards should be led. With none, any node may lead.
     LeaderZones(Vec<String>),
+    /// Which nodes share shards.
+    Cells(super::Cells),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.

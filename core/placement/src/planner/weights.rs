@@ -1,0 +1,113 @@
+//! How busy each shard is, and its *weight*, which is the share of the work that it counts as.
+//!
+//! A weight is a small whole number that changes only when it has been far out for a while. So noise
+//! moves no leaders, and an even load, or none, is balanced by count.
+
+use std::time::Duration;
+
+use tallyport_model::Instant;
+
+use crate::Tuning;
+
+/// The weight of a shard that has the mean load.
+pub(super) const ORDINARY: u32 = 4;
+/// A rate is smoothed over about this many reports, so that a burst moves nothing.
+const SMOOTHING: u32 = 8;
+/// A weight is wrong once the shard's share has changed by this fraction, and by one unit at least.
+const TOLERANCE: f64 = 0.25;
+/// A share that is within this of its weight is not rounded afresh.
+const ROUNDING_SLACK: f64 = 0.7;
+/// All shards are weighed again once one has been wrong for this many reports.
+const PATIENCE: u32 = 4;
+/// Rates are then still on their way, so the shards are weighed once more after this many reports.
+const SETTLING: u32 = 3 * SMOOTHING;
+
+/// One shard's traffic.
+pub(super) struct Traffic {
+    /// When `rate` was last updated, and the leader's count of requests then.
+    sample: (Instant, u64),
+    samples: u32,
+    /// Requests a second, smoothed.
+    rate: f64,
+    weight: u32,
+    /// What the weight was rounded from.
+    exact: f64,
+    /// The sample since which `weight` has looked wrong.
+    wrong_since: Option<Instant>,
+}
+
+impl Traffic {
+    pub fn new(requests: u64, now: Instant) -> Traffic {
+        Traffic {
+            sample: (now, requests),
+            samples: 0,
+            rate: 0.0,
+            weight: ORDINARY,
+            exact: ORDINARY.into(),
+            wrong_since: None,
+        }
+    }
+
+    pub fn weight(&self) -> u32 {
+        self.weight
+    }
+
+    /// Starts counting from here, since each leader has a count of its own.
+    pub fn restart(&mut self, requests: u64, now: Instant) {
+        self.sample = (now, requests);
+    }
+
+    /// Takes the leader's count of requests, unless it took one less than `interval` ago.
+    pub fn record(&mut self, requests: u64, interval: Duration, now: Instant) {
+        let elapsed = now - self.sample.0;
+        if elapsed >= interval {
+            let rate = requests.saturating_sub(self.sample.1) as f64 / elapsed.as_secs_f64();
+            self.samples = (self.samples + 1).min(SMOOTHING);
+            self.rate += (rate - self.rate) / f64::from(self.samples);
+            self.sample = (now, requests);
+        }
+    }
+}
+
+/// Decides when the shards are weighed. That is done for all together, since each is relative to the others.
+#[derive(Default)]
+pub(super) struct Weighing {
+    again_at: Option<Instant>,
+}
+
+impl Weighing {
+    pub fn update(&mut self, mut shards: Vec<&mut Traffic>, tuning: &Tuning, now: Instant) {
+        shards.retain(|shard| shard.samples > 0);
+        // Whole numbers add up to the same in any order.
+        let total: u128 = shards.iter().map(|shard| u128::from(shard.rate.round() as u64)).sum();
+        let mean = total as f64 / shards.len().max(1) as f64;
+        let idle_rate = f64::from(tuning.idle_rate);
+        let exact = |it: &Traffic| f64::from(ORDINARY) * (it.rate + idle_rate) / (mean + idle_rate);
+        let mut is_due = false;
+        for shard in &mut shards {
+            let (weight, (sampled, _)) = (shard.exact, shard.sample);
+            // Small errors would otherwise outlast the traffic, and keep an idle cluster uneven.
+            let is_stale = total == 0 && shard.weight != ORDINARY;
+            let is_wrong =
+                is_stale || (exact(shard) - weight).abs() >= (weight * TOLERANCE).max(1.0);
+            shard.wrong_since = is_wrong.then(|| shard.wrong_since.unwrap_or(sampled));
+            // When traffic begins, the shards that report first look hot for a moment.
+            is_due |= shard
+                .wrong_since
+                .is_some_and(|at| sampled - at >= tuning.report_interval * PATIENCE);
+        }
+        if is_due {
+            self.again_at = Some(now + tuning.report_interval * SETTLING);
+        } else if self.again_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        for shard in shards {
+            (shard.exact, shard.wrong_since) = (exact(shard), None);
+            if (shard.exact - f64::from(ORDINARY)).abs() < 1.0 {
+            shard.weight = ORDINARY;
+        } else if (shard.exact - f64::from(shard.weight)).abs() >= ROUNDING_SLACK {
+                shard.weight = (shard.exact.round() as u32).max(1);
+            }
+        }
+    }
+}
