@@ -32,10 +32,12 @@ pub enum Fault {
     FailingSyncs,
     Join,
     Decommission,
+    /// An operator changes the number of replicas, or the zones that lead.
+    Configure,
 }
 
 impl Fault {
-    pub const ALL: [Fault; 22] = {
+    pub const ALL: [Fault; 23] = {
         use Fault::*;
         [
             Crash,
@@ -60,6 +62,7 @@ impl Fault {
             FailingSyncs,
             Join,
             Decommission,
+            Configure,
         ]
     };
 }

@@ -9,6 +9,7 @@
 pub mod deposed_leader;
 pub mod disk_copies;
 pub mod links;
+pub mod settings;
 pub mod single;
 pub mod slow_nodes;
 pub mod unseen_copies;
@@ -184,6 +185,7 @@ impl Run {
                 }
             }
             Fault::Decommission => self.decommission(victim),
+            Fault::Configure => self.change_a_setting(),
         }
     }
 

@@ -75,7 +75,7 @@ impl Features {
 
     pub fn allows(&self, fault: Fault) -> bool {
         match fault {
-            Fault::Join | Fault::Decommission => self.moves,
+            Fault::Join | Fault::Decommission | Fault::Configure => self.moves,
             Fault::OldDisk => self.copies,
             _ => self.faults,
         }

@@ -204,8 +204,8 @@ impl Run {
         self.draw_network_faults(0.2);
         let machines = self.cluster.in_service();
         machines.iter().for_each(|&machine| self.cluster.start(machine));
-        let Setup { nodes, shards, .. } = self.cluster.setup;
-        let init = AdminRequest::Init { nodes: nodes as u16, shards: Some(shards), replicas: None };
+        let Setup { nodes, shards, replicas, .. } = self.cluster.setup;
+        let init = AdminRequest::Init { nodes: nodes as u16, shards: Some(shards), replicas };
         if self.rng.chance(0.2) {
             self.cluster.admin(self.rng.pick(&machines), init.clone());
         }
@@ -242,7 +242,7 @@ impl Run {
         self.faults = self.rng.mix(if features.faults {
             &Fault::ALL
         } else {
-            &[Fault::Join, Fault::Decommission]
+            &[Fault::Join, Fault::Decommission, Fault::Configure]
         });
         self.faults.retain(|&fault| features.allows(fault));
         self.draw_network_faults(0.7);
@@ -287,6 +287,7 @@ impl Run {
     }
 
     fn why_unhealthy(&mut self) -> Result<Option<String>, Violation> {
+        self.keep_replicas_within_nodes();
         if let Some(leaving) = self.leaving {
             let mut others = self.cluster.running();
             others.retain(|&other| other != leaving);

@@ -17,6 +17,7 @@ use crate::{
 pub struct Setup {
     pub nodes: usize,
     pub shards: u16,
+    pub replicas: Option<u8>,
     /// Each start of a node takes one of these as its number of workers.
     pub workers: [u16; 2],
     pub zones: usize,
@@ -48,6 +49,7 @@ impl Setup {
         Setup {
             nodes: rng.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 7]),
             shards: rng.pick(&[1, 2, 2, 3, 3, 4, 5, 8]),
+            replicas: None,
             workers: [rng.pick(&[1, 2]), rng.pick(&[1, 2, 3])],
             zones: rng.pick(&[0, 0, 2, 3]),
             skew: rng.pick(&[millis(0), millis(20), seconds(2), seconds(5 * 3600)]),
@@ -84,6 +86,7 @@ impl Setup {
         if features.large_requests && !features.large_values && rng.chance(0.3) {
             self.tuning.coordinator.max_write_keys = Setup::FEW_WRITE_KEYS;
         }
+        self.replicas = (self.nodes >= 5 && rng.chance(0.4)).then_some(5);
         self
     }
 
@@ -160,7 +163,8 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         placement.rebalance_delay => [millis(500)];
         placement.sync_seq_save_interval => [millis(500)];
         placement.repairs_per_node => [1];
-        placement.busy_rate => [20];
+        placement.idle_rate => [1];
+        placement.cell_size => [3];
     }
     if cramped {
         vary! {
