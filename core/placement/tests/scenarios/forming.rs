@@ -42,7 +42,7 @@ fn nodes_form_copysets_that_share_no_zone() {
     let shards = harness.groups.keys().filter(|&&group| group != GroupId::MAP);
     let copysets: BTreeSet<BTreeSet<usize>> =
         shards.map(|&group| harness.voters_of(group).into_iter().collect()).collect();
-    assert_eq!(copysets.len(), 3);
+    assert_eq!(copysets.len(), 27);
     assert!(copysets.iter().all(|copyset| copyset.iter().map(|node| node / 3).eq(0..3)));
 }
 

@@ -37,12 +37,17 @@ impl Group {
         Membership { voters, outgoing: Vec::new(), learners, generation }
     }
 
-    pub fn elect(&mut self, runs: impl Fn(ReplicaId) -> bool, now: Instant) {
+    pub fn elect(
+        &mut self,
+        succession: &[ReplicaId],
+        runs: impl Fn(ReplicaId) -> bool,
+        now: Instant,
+    ) {
         let running: Vec<_> = self.voters.iter().copied().filter(|&voter| runs(voter)).collect();
         let has_majority = running.len() > self.voters.len() / 2;
         self.leader = self.leader.filter(|leader| has_majority && running.contains(leader));
         if self.leader.is_none() && has_majority && now - self.last_led >= ELECTION {
-            self.crown(running[0]);
+            self.crown(*succession.iter().find(|it| running.contains(it)).unwrap_or(&running[0]));
         }
         if self.leader.is_some() {
             self.requests += self.rate * (now - self.last_led).as_millis() as u64 / 1000;

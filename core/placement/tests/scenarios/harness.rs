@@ -156,6 +156,30 @@ impl Harness {
         harness
     }
 
+    /// A cluster whose nodes are dealt into zones called `z0`, `z1` and so on.
+    pub fn in_zones(nodes: usize, zones: usize, workers: u16) -> Harness {
+        let mut harness = Harness::new(1);
+        harness.grow_to(nodes, zones, workers);
+        harness.init(0, nodes);
+        harness.await_stable(seconds(120));
+        harness
+    }
+
+    pub fn grow_to(&mut self, nodes: usize, zones: usize, workers: u16) {
+        for node in self.nodes.len()..nodes {
+            self.add_on(node, &format!("z{}", node % zones), workers);
+        }
+    }
+
+    pub fn shards(&self) -> Vec<GroupId> {
+        self.groups.keys().copied().filter(|&group| group != GroupId::MAP).collect()
+    }
+
+    /// How many replicas have begun to move.
+    pub fn moves(&self) -> usize {
+        self.events.iter().filter(|it| matches!(it, Event::ReplicaMoveBegan { .. })).count()
+    }
+
     pub fn form(&mut self) {
         let answer = self.init(0, self.nodes.len());
         assert!(matches!(answer, AdminAnswer::Formed(_)), "{answer:?}");
@@ -363,7 +387,9 @@ impl Harness {
         for (&id, group) in &mut self.groups {
             let node_of = |replica: ReplicaId| &nodes[by_id[&replica.node()]];
             let runs = |replica| node_of(replica).runs(id, replica);
-            group.elect(runs, self.now);
+            let running = group.voters.iter().find(|&&voter| runs(voter));
+            let view = running.and_then(|&voter| node_of(voter).view.as_ref());
+            group.elect(view.map_or(&[], |view| &view.map.groups[&id].target), runs, self.now);
             if let Some(leader) = group.leader {
                 group.follow(
                     &node_of(leader).view.as_ref().unwrap().map.groups[&id],
@@ -491,7 +517,7 @@ impl Harness {
     }
 
     /// Asks again, as the command line does, while the answer is to wait, for up to a minute.
-    fn insist(&mut self, index: usize, request: AdminRequest) -> AdminAnswer {
+    pub fn insist(&mut self, index: usize, request: AdminRequest) -> AdminAnswer {
         let end = self.now + seconds(60);
         loop {
             let ticket = self.submit(index, request.clone());

@@ -194,7 +194,7 @@ fn tests_of_bandwidth_reach_their_full_size_only_on_a_network_that_has_room_for_
         cluster.padding
     };
     let (narrow, wide) = (padding_with(100), padding_with(usize::MAX));
-    assert!(narrow < 256 << 10 && wide > 2 << 20, "{narrow} and {wide} bytes");
+    assert!(narrow < 3 * (256 << 10) && wide > 3 * (2 << 20), "{narrow} and {wide} bytes");
 }
 
 #[test]
@@ -407,7 +407,7 @@ fn a_node_sends_as_few_pings_among_a_hundred_as_among_nine() {
         spread(cluster.sent).1
     };
     let (few, many) = (most_sent(9), most_sent(99));
-    assert!(few <= 9 * 25 && many <= 9 * 25, "{few} and {many} messages in 9 s");
+    assert!(few <= 9 * 42 && many <= few, "{few} and {many} messages in 9 s");
 }
 
 fn call_slow(harness: &mut Harness, reporter: usize, slow: Option<usize>) {

@@ -37,10 +37,12 @@ fn open_intents_are_added_up() {
 
 #[test]
 fn a_restarted_node_does_not_count_until_the_planner_has_accepted_its_disk() {
-    let mut harness = Harness::formed(9);
+    let mut harness = Harness::formed(27);
     let local_map_stores = harness.voters_of(GroupId::MAP);
     local_map_stores.iter().for_each(|&node| harness.kill(node));
-    let other = (0..9).rfind(|node| !local_map_stores.contains(node)).unwrap();
+    let cell = |node: &usize| harness.map().cells().of_node[&harness.nodes[*node].disk.id];
+    let other =
+        (0..27).find(|node| local_map_stores.iter().all(|it| cell(it) != cell(node))).unwrap();
     let short_before = harness.status_at(other).shards.under_replicated;
     harness.kill(other);
     harness.start(other);
@@ -63,7 +65,7 @@ fn without_the_maps_group_a_restarted_node_still_explains() {
 
     assert_eq!(
         harness.status_at(other).verdict,
-        "UNAVAILABLE: 24 of 36 shards have no leader with a majority; 5 of 9 nodes down; \
+        "UNAVAILABLE: 20 of 36 shards have no leader with a majority; 5 of 9 nodes down; \
          the shard map's group has no leader, so nothing is repaired or moved"
     );
 }

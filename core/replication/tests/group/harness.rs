@@ -146,7 +146,8 @@ impl Harness {
     /// Tells a node that the process of node 0 has ended.
     pub fn report_exit(&mut self, node: usize, turn: usize) {
         let now = self.now;
-        self.group(node).note_exit(replica(0).node(), turn, now);
+        self.group(node).set_succession(&[0, 1 + turn, 2 - turn].map(replica));
+        self.group(node).note_exit(replica(0).node(), now);
     }
 
     /// Restarts on an earlier copy of the disk.
