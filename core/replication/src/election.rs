@@ -49,6 +49,11 @@ impl ElectionTimer {
         self.quick_retries = QUICK_RETRIES;
     }
 
+    /// Gives an invited candidate the full timeout. It has no rival, so a quick retry could only undercut it.
+    pub fn await_transferee(&mut self) {
+        self.quick_retries = 0;
+    }
+
     pub fn campaign_last(&mut self, tuning: &Tuning) {
         // Two replicas that restart together must not then campaign in the same tick.
         self.timeout = tuning.election_ticks.end + self.retry_timeout - tuning.retry_ticks.start;

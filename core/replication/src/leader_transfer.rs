@@ -51,6 +51,8 @@ pub(crate) struct LeaderTransfer {
     attempts: u32,
     /// The target and the time of the last attempt to transfer to any replica.
     last_attempt: Option<(ReplicaId, Instant)>,
+    /// The end of the log when this leader last gave an attempt up.
+    abandoned_at: Option<u64>,
 
     /// The follower that is warming up to lead, and since when. Only a leader has one.
     chosen: Option<(ReplicaId, Instant)>,
@@ -98,8 +100,18 @@ impl LeaderTransfer {
         self.chosen.is_some() && self.is_due
     }
 
+    /// Whether this leader seems to have been deposed by a transferee that it had given up on, and that
+    /// cannot win without the entries that have been logged since.
+    pub fn is_deposed_in_vain(&self, ctx: &Context, term: u64) -> bool {
+        self.abandoned_at.is_some_and(|index| index < ctx.last_index())
+            && ctx.raft.term > term
+            && ctx.raft.vote == raft::INVALID_ID
+            && ctx.leader().is_none()
+    }
+
     /// Forgets the transferee, because the leadership has ended.
     pub fn cancel(&mut self) {
+        self.abandoned_at = None;
         self.chosen = None;
         self.is_due = false;
     }
@@ -116,6 +128,9 @@ impl LeaderTransfer {
         if ctx.raft.lead_transferee.is_some() && since_attempt > 2 * ctx.heartbeat_interval() {
             coverage::reached("replication: leader transfer given up");
             ctx.raft.abort_leader_transfer();
+            self.abandoned_at = Some(ctx.last_index());
+        } else if since_attempt > ctx.tuning.decline_timeout.max(ctx.min_election_timeout()) {
+            self.abandoned_at = None;
         }
 
         // The warm-up starts again whenever the choice changes.

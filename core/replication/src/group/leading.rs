@@ -7,7 +7,7 @@ use raft::{
     eraftpb::{self, MessageType},
 };
 use tallyport_model::{
-    Instant, NodeId, ReplicaId,
+    Instant, NodeId, ReplicaId, coverage,
     disk::Position,
     protocol::LeaderAck,
     replication::{Body, Message},
@@ -24,6 +24,10 @@ impl Group {
     pub(super) fn observe_raft(&mut self) {
         let term = (self.ctx.raft.state == StateRole::Leader).then_some(self.ctx.raft.term);
         if let Some(ended) = self.leadership.take_if(|leadership| Some(leadership.term()) != term) {
+            if self.transfer.is_deposed_in_vain(&self.ctx, ended.term()) {
+                coverage::reached("replication: a transferee campaigns too late");
+                self.election_timer.campaign_at_once();
+            }
             self.transfer.cancel();
             ended.end(&mut self.ctx);
         }

@@ -87,6 +87,9 @@ impl Group {
                     request.context = raft::CAMPAIGN_TRANSFER.into();
                 }
                 self.step(request);
+                if invited && (self.ctx.raft.term, self.ctx.raft.vote) == (term, from.0) {
+                    self.election_timer.await_transferee();
+                }
             }
             Body::VoteResponse { pre_vote, granted, commit }
                 if self.may_count_vote(pre_vote, granted, term) =>
@@ -109,6 +112,7 @@ impl Group {
                 self.apply();
                 if self.may_campaign() {
                     self.step(addressed(Type::MsgTimeoutNow, from, term));
+                    self.election_timer.await_transferee();
                 }
             }
 

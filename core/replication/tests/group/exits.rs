@@ -76,3 +76,20 @@ fn an_idle_leader_gives_its_owner_a_turn_before_it_starts_a_transfer() {
     harness.set_target(&[0, 1, 2], Some(1));
     harness.within(10_000, |harness| harness.group(0).is_transfer_due());
 }
+
+#[test]
+fn a_leader_that_falls_silent_or_resigns_is_replaced_by_its_named_successor() {
+    for seed in 0..20 {
+        let (mut harness, successor) = (settled(seed), 1 + seed as usize % 2);
+        let succession = [0, successor, 3 - successor].map(replica);
+        (0..3).for_each(|node| harness.group(node).set_succession(&succession));
+        harness.run(30 * seed);
+        if seed < 14 {
+            harness.isolate(0)
+        } else {
+            harness.group(0).resign()
+        }
+        harness.within(900, |harness| harness.leader().is_some_and(|leader| leader != 0));
+        assert_eq!(harness.leader(), Some(successor));
+    }
+}

@@ -127,3 +127,37 @@ fn only_a_leader_that_is_well_postpones_a_transfer() {
         }
     }
 }
+
+#[test]
+fn a_transferee_that_campaigns_too_late_to_win_costs_only_one_quick_election() {
+    for seed in 0..10 {
+        let mut harness = Harness::seeded(seed);
+        harness.run(1000);
+        harness.set_target(&[0, 1, 2], Some(1));
+        harness.within(2000, |harness| harness.group(1).is_about_to_lead());
+        // Its vote for itself is not yet durable, so it has asked for no other.
+        harness.nodes[1].disk.log_stalled = true;
+        harness.within(1000, |harness| !harness.group(0).is_transferring_leadership());
+        harness.write(3);
+        let term = harness.report(0).term;
+        harness.nodes[1].disk.log_stalled = false;
+        harness.within(100, |harness| harness.report(0).term > term);
+        harness.within(40, |harness| harness.leader().is_some());
+    }
+}
+
+#[test]
+fn a_transferee_whose_voters_are_slow_to_write_is_not_undercut_by_them() {
+    for seed in 0..10 {
+        let mut harness = Harness::seeded(seed);
+        harness.run(1000);
+        let term = harness.report(0).term;
+        harness.set_target(&[0, 1, 2], Some(1));
+        harness.within(2000, |harness| harness.group(1).is_about_to_lead());
+        [0, 2].into_iter().for_each(|node| harness.nodes[node].disk.log_stalled = true);
+        harness.run(450);
+        [0, 2].into_iter().for_each(|node| harness.nodes[node].disk.log_stalled = false);
+        harness.within(40, |harness| harness.leader().is_some());
+        assert_eq!((harness.leader(), harness.report(1).term), (Some(1), term + 1));
+    }
+}
