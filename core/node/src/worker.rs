@@ -144,8 +144,13 @@ impl Worker {
     }
 
     /// Lets the worker see how late it is running. Call it on waking, before the inputs. A few times
-    /// a second it asks for `cpu_time`, the processor time that this thread has used so far.
-    pub fn sample_metrics(&mut self, now: Instant, cpu_time: impl FnOnce() -> Duration) {
+    /// a second it asks for `cpu_time`, the processor time that this thread has used so far, and
+    /// returns what it has measured.
+    pub fn sample_metrics(
+        &mut self,
+        now: Instant,
+        cpu_time: impl FnOnce() -> Duration,
+    ) -> Option<tallyport_model::health::NodeMetrics> {
         let WorkerContext { metrics_sampler, router, .. } = &mut self.ctx;
         router.pressure = self.pressure_meter.pressure(now);
         router.lateness_meter.turn_delay = self.pressure_meter.delay(now);
@@ -157,10 +162,8 @@ impl Worker {
         if self.replica_set.is_disk_full() {
             metrics_sampler.abandon_timed_write();
         }
-        if let Some(metrics) = metrics_sampler.sample(now, self.replica_set.next_timer(), cpu_time)
-        {
-            router.tell_supervisor(WorkerReport::NodeMetrics(metrics));
-        }
+        let metrics = metrics_sampler.sample(now, self.replica_set.next_timer(), cpu_time);
+        metrics.inspect(|&metrics| router.tell_supervisor(WorkerReport::NodeMetrics(metrics)))
     }
 
     /// Does everything that the inputs and the time call for, with at most one log entry and one

@@ -138,7 +138,10 @@ impl Driver {
             self.clients.note_time(now);
             self.worker.set_wall(now, system::wall_time());
             let polled = self.pacer.polling_time();
-            self.worker.sample_metrics(now, || system::thread_cpu_time().saturating_sub(polled));
+            let cpu_time = || system::thread_cpu_time().saturating_sub(polled);
+            if let Some(metrics) = self.worker.sample_metrics(now, cpu_time) {
+                self.dispatcher.node.copying.note_metrics(metrics, now);
+            }
             self.pacer.count(events.iter().count());
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
