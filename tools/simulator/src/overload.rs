@@ -13,6 +13,8 @@
 mod clients;
 #[cfg(test)]
 mod congestion;
+#[cfg(test)]
+mod node_loss;
 mod scenario;
 mod traffic;
 mod usage;

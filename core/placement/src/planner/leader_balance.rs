@@ -101,7 +101,9 @@ impl LeaderBalance {
         let has_recent_failure = cluster_load.has_just_lost_a_node();
         let mut searches = if may_copy { balance_stride(cluster_load) } else { 0 };
         let (mut involved, mut changed) = (HashSet::default(), Vec::new());
-        for group in groups {
+        // Single transfers come first, since they may make a chain or a copy needless.
+        let passes = [false, true].map(|is_second| groups.iter().map(move |&it| (it, is_second)));
+        for (group, is_second_pass) in passes.into_iter().flatten() {
             let map = map_store.draft();
             let search = Search { cluster_load, map, share, involved: &involved };
             let from = preferred(map, group);
@@ -113,8 +115,8 @@ impl LeaderBalance {
             } else if group == GroupId::MAP || has_recent_failure || involved.contains(&from.node())
             {
                 continue;
-            } else if let Some(transfer) = search.improvement(group) {
-                vec![transfer]
+            } else if !is_second_pass {
+                Vec::from_iter(search.improvement(group))
             } else if let Some(chain) = search.chain(group, &led) {
                 chain
             } else if overloaded_for >= Some(overload_delay)

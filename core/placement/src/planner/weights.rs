@@ -104,8 +104,8 @@ impl Weighing {
         for shard in shards {
             (shard.exact, shard.wrong_since) = (exact(shard), None);
             if (shard.exact - f64::from(ORDINARY)).abs() < 1.0 {
-            shard.weight = ORDINARY;
-        } else if (shard.exact - f64::from(shard.weight)).abs() >= ROUNDING_SLACK {
+                shard.weight = ORDINARY;
+            } else if (shard.exact - f64::from(shard.weight)).abs() >= ROUNDING_SLACK {
                 shard.weight = (shard.exact.round() as u32).max(1);
             }
         }

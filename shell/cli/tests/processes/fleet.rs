@@ -13,12 +13,12 @@ use crate::{
 };
 
 /// `field` of every node that is up.
-fn each(status: &Value, field: &str) -> Vec<u64> {
+pub fn each(status: &Value, field: &str) -> Vec<u64> {
     let up = status["nodes"].as_array().unwrap().iter().filter(|node| node["up"] == true);
     up.map(|node| node[field].as_u64().unwrap()).collect()
 }
 
-fn is_at_rest(status: &Value) -> bool {
+pub fn is_at_rest(status: &Value) -> bool {
     status["healthy"] == true && status["shards"]["moving"] == 0
 }
 
@@ -27,7 +27,7 @@ fn decommission(cluster: &Cluster, node: usize, through: usize) -> std::process:
 }
 
 #[track_caller]
-fn assert_nothing_lost(cluster: &Cluster, run: &Value, through: usize) {
+pub fn assert_nothing_lost(cluster: &Cluster, run: &Value, through: usize) {
     assert_eq!(
         (&run["errors"], &run["gave_up"], &run["aborted"]),
         (&0.into(), &0.into(), &0.into())

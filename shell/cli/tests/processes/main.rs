@@ -21,6 +21,7 @@ mod nodes;
 mod old_disks;
 mod operating;
 mod pipelines;
+mod placement;
 mod pressure;
 mod recovery;
 mod runbook;
