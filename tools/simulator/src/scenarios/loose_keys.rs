@@ -23,14 +23,22 @@ fn leader(run: &Run) -> Option<usize> {
     run.cluster.leaders().get(&SHARD).map(|(machine, _)| *machine)
 }
 
+/// A shard to be the anchor, and the machine that leads it. That is not the one that will take over
+/// [`SHARD`], since no message is lost within a machine.
+fn distant_anchor(run: &Run) -> (GroupId, usize) {
+    let line = run.cluster.map.as_ref().unwrap().nodes_of(SHARD);
+    let mut leaders = run.cluster.leaders().into_iter().map(|(shard, (at, _))| (shard, at));
+    leaders.find(|&(_, at)| !line[..2].contains(&run.cluster.machines[at].node)).unwrap()
+}
+
 #[test]
 fn a_loose_key_is_served_although_a_new_leader_is_due_to_hand_its_shard_back() {
     for request in [read, write] {
         let mut run = cluster(3);
         run.pass(seconds(20)).unwrap();
         let preferred = leader(&run).unwrap();
-        let client = (preferred + 1) % 3;
-        let [key, anchored] = [SHARD, GroupId(2)].map(|shard| run.unused_key(shard));
+        let (anchor, client) = distant_anchor(&run);
+        let [key, anchored] = [SHARD, anchor].map(|shard| run.unused_key(shard));
         // The shard that has most to log is the anchor.
         let long = "x".repeat(400);
         let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
@@ -56,12 +64,13 @@ fn inherit_a_batch(nodes: usize) -> (Run, usize) {
     let mut run = cluster(nodes);
     run.pass(seconds(20)).unwrap();
     let preferred = leader(&run).unwrap();
-    let [key, anchored] = [SHARD, GroupId(2)].map(|shard| run.unused_key(shard));
+    let (anchor, client) = distant_anchor(&run);
+    let [key, anchored] = [SHARD, anchor].map(|shard| run.unused_key(shard));
     let long = "x".repeat(400);
     let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
     run.cluster.network.storm = Some(Storm::of_lost(&[Kind::Resolve, Kind::Status]));
     let request = Request::MergedWrite { steps, tied: BTreeSet::new() };
-    run.cluster.request((preferred + 1) % nodes, request);
+    run.cluster.request(client, request);
     run.pass(seconds(5)).unwrap();
     run.cluster.crash(preferred);
     run.cluster.report_exit(preferred);

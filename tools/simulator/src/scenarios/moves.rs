@@ -100,6 +100,7 @@ fn crossed_sole_voters() -> Run {
     let mut run = cluster_with(1, |setup| {
         let placement = &mut setup.tuning.placement;
         (placement.repairs_per_node, placement.rebalance_delay) = (1, millis(500));
+        placement.balances_during_repair = true;
     });
     run.inject(Fault::Join, 0);
     let leads_a_learner = |run: &Run, machine| {

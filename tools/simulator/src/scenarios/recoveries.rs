@@ -347,7 +347,9 @@ impl Trade {
             let (leader, others) = (leaders[&healthy].0, holders(run, healthy));
             let is_suitable = lost.contains(&leaders[&failing].0)
                 && others.iter().all(|it| !lost.contains(it))
-                && leader != survivor;
+                && leader != survivor
+                // The map's group keeps its majority even while the survivor's disk is stalled.
+                && holders(run, failing).iter().any(|it| !holders(run, GroupId::MAP).contains(it));
             let is_free = |it: &usize| !lost.contains(it) && ![leader, survivor].contains(it);
             let coordinator = run.cluster.running().into_iter().find(is_free)?;
             is_suitable.then_some((pair, leader, survivor, lost, coordinator))

@@ -43,6 +43,7 @@ fn expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_repli
         let mut run = cluster_with(1, |setup| {
             let placement = &mut setup.tuning.placement;
             (placement.repairs_per_node, placement.rebalance_delay) = (1, millis(500));
+            placement.balances_during_repair = true;
         });
         run.inject(Fault::Join, 0);
         let is_moving = |run: &Run| {
