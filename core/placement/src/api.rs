@@ -178,6 +178,9 @@ pub struct Tuning {
     pub moves_per_node: usize,
     /// Leading an idle shard counts as serving this many requests a second.
     pub idle_rate: u32,
+    /// Replicas move for balance even while groups are short of voters. New nodes then fill sooner, but a
+    /// shard's only replica may move, so only tests turn this on. See journal/decisions/five-replicas.md.
+    pub balances_during_repair: bool,
     /// How many nodes a full cell has.
     pub cell_size: usize,
     /// The size of the ping that tests whether a slow node's link has bandwidth again. The default
@@ -212,6 +215,7 @@ impl Default for Tuning {
             repairs_per_node: 6,
             moves_per_node: 2,
             idle_rate: 10,
+            balances_during_repair: false,
             cell_size: 9,
             bandwidth_test_bytes: 512 << 10,
             shards_per_worker: 2,

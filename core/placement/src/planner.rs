@@ -409,7 +409,7 @@ impl Planner {
         repair::promote_second_replicas(&mut cluster_load, &mut self.map_store);
         repair::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
         repair::drop_surplus_replicas(&mut cluster_load, &mut self.map_store);
-        let may_copy = !repairs.is_restoring_voters;
+        let may_copy = !repairs.is_restoring_voters || self.tuning.balances_during_repair;
         if may_copy {
             self.cursor = rebalance::balance(
                 &mut cluster_load,

@@ -1,6 +1,7 @@
 # A shard's only replica is moved to a node that has just crashed
 
 This bug is open: if a shard's only replica is being moved, and the new node's process crashes after it has caught up and before it has recorded its evidence, the shard waits for `trust-disk` although both nodes run and both disks are sound.
+The planner [no longer makes such a move for balance](../../decisions/five-replicas.md), so the course below needs a decommission, and the test turns that rule off.
 
 **How it showed.** Disaster seed 820028808 fails with `Recovers`, because shard 2 answers `UNAVAILABLE` for a minute. No data is lost and no answer is wrong.
 

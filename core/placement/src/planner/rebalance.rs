@@ -105,8 +105,8 @@ struct MoveScore {
     is_lasting: bool,
     /// Strays go first, since a node that they have left may have nothing more to give up.
     was_stray: bool,
-    source_level: Level,
     sharing_cost_saved: i32,
+    source_level: Level,
 }
 
 /// So many replicas are shared among so many workers.
