@@ -61,6 +61,7 @@ struct Wave {
     sent_at: Instant,
     /// By their numbers. One that has been answered or promoted leaves a gap.
     reads: Vec<Option<BatchedRead>>,
+    /// The IDs of those that were promoted, and may still want its replies and acks.
     promoted: Vec<RequestId>,
     batches: Vec<Batch>,
     /// How many of its reads and batches are unfinished.
@@ -135,7 +136,10 @@ impl ReadBatches {
     }
 
     fn remove_if_finished(&mut self, wave: usize) {
-        if self.sent[wave].unfinished == 0
+        let Wave { promoted, batches, unfinished, .. } = &self.sent[wave];
+        let awaits_ack = |batch: &Batch| batch.follower.is_some_and(|it| it.answer.is_none());
+        if *unfinished == 0
+            && (promoted.is_empty() || !batches.iter().any(awaits_ack))
             && let Some(mut wave) = self.sent.remove(wave)
             && self.spare.len() < MAX_SPARE_WAVES
         {
@@ -463,6 +467,7 @@ impl Coordinator {
     /// Promotes the reads whose replies or acks are late, or whose shards have new leaders.
     pub(super) fn sweep_read_batches(&mut self, clock: &mut Clock) {
         let now = clock.now();
+        CpuCost::EntryVisited.count_many(self.read_batches.sent.len());
         for wave in (0..self.read_batches.sent.len()).rev() {
             let (context, sent) = (&self.context, &self.read_batches.sent[wave]);
             let age = now - sent.sent_at;
@@ -476,9 +481,11 @@ impl Coordinator {
             if is_lost {
                 self.promote_wave(wave);
             }
-            // Its reads have asked again by now.
-            if is_lost && age >= self.context.tuning.deadline {
-                self.read_batches.sent[wave].unfinished = 0;
+            // A batch gets no reply if it is lost, or if all of its members have left it.
+            let Wave { reads, promoted, unfinished, .. } = &mut self.read_batches.sent[wave];
+            while promoted.pop_if(|request_id| !self.current.contains_key(request_id)).is_some() {}
+            if promoted.is_empty() && reads.iter().all(Option::is_none) {
+                *unfinished = 0;
             }
             self.read_batches.remove_if_finished(wave);
         }
