@@ -2,6 +2,7 @@
 
 **Conclusion.** A coordinator asks a follower for its term while it asks the leader for the values, so a read takes two round trips from any node, the client's included.
 The leader names the answer that is enough, and the coordinator only compares. In a cluster of more than 64 nodes a remote follower is not asked, because there it costs too many packets.
+A follower on the coordinator's own node is [now asked without a message](read-batches.md), and one ack serves a whole batch of reads.
 
 **The problem.** A leader may answer a read only if it had no successor when the read began. A ReadIndex round shows that, but it starts when the read arrives, so it is a third round trip.
 [Leases](fast-reads.md) would remove it, and would give a stale answer on a machine that is frozen together with its clock.

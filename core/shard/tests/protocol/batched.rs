@@ -10,7 +10,9 @@ mod harness {
     pub type Harness = Cluster<true>;
 }
 
-use self::harness::{Harness, Kind::*, TRANSFER, WAITING};
+use tallyport_model::protocol::LeaderAck;
+
+use self::harness::{FOLLOWER_ACK, Harness, Kind::*, TRANSFER, WAITING};
 
 #[test]
 fn a_turns_reads_share_one_message_and_one_ack_for_each_shard() {
@@ -121,4 +123,41 @@ fn a_batch_shows_no_half_of_keys_that_expire_together() {
     assert_eq!(harness.sent(BatchReading), 1);
     harness.allow(Reading);
     assert_eq!(harness.wait(read), "nil nil");
+}
+
+/// The reader's clock has passed the write's, and is under the logged read-timestamp bound.
+#[test]
+fn a_batch_shows_no_write_that_may_yet_be_lost() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("GET b"), "10");
+    harness.shard('b').stalls.log = true;
+    harness.send("SET b 11");
+    harness.kill_coordinator();
+    harness.pass(5);
+    let read = harness.send("GET b");
+    assert_eq!(harness.answer(read), WAITING);
+    harness.fail_over('b');
+    assert_eq!(harness.wait(read), "10");
+}
+
+#[test]
+fn a_deposed_leader_answers_no_batch() {
+    for has_followers in [false, true] {
+        let mut harness = Harness::new();
+        assert_eq!(harness.run("GET b"), "10");
+        let deposed = harness.fail_over('b');
+        assert_eq!(harness.run("SET b 11"), "ok");
+        let successor = harness.route_to('b', deposed);
+        harness.pass(5);
+        harness.use_coordinator_ahead_by(0);
+        if has_followers {
+            harness.add_followers();
+            harness.follower_ack = Some(LeaderAck { term: 2, ..FOLLOWER_ACK });
+        }
+        let read = harness.send("GET b");
+        harness.pass(50);
+        assert_eq!(harness.sent(BatchReading), 1 + usize::from(has_followers));
+        harness.route_to('b', successor);
+        assert_eq!(harness.wait(read), "11");
+    }
 }
