@@ -26,6 +26,10 @@ use crate::{
     resp::{Arguments, integer, is},
 };
 
+/// The size of a page without a `COUNT`. One of keys takes several round trips between nodes, whatever its size.
+const DEFAULT_KEYS: u32 = 100;
+const DEFAULT_FIELDS: u32 = 10;
+
 pub const SLICE_SYNTAX: &str = "key cursor [MATCH pattern] [COUNT count]";
 
 pub const COMMANDS: &[Command] = &[
@@ -48,7 +52,7 @@ struct Options<'a> {
     /// Missing if it is past any that was ever given out.
     cursor: Option<u32>,
     pattern: &'a [u8],
-    count: u32,
+    count: Option<u32>,
     kind: Option<&'a [u8]>,
 }
 
@@ -56,12 +60,12 @@ impl Options<'_> {
     fn parse(arguments: Arguments) -> Result<Options> {
         let cursor = str::from_utf8(&arguments[0]).ok().and_then(|text| text.parse::<u64>().ok());
         let cursor = cursor.ok_or("ERR invalid cursor")?.try_into().ok();
-        let mut options = Options { cursor, pattern: b"*", count: 10, kind: None };
+        let mut options = Options { cursor, pattern: b"*", count: None, kind: None };
         for (name, value) in arguments.skip(1).pairs().ok_or(SYNTAX)? {
             match &name.to_ascii_lowercase()[..] {
                 b"match" => options.pattern = value,
                 b"count" if integer(value)? > 0 => {
-                    options.count = integer(value)?.min(MAX_SCAN_COUNT.into()) as u32;
+                    options.count = Some(integer(value)?.min(MAX_SCAN_COUNT.into()) as u32);
                 }
                 b"type" => options.kind = Some(value),
                 _ => return Err(SYNTAX.into()),
@@ -85,7 +89,7 @@ pub fn slice_options(arguments: Arguments) -> Result<(u32, u32, Blob)> {
     let Options { cursor, pattern, count, kind: None } = Options::parse(arguments.skip(1))? else {
         return Err(SYNTAX.into());
     };
-    Ok((cursor.unwrap_or(u32::MAX), count, pattern.into()))
+    Ok((cursor.unwrap_or(u32::MAX), count.unwrap_or(DEFAULT_FIELDS), pattern.into()))
 }
 
 /// `HSCAN` and `SSCAN`.
@@ -148,7 +152,7 @@ pub(super) fn list(
 fn scan(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let Options { cursor, pattern, count, kind } = Options::parse(arguments)?;
     let from = Cursor(cursor.unwrap_or(u32::MAX).min(Cursor::LIMIT - 1));
-    let key_scan = candidates(from, count, plan)?;
+    let key_scan = candidates(from, count.unwrap_or(DEFAULT_KEYS), plan)?;
     // No key has a type that Tallyport lacks.
     let (kind, next) = (kind.map(collections::type_code), key_scan.next.map_or(0, |next| next.0));
     let listing = Listing { kind, next: Some(next), ..list(from, key_scan, pattern, plan)? };
