@@ -28,7 +28,8 @@ def check():
             client.insist("MSET", *[word for n in range(first, first + 1000) for word in (name(n), 1)])
         for number in range(4):
             client.insist("HSET", "saves", name(number), os.urandom(1_000_000))
-        for command in ("HSCAN", "saves", 0, "COUNT", 1), ("SCAN", 0, "MATCH", "none"), ("SCAN", 0):
+        few = ("SCAN", 0, "COUNT", 10)
+        for command in ("HSCAN", "saves", 0, "COUNT", 1), (*few, "MATCH", "none"), few, ("SCAN", 0):
             end = time.monotonic() + 5
 
             def scan(_):
