@@ -208,6 +208,7 @@ impl CoordinatorHost {
                 coordinator::Effect::Slow { ticket, stages } => {
                     router.emit(Effect::Slow(ticket, stages))
                 }
+                coordinator::Effect::Contended(ticket) => router.emit(Effect::Contended(ticket)),
                 coordinator::Effect::Event(event) => router.record(event),
                 coordinator::Effect::Answer { ticket, answer } => {
                     router.emit(Effect::Answer(ticket, answer));

@@ -13,6 +13,7 @@
 mod batch;
 mod key_order;
 mod scripts;
+mod span_width;
 mod verify;
 
 use std::{

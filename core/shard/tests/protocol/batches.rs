@@ -203,3 +203,15 @@ fn a_pin_shows_a_dropped_part_as_readers_do() {
     assert_eq!([harness.run("PIN"), harness.run("PINNED GET a, GET b")], ["pinned", "1 10"]);
     harness.kill_coordinator();
 }
+
+#[test]
+fn only_a_batch_that_has_waited_for_a_lock_is_reported_as_contended() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run(BATCH), "ok");
+    let holder = harness.prepare("SET a 2, SET b 2");
+    let waiting = [BATCH, "SET b 3, SET a 3"].map(|line| harness.send(line));
+    harness.pass(5);
+    harness.decide(&holder);
+    assert_eq!(waiting.map(|ticket| harness.wait(ticket)), ["ok"; 2]);
+    assert_eq!(harness.contended, waiting[..1]);
+}

@@ -66,6 +66,10 @@ impl Write {
         Write { batch: Some(Box::new(Batch { tied, awaited: Vec::new(), outputs: None })), ..self }
     }
 
+    pub fn is_batch(&self) -> bool {
+        self.batch.is_some()
+    }
+
     /// Participants report unasked, unless a message is lost or a leader changes.
     pub(super) fn await_parts(
         &mut self,
