@@ -303,7 +303,7 @@ fn a_write_with_an_id_is_never_stale_since_its_client_can_fence_it() {
 }
 
 #[test]
-fn only_commands_for_one_shard_share_a_transaction() {
+fn a_short_pipeline_shares_no_transaction_for_which_a_lost_shard_could_hold_keys() {
     let round =
         |n| format!("SET {{a}}{n} 1|GET {{a}}|DEL {{a}}|GET b|SET {{a}} 1|DEL a b|DEL b|DEL b|");
     let mut harness = Harness::new(&(0..20).map(round).collect::<String>());
@@ -314,12 +314,17 @@ fn only_commands_for_one_shard_share_a_transaction() {
             let commands = harness.session.commands_of(id).len();
             let mut shards = steps.iter().map(|step| Slot::of(&step.key).shard(16));
             let first = shards.next();
-            assert!(commands == 1 || shards.all(|shard| Some(shard) == first), "{request:?}");
+            let is_loose = matches!(&request, Request::MergedWrite { tied, .. } if tied.is_empty())
+                && steps.len() == commands;
+            assert!(
+                commands == 1 || is_loose || shards.all(|shard| Some(shard) == first),
+                "{request:?}"
+            );
             widest = commands.max(widest);
         }
         harness.session.respond(id, Response::Answer(success(&request)));
     }
-    assert_eq!(widest, 3);
+    assert_eq!(widest, 7);
 }
 
 #[test]
@@ -412,12 +417,11 @@ fn a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it(
         assert!(!replies.contains("OVERLOADED") && replies.lines().count() == total);
         assert!(harness.now < 2000, "{total} writes took {} ms", harness.now);
 
-        // The next pipeline is short, and stays within shards however long it waits.
-        harness.send(&scattered(100));
+        // The next pipeline is short, and ties no keys together however long it waits.
+        harness.send(&"DEL a b|".repeat(100));
         while let Some((id, request, _)) = harness.poll() {
             let Request::Write { steps, .. } = &request else { panic!("{request:?}") };
-            let shard = |place: usize| Slot::of(&steps[place].key).shard(16);
-            assert!((0..steps.len()).all(|place| shard(place) == shard(0)), "{request:?}");
+            assert_eq!(steps.len(), 2, "{request:?}");
             harness.now += 10;
             harness.session.respond(id, Response::Answer(success(&request)));
         }
@@ -666,4 +670,53 @@ fn replies_that_are_untaken_for_only_a_moment_give_no_time_to_those_behind_a_fai
         harness.take_replies();
         assert_eq!(harness.answer(0, success), Some(begun));
     }
+}
+
+/// Answers a whole pipeline, and returns how many commands each request had.
+fn widths(harness: &mut Harness, commands: &str, meets_others: bool) -> Vec<usize> {
+    harness.session.set_slots(&SlotMap::even(16));
+    harness.send(commands);
+    let mut widths = Vec::new();
+    while let Some((id, request, _)) = harness.poll() {
+        if let Request::MergedWrite { tied, .. } = &request {
+            assert!(tied.is_empty(), "{request:?}");
+            if meets_others {
+                harness.session.note_contention();
+            }
+        }
+        widths.push(harness.session.commands_of(id).len());
+        harness.session.respond(id, Response::Answer(success(&request)));
+    }
+    harness.take_replies();
+    widths
+}
+
+#[test]
+fn a_short_pipeline_spans_shards_if_that_saves_rounds_and_ties_no_keys() {
+    let harness = &mut Harness::new("");
+    let scattered = "DEL a|DEL b|".repeat(8);
+    assert_eq!(widths(harness, &scattered, false), [1, 1, 4, 8, 1, 1]);
+    assert_eq!(widths(harness, &scattered, false), [16]);
+    assert_eq!(widths(harness, "DEL a|DEL a|DEL b|DEL c|", false), [2, 1, 1]);
+    assert_eq!(widths(harness, &format!("{scattered}DEL c d|{scattered}"), false), [16, 1, 16]);
+}
+
+#[test]
+fn batches_that_meet_others_narrow_until_they_stay_in_one_shard_and_widen_again_later() {
+    let harness = &mut Harness::new("");
+    let (scattered, together) = ("DEL a|DEL b|".repeat(8), "DEL a|".repeat(16));
+    widths(harness, &scattered, false);
+    assert_eq!(widths(harness, &scattered, true), [16]);
+    assert_eq!(widths(harness, &scattered, true), [11, 5]);
+    assert_eq!(widths(harness, &scattered, true), [1; 16]);
+    assert_eq!(widths(harness, &together, true), [16]);
+    (0..10).for_each(|_| drop(widths(harness, &scattered, false)));
+    assert_eq!(widths(harness, &scattered, false), [16]);
+}
+
+#[test]
+fn a_pipeline_of_hot_keys_tries_to_span_shards_ever_more_seldom() {
+    let (harness, scattered) = (&mut Harness::new(""), "DEL a|DEL b|".repeat(8));
+    let batches = (0..100).flat_map(|_| widths(harness, &scattered, true));
+    assert_eq!(batches.filter(|&width| width > 1).count(), 6);
 }

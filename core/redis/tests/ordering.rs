@@ -145,6 +145,12 @@ impl Model {
     }
 
     fn start(&mut self, id: CallId, call: Call) {
+        let call = match call {
+            Call::Request(Request::MergedWrite { steps, .. }) => {
+                Call::Request(Request::Write { steps, idempotency_key: None })
+            }
+            other => other,
+        };
         if call == Call::Request(Request::Outages) {
             return self.in_flight.push(InFlight { id, call, commands: Vec::new() });
         }
