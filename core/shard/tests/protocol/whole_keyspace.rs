@@ -375,4 +375,6 @@ fn a_transaction_that_counts_a_disputed_key_is_refused_and_opens_the_gates() {
     let other = harness.send("SET e 1");
     pass_in_dispute(&mut harness, 100);
     assert_eq!([harness.answer(ticket), harness.answer(other)], ["Unavailable", "ok"]);
+    pass_in_dispute(&mut harness, 6000);
+    assert_eq!(harness.run("GET d"), "nil");
 }
