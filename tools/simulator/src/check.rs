@@ -13,6 +13,7 @@ mod pipeline_order;
 mod replies;
 mod samples;
 mod sequential;
+mod sorted_sets;
 mod strict;
 #[cfg(test)]
 mod tests;
@@ -210,7 +211,8 @@ impl<'a> Replay<'a> {
                 Version { at, call: number, sent: call.sent, known, writes: Vec::new(), value }
             });
             let is_set_bit = matches!(&step.op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::SetBit { .. }));
-            let before_set_bit = is_set_bit.then(|| version.value.clone());
+            let is_compared = is_set_bit || matches!(step.op, Op::Collection(_));
+            let before = is_compared.then(|| version.value.clone());
             let told = receipt.and_then(|told| told.get(outputs.len()));
             let output = version.value.apply_as_told(&step.op, told).map_err(|reason| {
                 Promise::Serializable.broken(format!(
@@ -223,7 +225,7 @@ impl<'a> Replay<'a> {
                 Op::WriteOp { edit, .. } => !matches!(**edit, WriteOp::Splice { .. }),
                 op => matches!(op, Op::Delete { .. }),
             };
-            let idle = match before_set_bit {
+            let idle = match before {
                 Some(before) => before == version.value,
                 None if matches!(&output, Output::Fields(popped) if popped.is_empty()) => may_idle,
                 None => may_idle && output == Output::Integer(0),

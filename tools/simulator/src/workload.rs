@@ -9,6 +9,7 @@ mod extras;
 pub mod feed;
 mod large;
 mod pins;
+mod sorted_sets;
 
 use std::collections::BTreeSet;
 
@@ -57,6 +58,7 @@ pub struct Workload {
     twin_share: f64,
     watch_share: f64,
     extra_share: f64,
+    sorted_set_share: f64,
     operator_share: f64,
     command_share: f64,
     style: commands::Style,
@@ -109,6 +111,7 @@ impl Workload {
             large_share: if is_large { rng.pick(&[0.2, 0.6]) } else { 0.0 },
             longest_value: rng.pick(&large::LONGEST_VALUES),
             retires: rng.chance(0.4),
+            sorted_set_share: rng.pick(&[0.0, 0.0, 0.0, 0.1, 0.6]),
             shards,
             wall: 0,
             serial: 0,
@@ -143,6 +146,9 @@ impl Workload {
         }
         if self.features.history && self.rng.chance(0.03) {
             return vec![self.ask_about_history()];
+        }
+        if self.sorted_set_share > 0.0 && self.rng.chance(self.sorted_set_share) {
+            return vec![self.use_sorted_sets()];
         }
         if self.rng.chance(self.extra_share) {
             return vec![self.extra()];
@@ -215,7 +221,8 @@ impl Workload {
             [Op::GetIfString, Op::Fields, Op::ReadOp(ReadOp::Members), Op::ReadOp(ReadOp::Expiry)];
         let whole = |key| looks.clone().map(|op| answered(key, op));
         let steps: Vec<_> = self.keys.iter().flat_map(whole).collect();
-        steps.chunks(200).map(|steps| Request::Read(steps.to_vec())).collect()
+        let sorted = self.keys.iter().map(sorted_sets::audit).filter(|steps| !steps.is_empty());
+        steps.chunks(200).map(<[Step]>::to_vec).chain(sorted).map(Request::Read).collect()
     }
 
     fn write(&mut self, steps: Vec<Step>) -> Request {

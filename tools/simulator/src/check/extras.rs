@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyport_model::{
     Blob,
+    collections::{OrderedKind, SortedSet},
     step::{Kind, Lifetime, MAX_VALUE_BYTES, Op, Output, ReadOp, Reason, UnixMillis, WriteOp},
 };
 
@@ -19,6 +20,7 @@ impl Value {
         let output = match op {
             Op::ReadOp(look) => self.look(look, expires),
             Op::WriteOp { field, edit } => self.edit(field, edit, &mut expires),
+            _ if let Some(step) = SortedSet::step(op) => self.apply_to_scores(step),
             _ => self.apply_plain(op),
         };
         let is_replaced = matches!(op, Op::Set { field: None, .. });
@@ -37,6 +39,7 @@ impl Value {
             (ReadOp::Kind, Value::Missing) => Output::Integer(Kind::Missing as i64),
             (ReadOp::Kind, Value::String(_)) => Output::Integer(Kind::String as i64),
             (ReadOp::Kind, Value::Hash(_)) => Output::Integer(Kind::Hash as i64),
+            (ReadOp::Kind, Value::SortedSet(_)) => Output::Integer(SortedSet::KIND.type_code()),
             (ReadOp::Kind, _) => Output::Integer(Kind::Set as i64),
             (ReadOp::Expiry, Value::Missing) => Output::Integer(-2),
             (ReadOp::Expiry, _) => Output::Integer(expires.unwrap_or(-1)),
@@ -50,6 +53,10 @@ impl Value {
             (ReadOp::Cardinality, _) => Output::Integer(self.members()?.len() as i64),
             (ReadOp::IsMember(member), _) => {
                 Output::Integer(self.members()?.contains(member).into())
+            }
+            (ReadOp::MemberGuard { member, exists }, _) => {
+                let holds = self.members()?.contains(member) == *exists;
+                holds.then_some(Output::Nil).ok_or(Reason::Guard)?
             }
             (ReadOp::Length, _) => Output::Integer(self.bytes()?.len() as i64),
             (&ReadOp::Substring { first, last }, _) => {

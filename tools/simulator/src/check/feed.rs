@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
     Blob, HashMap, HashSet, Timestamp,
+    collections::{OrderedKind, SortedSet},
     control::ControlRequest,
     coverage,
     history::{
@@ -18,7 +19,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use super::{Replay, sequential::Value};
+use super::{Replay, sequential::Value, sorted_sets};
 use crate::{
     history::{Call, Commit},
     promise::{Promise, Verdict, ensure},
@@ -336,6 +337,17 @@ fn apply_change(value: Value, Change { target, edit }: &Change) -> Option<Value>
             let new = edited(members.remove(name).then(Blob::default).as_ref())?;
             members.extend(new.map(|_| name.clone()));
             Some(if members.is_empty() { Value::Missing } else { Value::Set(members) })
+        }
+        (_, value) if target.is_private() => Some(value),
+        (
+            Target::Row { kind: SortedSet::KIND, name, .. },
+            value @ (Value::SortedSet(_) | Value::Missing),
+        ) => {
+            let mut scores = if let Value::SortedSet(it) = value { it } else { BTreeMap::new() };
+            if let Some(new) = edited(scores.remove(name).map(sorted_sets::stored).as_ref())? {
+                scores.insert(name.clone(), sorted_sets::parse_stored(&new)?);
+            }
+            Some(Value::of_scores(scores))
         }
         _ => None,
     }

@@ -4,14 +4,19 @@
 use tallyport_model::{
     Blob, GroupId, HashMap, Slot, Timestamp,
     backup::Export,
-    collections::CollectionKind,
+    collections::{CollectionKind, OrderedKind, SortedSet},
     control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin},
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Outcome, Request},
     step::UnixMillis,
 };
 
-use super::{Replay, keyspace::Moment, sequential::Value};
+use super::{
+    Replay,
+    keyspace::Moment,
+    sequential::Value,
+    sorted_sets::{self, without_tree},
+};
 use crate::{
     backup::RestoredState,
     history::Call,
@@ -108,9 +113,10 @@ impl Replay<'_> {
         let (mut page, mut current_key) = (page, None);
         loop {
             for entry in &page.entries {
-                let expected = unseen.remove(&place(entry));
+                let comparable = without_tree(entry);
+                let expected = comparable.as_ref().and_then(|it| unseen.remove(&place(it)));
                 ensure!(
-                    expected.as_ref() == Some(entry),
+                    expected == comparable,
                     WholeReads,
                     "call {number} exported {entry:?} at {at:?}, and not {expected:?}"
                 );
@@ -152,7 +158,8 @@ impl Replay<'_> {
             self.state_at(Moment::at(*at)).flat_map(|(key, value)| entries(key, value, None));
         let mut unseen: HashMap<_, _> = expected.map(|it| (place(&it), it)).collect();
         let mut outcomes = HashMap::default();
-        for entry in restored {
+        let restored = Vec::from_iter(restored.iter().filter_map(without_tree));
+        for entry in &restored {
             if let Content::Receipt(receipt) = &entry.content {
                 outcomes.insert(&entry.name, &receipt.outcome);
             } else {
@@ -294,6 +301,11 @@ fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry>
                 collection(CollectionKind::HASH, fields.len(), bytes),
                 fields.iter().map(field).collect(),
             )
+        }
+        Value::SortedSet(scores) => {
+            let fields =
+                scores.iter().map(|(name, score)| field((name, &sorted_sets::stored(*score))));
+            (collection(SortedSet::KIND, 0, 0), fields.collect())
         }
         Value::Set(members) => {
             let fields = members.iter().map(|member| field((member, &Blob::default())));

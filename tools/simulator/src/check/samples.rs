@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_model::step::{self, Kind, Op, Output, ReadOp, Reason, WriteOp};
+use tallyport_model::{
+    collections::{OrderedKind, SortedSet},
+    step::{self, Kind, Op, Output, ReadOp, Reason, WriteOp},
+};
 
-use super::sequential::Value;
+use super::{sequential::Value, sorted_sets};
 
 impl Value {
     /// Applies a step of a commit whose receipt says that it returned `told`. A pop removes the members
@@ -32,6 +35,14 @@ impl Value {
         output: &Output,
         previous: &Output,
     ) -> Result<Output, Reason> {
+        if let Some(step) = SortedSet::step(op) {
+            let modelled = self.apply(op)?;
+            return Ok(match sorted_sets::is_possible(&step, &modelled, output, previous) {
+                Some(true) => output.clone(),
+                Some(false) => Output::String("another answer".into()),
+                None => modelled,
+            });
+        }
         let Op::ReadOp(
             look @ (ReadOp::Sample { kind, .. }
             | ReadOp::Slice { kind, .. }

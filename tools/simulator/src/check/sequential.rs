@@ -14,6 +14,7 @@ pub enum Value {
     String(Blob),
     Hash(BTreeMap<Blob, Blob>),
     Set(BTreeSet<Blob>),
+    SortedSet(super::sorted_sets::Scores),
     Expiring(Box<Value>, UnixMillis),
 }
 

@@ -210,7 +210,7 @@ impl Workload {
         answered(key, op)
     }
 
-    fn lifetime(&mut self) -> Lifetime {
+    pub(super) fn lifetime(&mut self) -> Lifetime {
         let longest = self.rng.pick(&[10, 300, 3000, 30_000]);
         let at = self.wall + self.rng.between(0, longest);
         match self.rng.below(10) {
