@@ -1,4 +1,4 @@
-//! A load on large hashes, sets and strings, in which every reply is compared with a model.
+//! A load on large collections and strings, in which every reply is compared with a model.
 //!
 //! Each set of keys has one writer, whose every transaction also adds one to a *version* key. The
 //! writer enters a transaction in a journal before sending it. A reader reads the version together
@@ -6,6 +6,7 @@
 
 mod model;
 mod reader;
+mod sorted_sets;
 mod writer;
 
 use std::{
@@ -42,6 +43,14 @@ struct Keys {
     hashes: [String; 2],
     sets: [String; 2],
     string: String,
+    /// Only some scenarios have these.
+    sorted_sets: Option<[String; 2]>,
+}
+
+impl Keys {
+    fn is_sorted(&self, key: &String) -> bool {
+        self.sorted_sets.as_ref().is_some_and(|keys| keys.contains(key))
+    }
 }
 
 /// All that one writer has sent. Only the last entry may be unacknowledged.
@@ -59,8 +68,9 @@ pub struct LargeLoad {
 }
 
 impl LargeLoad {
-    pub fn start(recorder: &Arc<Recorder>, seeds: &mut Rng) -> LargeLoad {
-        let journals: Vec<_> = (0..WRITERS).map(Journal::new).map(Arc::new).collect();
+    pub fn start(recorder: &Arc<Recorder>, has_sorted_sets: bool, seeds: &mut Rng) -> LargeLoad {
+        let journals: Vec<_> =
+            (0..WRITERS).map(|it| Arc::new(Journal::new(it, has_sorted_sets))).collect();
         let writers = journals.iter().map(|it| Arc::new(Mutex::new(Writer::new(it.clone()))));
         let (writers, verdict) = (writers.collect(), Arc::default());
         let mut load = LargeLoad { clients: Vec::new(), journals, writers, verdict };
@@ -140,7 +150,7 @@ impl LargeLoad {
 }
 
 impl Journal {
-    fn new(writer: usize) -> Journal {
+    fn new(writer: usize, has_sorted_sets: bool) -> Journal {
         let two = |kind| [0, 1].map(|number| format!("large:{writer}:{kind}:{number}"));
         let keys = Keys {
             version: format!("large:{writer}:version"),
@@ -148,6 +158,7 @@ impl Journal {
             hashes: two("hash"),
             sets: two("set"),
             string: format!("large:{writer}:string"),
+            sorted_sets: has_sorted_sets.then(|| two("sorted")),
         };
         Journal { keys, writes: Mutex::default(), acknowledged: AtomicUsize::new(0) }
     }

@@ -76,7 +76,7 @@ struct Run {
     binary: Option<PathBuf>,
     #[command(flatten)]
     pace: Pace,
-    /// How many times `mixed`, `partitions`, `power-cuts` and `large-hashes` go through their faults
+    /// How many times `mixed`, `partitions`, `power-cuts`, `large-hashes` and `sorted-sets` go through their faults
     #[arg(long, default_value_t = 1)]
     rounds: u32,
     /// Chooses the faults and the requests. Real processes never repeat a run exactly

@@ -44,6 +44,7 @@ pub const ALL: &[Scenario] = &[
     plain("paused-leader", pauses::paused_leader),
     plain("partitions", mixed::partitions),
     Scenario { extra: Extra::LittleMemory, ..plain("large-hashes", large_hashes::execute) },
+    Scenario { extra: Extra::LittleMemory, ..plain("sorted-sets", large_hashes::with_sorted_sets) },
     plain("broken-links", links::execute),
     plain("sick-machines", slow_nodes::machines),
     Scenario { extra: Extra::Volumes, ..plain("slow-disk", slow_nodes::slow_disk) },

@@ -17,7 +17,7 @@ pub struct Command {
 #[derive(Clone)]
 enum Contents {
     String(Bytes),
-    /// A hash, or a set as a hash whose values are empty.
+    /// A hash, a set as a hash whose values are empty, or a sorted set as a hash of its scores.
     Fields(BTreeMap<Bytes, Bytes>),
 }
 
@@ -80,6 +80,7 @@ impl Model {
         };
         let before = fields.len();
         let reply = match *name {
+            _ if name.starts_with('Z') => super::sorted_sets::run(fields, name, rest),
             "HGETALL" => array(fields.iter().flat_map(|(name, value)| [name, value]).map(Some)),
             "SMEMBERS" => array(fields.keys().map(Some)),
             "HMGET" => array(rest.iter().map(|name| fields.get(name))),
@@ -142,7 +143,7 @@ fn add(old: Option<&Bytes>, amount: &[u8]) -> (Bytes, Value) {
     (sum.to_string().into(), Value::Int(sum))
 }
 
-fn integer(bytes: &[u8]) -> i64 {
+pub fn integer(bytes: &[u8]) -> i64 {
     text(bytes).parse().expect("counters hold integers")
 }
 
@@ -150,7 +151,7 @@ fn text(bytes: &[u8]) -> String {
     String::from_utf8_lossy(bytes).into()
 }
 
-fn count(count: usize) -> Value {
+pub fn count(count: usize) -> Value {
     Value::Int(count as i64)
 }
 

@@ -8,6 +8,7 @@ use redis::{Value, cmd};
 use super::{
     Journal, Keys, block, brief, is_not_final,
     model::{self, Command, Model},
+    sorted_sets,
     writer::{command, fields},
 };
 use crate::{
@@ -102,6 +103,9 @@ pub fn some_reads(keys: &Keys, rng: &mut Rng) -> Vec<Command> {
     let mut others = reads.split_off(1 + keys.accounts.len());
     rng.shuffle(&mut others);
     reads.extend(others.drain(..3));
+    reads.extend(
+        keys.sorted_sets.iter().flatten().flat_map(|it| sorted_sets::partial_reads(it, rng)),
+    );
     reads
 }
 
@@ -116,6 +120,7 @@ pub fn all_reads(keys: &Keys) -> Vec<Command> {
         reads.extend(sets.clone().map(|key| command(name, key, [])));
     }
     reads.push(command("GET", &keys.string, []));
+    reads.extend(keys.sorted_sets.iter().flatten().flat_map(|key| sorted_sets::whole_reads(key)));
     reads
 }
 

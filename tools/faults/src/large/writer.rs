@@ -8,6 +8,7 @@ use redis::{Pipeline, Value, cmd};
 use super::{
     Journal, Keys, block, brief, is_not_final,
     model::{Bytes, Command, Model},
+    sorted_sets,
 };
 use crate::{
     actor::Actor,
@@ -16,7 +17,7 @@ use crate::{
 };
 
 /// More than a leader keeps whole when it is short of memory, and more than it deletes one by one.
-const FIELDS: usize = 2000;
+pub const FIELDS: usize = 2000;
 /// In the year 2096, so that no key expires during a run.
 const FAR_FUTURE_MILLIS: i64 = 4_000_000_000_000;
 
@@ -78,7 +79,13 @@ impl Writer {
         let mut txn = cmd("TXN");
         txn.arg(journal.last_id());
         for Command { name, key, rest } in commands.iter() {
-            txn.arg(if *name == "INCRBY" { "ADD" } else { "HADD" }).arg(key).arg(rest);
+            txn.arg(match *name {
+                "INCRBY" => "ADD",
+                "HINCRBY" => "HADD",
+                same => same,
+            })
+            .arg(key)
+            .arg(rest);
         }
         let committed = vec![Value::BulkString("committed".into()), Value::Array(Vec::new())];
         (alone(&txn), Value::Array(committed))
@@ -86,11 +93,17 @@ impl Writer {
 
     /// Any change, but first of all the filling of a hash or set that is missing.
     fn change(&self, keys: &Keys, rng: &mut Rng) -> Vec<Command> {
-        let collections = keys.accounts.iter().chain(&keys.hashes).chain(&keys.sets);
+        let collections = keys
+            .accounts
+            .iter()
+            .chain(&keys.hashes)
+            .chain(&keys.sets)
+            .chain(keys.sorted_sets.iter().flatten());
         if let Some(key) = collections.clone().find(|key| !self.model.contains(key)) {
             return vec![insert(keys, key, FIELDS, rng)];
         }
-        let [one, other] = rng.choice([&keys.accounts, &keys.hashes, &keys.sets]).expect("some");
+        let any = rng.choice([&keys.accounts, &keys.hashes, &keys.sets]).expect("some");
+        let [one, other] = keys.sorted_sets.as_ref().filter(|_| rng.u8(..4) > 0).unwrap_or(any);
         let (key, other) = if rng.bool() { (one, other) } else { (other, one) };
         let count = rng.choice([1, 5, 100, FIELDS / 2]).expect("some");
         vec![match rng.u8(..24) {
@@ -102,6 +115,7 @@ impl Writer {
                 let length = rng.choice([10, 3000, 200_000]).expect("some");
                 command("SET", &keys.string, [random_bytes(length, rng)])
             }
+            8..14 if keys.is_sorted(key) => sorted_sets::remove(key, count / 2 + 1, rng),
             8..12 if keys.sets.contains(key) => command("SREM", key, fields(count / 2 + 1, rng)),
             8..12 => command("HDEL", key, fields(count / 2 + 1, rng)),
             _ => insert(keys, key, count, rng),
@@ -114,10 +128,15 @@ fn transfer(keys: &Keys, rng: &mut Rng) -> Vec<Command> {
     let add = |(key, amount): (&String, i64)| {
         command("HINCRBY", key, [fields(1, rng).remove(0), number(amount)])
     };
-    keys.accounts.iter().zip([-amount, amount]).map(add).collect()
+    let mut commands: Vec<_> = keys.accounts.iter().zip([-amount, amount]).map(add).collect();
+    commands.extend(keys.sorted_sets.iter().flatten().map(|key| sorted_sets::increment(key, rng)));
+    commands
 }
 
 fn insert(keys: &Keys, key: &String, count: usize, rng: &mut Rng) -> Command {
+    if keys.is_sorted(key) {
+        return sorted_sets::insert(key, count, rng);
+    }
     let names = fields(count, rng);
     if keys.sets.contains(key) {
         return command("SADD", key, names);
@@ -140,7 +159,7 @@ pub fn command(name: &'static str, key: &str, rest: impl IntoIterator<Item = Byt
     Command { name, key: key.to_owned(), rest: rest.into_iter().collect() }
 }
 
-fn number(number: i64) -> Bytes {
+pub fn number(number: i64) -> Bytes {
     number.to_string().into()
 }
 

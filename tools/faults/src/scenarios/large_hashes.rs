@@ -12,7 +12,16 @@ use crate::{large::LargeLoad, testbed::Testbed};
 const CALM: Duration = Duration::from_secs(4);
 
 pub fn execute(testbed: &mut Testbed) -> Result<()> {
-    let mut load = LargeLoad::start(&testbed.recorder, &mut testbed.rng);
+    play(testbed, false)
+}
+
+/// The same, but most changes are to sorted sets.
+pub fn with_sorted_sets(testbed: &mut Testbed) -> Result<()> {
+    play(testbed, true)
+}
+
+fn play(testbed: &mut Testbed, has_sorted_sets: bool) -> Result<()> {
+    let mut load = LargeLoad::start(&testbed.recorder, has_sorted_sets, &mut testbed.rng);
     let played = inflict_faults(testbed);
     // What the clients found must be reported even if the cluster never recovered.
     played.and(load.stop(&testbed.recorder, &mut testbed.verdict))?;
