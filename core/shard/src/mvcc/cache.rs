@@ -32,7 +32,7 @@ use crate::{
     mvcc::{
         census::{Census, ReadPoint},
         expiry_index::ExpiryIndex,
-        fields::LARGE_BYTES,
+        fields::{Discarded, LARGE_BYTES},
         header::{self, KeyMeta, Value},
         key::{Key, Part},
         overlay::Overlay,
@@ -50,6 +50,9 @@ pub const LOAD_STEPS: usize = 32;
 const LEAST_FOR_HISTORY: usize = 4 << 20;
 /// Each field's row repeats the key's name. A hash whose rows would repeat more than this is large.
 const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
+/// A hash sheds this much more than the cache is over its budget, and no more than that at once.
+const SHED_SLACK: usize = 1 << 20;
+const MAX_SHED_BYTES: usize = 32 << 20;
 
 /// Something that waits for a load.
 #[derive(Debug, Clone, Copy)]
@@ -114,6 +117,8 @@ pub struct Cache {
     /// See [`Tuning::max_request_memory`](crate::Tuning::max_request_memory).
     pub max_request_memory: usize,
     reservations: Reservations,
+    /// These were all within the budget a moment ago, and each sweep frees a part of every one.
+    discarded: Vec<Discarded>,
     /// The work that requests have done on these keys in this turn.
     pub cost: Cost,
 }
@@ -143,6 +148,7 @@ impl Cache {
             huge: u64::MAX,
             max_request_memory: usize::MAX,
             reservations: Reservations::default(),
+            discarded: Vec::new(),
             cost: Cost::default(),
         }
     }
@@ -339,6 +345,9 @@ impl Cache {
         key.pins += 1;
         key.certain_after = key.certain_after.max(stamp.certain_after);
         self.key_bytes -= key.bytes();
+        if overlay.deletes_all_fields {
+            self.discarded.extend(key.fields.discard());
+        }
         let logged = outbox.size();
         key.commit(overlay, stamp.at, shared, &mut self.undo_log, outbox);
         self.key_bytes += key.bytes();
@@ -427,14 +436,16 @@ impl Cache {
         is_idle
     }
 
+    /// Whether there is anything to [forget](Cache::forget).
     pub fn has_history(&self) -> bool {
-        !self.commits.is_empty()
+        !self.commits.is_empty() || !self.discarded.is_empty()
     }
 
     /// Forgets the versions that were overwritten more than `undo_log` ago, and younger ones too
     /// while they and the values that replaced them fill half the cache.
     /// A read that wanted them starts again.
     pub fn forget(&mut self, now: Instant, undo_log: Duration) {
+        self.discarded.retain_mut(|fields| !fields.free_some());
         let held = self.held_since.map(|(since, _)| since);
         let room = (self.budget / 2).max(LEAST_FOR_HISTORY);
         while let Some((_, id, entries, written, is_counted)) =
@@ -465,7 +476,7 @@ impl Cache {
             if !spared && self.may_evict(&self[id]) {
                 self.evict(id);
             } else {
-                self.shed_fields(id);
+                self.shed_fields(id, 0);
                 if !spared {
                     self.shed_string(id);
                 }
@@ -483,10 +494,13 @@ impl Cache {
         }
     }
 
-    fn shed_fields(&mut self, id: KeyId) {
+    /// Also makes room for so many bytes that are about to be loaded.
+    fn shed_fields(&mut self, id: KeyId, incoming: usize) {
+        let wanted =
+            incoming + MAX_SHED_BYTES.min(self.bytes().saturating_sub(self.budget) + SHED_SLACK);
         let stored = self.stored;
         let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch.previous()));
-        self.change(id, |key| key.shed_fields(stored));
+        self.change(id, |key| key.shed_fields(stored, wanted));
     }
 
     fn may_evict(&self, key: &Key) -> bool {
@@ -494,13 +508,14 @@ impl Cache {
     }
 
     fn evict(&mut self, id: KeyId) {
-        let key = self.keys.remove(id.0 as usize);
+        let mut key = self.keys.remove(id.0 as usize);
         self.key_bytes -= key.bytes();
         if key.space == Space::Receipts {
             self.receipts.remove(NameHash::of(&key.name), id);
             return;
         }
         self.data.remove(NameHash::of(&key.name), id);
+        self.discarded.extend(key.fields.discard());
         if key.value == Value::Missing {
             self.latest_deletion = self.latest_deletion.max(key.version);
         }

@@ -6,7 +6,10 @@
 //! the engine's rows, and knows which ranges of them it holds in full, so a scan or a random draw
 //! loads only the range that it needs. The buffer holds no places, so ordered rows are always a tree.
 
-use std::{cell::OnceCell, collections::BTreeMap};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, btree_map},
+};
 
 use tallyport_model::{
     Blob, Threshold,
@@ -24,6 +27,8 @@ pub const FIELD_OVERHEAD: usize = 144;
 pub const LARGE_BYTES: Threshold = Threshold::new(256 << 10, 100);
 /// A tree with no more fields than this, and no more bytes than that, is not worth thinning.
 const WORTH_SHEDDING: Threshold = Threshold::new(1024, 3);
+/// To free so many fields takes a few milliseconds.
+const FREED_AT_ONCE: Threshold = Threshold::new(1 << 16, 50);
 
 /// A field that exists: its place, its name and its value.
 pub type Entry<'a> = (u64, &'a [u8], &'a [u8]);
@@ -52,6 +57,8 @@ pub struct Tree {
     keeps_deletions: bool,
     /// No deletion that has no entry is in a later batch than this.
     forgot_in: BatchId,
+    /// Where the next shedding begins.
+    shed_from: Option<FieldKey>,
     /// In the names and values alone.
     bytes: usize,
     /// All the fields as they were last returned, until one changes. Readers of a very large hash
@@ -62,6 +69,20 @@ pub struct Tree {
 struct Field {
     value: Blob,
     written_in: BatchId,
+}
+
+/// The fields of a key that has gone, which are freed a part at a time.
+pub struct Discarded {
+    fields: btree_map::IntoIter<FieldKey, Field>,
+    absent: btree_map::IntoIter<FieldKey, BatchId>,
+}
+
+impl Discarded {
+    /// Returns whether none is left.
+    pub fn free_some(&mut self) -> bool {
+        let mut rest = self.fields.by_ref().map(drop).chain(self.absent.by_ref().map(drop));
+        rest.nth(FREED_AT_ONCE.get()).is_none()
+    }
 }
 
 impl Fields {
@@ -233,7 +254,7 @@ impl Fields {
             Fields::Tree(tree) => {
                 (tree.complete, tree.keeps_deletions) = (true, false);
                 tree.ranges.clear();
-                let newest = tree.forget_absent(|_| true);
+                let newest = tree.forget_absent();
                 tree.forgot_in = tree.forgot_in.max(newest);
                 if is_small(tree.fields.len(), tree.bytes)
                     && tree.fields.keys().all(FieldKey::is_hashed)
@@ -244,8 +265,19 @@ impl Fields {
         }
     }
 
-    /// Lets go of those of a large hash's fields that the engine has.
-    pub fn shed(&mut self, stored: BatchId) {
+    /// Takes all of the fields away, if they are too many to free in one turn.
+    pub fn discard(&mut self) -> Option<Discarded> {
+        let Fields::Tree(tree) = self else { return None };
+        if tree.entries() <= FREED_AT_ONCE.get() {
+            return None;
+        }
+        let Tree { fields, absent, .. } = std::mem::take(&mut **tree);
+        Some(Discarded { fields: fields.into_iter(), absent: absent.into_iter() })
+    }
+
+    /// Lets go of about `wanted` bytes of those of a large hash's fields that the engine has. Each call
+    /// goes on where the last ended, so a hash that nearly fits stays nearly all in memory.
+    pub fn shed(&mut self, stored: BatchId, wanted: usize) {
         let Fields::Tree(tree) = self else { return };
         if tree.entries() <= WORTH_SHEDDING.get() && tree.bytes <= LARGE_BYTES.get() {
             return;
@@ -256,11 +288,7 @@ impl Fields {
         if tree.forgot_in <= stored {
             (tree.complete, tree.packed) = (false, OnceCell::new());
             tree.ranges.clear();
-            let is_stored = |written_in| written_in <= stored;
-            tree.forget_absent(is_stored);
-            for (key, field) in tree.fields.extract_if(.., |_, field| is_stored(field.written_in)) {
-                tree.bytes -= key.name.len() + field.value.len();
-            }
+            tree.shed(stored, wanted);
         }
     }
 }
@@ -321,10 +349,34 @@ impl Tree {
         self.bytes -= if was_absent { name_bytes } else { 0 };
     }
 
+    fn shed(&mut self, stored: BatchId, mut wanted: usize) {
+        let mut is_enough = |bytes: usize| {
+            self.bytes -= bytes;
+            wanted = wanted.saturating_sub(bytes + FIELD_OVERHEAD);
+            wanted == 0
+        };
+        if self
+            .absent
+            .extract_if(.., |_, it| *it <= stored)
+            .any(|(key, _)| is_enough(key.name.len()))
+        {
+            return;
+        }
+        let from = self.shed_from.take().unwrap_or(FieldKey::at(0));
+        for range in [from.clone()..FieldKey::at(FieldKey::END), FieldKey::at(0)..from] {
+            let mut shed = self.fields.extract_if(range, |_, field| field.written_in <= stored);
+            if let Some((last, _)) =
+                shed.find(|(key, it)| is_enough(key.name.len() + it.value.len()))
+            {
+                return self.shed_from = Some(last);
+            }
+        }
+    }
+
     /// Returns the newest batch of any that it has forgotten.
-    fn forget_absent(&mut self, unwanted: impl Fn(BatchId) -> bool) -> BatchId {
+    fn forget_absent(&mut self) -> BatchId {
         let mut newest = BatchId::NONE;
-        for (key, written_in) in self.absent.extract_if(.., |_, written_in| unwanted(*written_in)) {
+        for (key, written_in) in std::mem::take(&mut self.absent) {
             self.bytes -= key.name.len();
             newest = newest.max(written_in);
         }
@@ -361,11 +413,26 @@ mod tests {
 
         // A deletion is remembered until the engine has it, and everything is counted until then.
         let mut known_after = |stored| {
-            fields.shed(BatchId(stored));
+            fields.shed(BatchId(stored), usize::MAX);
             ([4, 5, 6].map(|name| fields.knows(&name.into())), fields.heap_bytes())
         };
         assert_eq!(known_after(1).0, [false, true, true]);
         assert_eq!(known_after(2), ([false, false, true], 2 + FIELD_OVERHEAD));
+    }
+
+    #[test]
+    fn a_large_tree_is_shed_and_freed_a_part_at_a_time() {
+        let mut fields = Fields::Unknown;
+        for name in 100_000..300_000 {
+            fields.set(FieldKey::of(name.into()), Some(Blob::default()), BatchId::NONE);
+        }
+        let each = 6 + FIELD_OVERHEAD;
+        for left in [199_000, 198_000] {
+            fields.shed(BatchId::NONE, 1000 * each);
+            assert_eq!(fields.heap_bytes(), left * each);
+        }
+        let mut discarded = fields.discard().unwrap();
+        assert_eq!([(); 4].map(|()| discarded.free_some()), [false, false, false, true]);
     }
 
     #[test]

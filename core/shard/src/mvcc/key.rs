@@ -146,9 +146,9 @@ impl Key {
     }
 
     /// Makes room inside a large hash that is too busy ever to leave the cache as a whole.
-    pub fn shed_fields(&mut self, stored: BatchId) {
+    pub fn shed_fields(&mut self, stored: BatchId, wanted: usize) {
         if self.loads == 0 {
-            self.fields.shed(stored);
+            self.fields.shed(stored, wanted);
         }
     }
 

@@ -122,9 +122,16 @@ pub fn total(counts: impl Iterator<Item = u64>) -> u64 {
     counts.fold(0, u64::saturating_add).min(i64::MAX as u64)
 }
 
+/// One path through a tree reads some hundreds of numbers, so the short ones are spared a call.
 #[inline]
 fn take_number(bytes: &mut &[u8]) -> Option<u64> {
-    let (number, rest) = postcard::take_from_bytes(bytes).ok()?;
+    let digit = |byte: u8, place: u32| u64::from(byte & 0x7f) << (7 * place);
+    let (number, rest) = match **bytes {
+        [a @ ..0x80, ref rest @ ..] => (digit(a, 0), rest),
+        [a, b @ ..0x80, ref rest @ ..] => (digit(a, 0) | digit(b, 1), rest),
+        [a, b, c @ ..0x80, ref rest @ ..] => (digit(a, 0) | digit(b, 1) | digit(c, 2), rest),
+        _ => postcard::take_from_bytes(bytes).ok()?,
+    };
     *bytes = rest;
     Some(number)
 }

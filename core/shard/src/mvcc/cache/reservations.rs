@@ -55,7 +55,7 @@ impl Cache {
     pub fn reserve(&mut self, bytes: usize, keys: &[KeyId]) -> usize {
         for &id in keys {
             if self.is_overgrown(id) {
-                self.shed_fields(id);
+                self.shed_fields(id, bytes);
             }
         }
         let bytes = if bytes > SMALL_BYTES { bytes } else { 0 };
