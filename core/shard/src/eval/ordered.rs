@@ -15,7 +15,7 @@ use tallyport_model::{
 use crate::{
     cost::MAX_OUTPUT_BYTES,
     mvcc::{
-        header::{KeyMeta, Value},
+        header::{Growth, KeyMeta, Value},
         key::{Key, Part},
         overlay::Overlay,
     },
@@ -174,7 +174,8 @@ impl Rows for OverlaidRows<'_> {
             if self.uncleared.is_none() {
                 self.replaced.push((row.clone(), was.clone()));
             }
-            self.overlay.set_row(self.key, row, value);
+            let growth = Growth::of(&row.name, was.as_deref(), value.as_deref());
+            self.overlay.grow_by_row(growth, row, value);
         }
         Ok(was)
     }

@@ -3,11 +3,12 @@
 //! A plan pins its keys until it is handed back to [`Plan::finish`].
 
 mod load;
+mod memo;
 mod need;
 mod order;
 mod trial;
 
-use std::collections::BTreeMap;
+use std::{cell::RefCell, collections::BTreeMap};
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
@@ -72,7 +73,9 @@ pub struct Plan {
     progress: Option<Box<load::Progress>>,
 }
 
+#[derive(Default)]
 struct Extras {
+    memo: RefCell<Option<Box<memo::Memo>>>,
     /// How the steps differ from the order in which they came.
     order: Option<Order>,
     /// For each key that the steps draw from, by its place, what they may draw.
@@ -123,8 +126,12 @@ impl Plan {
             || has_script_ops
             || plan.steps.iter().any(|step| Draws::of_step(&step.op).is_some())
         {
-            plan.extras =
-                Some(Box::new(Extras { order, draws: plan.find_draws(), has_script_ops }));
+            plan.extras = Some(Box::new(Extras {
+                memo: RefCell::default(),
+                order,
+                draws: plan.find_draws(),
+                has_script_ops,
+            }));
         }
         plan.keys().for_each(|key| cache.pin(key));
         plan
@@ -377,6 +384,11 @@ impl Plan {
                 Op::Keyspace(op) => spent
                     .run_on_all(op, self.keyspace(&overlays, ReadPoint::NEWEST, cache))
                     .expect("the newest snapshot is never too old"),
+                _ if let Some(output) =
+                    self.recall(number, &mut overlays[place as usize], key, &mut spent) =>
+                {
+                    Ok(output)
+                }
                 _ => spent.run(&mut overlays[place as usize], key, step, &cache.cost),
             };
             let output = if validates { self.validate(number, output) } else { output };
@@ -456,6 +468,11 @@ impl Plan {
                 _ if !has_room => None,
                 Op::Keyspace(op) => {
                     Some(spent.run_on_all(op, self.keyspace(&overlays, point, cache))?)
+                }
+                _ if let Some(output) =
+                    self.recall(number, &mut overlays[place as usize], key, &mut spent) =>
+                {
+                    Some(Ok(output))
                 }
                 _ => Some(spent.run(&mut overlays[place as usize], key, step, &cache.cost)),
             };

@@ -124,6 +124,11 @@ impl Key {
         integer(self.get(field)?)
     }
 
+    /// Its entries in the undo log.
+    pub fn past(&self) -> Chain {
+        self.past
+    }
+
     pub fn has_history(&self) -> bool {
         !self.past.is_empty()
     }

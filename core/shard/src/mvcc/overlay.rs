@@ -397,6 +397,12 @@ impl Overlay {
     #[inline]
     pub fn set_row(&mut self, key: &Key, field: FieldKey, value: Option<Blob>) {
         let growth = Growth::of(&field.name, self.row(key, &field), value.as_deref());
+        self.grow_by_row(growth, field, value);
+    }
+
+    /// As [`Overlay::set_row`], for a caller that has looked the field up already.
+    #[inline]
+    pub fn grow_by_row(&mut self, growth: Growth, field: FieldKey, value: Option<Blob>) {
         self.removed += effort_to_pass(&field.name, value.as_ref());
         self.fields.insert(field, value);
         self.write_value(self.value.grown(growth));

@@ -38,7 +38,7 @@ pub enum Undo {
 }
 
 /// One key's entries.
-#[derive(Default, Clone, Copy)]
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
 pub struct Chain {
     /// Entries are numbered in order, modulo 2^32.
     newest: u32,

@@ -14,6 +14,7 @@ use tallyport_model::{
 
 use super::{
     MAX_STEPS, Plan, Spent,
+    memo::Memo,
     need::{self, COPIES_OF_AN_EDIT, Need},
 };
 use crate::{
@@ -123,12 +124,11 @@ impl Plan {
             return Ok(());
         }
         let mut progress = self.progress.take().unwrap_or_default();
-        let loaded = Loader { plan: self, progress: &mut progress }.load(
-            blocked_request,
-            limits,
-            cache,
-            outbox,
-        );
+        let mut loader = Loader { plan: self, progress: &mut progress, memo: None };
+        let loaded = loader.load(blocked_request, limits, cache, outbox);
+        if let memo @ Some(_) = loader.memo {
+            self.extras.get_or_insert_default().memo = memo.into();
+        }
         self.progress = (loaded.is_err() || progress.excess.is_some()).then_some(progress);
         loaded
     }
@@ -172,7 +172,7 @@ impl Plan {
     #[inline]
     pub(super) fn stop_loading(&mut self, cache: &mut Cache) {
         if let Some(mut progress) = self.progress.take() {
-            Loader { plan: self, progress: &mut progress }.stop(cache);
+            Loader { plan: self, progress: &mut progress, memo: None }.stop(cache);
         }
     }
 
@@ -218,6 +218,7 @@ impl Plan {
 struct Loader<'a> {
     plan: &'a Plan,
     progress: &'a mut Progress,
+    memo: Option<Box<Memo>>,
 }
 
 impl Loader<'_> {
@@ -357,7 +358,7 @@ impl Loader<'_> {
 
     /// Tries the steps on each large collection that has ordered rows or is drawn from, to learn which rows they lack.
     /// All else that the plan needs must be in memory.
-    fn missing_rows(&self, limits: Limits, cache: &Cache) -> Vec<(KeyId, Part)> {
+    fn missing_rows(&mut self, limits: Limits, cache: &Cache) -> Vec<(KeyId, Part)> {
         let on_rows = self
             .needs_from(0)
             .filter(|(.., need)| matches!(need, Need::Rows { .. } | Need::Draw(_)));
@@ -371,13 +372,16 @@ impl Loader<'_> {
         let (mut overlays, mut spent) = (self.plan.overlays(cache), Spent::new(is_replay));
         self.plan.fit_to_keys(&mut overlays, cache);
         let (mut asked, mut bytes) = (HashSet::default(), 0);
-        for (step, place, _) in self.needs_from(0) {
+        let (mut tried, mut last) = (0, None);
+        for (number, (step, place, _)) in self.needs_from(0).enumerate() {
             let id = self.plan.keys[place];
             if !partial.contains(&id) || is_replay && !step.op.writes() {
                 continue;
             }
             // The steps after one that lacks a row are tried without it, so that they load together.
-            _ = spent.run(&mut overlays[place], &cache[id], step, &cache.cost);
+            let output = spent.run(&mut overlays[place], &cache[id], step, &cache.cost);
+            let output = output.ok().filter(|_| matches!(step.op, Op::Collection(_)));
+            (tried, last) = (tried + 1, output.map(|output| (number, place, output)));
             for part in std::mem::take(&mut spent.rows.missing) {
                 if asked.insert((id, part.clone())) {
                     bytes += expected_bytes(&part, &cache[id]);
@@ -387,6 +391,10 @@ impl Loader<'_> {
                     return wave;
                 }
             }
+        }
+        if let (1, Some((number, place, output))) = (tried, last) {
+            let key = &cache[self.plan.keys[place]];
+            self.memo = Memo::new(number, key, overlays.swap_remove(place), output, spent.rows);
         }
         wave
     }

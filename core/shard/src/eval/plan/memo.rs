@@ -1,0 +1,65 @@
+//! Keeping what a trial made of a step, so that the step need not run again.
+//!
+//! A step on a partly loaded collection is [tried](crate::eval::ordered) to learn which rows it lacks.
+//! Most lack none, and are evaluated a moment later on the very same rows.
+
+use tallyport_model::{Timestamp, coverage, step::Output};
+
+use super::{Plan, Spent};
+use crate::{
+    eval::ordered::RowWork,
+    mvcc::{header::Value, key::Key, overlay::Overlay, undo_log::Chain},
+};
+
+/// A request keeps its memo while it waits for a lock, so a step that went through more has none.
+const MAX_BYTES: usize = 16 << 10;
+
+/// The result of the first step on some key.
+pub struct Memo {
+    number: usize,
+    /// Every commit to the key changes one of these.
+    state: (Timestamp, Chain, Value),
+    overlay: Overlay,
+    output: Output,
+    work: RowWork,
+}
+
+impl Memo {
+    pub fn new(
+        number: usize,
+        key: &Key,
+        overlay: Overlay,
+        output: Output,
+        work: RowWork,
+    ) -> Option<Box<Memo>> {
+        let state = state_of(key);
+        (work.bytes <= MAX_BYTES).then(|| Box::new(Memo { number, state, overlay, output, work }))
+    }
+}
+
+fn state_of(key: &Key) -> (Timestamp, Chain, Value) {
+    (key.version, key.past(), key.value.clone())
+}
+
+impl Plan {
+    /// Does to `overlay` what the step with this number would, if that is known.
+    #[inline]
+    pub(super) fn recall(
+        &self,
+        number: usize,
+        overlay: &mut Overlay,
+        key: &Key,
+        spent: &mut Spent,
+    ) -> Option<Output> {
+        let memo = self.extras.as_ref()?.memo.borrow_mut().take_if(|it| it.number == number)?;
+        let is_newest =
+            overlay.fields.is_empty() && overlay.value == key.value && overlay.meta == key.meta;
+        if !is_newest || memo.state != state_of(key) || spent.rows.rows > 0 {
+            return None;
+        }
+        coverage::reached("a step's trial stands for its evaluation");
+        let is_replay = spent.rows.is_replay;
+        (*overlay, spent.rows) = (memo.overlay, RowWork { is_replay, ..memo.work });
+        Some(memo.output)
+    }
+}
