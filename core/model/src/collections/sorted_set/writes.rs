@@ -87,9 +87,12 @@ impl Tree<'_> {
 
     fn remove_entries(&mut self, entries: &[Blob]) -> Result<(), Reason> {
         self.edit(entries.iter().map(|entry| (entry.clone(), false)).collect())?;
-        entries.iter().try_for_each(|entry| {
-            let (score, member) = node::parse_entry(entry)?;
-            let row = node::member_row(member.into());
+        let placed = |(score, member): (Score, &[u8])| (node::member_row(member.into()), score);
+        let members = entries.iter().map(|entry| node::parse_entry(entry).map(placed));
+        let mut members = members.collect::<Result<Vec<_>, _>>()?;
+        // In any other order, each row would be a cache miss in every tree that it passes through.
+        members.sort_unstable();
+        members.into_iter().try_for_each(|(row, score)| {
             // Otherwise all who pop one cold set would wait for the disk together, once for each member.
             self.rows.deduce(&row, Some(&score.to_bytes()));
             self.rows.set(row, None).map(drop)
