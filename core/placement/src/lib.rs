@@ -14,9 +14,11 @@
 //! | `local_map_store` | the node's durable copy of the map |
 //! | `heartbeater` | the node's reports to the planner |
 //! | `planner` | the failure detector, repair, and rebalancing of replicas and leaders |
-//! | `layout`, `failure_domain`, `worker_loads` | the first map, and the measures of a good placement |
+//! | `layout`, `cells`, `successors` | the first map, and the parts of it that the planner keeps up |
+//! | `failure_domain`, `worker_loads`, `sharing` | the measures of a good placement |
 //! | `status` | cluster health, for `tallyport status` |
 //! | `decommission` | removing a node |
+//! | `settings` | changing the number of replicas, or the zones that lead |
 //! | `quorum_recovery` | rebuilding groups that have lost their majority for good |
 //! | [`slow_nodes`] | finding a node that is slow but not dead |
 
@@ -24,6 +26,7 @@
 
 mod agent;
 mod api;
+mod cells;
 mod decommission;
 mod failure_domain;
 mod heartbeater;
@@ -32,9 +35,12 @@ mod local_map_store;
 mod outbox;
 mod planner;
 mod quorum_recovery;
+mod settings;
+mod sharing;
 pub mod slow_nodes;
 mod startup;
 mod status;
+mod successors;
 mod user_confirmations;
 mod users_check;
 mod worker_loads;

@@ -9,6 +9,7 @@ mod extras;
 pub mod feed;
 mod large;
 mod pins;
+mod scripts;
 mod sorted_sets;
 
 use std::collections::BTreeSet;
