@@ -124,6 +124,11 @@ impl Key {
         integer(self.get(field)?)
     }
 
+    /// Its entries in the undo log.
+    pub fn past(&self) -> Chain {
+        self.past
+    }
+
     pub fn has_history(&self) -> bool {
         !self.past.is_empty()
     }
@@ -146,9 +151,9 @@ impl Key {
     }
 
     /// Makes room inside a large hash that is too busy ever to leave the cache as a whole.
-    pub fn shed_fields(&mut self, stored: BatchId) {
+    pub fn shed_fields(&mut self, stored: BatchId, wanted: usize) {
         if self.loads == 0 {
-            self.fields.shed(stored);
+            self.fields.shed(stored, wanted);
         }
     }
 
