@@ -179,8 +179,9 @@ impl History {
     /// shared one failed, lifetimes must count from now, however long the statement was queued.
     pub fn note_start(&mut self, exchange: usize, wall: Option<UnixMillis>) {
         let exchange = &mut self.exchanges[exchange];
+        let is_first = exchange.last_wall == 0;
         exchange.last_wall = exchange.last_wall.max(wall.unwrap_or(0));
-        if exchange.calls.last().is_none_or(|&call| self.calls[call].exchanges.len() > 1) {
+        if exchange.calls.last().map_or(is_first, |&call| self.calls[call].exchanges.len() > 1) {
             exchange.note_time(wall);
         }
     }
