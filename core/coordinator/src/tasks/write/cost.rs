@@ -27,6 +27,10 @@ pub struct Cost {
 impl Cost {
     #[inline]
     pub fn of(steps: &[Step]) -> Cost {
+        // A retry begins with reservations, which must not make it larger than its first try.
+        let reservations =
+            steps.iter().take_while(|step| matches!(step.op, Op::Reserve(_))).count();
+        let steps = &steps[reservations..];
         let (bytes, rows) = (weigh(steps), steps.iter().map(rows_of).sum::<usize>());
         if rows <= FEW_ROWS.get() {
             return Cost { bytes, has_many_rows: false, keys: 0 };
