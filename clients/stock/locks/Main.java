@@ -1,0 +1,49 @@
+import io.github.bucket4j.BucketConfiguration;
+import io.github.bucket4j.redis.jedis.Bucket4jJedis;
+import java.time.Duration;
+import java.time.Instant;
+import net.javacrumbs.shedlock.core.LockConfiguration;
+import net.javacrumbs.shedlock.provider.redis.jedis4.JedisLockProvider;
+import org.redisson.Redisson;
+import org.redisson.api.RateType;
+import org.redisson.config.Config;
+import redis.clients.jedis.JedisPool;
+
+/** Prints what each lock or rate limiter allows: see clients/tests/test_locks.py. */
+public class Main {
+  static void print(String name, boolean first, boolean second, boolean third) {
+    System.out.printf("%s %d %d %d%n", name, first ? 1 : 0, second ? 1 : 0, third ? 1 : 0);
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    try (var pool = new JedisPool("127.0.0.1", Integer.parseInt(arguments[0]))) {
+      var locks = new JedisLockProvider(pool);
+      var job = new LockConfiguration(Instant.now(), "job", Duration.ofMinutes(1), Duration.ZERO);
+      var first = locks.lock(job);
+      var second = locks.lock(job);
+      first.get().unlock();
+      print("ShedLock", true, second.isPresent(), locks.lock(job).isPresent());
+
+      var twoAnHour = BucketConfiguration.builder()
+          .addLimit(limit -> limit.capacity(2).refillGreedy(2, Duration.ofHours(1))).build();
+      var bucket = Bucket4jJedis.casBasedBuilder(pool).build().getProxy("bucket".getBytes(), () -> twoAnHour);
+      print("Bucket4j", bucket.tryConsume(1), bucket.tryConsume(1), bucket.tryConsume(1));
+    }
+
+    var config = new Config();
+    config.useSingleServer().setAddress("redis://127.0.0.1:" + arguments[0]);
+    var redisson = Redisson.create(config);
+    try {
+      var limiter = redisson.getRateLimiter("limiter");
+      limiter.trySetRate(RateType.OVERALL, 2, Duration.ofHours(1));
+      print("RRateLimiter", limiter.tryAcquire(), limiter.tryAcquire(), limiter.tryAcquire());
+
+      var lock = redisson.getSpinLock("spin");
+      boolean first = lock.tryLockAsync(1).get(), second = lock.tryLockAsync(2).get();
+      lock.unlockAsync(1).get();
+      print("SpinLock", first, second, lock.tryLockAsync(2).get());
+    } finally {
+      redisson.shutdown();
+    }
+  }
+}
