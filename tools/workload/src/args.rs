@@ -2,6 +2,7 @@
 
 use std::{fmt, num::NonZeroUsize, path::PathBuf, str::FromStr};
 
+use crate::economy::market::MARKETS;
 use clap::{Subcommand, ValueEnum, builder::ArgPredicate::IsPresent, value_parser};
 use serde::{Deserialize, Serialize};
 use tallyport_client::CredentialOptions;
@@ -49,6 +50,8 @@ pub enum Name {
     Swap,
     /// Hot keys, races and bursts drawn from the seed, beside bystanders on cold keys (open loop)
     Mix,
+    /// Browsing, listing, buying the cheapest and bidding on 200 markets, by scripts (closed loop)
+    Market,
 }
 
 #[derive(clap::Args, Debug)]
@@ -71,7 +74,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub record: Option<PathBuf>,
 
-    /// [default: 100000 for peak, 20000 for mix, 200000 for the others; after the load, what was loaded]
+    /// [default: 100000 for peak, 20000 for mix and market, 200000 for the others; after the load, what was loaded]
     #[arg(long, help_heading = "Data", value_parser = value_parser!(u32).range(8..=100_000_000))]
     pub players: Option<u32>,
     /// peak: further keys of 2 KB for each player
@@ -103,9 +106,15 @@ pub struct Options {
     /// peak: nothing but trades, and no reads
     #[arg(long, help_heading = "Traffic")]
     pub trades_only: bool,
-    /// drop: choose products evenly, not by Zipf 1.0
+    /// drop, market: choose products or markets evenly, not by Zipf 1.0
     #[arg(long, help_heading = "Traffic")]
     pub even: bool,
+    /// market: trade on only this many markets
+    #[arg(long, help_heading = "Traffic", value_name = "N", default_value_t = MARKETS, value_parser = value_parser!(u32).range(1..=i64::from(MARKETS)))]
+    pub markets: u32,
+    /// market: pay in by one transaction and buy by a second, which stays on one shard. The two count as one
+    #[arg(long, help_heading = "Traffic")]
+    pub prepaid: bool,
     /// drop: read back a serial number
     #[arg(long, help_heading = "Traffic")]
     pub numbered: bool,

@@ -1,6 +1,7 @@
-//! The four workloads. Each has keys of its own, so all can run on one cluster at once.
+//! The five workloads. Each has keys of its own, so all can run on one cluster at once.
 
 pub mod drop;
+pub mod market;
 pub mod mix;
 pub mod peak;
 mod popularity;

@@ -1,6 +1,6 @@
 //! `tallyport workload`: loads a game economy, drives it, and checks that every answer was right.
 //!
-//! - `economy` has the four workloads: what each stores, what it asks, and what must stay true.
+//! - `economy` has the five workloads: what each stores, what it asks, and what must stay true.
 //! - `wire` carries requests to the cluster until their answers are final, for very little CPU.
 //! - `generator` is one thread of a run, and `measure` turns what it saw into a report.
 //! - `record` remembers every acknowledged ID, so that `check` can ask about each one.
@@ -27,7 +27,7 @@ use anyhow::{Context, Result};
 pub use args::Args;
 use args::{Name, Options, Verb};
 use dataset::Dataset;
-use economy::{Economy, drop::ItemDrop, mix::Mix, peak::Peak, swap::Swap};
+use economy::{Economy, drop::ItemDrop, market::Market, mix::Mix, peak::Peak, swap::Swap};
 use wire::Cluster;
 
 /// Does what the command line asks. A wrong answer from the cluster is an error; a slow one is not.
@@ -52,6 +52,7 @@ pub fn run(args: Args) -> Result<()> {
         Name::Drop => action.perform::<ItemDrop>(&options),
         Name::Swap => action.perform::<Swap>(&options),
         Name::Mix => action.perform::<Mix>(&options),
+        Name::Market => action.perform::<Market>(&options),
     }
 }
 

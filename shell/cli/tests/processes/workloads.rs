@@ -227,3 +227,21 @@ fn the_check_catches_a_cluster_that_forgot_acknowledged_commits() {
         "{complaint}"
     );
 }
+
+#[test]
+fn the_market_checks_clean_and_its_check_misses_no_coin_or_unit() {
+    let cluster = Cluster::start(3);
+    succeeds(cluster.workload("load market --players 100"));
+    let runs = [
+        "market --duration 4 --connections 16",
+        "market --duration 4 --connections 16 --markets 1 --prepaid",
+    ];
+    run_together(&cluster, &runs);
+    let cases = [
+        ("INCRBY wallet:{t1} 1", "coins", "INCRBY wallet:{t1} -1"),
+        ("HINCRBY credit:{a0} 1 1", "its till holds", "HINCRBY credit:{a0} 1 -1"),
+        ("HINCRBY goods:{a0} 1 1", "units of ore exist", "HINCRBY goods:{a0} 1 -1"),
+        ("ZADD asks:{a0} 1 1:ghost", "its lots differ", "ZREM asks:{a0} 1:ghost"),
+    ];
+    check_catches(&cluster, "market", &cases);
+}
