@@ -120,6 +120,13 @@ def test_a_txn_holds_a_script_beside_clauses_on_other_shards(cluster, pay):
     assert redis.mget(ann, bob, fees) == ["7", "3", "1"]
 
 
+def test_a_guard_sees_what_an_earlier_script_wrote_to_an_undeclared_key(cluster):
+    for number in range(20):
+        key = f"undeclared:{number}"
+        script = ("EVAL", "return redis.call('INCR', ARGV[1])", 1, "declared", 1, key)
+        assert node(cluster, 0).execute_command("TXN", key, *script, "IF", key, "EXISTS") == ["committed", [1]]
+
+
 def test_a_returned_error_keeps_a_lone_scripts_writes_and_fails_a_block(cluster):
     source = "redis.call('INCR', KEYS[1]) return redis.error_reply('LIMIT reached')"
     with pytest.raises(ResponseError, match="^LIMIT reached$"):

@@ -92,6 +92,13 @@ impl Write {
     /// only about its own keys. So the failure stands only if none of the keys that were consulted
     /// has changed since.
     fn handle_step_error(&mut self, failure: Failure, context: &TaskContext) -> Option<Progress> {
+        // An earlier script may write the failed step's key without declaring it. Only its session can tell.
+        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
+        let position = failure.error().position;
+        if steps.any(|it| it.script().is_some() && it.op.writes() && it.position < position) {
+            coverage::reached("a failure after a script is left to its session");
+            return Some(self.give_up(Answer::Outdated, context));
+        }
         let version_checks = self.version_checks(failure.error());
         if version_checks.is_empty() {
             return Some(self.fail(failure, context));
