@@ -53,6 +53,9 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [client-failover](decisions/client-failover.md) | Which node a client uses, so that one lost shard does not move every caller, and the TypeScript package. |
 | [cluster-mode](decisions/cluster-mode.md) | Looking like a Redis Cluster without its restrictions: whom to name as a leader, and when to say `MOVED`. |
 | [listing-in-cluster-mode](decisions/listing-in-cluster-mode.md) | Why masters cannot share out `SCAN`, `KEYS` and `DBSIZE`, and the client name that makes them exact. |
+| [lua-interpreter](decisions/lua-interpreter.md) | Luau with a meter, and the interpreter of our own that lost to it. |
+| [where-scripts-run](decisions/where-scripts-run.md) | At a leader or in the session, what is stored, and the fair queue. |
+| [market](decisions/market.md) | The `market` workload, beside Redis. |
 | [commands-that-read-first](decisions/commands-that-read-first.md) | `RENAME` and its kind, across shards. |
 | [expiry](decisions/expiry.md) | Keys that expire and never come back, whatever the clocks do. |
 | [whole-keyspace](decisions/whole-keyspace.md) | Counting, listing and flushing every key at one snapshot, and keys that expire together. |

@@ -1,7 +1,7 @@
 # Commands that read before they write
 
 **Conclusion.** A command such as `RENAME` reads a snapshot, works out its writes, and commits only if what it read is unchanged. That adds nothing to the commit protocol.
-The price is that such a command would starve on a key that is written all the time, unless [that key's writers are held back](../bugs/load/starved-rename.md).
+The price is that such a command would starve on a key that is written all the time, so after a conflict it [waits in a fair queue](where-scripts-run.md#the-fair-queue).
 
 **Problem.** A step acts on one key, but what `RENAME` writes on one shard depends on what it finds on another. It must
 work inside `MULTI` too, after the block's own writes, and under an ID. The rejected options were argued, not built.

@@ -1,9 +1,6 @@
 import io.github.bucket4j.BucketConfiguration;
 import io.github.bucket4j.redis.jedis.Bucket4jJedis;
 import java.time.Duration;
-import java.time.Instant;
-import net.javacrumbs.shedlock.core.LockConfiguration;
-import net.javacrumbs.shedlock.provider.redis.jedis4.JedisLockProvider;
 import org.redisson.Redisson;
 import org.redisson.api.RateType;
 import org.redisson.config.Config;
@@ -17,13 +14,6 @@ public class Main {
 
   public static void main(String[] arguments) throws Exception {
     try (var pool = new JedisPool("127.0.0.1", Integer.parseInt(arguments[0]))) {
-      var locks = new JedisLockProvider(pool);
-      var job = new LockConfiguration(Instant.now(), "job", Duration.ofMinutes(1), Duration.ZERO);
-      var first = locks.lock(job);
-      var second = locks.lock(job);
-      first.get().unlock();
-      print("ShedLock", true, second.isPresent(), locks.lock(job).isPresent());
-
       var twoAnHour = BucketConfiguration.builder()
           .addLimit(limit -> limit.capacity(2).refillGreedy(2, Duration.ofHours(1))).build();
       var bucket = Bucket4jJedis.casBasedBuilder(pool).build().getProxy("bucket".getBytes(), () -> twoAnHour);

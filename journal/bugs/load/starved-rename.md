@@ -1,6 +1,7 @@
 # `RENAME` and `COPY` starved on a key that is written all the time
 
 A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip.
+[A fair queue](../../decisions/where-scripts-run.md#the-fair-queue) has replaced the timed reservations that are described here.
 
 **How it showed.** In `tools/defects/starved_rename.py`, a few connections add to a counter while another copies it. Most copies were refused, with no effect.
 
