@@ -275,6 +275,7 @@ impl Cluster {
         // Every copy is a snapshot of a volume, which is the hardest kind to notice.
         recovered.fingerprint.machine = machine.id;
         let tuning = &setup.tuning;
+        let ack_table = tallyport_node::AckTable::default();
         let thread = |worker| {
             let config = Config {
                 node: machine.node,
@@ -288,7 +289,8 @@ impl Cluster {
                 tuning: tuning.clone(),
             };
             let worker = Worker::new(config, &recovered, clock.read(self.now));
-            let worker = worker.expect("a node can read what it wrote");
+            let mut worker = worker.expect("a node can read what it wrote");
+            worker.set_ack_table(ack_table.clone());
             Thread {
                 worker,
                 inbox: Vec::new(),
