@@ -34,3 +34,16 @@ Two scenarios of the simulator need a moved sole voter, so the tuning `balances_
 `status` counts the replicas that are up and caught up, and not those that the map asks for. The word `HEALTHY` stays, with a clause after it, because a cluster in two zones could otherwise never finish a rolling restart.
 
 A region is a list of zones. A second label on each node was the alternative, and would have changed a stored type. A preferred zone ranks below keeping replicas apart and above everything else, so with more than three zones every shard is given a replica in it.
+
+A trade across regions with a preferred zone has not been timed.
+
+## What five cost
+
+Six nodes of one thread shared four cores of a busy machine, under `peak --async --closed-loop` with 512 callers for 6 s, three times in turn.
+
+| replicas | commits | CPU µs a commit | kB written a commit | median read, ms |
+|---|---|---|---|---|
+| 3 | 17,465; 15,350; 18,024 | 808; 911; 788 | 38; 46; 45 | 19; 24; 20 |
+| 5 | 14,159; 14,605; 14,780 | 1,009; 956; 997 | 57; 59; 63 | 29; 28; 28 |
+
+That is 18% more CPU and 14% fewer commits. Reads lose their follower's acknowledgement, and asking two followers would win the round trip back.

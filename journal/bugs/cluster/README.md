@@ -20,3 +20,4 @@
 | [two-slow-of-three](two-slow-of-three.md) | Delays that move between nodes within seconds can get two of three called slow, until a hold-down ends. |
 | [unknown-planner](unknown-planner.md) | A node that came back with an old map never got a new one if its links to the planner and to its `--join` peers were broken, so it now asks the map's other replicas too. |
 | [names-forgotten](names-forgotten.md) | A blip during an outage of the name service stopped every shard. |
+| [leaderless-transfer](leaderless-transfer.md) | When a log was slow, a planned transfer could leave its shard without a leader for some hundreds of milliseconds. |
