@@ -7,7 +7,9 @@ use std::{borrow::Borrow, cmp::Ordering, fmt, hash::Hash, ops::Deref, sync::Arc}
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const INLINE: usize = 22;
+use self::Length::*;
+
+const INLINE: usize = 23;
 
 /// A key, a field, a value or an ID.
 #[derive(Clone)]
@@ -15,25 +17,50 @@ pub struct Blob(Repr);
 
 #[derive(Clone)]
 enum Repr {
-    Inline { len: u8, bytes: [u8; INLINE] },
+    Inline(Inline),
     Shared(Arc<[u8]>),
 }
 
+/// Short bytes, padded with zeros, so that they are copied and compared as three whole words.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(C, align(8))]
+struct Inline {
+    bytes: [u8; INLINE],
+    length: Length,
+}
+
+/// Unlike a `u8`, it leaves values over for the tags of enums, and needs no check when it is an index.
+#[rustfmt::skip]
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+enum Length {
+    L0, L1, L2, L3, L4, L5, L6, L7, L8, L9, L10, L11,
+    L12, L13, L14, L15, L16, L17, L18, L19, L20, L21, L22, L23,
+}
+
+#[rustfmt::skip]
+const LENGTHS: [Length; INLINE + 1] = [
+    L0, L1, L2, L3, L4, L5, L6, L7, L8, L9, L10, L11,
+    L12, L13, L14, L15, L16, L17, L18, L19, L20, L21, L22, L23,
+];
+const _: () = assert!(size_of::<Option<Blob>>() == 24);
+
 impl Blob {
     /// Copies `source`, without allocating if it is short.
+    #[inline]
     pub fn new(source: &[u8]) -> Blob {
-        if source.len() > INLINE {
+        let Some(&length) = LENGTHS.get(source.len()) else {
             return Blob(Repr::Shared(source.into()));
-        }
+        };
         let mut bytes = [0; INLINE];
         bytes[..source.len()].copy_from_slice(source);
-        Blob(Repr::Inline { len: source.len() as u8, bytes })
+        Blob(Repr::Inline(Inline { bytes, length }))
     }
 
     /// Memory held beyond the blob itself.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
-            Repr::Inline { .. } => 0,
+            Repr::Inline(_) => 0,
             Repr::Shared(bytes) => bytes.len() + 2 * size_of::<usize>(),
         }
     }
@@ -54,7 +81,7 @@ impl Deref for Blob {
     #[inline]
     fn deref(&self) -> &[u8] {
         match &self.0 {
-            Repr::Inline { len, bytes } => &bytes[..usize::from(*len)],
+            Repr::Inline(Inline { bytes, length }) => &bytes[..*length as usize],
             Repr::Shared(bytes) => bytes,
         }
     }
@@ -94,7 +121,11 @@ impl Borrow<[u8]> for Blob {
 impl PartialEq for Blob {
     #[inline]
     fn eq(&self, other: &Blob) -> bool {
-        **self == **other
+        match (&self.0, &other.0) {
+            (Repr::Inline(ours), Repr::Inline(theirs)) => ours == theirs,
+            (Repr::Shared(ours), Repr::Shared(theirs)) => ours == theirs,
+            _ => false,
+        }
     }
 }
 
@@ -136,5 +167,20 @@ impl Serialize for Blob {
 impl<'de> Deserialize<'de> for Blob {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Blob, D::Error> {
         <&[u8]>::deserialize(deserializer).map(Blob::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blobs_of_every_length_keep_their_bytes_and_are_equal_only_if_those_are() {
+        let texts: Vec<_> =
+            (0..2 * INLINE).flat_map(|length| [vec![0; length], vec![255; length]]).collect();
+        for text in &texts {
+            assert_eq!(*Blob::new(text), **text);
+            assert!(texts.iter().all(|it| (Blob::new(it) == Blob::new(text)) == (it == text)));
+        }
     }
 }
