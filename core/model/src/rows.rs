@@ -100,9 +100,26 @@ impl Changes {
     }
 
     /// Reads back what [`Changes::take`] returned.
+    #[inline]
     pub fn decode(mut encoded: &[u8]) -> impl Iterator<Item = Result<Change<'_>, Malformed>> {
         std::iter::from_fn(move || {
-            (!encoded.is_empty()).then(|| codec::take(&mut encoded).inspect_err(|_| encoded = &[]))
+            let (&variant, mut rest) = encoded.split_first()?;
+            let change = Changes::take_change(variant, &mut rest);
+            encoded = if change.is_some() { rest } else { &[] };
+            Some(change.ok_or_else(|| Malformed::new("a change to a row does not decode")))
+        })
+    }
+
+    /// Every replica decodes every change, and this takes a fraction of the time that serde does.
+    #[inline]
+    fn take_change<'a>(variant: u8, rest: &mut &'a [u8]) -> Option<Change<'a>> {
+        let row = codec::take_bytes(rest)?;
+        Some(match variant {
+            0 => Change::Put { row, value: codec::take_bytes(rest)? },
+            1 => Change::Create { row, value: codec::take_bytes(rest)? },
+            2 => Change::Delete { row },
+            3 => Change::DeleteAll { prefix: row },
+            _ => return None,
         })
     }
 }
