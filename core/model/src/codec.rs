@@ -2,6 +2,8 @@
 //!
 //! It has no checksum and no version. The code that frames the bytes adds both.
 
+pub(crate) mod fixed;
+
 use std::{any::type_name, fmt};
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +60,7 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match bytes {
             [byte] => self.0.push(*byte),
+            &[first, second] => self.0.extend_from_slice(&[first, second]),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())
@@ -140,7 +143,10 @@ fn undecodable<T>(reason: impl fmt::Display) -> Malformed {
 /// Appends a length and then the bytes, as a `&[u8]` is encoded.
 #[inline]
 pub fn put_bytes(bytes: &[u8], buffer: &mut Vec<u8>) {
-    encode_into(&bytes.len(), buffer);
+    match bytes.len() {
+        length @ ..0x80 => buffer.push(length as u8),
+        length => encode_into(&length, buffer),
+    }
     buffer.extend_from_slice(bytes);
 }
 

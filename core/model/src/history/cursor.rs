@@ -18,7 +18,7 @@ pub struct Position {
     /// The commit timestamp.
     pub at: Timestamp,
     /// Tells apart the transactions that have one timestamp. Those commute, so any order will do.
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::codec::fixed")]
     pub tag: u64,
 }
 

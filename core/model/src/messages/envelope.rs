@@ -19,6 +19,19 @@ pub struct Address {
     pub endpoint: Endpoint,
 }
 
+/// An address as an envelope encodes it. A node's ID is random, so a varint would save one byte at most.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Address")]
+struct FixedAddress {
+    #[serde(with = "FixedNodeId")]
+    node: NodeId,
+    endpoint: Endpoint,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "NodeId")]
+struct FixedNodeId(#[serde(with = "crate::codec::fixed")] u64);
+
 /// Something inside a node that takes messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Endpoint {
@@ -44,12 +57,15 @@ impl Endpoint {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Envelope {
     /// The sender, to which any reply goes.
+    #[serde(with = "FixedAddress")]
     pub from: Address,
     /// The final receiver, even if the envelope is being relayed.
+    #[serde(with = "FixedAddress")]
     pub to: Address,
     /// The sender's clock, which keeps the receiver's in step.
     pub clock: Timestamp,
     /// The sender's own wall clock in milliseconds, which shows a receiver that it may have slept.
+    #[serde(with = "crate::codec::fixed")]
     pub wall: u64,
     /// Times the round trip between the two nodes. A busy link's envelopes seldom have one.
     pub probe: Option<Probe>,

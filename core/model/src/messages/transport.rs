@@ -260,8 +260,10 @@ impl Envelope {
         if let Some(request_id) = self.history_query() {
             return xxh3_64_with_seed(&crate::codec::encode(&request_id), xxh3_64(&addresses));
         }
-        let clocks = crate::codec::encode(&(self.clock, self.wall, self.probe));
-        xxh3_64_with_seed(&encoded[addresses.len() + clocks.len()..], xxh3_64(&addresses))
+        // The two nodes and the two clocks take a word each.
+        let head = 4 * size_of::<u64>()
+            + crate::codec::encoded_size(&(self.from.endpoint, self.to.endpoint, self.probe));
+        xxh3_64_with_seed(&encoded[head..], xxh3_64(&addresses))
     }
 }
 

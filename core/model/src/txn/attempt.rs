@@ -12,7 +12,7 @@ pub struct Attempt {
     /// When the attempt began, by its coordinator's clock.
     pub start_ts: Timestamp,
     /// Random for each start of a coordinator.
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::codec::fixed")]
     pub incarnation: u64,
 }
 
@@ -25,7 +25,7 @@ pub struct RequestId {
     /// A timestamp that the coordinator's clock issued for this request alone.
     pub issued_at: Timestamp,
     /// As [`Attempt::incarnation`].
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::codec::fixed")]
     pub incarnation: u64,
 }
 

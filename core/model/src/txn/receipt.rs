@@ -21,7 +21,7 @@ pub struct IdempotencyKey {
     /// The ID. It is hashed like a key, to choose the shard that holds the receipt.
     pub id: Blob,
     /// A hash of the request, which tells a resend from a reused ID.
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::codec::fixed")]
     pub fingerprint: u64,
     /// Whatever the client protocol needs to turn the outputs into the same reply again.
     pub memo: Blob,
@@ -47,7 +47,7 @@ pub enum Outcome {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// See [`IdempotencyKey::fingerprint`].
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::codec::fixed")]
     pub fingerprint: u64,
     /// The outcome that every resend is given.
     pub outcome: Outcome,

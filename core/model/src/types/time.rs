@@ -58,7 +58,7 @@ impl TimeLeft {
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Timestamp(
-    #[serde(serialize_with = "postcard::fixint::le::serialize", deserialize_with = "plausible")]
+    #[serde(serialize_with = "crate::codec::fixed::serialize", deserialize_with = "plausible")]
     pub u64,
 );
 
@@ -76,7 +76,7 @@ const LIMITS: (u64, u64) = (5 << 60, 7 << 60);
 
 /// No clock comes near this bound, so only damage or forgery passes it. See [`Clock::accepts`].
 fn plausible<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    let nanoseconds = postcard::fixint::le::deserialize(deserializer)?;
+    let nanoseconds = crate::codec::fixed::deserialize(deserializer)?;
     let plausible = nanoseconds < 2 * LATEST_START.0;
     plausible.then_some(nanoseconds).ok_or_else(|| de::Error::custom("an absurd timestamp"))
 }
