@@ -11,12 +11,14 @@
 //!
 //! All that one batch adds is one row, a *page*, and is collected as one.
 
+mod by_start;
+
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, HashMap, HashSet, Instant, Slot, Timestamp,
+    Blob, HashMap, Instant, Slot, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
     coverage,
@@ -27,6 +29,7 @@ use tallyport_model::{
     verify,
 };
 
+use self::by_start::ByStart;
 use crate::{
     Effect, Tuning,
     ids::BatchId,
@@ -193,10 +196,10 @@ pub struct TxnRecords {
     old_max_read_ts: (Timestamp, BatchId),
     max_read_ts_batch: BatchId,
     /// The records themselves are in their pages, where those of one batch share cache lines.
-    records: HashMap<Attempt, Position>,
+    records: ByStart<Position>,
     /// The size of the outputs in all the records.
     pub output_bytes: usize,
-    resolved: HashSet<Attempt>,
+    resolved: ByStart<()>,
     pages: HashMap<u64, Page>,
     open_page: u64,
     /// The open page's row: each attempt, with its record if it was decided here.
@@ -267,7 +270,7 @@ impl TxnRecords {
     pub fn start(&self) -> Timestamp {
         let Marks { gc_threshold, max_read_ts, highest_commit, .. } = self.marks;
         let start_timestamps =
-            self.records.keys().chain(&self.resolved).map(|attempt| attempt.start_ts);
+            self.records.keys().chain(self.resolved.keys()).map(|attempt| attempt.start_ts);
         start_timestamps.fold(gc_threshold, Timestamp::max).max(max_read_ts.max(highest_commit))
     }
 
@@ -284,7 +287,7 @@ impl TxnRecords {
     }
 
     pub fn has_resolved(&self, attempt: Attempt) -> bool {
-        self.resolved.contains(&attempt)
+        self.resolved.contains_key(&attempt)
     }
 
     /// The attempt's record, and the batch that must commit before it is revealed.
@@ -330,7 +333,7 @@ impl TxnRecords {
         let page = self.pages.entry(self.open_page).or_default();
         let Some(record) = record else {
             page.resolved.push(attempt);
-            self.resolved.insert(attempt);
+            self.resolved.insert(attempt, ());
             return;
         };
         self.output_bytes += record.output_bytes();
