@@ -113,6 +113,10 @@ impl Replica {
         self.leader_state.leader().is_some_and(|leader| leader.is_loading_for(attempt))
     }
 
+    pub fn shard_leader(&self) -> Option<&shard::Leader> {
+        self.leader_state.leader()
+    }
+
     fn leads_shard(&self) -> bool {
         self.leader_state.leader().is_some()
     }

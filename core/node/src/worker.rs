@@ -3,6 +3,8 @@
 //! A turn is the unit of batching. All the inputs that have arrived are taken first, and each Raft
 //! group then proposes one entry for everything that its leader did.
 
+mod local_inputs;
+
 use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
@@ -123,8 +125,16 @@ impl Worker {
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.ctx.router.clock.advance(now);
         self.pressure_meter.note_input();
-        if let Some(input) = self.backlog.admit(input, &mut self.ctx.router.counters) {
-            self.dispatch(input);
+        match input {
+            Input::Envelope(Envelope { message: Message::Shard(_), .. })
+                if self.backlog.admit() =>
+            {
+                self.ctx.router.defer(input)
+            }
+            Input::Envelope(envelope @ Envelope { message: Message::Shard(_), .. }) => {
+                self.backlog.push(envelope, &mut self.ctx.router.counters)
+            }
+            _ => self.dispatch(input),
         }
     }
 
@@ -169,8 +179,9 @@ impl Worker {
         self.ctx.router.clock.advance(now);
         while let Some(envelope) = self.backlog.next_for_this_turn() {
             self.pressure_meter.note_input();
-            self.deliver(envelope);
+            self.ctx.router.defer(Input::Envelope(envelope));
         }
+        self.take_local_inputs();
         let ctx = &mut self.ctx;
         ctx.router.counters.turns += 1;
 
@@ -377,9 +388,7 @@ impl Worker {
             if !ctx.router.has_local() || pass == MAX_PASSES {
                 return;
             }
-            while let Some(input) = self.ctx.router.next_local() {
-                self.dispatch(input);
-            }
+            self.take_local_inputs();
         }
     }
 

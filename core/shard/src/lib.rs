@@ -52,5 +52,6 @@ pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
 pub use loss_scan::{Barrier, LogScan};
+pub use mvcc::cache::prefetch::Prefetch;
 pub use transferee_warm_up::Standby;
 pub use txn::records::{commits_in, drops_in};

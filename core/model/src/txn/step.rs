@@ -317,6 +317,12 @@ impl Pairs {
         std::hint::black_box(self.packed.iter().step_by(CACHE_LINE).fold(0, |all, it| all | it));
     }
 
+    /// Begins to bring the buffer into the processor's cache.
+    #[inline]
+    pub fn prefetch_ends(&self) {
+        std::hint::black_box((self.packed.first().copied(), self.packed.last().copied()));
+    }
+
     /// With one field set or removed. If the fields were in byte order, they still are.
     pub fn with(&self, name: &[u8], value: Option<&[u8]>) -> Pairs {
         let (mut after, mut count) = (&*self.packed, self.count);

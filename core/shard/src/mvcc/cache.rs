@@ -4,6 +4,7 @@
 //! so a load never returns anything stale. A request pins its keys for as long as it needs them.
 
 mod index;
+pub mod prefetch;
 mod reservations;
 mod warm_up;
 
