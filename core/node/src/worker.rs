@@ -181,7 +181,7 @@ impl Worker {
             self.pressure_meter.note_input();
             self.ctx.router.defer(Input::Envelope(envelope));
         }
-        self.take_local_inputs();
+        self.take_local_inputs(quick_load);
         let ctx = &mut self.ctx;
         ctx.router.counters.turns += 1;
 
@@ -388,7 +388,7 @@ impl Worker {
             if !ctx.router.has_local() || pass == MAX_PASSES {
                 return;
             }
-            self.take_local_inputs();
+            self.take_local_inputs(quick_load);
         }
     }
 
@@ -419,7 +419,7 @@ impl Worker {
                 ctx.coordinator_host.locate(ticket, &key, follows, &mut ctx.router);
             }
             Input::Admin(ticket, request) => ctx.agent().admin(ticket, request, now),
-            Input::Envelope(envelope) => self.deliver(envelope),
+            Input::Envelope(envelope) => self.deliver(envelope, &mut |_, _| None),
             Input::Unreachable(peer) => ctx.router.report_link(peer, WorkerReport::Silent),
             Input::Stalled(peer) => ctx.router.report_link(peer, WorkerReport::Stalled),
             Input::PeerExited(peer) => {
@@ -469,7 +469,7 @@ impl Worker {
 
     /// Gives a message to its receiver. Anything may arrive from the network, so only the
     /// combinations of sender, receiver and protocol that are named here get through.
-    fn deliver(&mut self, envelope: Envelope) {
+    fn deliver(&mut self, envelope: Envelope, quick_load: &mut QuickLoad) {
         let ctx = &mut self.ctx;
         // Drop what a lost node or another history sends, and forward what is only passing through.
         if self.fence.rejects(&envelope, &mut ctx.router) {
@@ -522,7 +522,7 @@ impl Worker {
                 self.status_reporter.note_change();
                 ctx.metrics_sampler.note_request();
                 match self.replica_set.touch(shard) {
-                    Some(replica) => replica.serve(from, message, ctx),
+                    Some(replica) => replica.serve(from, message, ctx, quick_load),
                     None => replica::redirect(shard, None, from, message, &mut ctx.router),
                 }
             }
