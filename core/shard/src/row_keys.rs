@@ -178,7 +178,7 @@ pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
         },
         _ => return true,
     };
-    steps.iter().map(|step| &step.key).chain(id).all(can_hold)
+    steps.chunk_by(|a, b| a.key == b.key).map(|run| &run[0].key).chain(id).all(can_hold)
 }
 
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
@@ -307,10 +307,18 @@ pub fn row_overhead(key: &[u8]) -> usize {
     key.len() + 20
 }
 
+/// Most parts have a fixed size, and once this is inlined those are copied without a call.
+#[inline(always)]
 fn join(parts: &[&[u8]]) -> RowName {
-    let mut name = RowName::new();
-    parts.iter().for_each(|part| name.extend_from_slice(part));
-    name
+    let (mut name, mut length) = ([0; _], 0);
+    for part in parts {
+        let Some(room) = name.get_mut(length..length + part.len()) else {
+            return RowName::from_vec(parts.concat());
+        };
+        room.copy_from_slice(part);
+        length += part.len();
+    }
+    RowName::from_buf_and_len(name, length)
 }
 
 #[cold]
