@@ -92,7 +92,11 @@ impl RecentAttempts {
 
     /// Takes the anchor's answer to a Decide.
     pub fn note_decided(&mut self, attempt: Attempt, result: &Result<WriteResult, Refusal>) {
-        let Some(mut entry) = self.remove(attempt) else { return };
+        if let Some(entry) = self.stranded.remove(attempt) {
+            self.latest.insert(attempt, entry);
+        }
+        let Some(entry) = self.latest.entries.get_mut(&attempt) else { return };
+        self.latest.bytes -= entry.size();
         match (entry.state, result) {
             (State::Deciding, Ok(done)) => {
                 entry.state = State::Committed(done.at);
@@ -107,7 +111,7 @@ impl RecentAttempts {
             (State::Deciding, Err(_)) => (entry.state, entry.receipt) = (State::Aborted, None),
             (State::Committed(_) | State::Aborted | State::TooOld, _) => {}
         }
-        self.latest.insert(attempt, entry);
+        self.latest.bytes += entry.size();
     }
 
     /// What to tell `participant`, if the attempt is known to have ended.

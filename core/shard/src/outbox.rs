@@ -20,6 +20,8 @@ use crate::{
     ids::{BatchId, RoundId},
 };
 
+const MAX_SPARE_EFFECTS: usize = 256;
+
 #[derive(Default)]
 pub struct Outbox {
     changes: Changes,
@@ -34,6 +36,8 @@ pub struct Outbox {
     committed: BatchId,
     /// The front waits for batch `committed + 1`.
     awaiting_batch: VecDeque<Vec<Effect>>,
+    /// The emptied list of a batch that has committed, for the next one to use.
+    spare: Vec<Effect>,
     rounds_wanted: RoundId,
     rounds_begun: RoundId,
     rounds_confirmed: RoundId,
@@ -128,7 +132,7 @@ impl Outbox {
         };
         let place = place as usize;
         if self.awaiting_batch.len() <= place {
-            self.awaiting_batch.resize_with(place + 1, Vec::new);
+            self.awaiting_batch.resize_with(place + 1, || std::mem::take(&mut self.spare));
         }
         self.awaiting_batch[place].push(effect);
     }
@@ -197,13 +201,17 @@ impl Outbox {
         assert!(batch <= self.taken, "{batch:?} committed before it was taken");
         while self.committed < batch {
             self.committed = self.committed.next();
-            for mut effect in self.awaiting_batch.pop_front().into_iter().flatten() {
-                if let Effect::Reply { message, .. } = &mut effect
+            let Some(mut effects) = self.awaiting_batch.pop_front() else { continue };
+            for effect in &mut effects {
+                if let Effect::Reply { message, .. } = effect
                     && let ToCoordinator::Prepared { result: Ok(done), .. } = message
                 {
                     done.at = done.at.max(self.highest_read);
                 }
-                self.ready.push(effect);
+            }
+            self.ready.append(&mut effects);
+            if effects.capacity() <= MAX_SPARE_EFFECTS {
+                self.spare = effects;
             }
         }
     }
