@@ -1,14 +1,26 @@
 //! A `u64` as eight little-endian bytes, for `#[serde(with = "...")]`.
 //!
-//! The bytes are those of `postcard::fixint::le`, which writes them one at a time. A float is the only
-//! thing that postcard writes as a whole word, so the integer's bits are given to it as one.
+//! The bytes are those of `postcard::fixint::le`, which moves them one at a time. A float is the only
+//! thing that postcard moves as a whole word, so the integer's bits travel as one. Text would not keep
+//! those bits, so there it is a list of bytes.
 
-pub use postcard::fixint::le::deserialize;
-use serde::Serializer;
+use postcard::fixint;
+use serde::{Deserialize, Deserializer, Serializer};
 
 #[inline]
 pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_f64(f64::from_bits(*number))
+    match serializer.is_human_readable() {
+        true => fixint::le::serialize(number, serializer),
+        false => serializer.serialize_f64(f64::from_bits(*number)),
+    }
+}
+
+#[inline]
+pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    match deserializer.is_human_readable() {
+        true => fixint::le::deserialize(deserializer),
+        false => f64::deserialize(deserializer).map(f64::to_bits),
+    }
 }
 
 #[cfg(test)]
