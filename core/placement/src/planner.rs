@@ -8,12 +8,15 @@
 //! |---|---|
 //! | `liveness`, `quiescence` | the failure detector, and fewer reports while nothing changes |
 //! | `cluster_load` | what each node holds, as one round of planning sees it |
-//! | `repair`, `rebalance`, `moves` | which replicas move, and where to |
-//! | `leader_balance` | which replica of each group should lead |
+//! | `repair`, `rebalance`, `exchange`, `moves` | which replicas move, and where to |
+//! | `cell_balance` | which cell each node and each shard belongs in |
+//! | `leader_balance`, `weights` | which replica of each group should lead |
 //! | `map_store` | the map as replicated rows |
 //! | `run_records` | each node's latest run, by which an old disk is known |
 
+mod cell_balance;
 mod cluster_load;
+mod exchange;
 mod leader_balance;
 mod liveness;
 mod map_store;
@@ -22,6 +25,7 @@ mod quiescence;
 mod rebalance;
 mod repair;
 mod run_records;
+mod weights;
 
 use std::{sync::Arc, time::Duration};
 
@@ -32,7 +36,9 @@ use tallyport_model::{
     consistency::Consistency,
     coverage,
     event::Event,
-    placement::{Assignment, Member, Message, NodeReport, Profile, Role, RunRequest, ShardMap},
+    placement::{
+        Assignment, Member, Message, NodeReport, Profile, Role, RunRequest, Setting, ShardMap,
+    },
     quorum_recovery::{Rebuild, RecoveryPlan},
     rows::Row,
     verify,
@@ -41,11 +47,12 @@ use tallyport_model::{
 pub use self::map_store::map_query;
 use self::{
     cluster_load::ClusterLoad,
+    leader_balance::LeaderBalance,
     liveness::{Liveness, ReportKind, ReportResult},
     map_store::MapStore,
     quiescence::Quiescence,
 };
-use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery};
+use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery, settings};
 
 /// Further nodes are not admitted.
 const MAX_MEMBERS: usize = 16_384;
@@ -57,12 +64,15 @@ pub(crate) struct Planner {
     map_store: MapStore,
     liveness: Liveness,
     quiescence: Quiescence,
+    leader_balance: LeaderBalance,
     planned: Instant,
     plan_at: Instant,
     invite_at: Instant,
     save_sync_seqs_at: Instant,
     /// The group at which the next round of rebalancing begins.
     cursor: GroupId,
+    /// No setting has changed since this version of the map.
+    configured_in: u64,
 }
 
 impl Planner {
@@ -83,8 +93,10 @@ impl Planner {
         }
         Ok(Planner {
             liveness: Liveness::new(map_store.draft(), sync_seqs, tuning.clone(), now),
+            configured_in: map_store.draft().version,
             map_store,
             quiescence: Quiescence::new(now),
+            leader_balance: LeaderBalance::default(),
             planned: now,
             plan_at: now + tuning.plan_interval,
             invite_at: now,
@@ -124,6 +136,28 @@ impl Planner {
             Message::Recover(plan) => self.recover(&plan, now),
             Message::Fence { nodes, .. } => self.fence(&nodes, now),
             _ => {}
+        }
+    }
+
+    /// Changes a setting as a node with this version of the map asks, or tells it that that is done.
+    pub fn configure(
+        &mut self,
+        node: NodeId,
+        version: u64,
+        setting: Setting,
+        now: Instant,
+        out: &mut Outbox,
+    ) {
+        let map = self.map_store.draft();
+        if setting.is_in(map) {
+            if self.map_store.committed_map().version >= self.configured_in {
+                out.send(node, Message::Configured(setting));
+            }
+        } else if version >= self.configured_in && settings::objection(&setting, map).is_none() {
+            coverage::reached("placement: a setting changes");
+            self.configured_in = map.version + 1;
+            self.map_store.set_property(setting.into());
+            self.plan_soon(now);
         }
     }
 
@@ -363,20 +397,30 @@ impl Planner {
         self.detect_replaced_disks(now);
         self.retire_empty_nodes();
         self.finish_rebuilds(now);
-        self.liveness.update_weights();
+        self.liveness.update_weights(now);
         self.liveness.raise_size_estimates(self.map_store.draft(), now);
 
         // Plan moves, the most urgent first, since each uses up some of the copies that may run at
         // once.
         let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
+        cell_balance::arrange(&cluster_load, &mut self.map_store, &self.tuning);
         repair::keep_mended_voters(&mut cluster_load, &mut self.map_store);
-        let short_of_room = repair::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
+        let repairs = repair::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
         repair::promote_second_replicas(&mut cluster_load, &mut self.map_store);
         repair::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
-        self.cursor =
-            rebalance::balance(&mut cluster_load, &mut self.map_store, self.cursor, &self.tuning);
+        repair::drop_surplus_replicas(&mut cluster_load, &mut self.map_store);
+        let may_copy = !repairs.is_restoring_voters || self.tuning.balances_during_repair;
+        if may_copy {
+            self.cursor = rebalance::balance(
+                &mut cluster_load,
+                &mut self.map_store,
+                self.cursor,
+                &self.tuning,
+            );
+        }
         let searched = rebalance::balance_stride(&cluster_load);
-        let changed = leader_balance::choose(&mut cluster_load, &mut self.map_store);
+        let changed = self.leader_balance.choose(&mut cluster_load, &mut self.map_store, may_copy);
+        leader_balance::name_successors(&cluster_load, &mut self.map_store);
         out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));
         for group in changed {
             self.liveness.note_group_change(group, now);
@@ -388,7 +432,7 @@ impl Planner {
         if now >= self.invite_at {
             self.invite_at = now + self.tuning.report_interval * 2;
             self.invite_silent_members(now, out);
-            short_of_room.into_iter().for_each(|node| out.send(node, Message::RoomNeeded));
+            repairs.short_of_room.into_iter().for_each(|node| out.send(node, Message::RoomNeeded));
         }
         if now >= self.save_sync_seqs_at {
             self.save_sync_seqs_at = now + self.tuning.sync_seq_save_interval;

@@ -4,7 +4,7 @@
 //! be caught up and report itself fit. Unlike in the textbook, the transferee is named some time
 //! before the transfer starts, so that it can [warm up](crate::warm_up) while the leader still serves.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use tallyport_model::{
     Instant, ReplicaId, coverage,
@@ -30,6 +30,8 @@ const TURNS_PER_SETTLE: u32 = 4;
 pub(crate) struct NodeConditions<'a> {
     pub is_disk_full: bool,
     pub slow_nodes: &'a SlowNodes,
+    /// The order in which placement wants the replicas to take over.
+    pub succession: &'a [ReplicaId],
 }
 
 #[derive(Default)]
@@ -49,6 +51,8 @@ pub(crate) struct LeaderTransfer {
     attempts: u32,
     /// The target and the time of the last attempt to transfer to any replica.
     last_attempt: Option<(ReplicaId, Instant)>,
+    /// The end of the log when this leader last gave an attempt up.
+    abandoned_at: Option<u64>,
 
     /// The follower that is warming up to lead, and since when. Only a leader has one.
     chosen: Option<(ReplicaId, Instant)>,
@@ -96,8 +100,18 @@ impl LeaderTransfer {
         self.chosen.is_some() && self.is_due
     }
 
+    /// Whether this leader seems to have been deposed by a transferee that it had given up on, and that
+    /// cannot win without the entries that have been logged since.
+    pub fn is_deposed_in_vain(&self, ctx: &Context, term: u64) -> bool {
+        self.abandoned_at.is_some_and(|index| index < ctx.last_index())
+            && ctx.raft.term > term
+            && ctx.raft.vote == raft::INVALID_ID
+            && ctx.leader().is_none()
+    }
+
     /// Forgets the transferee, because the leadership has ended.
     pub fn cancel(&mut self) {
+        self.abandoned_at = None;
         self.chosen = None;
         self.is_due = false;
     }
@@ -114,6 +128,9 @@ impl LeaderTransfer {
         if ctx.raft.lead_transferee.is_some() && since_attempt > 2 * ctx.heartbeat_interval() {
             coverage::reached("replication: leader transfer given up");
             ctx.raft.abort_leader_transfer();
+            self.abandoned_at = Some(ctx.last_index());
+        } else if since_attempt > ctx.tuning.decline_timeout.max(ctx.min_election_timeout()) {
+            self.abandoned_at = None;
         }
 
         // The warm-up starts again whenever the choice changes.
@@ -192,7 +209,7 @@ impl LeaderTransfer {
             peer.caught_up && peer.health == Health::Fit && ctx.membership.voters.contains(&peer.id)
         });
         if self.reason(ctx, node) != TransferReason::Preferred {
-            return self.choose_best(ctx, eligible, node.slow_nodes);
+            return self.choose_best(ctx, eligible, node);
         }
         let preferred = self.preferred.filter(|&replica| !node.slow_nodes.hosts(replica))?;
         let peer = eligible.find(|peer| peer.id == preferred)?;
@@ -204,14 +221,16 @@ impl LeaderTransfer {
         &self,
         ctx: &Context,
         eligible: impl Iterator<Item = &'a Peer>,
-        slow_nodes: &SlowNodes,
+        NodeConditions { slow_nodes, succession, .. }: NodeConditions,
     ) -> Option<ReplicaId> {
         let tried = self.last_attempt.map(|(transferee, _)| transferee);
         // Ties fall differently in each group, so that a node's leaderships are shared out.
         let tie_breaker =
             |id: ReplicaId| fastrand::Rng::with_seed(id.0 ^ u64::from(ctx.group.0)).u64(..);
         eligible.map(|peer| peer.id).max_by_key(|&id| {
-            (!slow_nodes.hosts(id), Some(id) != tried, Some(id) == self.preferred, tie_breaker(id))
+            let place = succession.iter().position(|&it| it == id).map(Reverse);
+            let preference = (Some(id) == self.preferred, place, tie_breaker(id));
+            (!slow_nodes.hosts(id), Some(id) != tried, preference)
         })
     }
 
