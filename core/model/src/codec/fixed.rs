@@ -5,7 +5,8 @@
 //! those bits, so there it is a list of bytes.
 
 use postcard::fixint;
-use serde::{Deserialize, Deserializer, Serializer};
+pub use postcard::fixint::le::deserialize;
+use serde::Serializer;
 
 #[inline]
 pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S::Error> {
@@ -15,11 +16,16 @@ pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S:
     }
 }
 
-#[inline]
-pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    match deserializer.is_human_readable() {
-        true => fixint::le::deserialize(deserializer),
-        false => f64::deserialize(deserializer).map(f64::to_bits),
+/// The same, but read as a word too. It is not for stored types, whose golden samples are drawn from
+/// the way in which they are read.
+pub mod wire {
+    use serde::{Deserialize, Deserializer};
+
+    pub use super::serialize;
+
+    #[inline]
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        f64::deserialize(deserializer).map(f64::to_bits)
     }
 }
 
@@ -30,7 +36,7 @@ mod tests {
     use crate::codec;
 
     #[derive(Serialize, Deserialize)]
-    struct Word(#[serde(with = "super")] u64);
+    struct Word(#[serde(with = "super::wire")] u64);
 
     #[test]
     fn the_bits_of_every_kind_of_float_are_kept() {

@@ -30,7 +30,7 @@ struct FixedAddress {
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "NodeId")]
-struct FixedNodeId(#[serde(with = "crate::codec::fixed")] u64);
+struct FixedNodeId(#[serde(with = "crate::codec::fixed::wire")] u64);
 
 /// Something inside a node that takes messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,7 +65,7 @@ pub struct Envelope {
     /// The sender's clock, which keeps the receiver's in step.
     pub clock: Timestamp,
     /// The sender's own wall clock in milliseconds, which shows a receiver that it may have slept.
-    #[serde(with = "crate::codec::fixed")]
+    #[serde(with = "crate::codec::fixed::wire")]
     pub wall: u64,
     /// Times the round trip between the two nodes. A busy link's envelopes seldom have one.
     pub probe: Option<Probe>,
