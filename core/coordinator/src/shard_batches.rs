@@ -43,10 +43,11 @@ pub struct ShardBatches {
 impl ShardBatches {
     pub fn divide(steps: Vec<Step>, slots: &SlotMap) -> ShardBatches {
         let mut divided = ShardBatches { batches: SmallVec::new(), order: SmallVec::new() };
-        let indexes: SmallVec<[u16; 16]> = steps
-            .iter()
-            .map(|step| divided.find_or_add(Slot::of(&step.key), slots) as u16)
-            .collect();
+        let mut indexes: SmallVec<[u16; 16]> = SmallVec::new();
+        for run in steps.chunk_by(|a, b| a.key == b.key) {
+            let index = divided.find_or_add(Slot::of(&run[0].key), slots) as u16;
+            run.iter().for_each(|_| indexes.push(index));
+        }
         let answered = steps.iter().zip(&indexes).filter(|(step, _)| step.answered);
         divided.order.extend(answered.map(|(_, &index)| index));
         if let [only] = &mut *divided.batches {
