@@ -126,13 +126,8 @@ impl Worker {
         self.ctx.router.clock.advance(now);
         self.pressure_meter.note_input();
         match input {
-            Input::Envelope(Envelope { message: Message::Shard(_), .. })
-                if self.backlog.admit() =>
-            {
-                self.ctx.router.defer(input)
-            }
             Input::Envelope(envelope @ Envelope { message: Message::Shard(_), .. }) => {
-                self.backlog.push(envelope, &mut self.ctx.router.counters)
+                self.queue_for_shard(envelope)
             }
             _ => self.dispatch(input),
         }
