@@ -126,8 +126,13 @@ impl Worker {
         self.ctx.router.clock.advance(now);
         self.pressure_meter.note_input();
         match input {
+            Input::Envelope(Envelope { message: Message::Shard(_), .. })
+                if self.backlog.admit() =>
+            {
+                self.ctx.router.defer(input)
+            }
             Input::Envelope(envelope @ Envelope { message: Message::Shard(_), .. }) => {
-                self.queue_for_shard(envelope)
+                self.backlog.push(envelope, &mut self.ctx.router.counters)
             }
             _ => self.dispatch(input),
         }

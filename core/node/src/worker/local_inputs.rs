@@ -9,23 +9,6 @@ use crate::{Input, QuickLoad, replica::Replica};
 const GROUP_INPUTS: usize = 32;
 
 impl Worker {
-    /// Keeps a message for this turn, or for a later one if this is full.
-    #[inline]
-    pub(super) fn queue_for_shard(&mut self, mut envelope: Envelope) {
-        let router = &mut self.ctx.router;
-        if !self.backlog.admit() {
-            return self.backlog.push(envelope, &mut router.counters);
-        }
-        // A probe that was taken after a later one would make the peer's round trips seem longer.
-        if let Some(probe) = envelope.probe.take() {
-            if self.fence.rejects(&envelope, router) {
-                return;
-            }
-            router.lateness_meter.receive(envelope.from.node, probe, router.clock.now());
-        }
-        router.defer(Input::Envelope(envelope));
-    }
-
     /// Takes all that is queued within this worker, in order.
     pub(super) fn take_local_inputs(&mut self, quick_load: &mut QuickLoad) {
         while self.ctx.router.has_local() {
