@@ -57,11 +57,6 @@ impl Blob {
         Blob(Repr::Inline(Inline { bytes, length }))
     }
 
-    /// Its bytes, if they have an allocation that no clone shares.
-    pub(crate) fn unshared(&mut self) -> Option<&mut [u8]> {
-        if let Repr::Shared(bytes) = &mut self.0 { Arc::get_mut(bytes) } else { None }
-    }
-
     /// Memory held beyond the blob itself.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {

@@ -177,7 +177,7 @@ impl Fields {
     pub fn heap_bytes(&self) -> usize {
         match self {
             Fields::Unknown => 0,
-            Fields::Packed(pairs) => pairs.capacity(),
+            Fields::Packed(pairs) => pairs.size(),
             Fields::Tree(tree) => {
                 let copies = if tree.keeps_packed() { 2 } else { 1 };
                 copies * tree.bytes + FIELD_OVERHEAD * tree.entries()
@@ -194,7 +194,7 @@ impl Fields {
                 let growth = value.as_ref().map(|value| key.name.len() + value.len());
                 let fits = |bytes| is_small(pairs.len() + 1, pairs.size() + bytes);
                 if growth.is_none_or(|bytes| fits(bytes) && key.is_hashed()) {
-                    return pairs.set(&key.name, value.as_deref());
+                    return *pairs = pairs.with(&key.name, value.as_deref());
                 }
                 // Any of them may be as new as this one, and so may a deletion.
                 let mut tree = Tree { complete: true, forgot_in: written_in, ..Tree::default() };

@@ -106,11 +106,6 @@ impl Overlay {
                 self.count()?;
                 Output::Fields(self.pairs(key))
             }
-            Op::Set { field: Some(name), value } => {
-                let before = self.count()?;
-                self.set(key, Some(name), Some(value.clone()));
-                flag(self.value.fields() as u64 > before)
-            }
             Op::Set { value, .. } => {
                 let existed = self.exists(key, field)?;
                 self.replace(key, field, value.clone());

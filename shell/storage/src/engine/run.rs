@@ -3,22 +3,17 @@
 //! Runs never change. They are built and merged front to back, which the processor's caches make
 //! many times cheaper than finding each row's place in a tree.
 
-use std::{cmp::Ordering, hash::BuildHasher, sync::Arc};
+use std::{cmp::Ordering, sync::Arc};
 
 use bytes::Bytes;
-use hashbrown::{HashTable, hash_table::Entry};
 use tallyport_model::{
-    ProcessSeed,
+    HashMap,
     codec::Malformed,
     rows::{Change, Changes},
 };
 
 /// A value of this size has an allocation of its own, so that merging does not copy it.
 const LARGE_BYTES: usize = 512;
-
-/// About how much of the log trades take for each row that they change, and a limit on that guess.
-const BYTES_A_ROW: usize = 64;
-const MOST_ROWS_EXPECTED: usize = 1 << 14;
 
 /// With this many rows to a word of the filter, it lets one absent row in fifty through.
 const ROWS_A_WORD: usize = 4;
@@ -108,68 +103,40 @@ pub struct Net<'a> {
 
 impl Net<'_> {
     pub fn of(bodies: &[Bytes]) -> Result<Net<'_>, Malformed> {
-        let rows = bodies.iter().map(Bytes::len).sum::<usize>() / BYTES_A_ROW;
-        let (mut fold, mut prefixes) =
-            (Fold::with_capacity(rows.min(MOST_ROWS_EXPECTED)), Vec::new());
+        let (mut steps, mut prefixes) = (Vec::<Outcome>::new(), Vec::new());
         for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
             let (name, value, fresh) = match change? {
                 Change::Put { row, value } => (row, Value::Plain(value), false),
                 Change::Create { row, value } => (row, Value::Plain(value), true),
                 Change::Delete { row } => (row, Value::Deleted, false),
                 Change::DeleteAll { prefix } => {
-                    fold.cancel(prefix);
+                    steps.retain(|step| !step.name.starts_with(prefix));
                     prefixes.push(prefix);
                     continue;
                 }
             };
-            fold.add(Outcome { head: head(name), name, value, fresh });
+            steps.push(Outcome { head: head(name), name, value, fresh });
         }
-        let mut outcomes = fold.outcomes;
+        let mut outcomes = one_for_each_row(steps);
         outcomes.retain(Outcome::matters);
         let bytes = outcomes.iter().map(Outcome::packed_size).sum();
         Ok(Net { prefixes, run: Run::gather(in_order(&outcomes), outcomes.len(), bytes) })
     }
 }
 
-/// Folds each row's changes, which come in the order of the log, into one outcome. Many rows cancel
+/// Folds each row's changes, which are in the order of the log, into one outcome. Many rows cancel
 /// out, and hashing a row costs much less than sorting it.
-struct Fold<'a> {
-    outcomes: Vec<Outcome<'a>>,
-    /// Places in `outcomes`. The table is kept small, so that it stays in the processor's cache.
-    places: HashTable<u32>,
-}
-
-impl<'a> Fold<'a> {
-    fn with_capacity(rows: usize) -> Fold<'a> {
-        Fold { outcomes: Vec::with_capacity(rows), places: HashTable::with_capacity(rows) }
-    }
-
-    #[inline]
-    fn add(&mut self, step: Outcome<'a>) {
-        let name_at = |&place: &u32| self.outcomes[place as usize].name;
-        let hash = |name: &[u8]| ProcessSeed.hash_one(name);
-        match self.places.entry(
-            hash(step.name),
-            |it| name_at(it) == step.name,
-            |it| hash(name_at(it)),
-        ) {
-            Entry::Occupied(place) => {
-                let earlier = &mut self.outcomes[*place.get() as usize];
-                *earlier = earlier.then(step);
-            }
-            Entry::Vacant(place) => {
-                place.insert(self.outcomes.len().try_into().expect("a run is far below 4 GiB"));
-                self.outcomes.push(step);
-            }
+fn one_for_each_row(steps: Vec<Outcome>) -> Vec<Outcome> {
+    let mut places = HashMap::with_capacity_and_hasher(steps.len(), Default::default());
+    let mut outcomes = Vec::with_capacity(steps.len());
+    for step in steps {
+        let place = *places.entry(step.name).or_insert(outcomes.len());
+        match outcomes.get_mut(place) {
+            Some(earlier) => *earlier = Outcome::then(*earlier, step),
+            None => outcomes.push(step),
         }
     }
-
-    /// These rows are about to be deleted from the engine, so they are as if they had never existed.
-    fn cancel(&mut self, prefix: &[u8]) {
-        for outcome in self.outcomes.iter_mut().filter(|it| it.name.starts_with(prefix)) {
-            (outcome.value, outcome.fresh) = (Value::Deleted, true);
-        }
-    }
+    outcomes
 }
 
 /// Sorts by name, eight bytes at a time, so that nearly every comparison is of two integers.
