@@ -200,13 +200,7 @@ impl Replica {
 
     /// Gives a request to the leader. If this replica does not lead, the request is redirected, or
     /// is kept if the replica is about to lead.
-    pub fn serve(
-        &mut self,
-        from: Address,
-        mut message: ToShard,
-        ctx: &mut WorkerContext,
-        quick_load: &mut QuickLoad,
-    ) {
+    pub fn serve(&mut self, from: Address, mut message: ToShard, ctx: &mut WorkerContext) {
         let _activity = self.enter();
         // Replicas that cannot write at all cannot keep a leader either, so they warn the sender
         // themselves.
@@ -231,8 +225,7 @@ impl Replica {
                 *confirmation = required.map_or(Confirmation::ReadIndex, Confirmation::AckRequired);
             }
             if ctx.step_limiter.admits(&message, ctx.router.now()) {
-                let quick_load = |query: &_| quick_load(self.group, query);
-                leader.receive_with(from, message, &mut ctx.router.clock, quick_load);
+                leader.receive(from, message, &mut ctx.router.clock);
             } else if !matches!(message, ToShard::Read { .. }) {
                 leader.refuse_as_busy(from, message, &mut ctx.router.clock);
             }
@@ -282,7 +275,7 @@ impl Replica {
         if !self.pending.is_empty() && (self.leader_state.is_serving() || !self.expects_to_lead()) {
             coverage::reached("messages waited for a new leader");
             for (from, message) in std::mem::take(&mut self.pending) {
-                self.serve(from, message, ctx, &mut |_, _| None);
+                self.serve(from, message, ctx);
             }
         }
     }

@@ -184,7 +184,7 @@ impl Worker {
             self.pressure_meter.note_input();
             self.ctx.router.defer(Input::Envelope(envelope));
         }
-        self.take_local_inputs(quick_load);
+        self.take_local_inputs();
         let ctx = &mut self.ctx;
         ctx.router.counters.turns += 1;
 
@@ -391,7 +391,7 @@ impl Worker {
             if !ctx.router.has_local() || pass == MAX_PASSES {
                 return;
             }
-            self.take_local_inputs(quick_load);
+            self.take_local_inputs();
         }
     }
 
@@ -422,7 +422,7 @@ impl Worker {
                 ctx.coordinator_host.locate(ticket, &key, follows, &mut ctx.router);
             }
             Input::Admin(ticket, request) => ctx.agent().admin(ticket, request, now),
-            Input::Envelope(envelope) => self.deliver(envelope, &mut |_, _| None),
+            Input::Envelope(envelope) => self.deliver(envelope),
             Input::Unreachable(peer) => ctx.router.report_link(peer, WorkerReport::Silent),
             Input::Stalled(peer) => ctx.router.report_link(peer, WorkerReport::Stalled),
             Input::PeerExited(peer) => {
@@ -472,7 +472,7 @@ impl Worker {
 
     /// Gives a message to its receiver. Anything may arrive from the network, so only the
     /// combinations of sender, receiver and protocol that are named here get through.
-    fn deliver(&mut self, envelope: Envelope, quick_load: &mut QuickLoad) {
+    fn deliver(&mut self, envelope: Envelope) {
         let ctx = &mut self.ctx;
         // Drop what a lost node or another history sends, and forward what is only passing through.
         if self.fence.rejects(&envelope, &mut ctx.router) {
@@ -525,7 +525,7 @@ impl Worker {
                 self.status_reporter.note_change();
                 ctx.metrics_sampler.note_request();
                 match self.replica_set.touch(shard) {
-                    Some(replica) => replica.serve(from, message, ctx, quick_load),
+                    Some(replica) => replica.serve(from, message, ctx),
                     None => replica::redirect(shard, None, from, message, &mut ctx.router),
                 }
             }

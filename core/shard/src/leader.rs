@@ -94,8 +94,6 @@ pub struct Leader {
     pub(crate) receipt_allowance: ReceiptAllowance,
     /// Set during [`Leader::refuse_as_busy`].
     pub(crate) is_shedding: bool,
-    /// Set during [`Leader::receive_with`], if the engine has no receipt for the message's ID.
-    pub(crate) engine_lacks_receipt: bool,
     pub(crate) counters: Counters,
     next_sweep: Instant,
     /// When the open batch is to be taken even if nobody is waiting for it.
@@ -164,7 +162,6 @@ impl Leader {
             disk_is_full: false,
             receipt_allowance: Default::default(),
             is_shedding: false,
-            engine_lacks_receipt: false,
             counters: Counters::default(),
             next_sweep: now,
             batch_due: None,

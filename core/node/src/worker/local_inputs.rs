@@ -4,19 +4,17 @@ use tallyport_model::{Endpoint, Envelope, Message};
 use tallyport_shard::Prefetch;
 
 use super::Worker;
-use crate::{Input, QuickLoad, replica::Replica};
+use crate::{Input, replica::Replica};
 
 const GROUP_INPUTS: usize = 32;
 
 impl Worker {
     /// Takes all that is queued within this worker, in order.
-    pub(super) fn take_local_inputs(&mut self, quick_load: &mut QuickLoad) {
+    pub(super) fn take_local_inputs(&mut self) {
         while self.ctx.router.has_local() {
             for _ in 0..self.prefetch_group() {
-                match self.ctx.router.next_local().expect("it was counted") {
-                    Input::Envelope(envelope) => self.deliver(envelope, quick_load),
-                    input => self.dispatch(input),
-                }
+                let input = self.ctx.router.next_local().expect("it was counted");
+                self.dispatch(input);
             }
         }
     }

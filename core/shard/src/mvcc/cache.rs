@@ -319,14 +319,6 @@ impl Cache {
         Ok(self.blocked_requests.remove(&(id, part)).expect("every load has a blocked request"))
     }
 
-    /// Takes the engine's word that it has no head for the key, unless memory knows better.
-    pub fn learn_absence(&mut self, id: KeyId) {
-        let version = self.latest_deletion;
-        if !self[id].has(&Part::Head) && self[id].loads == 0 {
-            self.change(id, |key| key.set_head(version, Value::Missing, KeyMeta::default()));
-        }
-    }
-
     /// Takes a stored field that a step has deduced, as if it had been loaded.
     pub fn learn(&mut self, id: KeyId, field: FieldKey, value: Blob) {
         self.change(id, |key| key.load_field(field, Some(value)));

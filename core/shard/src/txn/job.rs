@@ -6,7 +6,7 @@
 //!
 //! | module | subject |
 //! |---|---|
-//! | [`begin`], [`new_ids`] | making a job from a message |
+//! | [`begin`] | making a job from a message |
 //! | [`advance`] | all that it must pass before it runs, in order |
 //! | [`locking`], [`table`], [`wound_wait`] | its locks, its place among the parked, and waking it |
 //! | [`outcome`] | what it logs and answers, when it runs or is refused |
@@ -17,7 +17,6 @@ mod advance;
 mod begin;
 mod expire;
 mod locking;
-mod new_ids;
 mod outcome;
 mod scripts;
 pub mod table;

@@ -142,11 +142,7 @@ impl Leader {
         } else if keyspace_ops(&steps).next().is_some() {
             self.gate.close(owner, Some(std::mem::take(&mut steps)));
         }
-        let plan = Plan::new(steps, id, &mut self.cache);
-        if let Some(receipt) = plan.receipt.filter(|_| self.engine_lacks_receipt) {
-            self.cache.learn_absence(receipt);
-        }
-        plan
+        Plan::new(steps, id, &mut self.cache)
     }
 
     /// Commits that are waiting for room come before new work.
