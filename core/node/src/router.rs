@@ -32,7 +32,7 @@ pub(crate) struct Router {
     index: u16,
     workers: u16,
     echo_local: bool,
-    /// What this worker has sent to itself, and a turn's messages for its shards. Each pass of a turn empties it, so it needs no cap.
+    /// What this worker has sent to itself. Each pass of a turn empties it, so it needs no cap.
     local: VecDeque<Input>,
     effects: Vec<Effect>,
     event_limiter: EventLimiter,
@@ -188,11 +188,6 @@ impl Router {
 
     pub fn has_local(&self) -> bool {
         !self.local.is_empty()
-    }
-
-    /// Queues an envelope that has arrived, as if this worker had sent it to itself.
-    pub fn defer(&mut self, input: Input) {
-        self.local.push_back(input);
     }
 
     pub fn local(&self) -> impl Iterator<Item = &Input> {

@@ -3,7 +3,7 @@
 //! A turn is the unit of batching. All the inputs that have arrived are taken first, and each Raft
 //! group then proposes one entry for everything that its leader did.
 
-mod local_inputs;
+mod prefetch;
 
 use std::{time::Duration, vec::Drain};
 
@@ -125,16 +125,8 @@ impl Worker {
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.ctx.router.clock.advance(now);
         self.pressure_meter.note_input();
-        match input {
-            Input::Envelope(Envelope { message: Message::Shard(_), .. })
-                if self.backlog.admit() =>
-            {
-                self.ctx.router.defer(input)
-            }
-            Input::Envelope(envelope @ Envelope { message: Message::Shard(_), .. }) => {
-                self.backlog.push(envelope, &mut self.ctx.router.counters)
-            }
-            _ => self.dispatch(input),
+        if let Some(input) = self.backlog.admit(input, &mut self.ctx.router.counters) {
+            self.dispatch(input);
         }
     }
 
@@ -182,9 +174,8 @@ impl Worker {
         self.ctx.router.clock.advance(now);
         while let Some(envelope) = self.backlog.next_for_this_turn() {
             self.pressure_meter.note_input();
-            self.ctx.router.defer(Input::Envelope(envelope));
+            self.deliver(envelope);
         }
-        self.take_local_inputs();
         let ctx = &mut self.ctx;
         ctx.router.counters.turns += 1;
 

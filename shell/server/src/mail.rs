@@ -49,6 +49,12 @@ pub enum Mail {
     Exit,
 }
 
+impl Mail {
+    pub fn input(&self) -> Option<&Input> {
+        if let Mail::Input(input) = self { Some(input) } else { None }
+    }
+}
+
 /// A request that one worker has let in and passes to another.
 pub struct Forwarded {
     pub ticket: Ticket,

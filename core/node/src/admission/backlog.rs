@@ -6,9 +6,9 @@
 
 use std::collections::VecDeque;
 
-use tallyport_model::{Envelope, codec};
+use tallyport_model::{Envelope, Message, codec};
 
-use crate::Counters;
+use crate::{Counters, Input};
 
 /// About 30 ms of work.
 const MESSAGES_IN_A_TURN: usize = 4096;
@@ -25,22 +25,25 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// Counts a message in this turn, if there is room for it and none is waiting.
+    /// Gives the input back if it is to be handled at once.
     #[inline]
-    pub fn admit(&mut self) -> bool {
-        let has_room = self.waiting.is_empty() && self.taken < MESSAGES_IN_A_TURN;
-        self.taken += usize::from(has_room);
-        has_room
-    }
-
-    /// Keeps a message that was not admitted for a later turn, or drops it.
-    pub fn push(&mut self, envelope: Envelope, counters: &mut Counters) {
-        let size = size_of::<Envelope>() + codec::encoded_size(&envelope);
-        if self.bytes + size <= MAX_BYTES {
-            self.bytes += size;
-            self.waiting.push_back((envelope, size));
-        } else {
-            counters.dropped += 1;
+    pub fn admit(&mut self, input: Input, counters: &mut Counters) -> Option<Input> {
+        match input {
+            Input::Envelope(envelope @ Envelope { message: Message::Shard(_), .. }) => {
+                if self.waiting.is_empty() && self.taken < MESSAGES_IN_A_TURN {
+                    self.taken += 1;
+                    return Some(Input::Envelope(envelope));
+                }
+                let size = size_of::<Envelope>() + codec::encoded_size(&envelope);
+                if self.bytes + size <= MAX_BYTES {
+                    self.bytes += size;
+                    self.waiting.push_back((envelope, size));
+                } else {
+                    counters.dropped += 1;
+                }
+                None
+            }
+            other => Some(other),
         }
     }
 

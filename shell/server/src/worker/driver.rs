@@ -56,6 +56,8 @@ pub struct Driver {
     dispatcher: Dispatcher,
     scratch: Vec<u8>,
     mail: Vec<Mail>,
+    /// A few messages from peers, between being decoded and being handled.
+    arrived: Vec<Input>,
     pacer: Pacer,
     intake: IntakeBudget,
     closing_clients: bool,
@@ -115,6 +117,7 @@ impl Driver {
             receiver,
             scratch: vec![0; READ_BUFFER_BYTES],
             mail: Vec::new(),
+            arrived: Vec::new(),
             intake: IntakeBudget::default(),
             closing_clients: false,
             exiting: false,
@@ -263,15 +266,25 @@ impl Driver {
 
     fn read_peers(&mut self, now: Instant) {
         let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
+        let mut handle = |arrived: &mut Vec<Input>| {
+            self.worker.notice_standstill(node.now());
+            let mut inputs = arrived.drain(..);
+            while let count @ 1.. = self.worker.prefetch(inputs.as_slice().iter().map(Some)) {
+                inputs.by_ref().take(count).for_each(|input| self.worker.handle(now, input));
+            }
+        };
         peers.read(&mut self.scratch, now, |envelope| {
             let owner = envelope.to.endpoint.worker(node.config.threads);
             if owner == *index {
-                self.worker.notice_standstill(node.now());
-                self.worker.handle(now, Input::Envelope(envelope));
+                self.arrived.push(Input::Envelope(envelope));
+                if self.arrived.len() == Worker::PREFETCH_INPUTS {
+                    handle(&mut self.arrived);
+                }
             } else {
                 for_siblings[usize::from(owner)].push(Mail::Input(Input::Envelope(envelope)));
             }
         });
+        handle(&mut self.arrived);
     }
 
     /// Sends the other workers their mail, and handles this one's. Says whether there was any.
@@ -286,7 +299,13 @@ impl Driver {
     fn handle_mail(&mut self, now: Instant) {
         self.pacer.count(self.mail.len());
         self.worker.notice_standstill(self.dispatcher.node.now());
-        for mail in self.mail.drain(..) {
+        let (mut rest, mut fetched) = (self.mail.drain(..), 0);
+        while rest.len() > 0 {
+            if fetched == 0 {
+                fetched = self.worker.prefetch(rest.as_slice().iter().map(Mail::input));
+            }
+            fetched -= 1;
+            let mail = rest.next().expect("some is left");
             match mail {
                 Mail::Input(input) => {
                     if let Input::Disk(event) = &input {

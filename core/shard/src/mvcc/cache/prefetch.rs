@@ -37,7 +37,9 @@ impl<'a> Prefetch<'a> {
     /// Adds the first keys of a message that this leader is about to receive.
     pub fn add_message(&mut self, leader: &'a Leader, message: &ToShard) {
         let steps: &[Step] = match message {
-            ToShard::Prepare { steps, .. } | ToShard::Read { steps, .. } => steps,
+            ToShard::Prepare { steps, .. }
+            | ToShard::Read { steps, .. }
+            | ToShard::ReadBatch { steps, .. } => steps,
             ToShard::Decide(decide) => &decide.steps,
             _ => return,
         };
