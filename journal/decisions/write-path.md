@@ -1,7 +1,7 @@
 # The cost of a write
 
-**Conclusion.** A worker mostly waits for memory, and no one place holds much of that. Overlapping the loads of many keys, keeping recent attempts together, and a row of smaller changes each took 0.3 to 3% off a worker's time.
-Together that is about 5 to 10%, and **the aim of halving a trade's cost was missed.** The commit protocol and all stored bytes are unchanged.
+**Conclusion.** A worker mostly waits for memory, and no one place holds much of that. Overlapping the loads of many keys, keeping recent attempts together, and a row of smaller changes each took at most 3% off a worker's time.
+Together that is about 5%, by noisy profiles, and **the aim of halving a trade's cost was missed.** The commit protocol and all stored bytes are unchanged.
 
 ## The problem
 
@@ -20,14 +20,26 @@ The machine has no counters of instructions, and the one try at running a node u
 |---|--:|
 | [Fetching the keys of up to 32 messages together](../../core/shard/src/mvcc/cache/prefetch.rs), less what that costs | 1.5 to 2.7% |
 | [A table of attempts for each 67 ms](../../core/shard/src/txn/records/by_start.rs), where one held three seconds of them | up to 1%, and nothing in one run of three |
-| [Asking for the receipt before the job is made](../../core/shard/src/txn/job/new_ids.rs), so that it is not parked | 0.3 to 0.5% in the loader, and some in shared tables |
 | Building rows' names in place, and checking a key's slot once for all of its steps | 0.2 to 0.3% |
 | Short blobs as three aligned words | 0.2 to 0.3% in `memcmp`, and otherwise within the noise |
 | Timestamps and node IDs encoded as whole words; reusing a batch's list of effects; noting a decision in place; decoding changes by hand | each within the noise |
 
-With all of these, the rate was 1.17, 0.97 and 1.12 times that without them. The workers' scaled time outside the kernel was 0.90, 1.02 and 0.99.
+At `b2a4efc7` the rate was 1.17, 0.97 and 1.12 times that before any change. The workers' scaled time outside the kernel was 0.90, 1.02 and 0.99.
+That commit also has the two withdrawn changes of the next section. **The build without them was not timed.**
 
-Messages for shards now wait until the turn starts, so that they can be fetched in groups and can ask the engine. To the protocol that is only a slower network.
+Reading the head of an envelope one byte at a time made it dearer than the varints had been. Reading it by words took back about 0.4%.
+
+## Withdrawn
+
+**Holding messages for shards until the turn began** (`ba1e1b7c`) let the core fetch their keys by itself. It also let a leader **ask the engine for a receipt before it made the job** (`3be92ca7`), so that the job was not parked, which saved about 0.4%.
+But the simulator's `a_flood_for_a_hot_key_stretches_no_timeout` then failed. With both changes it failed on four seeds of four, and with both switched off on one of four, which is not the test's own.
+The measure of [lateness](lateness.md) peaked at 12 ms where it had mostly peaked at 8, and it stretches timeouts above 10.
+
+I guessed that probes were being taken out of order, and `cb5cbc2e` showed that guess to be wrong. Which of the two changes is to blame was not found. The driver looks ahead in its own queues instead, and the core sees its inputs in the same order as before.
+
+**Editing a packed hash in place** (`5ef03d9a`) left the time in that code as it was, at 4.8 against 4.6 µs and 5.5 against 5.8, and took 0.3% off the allocator's. That was not worth the spare room in every hash.
+
+**Folding a checkpoint's changes as they are decoded** (`04443a94`) took the stage's own code from 2.2 to 2.6 µs in one run, and from 5.5 to 5.2 in another.
 
 ## What gave nothing
 
