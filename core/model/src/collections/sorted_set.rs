@@ -1,4 +1,4 @@
-//! Sorted sets: a row for each member's score, and a [tree] that keeps the members in order.
+//! Sorted sets: a row for each member's score, and a tree that keeps the members in order.
 
 mod node;
 mod reads;
