@@ -43,3 +43,32 @@ So one build had a switch for each change, and the settings took turns, a second
 
 - A batch all of whose members wait gets no reply, and its wave stayed for two seconds. The sweep over those showed in a profile, at 0.4%.
 - A wave whose reply had been handed to tasks was dropped before its late ack came, so those reads waited for a round. Running every story about reads a second time, with batches, found that.
+
+## Planted bugs
+
+Each of the eleven rules of the batches that `scripts/mutants.d/reads.toml` takes out fails a story. The simulator notices fewer.
+
+| rule taken out | seeds of 60 that fail |
+|---|--:|
+| a batch meets intents | 43 |
+| it answers for no key that may soon expire | 7 |
+| nor for one with a later commit | 3 |
+| nor for a write that is not yet logged | 2 |
+| it waits for its round | 2 |
+| it waits for its ack | 2 |
+| it waits for the read-timestamp bound | 1 |
+| it raises the clock | 0 |
+| a `Prepared` that it passes reports a later clock | 0 |
+| a worker notices that the table of acks has changed | 0 |
+
+## What is left
+
+**Only the ceiling was timed,** in that one run, with `ASYNC` clients and one worker on each node. The rate within budget was not. The table of acks should matter more where a node has several workers, and its gain here is within the noise.
+
+The workers' profile is flat again, and mostly waits for memory. The kernel has 16% of it, copying 8%, finding keys 5% and the allocator 3%. The batches' own code has 2%, and the tables that are keyed by ticket about as much.
+
+These were not built.
+
+- **One message and one round for all of a worker's shards.** A worker leads about two shards, so by arithmetic that saves 1 or 2% of a trade, and it would tie their waits together. It matters more once shards have split.
+- **Writing RESP straight from a batch's reply.** A read still allocates its steps and its outputs, and a long value is copied once more than it need be.
+- **Spreading connections by their load.** A new connection goes to the worker that has fewest, and stays there.

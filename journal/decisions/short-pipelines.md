@@ -33,7 +33,7 @@ Judging by a batch's latency would have needed no new effect, but cannot tell a 
 `redis-benchmark` times a pipeline to its first reply, so the p99s on the left leave out nearly all of the wait.
 A third pair, of builds without link-time optimisation, gave 13, 24, 21, 25, 26 and 31 before, and 53, 125, 77, 276, 31 and 28 after.
 
-The last two rows lose by trying again. A connection whose narrowest batch had waited tried another after fifty batches, and each try held four hot keys for three rounds. That pause now doubles with each try that fails.
+The last two rows lose by trying again. A connection whose narrowest batch had waited tried another after fifty batches, and each try held four hot keys for three rounds. That pause now doubles with each try that fails, which has not been timed.
 
 ## The cost
 
