@@ -20,6 +20,8 @@ const BYTES_ALLOCATED_PER_UNIT: usize = 16;
 const BYTES_HELD_PER_UNIT: usize = 16 << 10;
 /// A run may take so long for each unit that it was given. That is about three times the usual.
 const TIME_PER_UNIT: Duration = Duration::from_nanos(14);
+/// Half of the delay that a script may cause, since a request can meet one on each of two nodes.
+const MAX_TIME: Duration = Duration::from_millis(5);
 /// The clock is read once in so much work, so a small script reads it once or never.
 const WORK_PER_READING: u64 = 1024;
 
@@ -77,7 +79,7 @@ pub fn start(work: u64, memory: usize) {
         work_left: work,
         first_memory: memory,
         last_memory: memory,
-        time_allowed: TIME_PER_UNIT * work as u32,
+        time_allowed: MAX_TIME.min(TIME_PER_UNIT * work as u32),
         next_reading: work.saturating_sub(WORK_PER_READING),
         ..Meter::default()
     });

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use crate::Instant;
+use crate::{Instant, step::MAX_SCRIPT_WORK};
 
 /// A few times what a unit of work takes, so that long runs leave most of a worker to everything else.
 const PAUSE_PER_UNIT: Duration = Duration::from_nanos(30);
@@ -26,6 +26,12 @@ impl ScriptPace {
 
     /// A long run that began now has done so much work.
     pub fn note_run(&self, work: u64, now: Instant) {
-        self.0.store((now + PAUSE_PER_UNIT * work as u32).0, Relaxed);
+        self.0.store((now + ScriptPace::pause(work)).0, Relaxed);
+    }
+
+    /// The longest runs are spaced four times as widely, so that a request which passes through
+    /// several workers seldom meets two.
+    pub fn pause(work: u64) -> Duration {
+        PAUSE_PER_UNIT * (work * (4 * work / MAX_SCRIPT_WORK).max(1)) as u32
     }
 }

@@ -1,6 +1,6 @@
 //! The sessions that wait for their worker to have time for a long run of a script.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     Instant, ScriptPace, Timestamp,
@@ -9,8 +9,8 @@ use tallyport_model::{
 
 use crate::{Effect, router::Router};
 
-/// The last of so many of the longest runs begins within a second. Further ones are refused.
-const MAX_WAITING: usize = 64;
+/// A run that would wait for longer is refused.
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub struct ScriptTime {
     pace: ScriptPace,
@@ -34,9 +34,10 @@ impl ScriptTime {
     }
 
     pub fn submit(&mut self, ticket: Ticket, work: u64, router: &mut Router) {
+        let pauses = self.waiting.iter().map(|&(_, work)| ScriptPace::pause(work));
         if work == 0 {
             grant(ticket, router);
-        } else if self.waiting.len() == MAX_WAITING {
+        } else if pauses.sum::<Duration>() > MAX_WAIT {
             router.emit(Effect::Answer(ticket, Answer::Overloaded));
         } else {
             self.waiting.push_back((ticket, work));
