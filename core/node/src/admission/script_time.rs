@@ -16,11 +16,13 @@ pub struct ScriptTime {
     pace: ScriptPace,
     /// Each with the work that it has asked for.
     waiting: VecDeque<(Ticket, u64)>,
+    /// After a session's run, the worker's shards have the first claim until this, so neither side starves.
+    yields_until: Instant,
 }
 
 impl ScriptTime {
     pub fn new(pace: ScriptPace) -> ScriptTime {
-        ScriptTime { pace, waiting: VecDeque::new() }
+        ScriptTime { pace, waiting: VecDeque::new(), yields_until: Instant(0) }
     }
 
     /// The work that a request wants time for, if that is all that it wants.
@@ -45,13 +47,15 @@ impl ScriptTime {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        (!self.waiting.is_empty()).then(|| self.pace.free_at())
+        (!self.waiting.is_empty()).then(|| self.pace.free_at().max(self.yields_until))
     }
 
     pub fn tick(&mut self, router: &mut Router) {
         let now = router.now();
-        if let Some((ticket, work)) = self.waiting.pop_front_if(|_| self.pace.free_at() <= now) {
+        let is_due = self.deadline().is_some_and(|deadline| deadline <= now);
+        if let Some((ticket, work)) = self.waiting.pop_front_if(|_| is_due) {
             self.pace.note_run(work, now);
+            self.yields_until = self.pace.free_at() + ScriptPace::pause(work) / 2;
             grant(ticket, router);
         }
     }
