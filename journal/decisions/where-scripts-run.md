@@ -25,3 +25,6 @@ The simulator found both of these.
 
 - In a `TXN`, a guard after a script failed on another shard before the script had run. The script would have written that key without declaring it. A failure after a script that a leader is to run now sends the whole block to its session.
 - A retry's places counted towards the limit on a write's keys, so a block that fitted at first was refused as too large.
+
+`tools/defects/endless_scripts.py` showed two more, with three nodes on two cores. Runs of 7 ms in every 15 put the p99 of reads at 15 to 18 ms, and a worker's sessions took every long run from its shards.
+The longest runs now take 5 ms in 60, and the two sides alternate. The p99 is 6.7 to 7.5 ms. The slowest read took 23 to 39 ms, on a machine where it took 14 to 21 with no scripts.
