@@ -18,6 +18,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
+| [write-path](decisions/write-path.md) | Where a write spends its time, what each change to that gained, and what gave nothing. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |
 | [follower-acks](decisions/follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
@@ -96,6 +97,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [closing-when-cut-off](decisions/closing-when-cut-off.md) | Why no node answers `MOVED`, how one that is cut off sends its clients away, and why most do not come back by themselves. |
 | [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
 | [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |
+| [short-pipelines](decisions/short-pipelines.md) | Short pipelines of writes span shards, in batches that narrow when they meet. And larger pages for `SCAN`. |
 | [pipelines](decisions/pipelines.md) | Many callers on one connection: overlapping commands with IDs, and committing plain writes in groups. |
 
 | clusters | |
@@ -103,6 +105,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [lost-majority](decisions/lost-majority.md) | Rebuilding shards from one survivor, naming the transactions that this breaks, and keeping the lost nodes out. |
 | [fencing](decisions/fencing.md) | Why `trust-disk` fences the absent nodes first, and why two histories have names and never merge. |
 | [five replicas](decisions/five-replicas.md) | Settings in a map whose format is fixed, what five replicas cost, and zones. |
+| [cells](decisions/cells.md) | Sharing a dead node's work among six peers, what that costs, and quicker repair. |
+| [balance by load](decisions/load-balance.md) | Spreading hot shards over the whole cluster, and making that settle. |
 | [placement](decisions/placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [messages-and-packets](decisions/messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [fleet](decisions/fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |

@@ -190,6 +190,10 @@ impl Router {
         !self.local.is_empty()
     }
 
+    pub fn local(&self) -> impl Iterator<Item = &Input> {
+        self.local.iter()
+    }
+
     pub fn next_local(&mut self) -> Option<Input> {
         self.local.pop_front()
     }
