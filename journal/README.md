@@ -15,6 +15,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
+| [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |
 | [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
@@ -35,6 +36,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [overload-detection](decisions/overload-detection.md) | Where the time of failing overload seeds went, a quicker test of overload, and a delay target that suits real machines. |
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
 | [lateness](decisions/lateness.md) | Seeing a full network, stretching timeouts by it, and a pacer that was not safe enough. |
+| [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
 | [lock-table](decisions/lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |
 | [counter-delegation](decisions/counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |
 | [numbered-bundles](decisions/numbered-bundles.md) | Why delegated counters slowed as the cluster grew, and how their turns were shortened. |

@@ -257,3 +257,12 @@ def test_a_loaded_script_is_known_to_every_node_until_it_is_flushed(own_cluster,
         for client in node(cluster, 1), node(cluster, 2), restored.redis:
             assert [client.evalsha(sha, 0) for sha in (loaded, sent.sha)] == ["loaded", "sent"]
             assert client.script_exists(gone, loaded, "nonsense") == [False, True, False]
+
+
+def test_a_block_reports_the_first_script_that_fails_and_none_that_fails_through_it(cluster):
+    first = "redis.call('SET', KEYS[2], 1) error('first')"
+    second = "if not redis.call('GET', KEYS[1]) then error('second') end"
+    for number in range(40):
+        keys = f"stops:{number}", f"follows:{number}"
+        with pytest.raises(ExecAbortError, match=r"command 1: .*first"):
+            block(cluster.redis, ("EVAL", first, 2, *keys), ("EVAL", second, 1, keys[1]))
