@@ -260,7 +260,7 @@ def test_a_loaded_script_is_known_to_every_node_until_it_is_flushed(own_cluster,
 
 
 def test_a_block_reports_the_first_script_that_fails_and_none_that_fails_through_it(cluster):
-    first = "redis.call('SET', KEYS[2], 1) error('first')"
+    first = "redis.call('SET', KEYS[2], 1) error('first' .. string.rep('!', 500))"
     second = "if not redis.call('GET', KEYS[1]) then error('second') end"
     for number in range(40):
         keys = f"stops:{number}", f"follows:{number}"
