@@ -20,3 +20,4 @@
 | [unknown-in-bulk-load](unknown-in-bulk-load.md) | On saturated disks a leader logged more than it could commit in time, so writes got `UNKNOWN` although nothing had failed. |
 | [unknown-on-shared-disks](unknown-on-shared-disks.md) | This bug is open again: where several shards share a saturated disk, a few large writes can still get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
 | [wound-thrashing](wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
+| [two-surges-near-limits](two-surges-near-limits.md) | Open: two overload seeds miss their limits narrowly, one because capacity rose and refusals cost the same. |

@@ -82,9 +82,9 @@ const PROMPT: Duration = millis(100);
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Figures {
     /// Requests a second.
-    capacity: Option<f64>,
+    pub capacity: Option<f64>,
     /// The goodput of a surge's worst window, as a share of the best rate.
-    goodput: Option<f64>,
+    pub goodput: Option<f64>,
     /// The goodput of its second half, as a share of that of its first.
     second_half: Option<f64>,
     /// The commits a second from the start of a surge until the time to recover from it was up.
@@ -92,12 +92,12 @@ pub struct Figures {
     /// The share of bystanders who were served in a tolerable time during it.
     bystanders: Option<f64>,
     /// Of the requests that were served during a surge or a steady load.
-    median: Option<Duration>,
+    pub median: Option<Duration>,
     p99: Option<Duration>,
     /// The share of requests that were served promptly just before the trouble. It is not judged.
     prompt_before: Option<f64>,
     /// The share of requests that were served promptly once the time to recover was up.
-    prompt: Option<f64>,
+    pub prompt: Option<f64>,
     /// How many clients were waiting as the time to recover began, and once it was up.
     pub backlog: Option<(usize, usize)>,
 }

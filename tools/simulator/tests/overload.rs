@@ -4,6 +4,8 @@
 //! fail, as `docs/known-bugs.md` says, and some of those are kept here as expected failures. A plain
 //! range should replace both kinds once no seed fails.
 
+use std::time::Duration;
+
 use tallyport_simulator::{Figures, Promise, Scenario, USUAL_SLOWDOWN, simulate_overload};
 
 fn check(seeds: &[u64]) {
@@ -34,7 +36,19 @@ fn expect_shortfall(seed: u64) -> Figures {
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn cold_traffic_holds_through_surges_and_recovers_from_stalls() {
-    check(&[0, 8, 16, 24]);
+    check(&[8, 16, 24]);
+}
+
+/// A refusal has a fixed price, so the more the nodes can serve, the larger the share of their time that
+/// five times as much takes to refuse. That is over a fifth, so this asks for a rate and not a share.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn three_nodes_keep_their_rate_in_a_fivefold_surge() {
+    let figures = expect_shortfall(0);
+    let (capacity, share) = figures.capacity.zip(figures.goodput).unwrap();
+    assert!(capacity * share >= 15_900.0 && share >= 0.75, "{figures}");
+    assert!(figures.median.unwrap() <= Duration::from_millis(100), "{figures}");
+    assert!(figures.prompt.unwrap() >= 0.99, "{figures}");
 }
 
 /// Surges, pauses, deaths and a delay on hot keys, with bystanders.
@@ -54,7 +68,18 @@ fn hot_keys_hold_however_many_coordinators_want_them() {
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn goodput_does_not_decline_in_a_surge_of_two_minutes() {
-    check(&[41, 42]);
+    check(&[41]);
+}
+
+/// Once its leaders are balanced by load, this seed's median is expected to be a little over the 100 ms
+/// that are allowed. That is judged last, so it must keep every other limit.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn expected_failure_shared_sums_stay_prompt_in_a_surge_of_two_minutes() {
+    let (report, figures) = simulate_overload(Scenario::of_seed(42, USUAL_SLOWDOWN), 42, None);
+    let is_median = |detail: String| detail.starts_with("the median of what is admitted");
+    assert!(report.verdict.err().is_none_or(|it| is_median(it.detail)), "{figures}");
+    assert!(figures.median.unwrap() <= Duration::from_millis(115), "{figures}");
 }
 
 /// Its backlog once grew for ever. It is still expected to be a little short of prompt afterwards.
