@@ -72,7 +72,12 @@ fn four_peers_share_the_leaders_of_a_node_that_dies() {
     let mut cluster = Cluster::start_with(6, "--zones 3");
     cluster.await_status("even leaders", |it| is_at_rest(it) && each(it, "leaders") == [4; 6]);
     cluster.kill(&[3]);
-    cluster.await_status("one more each", |status| each(status, "leaders") == [4, 5, 5, 5, 5]);
+    // A named successor can lose its election. The planner then evens them out, perhaps through node 0.
+    cluster.await_status("at most one more each", |status| {
+        let mut leaders = each(status, "leaders");
+        leaders.sort_unstable();
+        leaders == [4, 5, 5, 5, 5]
+    });
 }
 
 #[test]
