@@ -10,7 +10,7 @@ use super::Agent;
 use crate::{heartbeater::AWAITING_PLANNER, layout::Shape, status};
 
 impl Agent {
-    /// Takes an operator's request. Its ticket gets exactly one [`Effect::Answer`].
+    /// Takes an operator's request. Its ticket gets exactly one [answer](crate::Effect::Answer).
     pub fn admin(&mut self, ticket: Ticket, request: AdminRequest, now: Instant) {
         if let Some(reason) = self.reason_to_wait() {
             let answer = match request {
