@@ -31,7 +31,7 @@ pub use messages::{
     control,
     envelope::{Address, Endpoint, Envelope, Message},
     health, leader_transfer, link, placement, protocol, quorum_recovery, read_batch, replication,
-    transport,
+    room, transport,
 };
 pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
 pub use txn::{key_scan, request, step};

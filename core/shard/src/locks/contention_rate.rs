@@ -33,14 +33,24 @@ pub struct ContentionRate {
 impl ContentionRate {
     /// Counts one request. Returns its number in this window, and the rate a second.
     pub fn count(&mut self, now: Instant) -> (u16, u32) {
-        let window = (now.0 / WINDOW.as_nanos() as u64) as u32;
+        let window = window_at(now);
         // A job that waited for a load is counted late, and belongs to the current window.
         if window > self.window {
             self.begin_window(window);
         }
         self.requests = self.requests.saturating_add(1);
-        let per_window = u32::from(self.requests.max(self.requests_before));
-        (self.requests, per_window * WINDOWS_A_SECOND)
+        (self.requests, self.rate(now))
+    }
+
+    /// The rate a second, without counting a request.
+    #[inline]
+    pub fn rate(&self, now: Instant) -> u32 {
+        let per_window = match window_at(now).saturating_sub(self.window) {
+            0 => self.requests.max(self.requests_before),
+            1 => self.requests,
+            _ => 0,
+        };
+        u32::from(per_window) * WINDOWS_A_SECOND
     }
 
     /// The logarithm of the key's rate. It changes only when the rate has clearly left its range,
@@ -68,6 +78,10 @@ impl ContentionRate {
     }
 }
 
+fn window_at(now: Instant) -> u32 {
+    (now.0 / WINDOW.as_nanos() as u64) as u32
+}
+
 /// The shard's place in the order of locks, which is the rank of its hottest key.
 ///
 /// Keys cannot each have their own place, because an attempt locks all of its keys in a shard at once.
@@ -78,12 +92,14 @@ pub struct ShardRank {
     /// The highest rank of any key that was wanted in this period, and in the one before.
     highest: LockRank,
     highest_before: LockRank,
+    changed_at: Instant,
 }
 
 impl ShardRank {
     /// Notes that a key of this rank is wanted, and returns the shard's rank.
     #[inline]
     pub fn update(&mut self, key_rank: LockRank, now: Instant) -> LockRank {
+        let before = self.highest.max(self.highest_before);
         let period = now.0 / RANK_PERIOD.as_nanos() as u64;
         if period > self.period {
             let highest = std::mem::take(&mut self.highest);
@@ -91,7 +107,16 @@ impl ShardRank {
             self.period = period;
         }
         self.highest = self.highest.max(key_rank);
-        self.highest.max(self.highest_before)
+        let rank = self.highest.max(self.highest_before);
+        if rank != before {
+            self.changed_at = self.changed_at.max(now);
+        }
+        rank
+    }
+
+    /// The shard's rank, if that has changed at this time or since.
+    pub fn changed_since(&self, time: Instant) -> Option<LockRank> {
+        (self.changed_at >= time).then(|| self.highest.max(self.highest_before))
     }
 }
 
