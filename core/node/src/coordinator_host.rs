@@ -10,13 +10,19 @@ use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot, SlotMap,
     placement::ShardMap,
     protocol::{RequestId, ToCoordinator, ToShard},
-    request::{Request, Ticket},
+    request::{Answer, Request, Ticket},
     wall_time,
 };
 
 use crate::{
-    Config, Effect, Location, admission::script_time::ScriptTime, leader_acks::LocalAcks,
-    lifetime_check::LifetimeCheck, router::Router,
+    Config, Effect, Location,
+    admission::{
+        congestion::{CongestionControl, Verdict},
+        script_time::ScriptTime,
+    },
+    leader_acks::LocalAcks,
+    lifetime_check::LifetimeCheck,
+    router::Router,
 };
 
 /// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
@@ -25,6 +31,7 @@ const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
 pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
     pub lifetime_check: LifetimeCheck,
+    pub congestion: CongestionControl,
     script_time: ScriptTime,
     pub local_acks: LocalAcks,
     /// The requests for those, between being made and being answered.
@@ -75,6 +82,7 @@ impl CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone())
                 .with_read_batches(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
+            congestion: CongestionControl::default(),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
             local_acks: LocalAcks::default(),
             ack_requests: Vec::new(),
@@ -125,14 +133,51 @@ impl CoordinatorHost {
             _ => self.lifetime_check.hold(ticket, request, &router.clock),
         };
         if let Some(request) = ready {
-            self.coordinator.submit(ticket, request, &mut router.clock);
+            self.admit(ticket, request, router);
         }
     }
 
     pub fn receive_time(&mut self, message: wall_time::Message, router: &mut Router) {
         for (ticket, request) in self.lifetime_check.receive(message, router) {
-            self.coordinator.submit(ticket, request, &mut router.clock);
+            self.admit(ticket, request, router);
         }
+    }
+
+    fn admit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        if let Some(request) = self.congestion.admit(ticket, request, router.now()) {
+            self.start(ticket, request, router);
+        }
+    }
+
+    fn start(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        let running = self.coordinator.running();
+        self.coordinator.submit(ticket, request, &mut router.clock);
+        if self.coordinator.running() > running {
+            self.congestion.note_start(ticket, router.now());
+        }
+    }
+
+    /// Whether the congestion window has no room for a further request, which then counts as refused.
+    pub fn refuses_for_congestion(&mut self, is_resent: bool) -> bool {
+        let is_refused = self.congestion.refuses(is_resent);
+        if is_refused {
+            self.coordinator.count_refusal();
+        }
+        is_refused
+    }
+
+    /// Stops the requests that were let in under rights which may be gone.
+    pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
+        self.lifetime_check.revoke(&is_revoked, router);
+        for ticket in self.congestion.withdraw(&is_revoked) {
+            self.refuse(ticket, router);
+        }
+        self.coordinator.revoke(is_revoked);
+    }
+
+    fn refuse(&mut self, ticket: Ticket, router: &mut Router) {
+        self.coordinator.count_refusal();
+        router.emit(Effect::Answer(ticket, Answer::Overloaded));
     }
 
     pub fn receive(
@@ -164,6 +209,9 @@ impl CoordinatorHost {
     pub fn tick(&mut self, router: &mut Router) {
         self.script_time.tick(router);
         self.coordinator.set_grace(router.grace());
+        let queueing = router.lateness_meter.queueing(router.now());
+        self.congestion.advance(queueing, self.coordinator.running(), router.now());
+        router.lateness_meter.is_queueing = self.congestion.has_window();
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
         }
@@ -174,16 +222,16 @@ impl CoordinatorHost {
 
     pub fn deadline(&self) -> Option<Instant> {
         let others = self.lifetime_check.deadline().into_iter().chain(self.script_time.deadline());
-        others.chain(self.coordinator.deadline()).min()
+        others.chain(self.coordinator.deadline()).chain(self.congestion.deadline()).min()
     }
 
-    /// Passes the coordinator's effects to the router.
+    /// Passes the coordinator's effects to the router, and starts the requests for which its answers make room.
     pub fn route_effects(&mut self, router: &mut Router) {
         self.answer_pending_locates(router);
         loop {
             self.coordinator.send_reads(&mut router.clock);
             self.pass_on_effects(router);
-            if self.ack_requests.is_empty() {
+            if !self.end_waits(router) && self.ack_requests.is_empty() {
                 return;
             }
             for (shard, request_id) in self.ack_requests.drain(..) {
@@ -193,6 +241,18 @@ impl CoordinatorHost {
                 self.coordinator.receive(from, reply, router.pressure, &mut router.clock);
             }
         }
+    }
+
+    /// Starts or refuses the requests that are done waiting for the congestion window. Says whether any was.
+    fn end_waits(&mut self, router: &mut Router) -> bool {
+        let waiting = self.congestion.waiting();
+        while let Some(verdict) = self.congestion.next_verdict(router.now()) {
+            match verdict {
+                Verdict::Start(ticket, request) => self.start(ticket, request, router),
+                Verdict::Refuse(ticket) => self.refuse(ticket, router),
+            }
+        }
+        self.congestion.waiting() < waiting
     }
 
     fn pass_on_effects(&mut self, router: &mut Router) {
@@ -211,6 +271,7 @@ impl CoordinatorHost {
                 coordinator::Effect::Contended(ticket) => router.emit(Effect::Contended(ticket)),
                 coordinator::Effect::Event(event) => router.record(event),
                 coordinator::Effect::Answer { ticket, answer } => {
+                    self.congestion.note_answer(ticket);
                     router.emit(Effect::Answer(ticket, answer));
                 }
             }

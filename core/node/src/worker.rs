@@ -29,7 +29,7 @@ use crate::{
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
     fence::Fence,
-    health::metrics_sampler::MetricsSampler,
+    health::{metrics_sampler::MetricsSampler, packet_rate::PacketRate},
     replica::{self, Replica},
     replica_set::ReplicaSet,
     router::Router,
@@ -65,6 +65,7 @@ pub struct Worker {
     users_fence: UsersFence,
     client_routes: ClientRoutes,
     pressure_meter: PressureMeter,
+    packet_rate: PacketRate,
     backlog: Backlog,
     /// See [`Config::memory`].
     memory: usize,
@@ -102,6 +103,7 @@ impl Worker {
             users_fence: UsersFence::default(),
             client_routes,
             pressure_meter: PressureMeter::new(tuning.delay_target),
+            packet_rate: PacketRate::default(),
             backlog: Backlog::default(),
             ctx: WorkerContext {
                 router,
@@ -209,6 +211,13 @@ impl Worker {
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
         self.catch_up_clock(ended);
         self.pressure_meter.end_turn(began, ended);
+        let utilization = self.pressure_meter.utilization();
+        self.ctx.coordinator_host.congestion.utilization = utilization;
+        self.packet_rate.advance(
+            self.ctx.router.lateness_meter.queueing(ended),
+            utilization,
+            ended,
+        );
         self.ctx.step_limiter.end_turn(began, ended, |id| {
             self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
         });
@@ -261,20 +270,27 @@ impl Worker {
         self.ctx.coordinator_host.coordinator.set_connections(connections);
     }
 
+    /// Whether requests are waiting because the worker's messages meet queues.
+    pub fn is_congested(&self) -> bool {
+        self.ctx.coordinator_host.congestion.waiting() > 0
+    }
+
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
     pub fn is_shedding(&self) -> bool {
-        self.ctx.coordinator_host.coordinator.is_shedding()
+        self.is_congested() || self.ctx.coordinator_host.coordinator.is_shedding()
     }
 
     /// Whether the driver should answer `OVERLOADED` to a request for these keys, and spare itself
     /// the cost of making it. Calling it is optional.
     pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
-        self.ctx.coordinator_host.coordinator.refuses(keys, is_read, has_time, now)
+        let host = &mut self.ctx.coordinator_host;
+        host.refuses_for_congestion(false) || host.coordinator.refuses(keys, is_read, has_time, now)
     }
 
     /// The same for a request that was refused before, which gets only the room that others leave.
     pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
-        self.ctx.coordinator_host.coordinator.refuses_resent(keys, is_read, now)
+        let host = &mut self.ctx.coordinator_host;
+        host.refuses_for_congestion(true) || host.coordinator.refuses_resent(keys, is_read, now)
     }
 
     /// The driver has just written part of a [bulk](Envelope::is_bulk) message. Its neighbours will
@@ -286,6 +302,11 @@ impl Worker {
     /// How much longer than usual a link may stay silent, because the whole cluster is late.
     pub fn grace(&self) -> Duration {
         self.ctx.router.grace()
+    }
+
+    /// How many packets a second the node can afford to write to its peers.
+    pub fn packet_rate(&self) -> u32 {
+        self.packet_rate.get()
     }
 
     /// Tells what TCP has sent to `peer` since the last call. Calling it is optional, but without it a
@@ -367,7 +388,8 @@ impl Worker {
             slow: self.replica_set.is_slow(router.node),
             draining: coordinator_host.is_draining(),
             requests_in_flight: coordinator_host.coordinator.in_flight()
-                + coordinator_host.lifetime_check.len(),
+                + coordinator_host.lifetime_check.len()
+                + coordinator_host.congestion.waiting(),
             hot_keys: coordinator_host.coordinator.hot_keys(router.now()),
             replicas: self.replica_set.iter().map(|replica| replica.state(router.now())).collect(),
         }
@@ -450,9 +472,7 @@ impl Worker {
                 ctx.agent().set_console_metrics(console_metrics)
             }
             Input::UsersEnforced { edition, allowed } => {
-                let is_revoked = |ticket| !allowed.contains(&ticket);
-                ctx.coordinator_host.lifetime_check.revoke(is_revoked, &mut ctx.router);
-                ctx.coordinator_host.coordinator.revoke(is_revoked);
+                ctx.coordinator_host.revoke(|ticket| !allowed.contains(&ticket), &mut ctx.router);
                 // What the coordinator has already sent was let in under the earlier edition.
                 ctx.coordinator_host.route_effects(&mut ctx.router);
                 self.users_fence.enforce(edition, &mut ctx.router);

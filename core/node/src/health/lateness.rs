@@ -11,6 +11,8 @@
 //! - Only a probe that arrives by the direct link counts, so a dead node or a broken link adds nothing.
 //! - Nearly all of those peers must find their own round trips late too. Otherwise the fault is this
 //!   node's or its zone's, and is to be found as quickly as ever.
+//!
+//! The congestion window goes by the same round trips, but by their [`Queueing`].
 
 use std::time::Duration;
 
@@ -44,11 +46,39 @@ const MAX_GRACE: Duration = Duration::from_secs(1);
 /// The grace falls to nothing over this time, since queues drain and fill again under overload.
 const GRACE_MEMORY: Duration = Duration::from_secs(3);
 
+/// Two clocks may drift apart by this fraction of the time for which a peer has held a probe.
+const DRIFT_DIVISOR: u16 = 6;
+/// A queue comes and goes, and a detour does not. So the queueing is at most this many times the amount
+/// by which a peer's round trips change, over at least that time.
+const QUEUE_PER_CHANGE: u16 = 16;
+const REFERENCE_AGE: Duration = Duration::from_millis(200);
+/// No round trip counts for more than this in a mean, so that a few slow nodes cannot raise it far.
+const MAX_QUEUE_MS: u16 = 250;
+/// A period is this many times as long while the lateness is thought to be a queue.
+const QUEUEING_PERIODS: u32 = 4;
+
+/// The queues that a worker's round trips meet.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Queueing {
+    /// The mean over peers, which also shows a queue on only a few of the paths.
+    pub delay_ms: u16,
+    /// The lateness on which nearly all peers agree.
+    pub lateness_ms: u16,
+    /// Whether enough peers have been heard lately.
+    pub is_current: bool,
+    /// How many round trips have ever been timed.
+    pub samples: u64,
+}
+
 /// One worker's measure of lateness.
 #[derive(Default)]
 pub(crate) struct LatenessMeter {
     /// The wait for this worker's turns that it reports as pressure.
     pub turn_delay: Duration,
+    /// Whether the lateness is thought to be a queue, which must not soon be taken for distance.
+    pub is_queueing: bool,
+    /// The greatest distance of the peers that have been timed for a whole period, and when it was found.
+    farthest: Option<(u16, Instant)>,
     peers: HashMap<NodeId, Peer>,
     /// Oldest first, and one for each peer.
     panel: Vec<Sample>,
@@ -56,6 +86,8 @@ pub(crate) struct LatenessMeter {
     own_ms: u16,
     lateness_ms: u16,
     expires: Instant,
+    queue_ms: u16,
+    samples: u64,
     /// The latest peak of the grace, and when it was.
     grace: (Duration, Instant),
 }
@@ -66,6 +98,27 @@ struct Peer {
     /// Its clock as its latest probe left, less ours as that arrived, and when that was.
     offset: Option<(u16, Instant)>,
     distance: Option<Distance>,
+    /// A recent round trip, and by how much it differed from the one that was kept before.
+    reference: Option<(RoundTrip, u16)>,
+}
+
+#[derive(Clone, Copy)]
+struct RoundTrip {
+    length_ms: u16,
+    held_ms: u16,
+    ended: Instant,
+}
+
+impl Peer {
+    /// Takes a round trip, and returns by how much they have lately changed.
+    fn change_at(&mut self, new: RoundTrip) -> u16 {
+        let (old, change) = self.reference.get_or_insert((new, u16::MAX));
+        if new.ended - old.ended >= REFERENCE_AGE {
+            let drift = old.held_ms.abs_diff(new.held_ms) / DRIFT_DIVISOR;
+            (*change, *old) = (old.length_ms.abs_diff(new.length_ms).saturating_sub(drift), new);
+        }
+        *change
+    }
 }
 
 struct Distance {
@@ -73,18 +126,25 @@ struct Distance {
     least_ms: [u16; 2],
     period_began: Instant,
     round_trips: u32,
+    /// Whether a period has ended. Until then, every round trip may have met a queue.
+    is_settled: bool,
 }
 
 impl Distance {
-    /// Takes a round trip, and returns by how much it exceeds the distance.
-    fn excess_of(&mut self, round_trip: u16, now: Instant) -> u16 {
-        if now - self.period_began >= PERIOD.0 && self.round_trips >= PERIOD.1 {
+    fn new(round_trip: u16, now: Instant) -> Distance {
+        Distance { least_ms: [round_trip; 2], period_began: now, round_trips: 0, is_settled: false }
+    }
+
+    /// Takes a round trip, and returns the distance.
+    fn update(&mut self, round_trip: u16, is_queueing: bool, now: Instant) -> u16 {
+        let period = PERIOD.0 * if is_queueing { QUEUEING_PERIODS } else { 1 };
+        if now - self.period_began >= period && self.round_trips >= PERIOD.1 {
             let least_ms = [self.least_ms[1], round_trip];
-            *self = Distance { least_ms, period_began: now, round_trips: 0 };
+            *self = Distance { least_ms, is_settled: true, ..Distance::new(round_trip, now) };
         }
         self.least_ms[1] = self.least_ms[1].min(round_trip);
-        self.round_trips += 1;
-        round_trip - self.least_ms[0].min(self.least_ms[1])
+        self.round_trips = self.round_trips.saturating_add(1);
+        self.least_ms[0].min(self.least_ms[1])
     }
 }
 
@@ -92,6 +152,7 @@ struct Sample {
     peer: NodeId,
     at: Instant,
     lateness_ms: u16,
+    change_ms: u16,
     /// What that peer finds of its own round trips.
     reported_ms: u16,
 }
@@ -101,6 +162,11 @@ impl LatenessMeter {
         Duration::from_millis(if now < self.expires { self.lateness_ms.into() } else { 0 })
     }
 
+    pub fn queueing(&self, now: Instant) -> Queueing {
+        let LatenessMeter { queue_ms: delay_ms, lateness_ms, samples, .. } = *self;
+        Queueing { delay_ms, lateness_ms, is_current: now < self.expires, samples }
+    }
+
     /// How much longer than usual a reply should be awaited.
     pub fn grace(&self, now: Instant) -> Duration {
         let (peak, at) = self.grace;
@@ -108,6 +174,13 @@ impl LatenessMeter {
             Some(left) if !peak.is_zero() => peak.mul_f32(left.div_duration_f32(GRACE_MEMORY)),
             _ => Duration::ZERO,
         }
+    }
+
+    /// The same for a ReadIndex round, whose repeats can fill a link by themselves. They find no fault,
+    /// so during congestion the peers need not agree: the whole queue may be on one host's link.
+    pub fn round_grace(&self, now: Instant) -> Duration {
+        let queue = Duration::from_millis(if self.is_queueing { self.queue_ms.into() } else { 0 });
+        self.grace(now).max(queue * GRACE_FACTOR).min(MAX_GRACE) / 2
     }
 
     /// The probe for a message that is about to go straight to `peer`, if one is due.
@@ -121,13 +194,15 @@ impl LatenessMeter {
         peer.next_probe = now + PROBE_INTERVAL;
         let (sent, offset) = (clock_ms(now), peer.offset.filter(|&(_, at)| now - at < SAMPLE_TTL));
         let echo = offset.map(|(offset, _)| sent.wrapping_add(offset));
-        Some(Probe { sent, echo, turn_delay_ms: whole_ms(turn_delay), lateness_ms })
+        let held_ms = offset.map_or(0, |(_, at)| whole_ms(now - at));
+        Some(Probe { sent, echo, held_ms, turn_delay_ms: whole_ms(turn_delay), lateness_ms })
     }
 
     /// Takes a probe that has come straight from `from`.
     pub fn receive(&mut self, from: NodeId, probe: Probe, now: Instant) {
         let turns_ms =
             whole_ms(self.turn_delay).saturating_add(probe.turn_delay_ms).saturating_mul(2);
+        let is_queueing = self.is_queueing;
         let peer = self.peer(from, now);
         peer.offset = Some((probe.sent.wrapping_sub(clock_ms(now)), now));
         // Both clocks are rounded down, so a short round trip may seem to end before it began.
@@ -135,23 +210,35 @@ impl LatenessMeter {
         let Some(round_trip) = round_trip.filter(|&it| it <= MAX_ROUND_TRIP_MS) else {
             return;
         };
-        let Some(distance) = &mut peer.distance else {
-            let least_ms = [round_trip; 2];
-            peer.distance = Some(Distance { least_ms, period_began: now, round_trips: 1 });
-            return;
-        };
-        let excess = distance.excess_of(round_trip, now);
+        let change =
+            peer.change_at(RoundTrip { length_ms: round_trip, held_ms: probe.held_ms, ended: now });
+        let drift = probe.held_ms.min(MAX_ROUND_TRIP_MS) / DRIFT_DIVISOR;
+        let known = peer.distance.get_or_insert_with(|| Distance::new(round_trip + drift, now));
+        let mut distance = known.update(round_trip + drift, is_queueing, now);
+        let (is_settled, is_first) = (known.is_settled, known.round_trips == 1);
+        match self.farthest {
+            Some((farthest, _)) if !is_settled => distance = distance.min(farthest),
+            None if !is_settled && is_first => return,
+            None if !is_settled => {}
+            Some((farthest, at)) if farthest > distance && now - at < PERIOD.0 => {}
+            _ => self.farthest = Some((distance, now)),
+        }
+        let excess = round_trip.saturating_sub(distance);
 
         self.panel.retain(|it| it.peer != from && now - it.at < SAMPLE_TTL);
         if self.panel.len() == PANEL {
             self.panel.remove(0);
         }
         let (lateness_ms, reported_ms) = (excess.saturating_sub(turns_ms), probe.lateness_ms);
-        self.panel.push(Sample { peer: from, at: now, lateness_ms, reported_ms });
+        let change_ms = change.min(lateness_ms);
+        self.panel.push(Sample { peer: from, at: now, lateness_ms, change_ms, reported_ms });
         self.update(now);
     }
 
     fn update(&mut self, now: Instant) {
+        self.samples += 1;
+        let most = self.mean(|it| it.change_ms) * QUEUE_PER_CHANGE;
+        self.queue_ms = self.mean(|it| it.lateness_ms).min(most);
         let Some(spare) = self.panel.len().checked_sub(MIN_PANEL) else { return };
         self.expires = self.panel[spare].at + SAMPLE_TTL;
         self.own_ms = self.quantile(2, |it| it.lateness_ms);
@@ -162,6 +249,13 @@ impl LatenessMeter {
             coverage::reached("a late cluster's timeouts are stretched");
             self.grace = (grace.min(MAX_GRACE), now);
         }
+    }
+
+    /// The mean of all but the greatest, so that no one peer counts for anything.
+    fn mean(&self, figure: impl Fn(&Sample) -> u16) -> u16 {
+        let figures = self.panel.iter().map(|it| figure(it).min(MAX_QUEUE_MS));
+        let (sum, greatest) = figures.fold((0, 0), |(sum, most), it| (sum + it, it.max(most)));
+        (sum - greatest) / (self.panel.len() as u16 - 1).max(1)
     }
 
     /// The figure that is below those of all but one in so many peers. Ties go to the lower.
@@ -218,7 +312,7 @@ mod tests {
                 let echo = Some(clock_ms(self.1).wrapping_sub(round_trip_ms));
                 self.0.receive(
                     NodeId(peer),
-                    Probe { sent: 0, echo, turn_delay_ms: 0, lateness_ms },
+                    Probe { sent: 0, echo, held_ms: 0, turn_delay_ms: 0, lateness_ms },
                     self.1,
                 );
             }
@@ -234,7 +328,9 @@ mod tests {
         far.receive(NodeId(1), near.probe(NodeId(2), here).unwrap(), there);
         assert_eq!(near.probe(NodeId(2), here + ms(1)), None);
         near.receive(NodeId(2), far.probe(NodeId(1), there + ms(300)).unwrap(), here + ms(320));
-        assert_eq!(near.peers[&NodeId(2)].distance.as_ref().unwrap().least_ms, [21; 2]);
+        let Peer { reference, distance, .. } = &near.peers[&NodeId(2)];
+        assert_eq!(reference.unwrap().0.length_ms, 21);
+        assert_eq!(distance.as_ref().unwrap().least_ms, [21 + 300 / DRIFT_DIVISOR; 2]);
     }
 
     #[test]
@@ -264,6 +360,36 @@ mod tests {
         let mut rig = Rig::new(1);
         assert_eq!(rig.hear(0..20, 500, 0), ms(0));
         assert!(rig.0.probe(NodeId(0), rig.1).unwrap().lateness_ms > 490);
+    }
+
+    #[test]
+    fn a_delay_counts_as_queueing_only_while_it_changes() {
+        let mut rig = Rig::new(1);
+        let queueing = [101, 101, 121, 121].map(|round_trip_ms| {
+            rig.1 = rig.1 + REFERENCE_AGE;
+            rig.hear(0..20, round_trip_ms, 0);
+            rig.0.queueing(rig.1).delay_ms
+        });
+        assert_eq!(queueing, [100, 0, 120, 0]);
+    }
+
+    #[test]
+    fn one_slow_peer_is_no_queueing_but_a_few_are() {
+        let mut rig = Rig::new(1);
+        rig.hear(0..20, 1, 0);
+        rig.1 = rig.1 + REFERENCE_AGE;
+        rig.hear(0..1, 2000, 0);
+        assert_eq!(rig.0.queueing(rig.1).delay_ms, 0);
+        rig.hear(1..4, 2000, 0);
+        assert_eq!(rig.0.queueing(rig.1).delay_ms, 3 * MAX_QUEUE_MS / 14);
+    }
+
+    #[test]
+    fn a_stranger_is_taken_to_be_no_further_than_the_farthest_known_peer() {
+        let mut rig = Rig::new(30);
+        (0..800).for_each(|_| _ = rig.hear(0..20, 30, 0));
+        assert_eq!(rig.hear(100..120, 30, 500), ms(0));
+        assert_eq!(rig.hear(200..220, 330, 500), ms(300));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! A full network stretches a cluster's timeouts, and no fault of a few nodes does.
+//! A full network stretches a cluster's timeouts and limits its requests, and no fault of a few nodes does.
 
 use super::*;
 use crate::network::PacketCap;
@@ -23,6 +23,11 @@ fn fleet(pattern: Pattern, seed: u64) -> OverloadRun {
     fleet.run.commit_on_every_shard().unwrap();
     fleet.run.pass(seconds(10)).unwrap();
     fleet
+}
+
+/// Whether a congestion window has held back a request since this was last asked.
+fn has_any_request_waited() -> bool {
+    tallyport_model::coverage::take().contains_key("a request waits for the congestion window")
 }
 
 impl OverloadRun {
@@ -115,6 +120,7 @@ fn a_lost_shard_stretches_no_timeout() {
     let homes: Vec<_> = voters.iter().map(|voter| cluster.home(voter.node())).collect();
     homes[..2].iter().for_each(|&machine| cluster.crash(machine));
     fleet.assert_no_grace(Load::Resent(1000.0), 6);
+    assert!(!has_any_request_waited());
 }
 
 #[test]
@@ -124,6 +130,7 @@ fn a_flood_for_a_hot_key_stretches_no_timeout() {
     fleet.assert_no_grace(Load::Open(20_000.0), 2);
     let calls = &fleet.run.cluster.history.calls;
     assert!(calls.iter().any(|it| it.answer() == Some(&Answer::Overloaded)), "it was no flood");
+    assert!(!has_any_request_waited());
 }
 
 #[test]
@@ -135,15 +142,86 @@ fn a_node_that_is_suddenly_delayed_stretches_no_timeout() {
     fleet.assert_no_grace(Load::Resent(1000.0), 5);
 }
 
-/// Only its last check is expected to fail: see journal/decisions/lateness.md.
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-#[should_panic(expected = "timeouts are stretched")]
-fn expected_failure_zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
+fn zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
     let mut fleet = fleet(Pattern::Cold, 0);
     fleet.offer(Load::Resent(300.0), seconds(5)).unwrap();
     fleet.delay_links(|from, to| from % 3 != to % 3, millis(40));
     let goodput = [(); 8].map(|()| fleet.goodput_under(Load::Open(300.0), seconds(5)));
     assert!(goodput.iter().all(|&it| it >= 270.0), "{goodput:?}");
     fleet.assert_no_grace(Load::Resent(1000.0), 3);
+}
+
+/// The surge must pass, but the backlog is expected to fail: see journal/decisions/congestion-window.md.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+#[should_panic(expected = "with a backlog")]
+fn expected_failure_a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_never_give_up() {
+    let mut fleet = fleet(Pattern::Cold, 1);
+    let capacity = fleet.cap_packets(CAP);
+    let broken = fleet.broken_links();
+    let surge = [(); 4].map(|()| fleet.goodput_under(Load::Resent(4.0 * capacity), seconds(1)));
+    println!("capacity {capacity}, and in the surge {surge:?}");
+    assert!(surge.iter().all(|&it| it >= capacity / 2.0), "{surge:?} of {capacity}");
+    assert!(has_any_request_waited());
+    let calm = Load::Resent(capacity / 5.0);
+    while fleet.clients.waiting as f64 > 2.0 * capacity {
+        let goodput = fleet.goodput_under(calm, seconds(1));
+        assert!(goodput >= capacity / 2.0, "{goodput} of {capacity}, with a backlog");
+    }
+    fleet.await_recovery(calm, seconds(10)).unwrap();
+    assert_eq!(fleet.broken_links(), broken);
+    fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn an_overload_that_fills_only_the_busiest_nodes_links_keeps_half_of_the_capacity() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    let capacity = fleet.cap_packets(PacketCap { hosts: NODES, packets_per_second: 600, ..CAP });
+    let goodput = [(); 3].map(|()| fleet.goodput_under(Load::Open(2.0 * capacity), seconds(4)));
+    println!("capacity {capacity}, and behind a few full links {goodput:?}");
+    assert!(goodput.iter().all(|&it| it >= capacity / 2.0), "{goodput:?} of {capacity}");
+    fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_node_that_dies_in_a_full_network_is_still_replaced() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    let capacity = fleet.cap_packets(CAP);
+    let load = Load::Open(2.0 * capacity);
+    fleet.offer(load, seconds(3)).unwrap();
+    let victim = fleet.run.cluster.leaders()[&GroupId(0)].0;
+    fleet.run.cluster.crash(victim);
+    fleet.offer(load, seconds(5)).unwrap();
+    assert_ne!(fleet.run.cluster.leaders()[&GroupId(0)].0, victim);
+    let goodput = fleet.goodput_under(load, seconds(3));
+    assert!(goodput >= capacity / 2.0, "{goodput} of {capacity}");
+    fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_surge_that_comes_just_as_every_link_lengthens_is_soon_served_in_full() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    fleet.offer(Load::Open(100.0), seconds(10)).unwrap();
+    fleet.delay_links(|_, _| true, millis(50));
+    fleet.offer(Load::Open(1000.0), seconds(3)).unwrap();
+    let goodput = fleet.goodput_under(Load::Open(1000.0), seconds(3));
+    assert!(goodput >= 900.0, "{goodput}");
+    fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_node_or_a_zone_that_is_suddenly_delayed_holds_back_no_request() {
+    for one_in in [NODES, 3] {
+        let mut fleet = fleet(Pattern::Cold, 0);
+        fleet.offer(Load::Resent(500.0), seconds(10)).unwrap();
+        fleet.delay_links(|from, to| from % one_in == 0 && to % one_in != 0, millis(50));
+        fleet.offer(Load::Resent(500.0), seconds(5)).unwrap();
+        assert!(!has_any_request_waited());
+    }
 }
