@@ -418,6 +418,14 @@ fn a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it(
         assert!(harness.now < 2000, "{total} writes took {} ms", harness.now);
 
         // The next pipeline is short, and ties no keys together however long it waits.
+        harness.send(&scattered(100));
+        while let Some((id, request, _)) = harness.poll() {
+            let is_tied = matches!(&request, Request::MergedWrite { tied, .. } if !tied.is_empty());
+            assert!(!is_tied, "{request:?}");
+            harness.now += 10;
+            harness.session.respond(id, Response::Answer(success(&request)));
+        }
+        harness.take_replies();
         harness.send(&"DEL a b|".repeat(100));
         while let Some((id, request, _)) = harness.poll() {
             let Request::Write { steps, .. } = &request else { panic!("{request:?}") };

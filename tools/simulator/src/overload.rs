@@ -153,7 +153,8 @@ impl OverloadRun {
         self.run.recover()?;
         self.run.await_cleanup()?;
         check::check(&self.run.cluster.history)?;
-        goodput.and(backlog)
+        // A test that expects a shortfall must still hear of a caller that has starved.
+        backlog.and(goodput)
     }
 
     /// Load alone evicts no node, and leaves no outcome in doubt.

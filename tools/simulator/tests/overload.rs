@@ -32,6 +32,15 @@ fn expect_shortfall(seed: u64) -> Figures {
     figures
 }
 
+/// The seed may fail, but only with a complaint that begins like this.
+fn expect_only(seed: u64, complaint: &str) -> Figures {
+    let (report, figures) = simulate_overload(Scenario::of_seed(seed, USUAL_SLOWDOWN), seed, None);
+    if let Err(violation) = report.verdict {
+        assert!(violation.detail.starts_with(complaint), "seed {seed}: {violation}: {figures}");
+    }
+    figures
+}
+
 /// These seeds have traffic on cold keys, with each short trouble in turn.
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
@@ -43,8 +52,8 @@ fn cold_traffic_holds_through_surges_and_recovers_from_stalls() {
 /// five times as much takes to refuse. That is over a fifth, so this asks for a rate and not a share.
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn three_nodes_keep_their_rate_in_a_fivefold_surge() {
-    let figures = expect_shortfall(0);
+fn expected_failure_three_nodes_keep_four_fifths_in_a_fivefold_surge() {
+    let figures = expect_only(0, "goodput fell to");
     let (capacity, share) = figures.capacity.zip(figures.goodput).unwrap();
     assert!(capacity * share >= 15_900.0 && share >= 0.75, "{figures}");
     assert!(figures.median.unwrap() <= Duration::from_millis(100), "{figures}");
@@ -76,9 +85,7 @@ fn goodput_does_not_decline_in_a_surge_of_two_minutes() {
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn expected_failure_shared_sums_stay_prompt_in_a_surge_of_two_minutes() {
-    let (report, figures) = simulate_overload(Scenario::of_seed(42, USUAL_SLOWDOWN), 42, None);
-    let is_median = |detail: String| detail.starts_with("the median of what is admitted");
-    assert!(report.verdict.err().is_none_or(|it| is_median(it.detail)), "{figures}");
+    let figures = expect_only(42, "the median of what is admitted");
     assert!(figures.median.unwrap() <= Duration::from_millis(115), "{figures}");
 }
 

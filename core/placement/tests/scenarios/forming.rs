@@ -35,15 +35,18 @@ fn the_first_layout_is_already_balanced() {
 
 #[test]
 fn nodes_form_copysets_that_share_no_zone() {
-    let mut harness = Harness::new(1);
-    (0..9).for_each(|machine| harness.add_on(machine, ["a", "b", "c"][machine / 3], 4));
-    harness.form();
+    for (cell_size, expected) in [(3, 3), (9, 27)] {
+        let mut harness = Harness::new(1);
+        harness.tuning.cell_size = cell_size;
+        (0..9).for_each(|machine| harness.add_on(machine, ["a", "b", "c"][machine / 3], 4));
+        harness.form();
 
-    let shards = harness.groups.keys().filter(|&&group| group != GroupId::MAP);
-    let copysets: BTreeSet<BTreeSet<usize>> =
-        shards.map(|&group| harness.voters_of(group).into_iter().collect()).collect();
-    assert_eq!(copysets.len(), 27);
-    assert!(copysets.iter().all(|copyset| copyset.iter().map(|node| node / 3).eq(0..3)));
+        let shards = harness.groups.keys().filter(|&&group| group != GroupId::MAP);
+        let copysets: BTreeSet<BTreeSet<usize>> =
+            shards.map(|&group| harness.voters_of(group).into_iter().collect()).collect();
+        assert_eq!(copysets.len(), expected);
+        assert!(copysets.iter().all(|copyset| copyset.iter().map(|node| node / 3).eq(0..3)));
+    }
 }
 
 #[test]

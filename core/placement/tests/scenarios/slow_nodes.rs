@@ -184,8 +184,12 @@ fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
 
 #[test]
 fn tests_of_bandwidth_reach_their_full_size_only_on_a_network_that_has_room_for_them() {
-    let padding_with = |bandwidth| {
-        let mut cluster = Detectors::of(&Harness::formed(9));
+    let padding_with = |bandwidth, cell_size| {
+        let mut harness = Harness::new(1);
+        harness.tuning.cell_size = cell_size;
+        (0..9).for_each(|_| harness.add());
+        harness.form();
+        let mut cluster = Detectors::of(&harness);
         (cluster.delays[0], cluster.bandwidth) = (millis(200), bandwidth);
         cluster.run(seconds(5));
         assert_eq!(cluster.found_slow(), [(0, Cause::Delay)]);
@@ -193,7 +197,9 @@ fn tests_of_bandwidth_reach_their_full_size_only_on_a_network_that_has_room_for_
         cluster.run(seconds(20));
         cluster.padding
     };
-    let (narrow, wide) = (padding_with(100), padding_with(usize::MAX));
+    let (narrow, wide) = (padding_with(100, 3), padding_with(usize::MAX, 3));
+    assert!(narrow < 256 << 10 && wide > 2 << 20, "{narrow} and {wide} bytes");
+    let (narrow, wide) = (padding_with(100, 9), padding_with(usize::MAX, 9));
     assert!(narrow < 3 * (256 << 10) && wide > 3 * (2 << 20), "{narrow} and {wide} bytes");
 }
 
@@ -398,15 +404,18 @@ fn a_node_that_relapses_whenever_it_recovers_is_given_work_ever_more_rarely() {
 
 #[test]
 fn a_node_sends_as_few_pings_among_a_hundred_as_among_nine() {
-    let most_sent = |nodes| {
+    let most_sent = |nodes, cell_size| {
         let mut harness = Harness::new(1);
+        harness.tuning.cell_size = cell_size;
         (0..nodes).for_each(|machine| harness.add_on(machine, ["a", "b", "c"][machine % 3], 2));
         harness.form();
         let mut cluster = Detectors::of(&harness);
         cluster.run(seconds(9));
         spread(cluster.sent).1
     };
-    let (few, many) = (most_sent(9), most_sent(99));
+    let (few, many) = (most_sent(9, 3), most_sent(99, 3));
+    assert!(few <= 9 * 25 && many <= 9 * 25, "{few} and {many} messages in 9 s");
+    let (few, many) = (most_sent(9, 9), most_sent(99, 9));
     assert!(few <= 9 * 42 && many <= few, "{few} and {many} messages in 9 s");
 }
 

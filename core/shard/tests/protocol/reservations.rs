@@ -191,3 +191,19 @@ fn expected_failure_a_command_that_takes_most_of_a_second_to_read_commits_beside
         }
     }
 }
+
+#[test]
+fn a_later_command_that_reads_first_neither_passes_a_reservation_nor_ends_it() {
+    let mut harness = Harness::new();
+    harness.pass(300);
+    let at = reserve_source(&mut harness);
+    let tickets = ["UNCHANGED b, SET c 1", "UNCHANGED b, SET b 1"].map(|steps| {
+        let ticket = harness.submit(script::request(steps, at));
+        harness.pass(5);
+        ticket
+    });
+    assert_eq!(tickets.map(|ticket| harness.answer(ticket)), ["ok", WAITING]);
+    let holder = harness.submit(script::request("RESERVE b 5 0, UNCHANGED b, DEL b", at));
+    assert_eq!(harness.wait(holder), "ok");
+    assert_eq!(harness.wait(tickets[1]), "Outdated");
+}
