@@ -8,7 +8,7 @@ use tallyport_model::ClusterId;
 use tallyport_storage::quarantine;
 
 use crate::{
-    harness::{Cluster, Process, fails, succeeds, tallyport},
+    harness::{Cluster, Process, eventually, fails, succeeds, tallyport},
     nodes::Nodes,
     session::Session,
 };
@@ -275,6 +275,8 @@ fn a_secure_node_moves_to_another_host_with_a_new_certificate() {
     let certs = cluster.path("certs");
     output_of(tallyport(&format!("certs --dir {} --node 127.0.0.4", certs.display())));
     let _node = start("127.0.0.4");
+    // The others may not yet have noticed that it stopped, so their status cannot show that it listens.
+    eventually("its port to open", || std::net::TcpStream::connect(&host).ok());
     cluster.await_status("the node to return", has_moved);
     assert!(!warns() && succeeds(status())["cluster"] == before["cluster"]);
 }
