@@ -26,7 +26,7 @@ fn the_keys_in_the_engine_match_their_golden_bytes() {
 
 /// A row that moved to another family would no longer be found.
 #[test]
-fn each_kind_of_row_stays_in_its_column_family() {
+fn each_kind_of_row_stays_in_its_golden_column_family() {
     let head = b"\x01....\0\x01k";
     let field = [&head[..], b"\0....f"].concat();
     let names: [&[u8]; 8] =
