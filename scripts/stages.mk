@@ -4,7 +4,7 @@
 # The stages that start real processes wait until the machine is quiet.
 QUIET := format deny mutants book lint clippy doc pure doctests
 CLUSTERS := faults defects clients
-.PHONY: test check $(QUIET) $(CLUSTERS) rocksdb nextest release programs packages shell unit seeds
+.PHONY: test check $(QUIET) $(CLUSTERS) rocksdb nextest release programs next-release packages shell unit seeds
 
 test: $(QUIET) shell $(CLUSTERS)
 check: format mutants book lint clippy unit seeds
@@ -25,6 +25,8 @@ release: rocksdb
 	$(STAGE) cargo build --release --locked --bin tallyport
 programs: rocksdb
 	$(STAGE) sh -c 'cargo test --profile quick $(WORKSPACE) --no-run && cargo build --profile quick $(WORKSPACE)'
+next-release: programs
+	$(STAGE) scripts/next-release
 
 # Checks that use no real clock.
 
@@ -61,7 +63,7 @@ defects: faults
 clients: defects
 endif
 
-shell: $(QUIET)
+shell: $(QUIET) next-release
 	$(STAGE) scripts/isolate 0-100 $(NEXTEST) --profile shell
 $(CLUSTERS): release packages shell
 faults:

@@ -599,6 +599,9 @@ pub enum Stop {
     /// Most nodes of the shard map's group have gone on in another history: exit with an error, and
     /// erase nothing.
     OtherHistory,
+    /// The cluster requires this version, which the node's release does not speak: exit with an error,
+    /// and erase nothing.
+    OldRelease(crate::version::Version),
     /// The disk is old, as this replica or else the cluster has found: discard the evidence for it,
     /// and start again in a [`worse`](DiskCondition::worse) condition, as a disk that is known to be
     /// [rolled back](Evidence::is_rolled_back).

@@ -25,6 +25,7 @@ pub mod sync_clock;
 mod txn;
 mod types;
 pub mod users;
+pub mod version;
 
 pub use diagnostics::{activity, event, request_stage};
 pub use messages::{

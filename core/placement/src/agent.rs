@@ -116,6 +116,7 @@ impl Agent {
             Heartbeater::new(rng.u64(..), workers, disk.sync_seq, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         heartbeater.evidence = disk.evidence.id;
+        heartbeater.release = identity.release;
         let run_recorder = RunRecorder::new(heartbeater.incarnation, &record, disk, &mut out);
         let mut agent = Agent {
             run_recorder,
@@ -365,6 +366,9 @@ impl Agent {
         self.conclude_init(outcome, now);
         self.local_map_store.tick(now, &mut self.out);
         self.heartbeater.is_run_unrecorded = self.run_recorder.is_awaited();
+        if let Some(map) = self.local_map_store.published() {
+            self.heartbeater.requires = map.cluster_version().required;
+        }
         self.heartbeater.tick(self.local_map_store.record(), now, &mut self.out);
         self.run_recorder.tick(&mut self.local_map_store, &self.heartbeater, now, &mut self.out);
         self.reboot_tickets.tick(self.local_map_store.record().map.as_deref(), now, &mut self.out);

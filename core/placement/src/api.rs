@@ -9,6 +9,7 @@ use tallyport_model::{
     event::Event,
     placement::{AdminAnswer, Message, Profile, ShardMap},
     request::Ticket,
+    version::Release,
 };
 
 /// What the command line says about this node.
@@ -29,6 +30,8 @@ pub struct Identity {
     pub new_cluster: Option<String>,
     /// Nodes that have all moved may begin a cluster although their files may be from different moments.
     pub accepts_partial_transactions: bool,
+    /// The build that the node runs.
+    pub release: Release,
 }
 
 impl Identity {

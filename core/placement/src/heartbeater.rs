@@ -14,6 +14,7 @@ use tallyport_model::{
         DiskDoubt, LeaderStatus, Message, NodeReport, Participation, Profile, ReplicaReport,
         ShardMap, StallCause,
     },
+    version::{Release, Version},
 };
 
 use crate::{local_map_store::Record, outbox::Outbox};
@@ -40,6 +41,9 @@ pub(crate) struct Heartbeater {
     /// Names the evidence under which the node runs.
     pub evidence: u64,
     pub is_trusted: bool,
+    pub release: Release,
+    /// The cluster version that the saved map requires.
+    pub requires: Version,
     pub boot_sync_seq: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -77,6 +81,8 @@ impl Heartbeater {
             slow_nodes: Vec::new(),
             evidence: 0,
             is_trusted: false,
+            release: Release::default(),
+            requires: Version::FIRST,
             boot_sync_seq: sync_seq,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -174,6 +180,8 @@ impl Heartbeater {
             slow_nodes: self.slow_nodes.clone(),
             evidence: self.evidence,
             is_trusted: self.is_trusted,
+            release: self.release.clone(),
+            requires: self.requires,
         })
     }
 

@@ -20,6 +20,7 @@
 //! | `decommission` | removing a node |
 //! | `settings` | changing the number of replicas, or the zones that lead |
 //! | `quorum_recovery` | rebuilding groups that have lost their majority for good |
+//! | `upgrade` | raising the cluster version |
 //! | [`slow_nodes`] | finding a node that is slow but not dead |
 
 #![warn(missing_docs)]
@@ -41,12 +42,14 @@ pub mod slow_nodes;
 mod startup;
 mod status;
 mod successors;
+mod upgrade;
 mod user_confirmations;
 mod users_check;
 mod worker_loads;
 
 pub use agent::Agent;
 pub use api::{Effect, Identity, PlacementView, ReplicaAssignment, RunStatus, Tuning};
+pub use local_map_store::required_version;
 pub use planner::map_query;
 pub use startup::{relocation::has_moved, sync_check};
 pub use tallyport_model::disk::Stop;

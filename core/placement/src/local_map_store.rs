@@ -1,12 +1,13 @@
 //! The node's durable record: its claim, its copy of the map, and where it last ran.
 //!
-//! Four kinds of change to the map are published only once they are durable:
+//! Five kinds of change to the map are published only once they are durable:
 //!
 //! - This node's replica assignments. After a crash the record must never ask for a replica that
 //!   was dropped, which would vote with no memory, nor omit one that has run.
 //! - The users, so that no restart brings back one who was revoked. They are enforced at once.
 //! - The loss or departure of a node, so that no restart trusts it or waits for it again.
 //! - A new history, so that no restart takes part in the old one.
+//! - The required cluster version, so that no older release starts on a disk that has newer forms.
 //!
 //! Other changes are published at once, and saved within `save_delay`. They are saved at once if
 //! they change which nodes share this node's groups, since after a restart it could not reach a
@@ -23,9 +24,28 @@ use tallyport_model::{
     event::Event,
     placement::{Claim, Role, ShardMap},
     verify,
+    version::Version,
 };
 
 use crate::{Effect, PlacementView, ReplicaAssignment, outbox::Outbox, startup::runs::RunHistory};
+
+/// A record that requires more than the first cluster version begins with this byte and that version, so
+/// that a release can say why it cannot read the rest. Any other record begins with 0 or 1.
+const REQUIRES: u8 = 2;
+/// The made-up next release ends its records with this, which no other release can read.
+#[cfg(feature = "next-release")]
+const NEXT_FORM: &[u8] = b"next release";
+
+/// The cluster version that a release must speak in order to start from this record.
+pub fn required_version(record: Option<&[u8]>) -> Version {
+    take_required(&mut record.unwrap_or_default()).unwrap_or_default()
+}
+
+fn take_required(record: &mut &[u8]) -> Result<Version, Malformed> {
+    let Some(rest) = record.strip_prefix(&[REQUIRES]) else { return Ok(Version::FIRST) };
+    *record = rest;
+    codec::take(record)
+}
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -51,6 +71,9 @@ tallyport_golden::stored_types!(Record, RunHistory, tallyport_model::placement::
 impl Record {
     pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
         let Some(mut saved) = saved else { return Ok(Record::default()) };
+        take_required(&mut saved)?;
+        #[cfg(feature = "next-release")]
+        let mut saved = saved.strip_suffix(NEXT_FORM).unwrap_or(saved);
         let mut record: Record = codec::take(&mut saved)?;
         if !saved.is_empty() {
             record.runs = codec::take(&mut saved)?;
@@ -66,13 +89,22 @@ impl Record {
     }
 
     pub fn encode(&self) -> Bytes {
-        let mut bytes = codec::encode(self);
+        let version = self.map.as_ref().map(|map| map.cluster_version()).unwrap_or_default();
+        let mut bytes = Vec::new();
+        if version.required > Version::FIRST {
+            codec::encode_into(&(REQUIRES, version.required), &mut bytes);
+        }
+        codec::encode_into(self, &mut bytes);
         let properties = self.map.as_ref().map(|map| &map.properties).filter(|it| !it.is_empty());
         if self.runs != RunHistory::default() || properties.is_some() {
             codec::encode_into(&self.runs, &mut bytes);
         }
         if let Some(properties) = properties {
             codec::encode_into(properties, &mut bytes);
+        }
+        #[cfg(feature = "next-release")]
+        if version.allows(tallyport_model::version::NEXT_RELEASE) {
+            bytes.extend(NEXT_FORM);
         }
         bytes.into()
     }
@@ -235,6 +267,7 @@ impl LocalMapStore {
             && old.map.users.edition == new.map.users.edition
             && gone(&old.map).eq(gone(&new.map))
             && old.map.lineage == new.map.lineage
+            && old.map.cluster_version().required == new.map.cluster_version().required
             && !has_left(&new.map, self.node);
         if harmless && new.map.version > old.map.version {
             self.publish(new, out);

@@ -11,6 +11,7 @@
 //! | `repair`, `rebalance`, `exchange`, `moves` | which replicas move, and where to |
 //! | `cell_balance` | which cell each node and each shard belongs in |
 //! | `leader_balance`, `weights` | which replica of each group should lead |
+//! | `upgrade` | raising the cluster version |
 //! | `map_store` | the map as replicated rows |
 //! | `run_records` | each node's latest run, by which an old disk is known |
 
@@ -25,6 +26,7 @@ mod quiescence;
 mod rebalance;
 mod repair;
 mod run_records;
+mod upgrade;
 mod weights;
 
 use std::{sync::Arc, time::Duration};
@@ -135,6 +137,9 @@ impl Planner {
             }
             Message::Recover(plan) => self.recover(&plan, now),
             Message::Fence { nodes, .. } => self.fence(&nodes, now),
+            Message::Finalize { cluster, to } if cluster == map.cluster => {
+                self.require_version(to, now)
+            }
             _ => {}
         }
     }
@@ -244,6 +249,7 @@ impl Planner {
                 }
                 self.update_profile(&report.profile);
                 self.finish_moves(&report, now, out);
+                self.activate_version();
                 let nodes = self.map_store.draft().members.len();
                 let quiet_period =
                     self.quiescence.grant_quiet_period(node, nodes, &self.tuning, now);
@@ -332,6 +338,9 @@ impl Planner {
             self.note_change(now);
         }
         let mut concerned = Vec::new();
+        if before.cluster_version() != self.map_store.committed_map().cluster_version() {
+            concerned.extend(before.members.keys().copied());
+        }
         for delta in &deltas {
             concerned.extend(delta.members.keys().copied());
             if delta.users.is_some() {

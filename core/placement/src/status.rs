@@ -116,6 +116,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
             id: format!("{:?}", member.profile.id),
             zone: member.profile.zone.clone(),
             threads: member.profile.workers,
+            release: response.as_ref().map(|(report, _)| report.release.clone()),
             role: member.role,
             draining: response.as_ref().is_some_and(|(report, _)| report.draining),
             disk_full: response.as_ref().is_some_and(|(report, _)| report.disk_full),
@@ -181,6 +182,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     let name = |node| Some(map.profile(node)?.client.clone());
     let planner = summary.leader(GroupId::MAP);
     status.map.version = map.version;
+    status.version = map.cluster_version();
     status.map.leader = planner.and_then(|(node, _)| name(node));
     status.map.replicas = map.nodes_of(GroupId::MAP).into_iter().filter_map(name).collect();
     let map_is_whole = planner.is_some_and(|(_, leading)| {

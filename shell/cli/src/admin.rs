@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use tallyport_client::{Client, Error, redis};
 use tallyport_model::placement::{AdminAnswer, Overview, RecoverRequest, Status};
+use tallyport_model::version::Version;
 
 use crate::options::Shards;
 
@@ -62,6 +63,10 @@ impl Admin {
 
     pub fn set_replicas(&mut self, count: u8) -> Result<AdminAnswer> {
         self.ask(&["REPLICAS", &count.to_string()])
+    }
+
+    pub fn finalize(&mut self, to: Version) -> Result<AdminAnswer> {
+        self.ask(&["FINALIZE", &to.to_string()])
     }
 
     pub fn set_leader_zones(&mut self, zones: &[String]) -> Result<AdminAnswer> {

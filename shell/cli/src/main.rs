@@ -19,6 +19,7 @@ mod settings;
 mod shards;
 mod status;
 mod trust_disk;
+mod upgrade;
 mod values;
 
 use std::{
@@ -49,6 +50,9 @@ enum Command {
     LeaderZones(placement::LeaderZonesArgs),
     /// Move everything off a node, and remove it from the cluster
     Decommission(decommission::Args),
+    /// Show which releases the nodes run, or end an upgrade once all run the new one
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// List the shards that lost nodes took the majority of, and rebuild them if told to
     Recover(recover::Args),
     /// Let the node at --host serve without evidence that its disk is current. If the disk is
@@ -109,6 +113,7 @@ fn run(command: Command) -> Result<()> {
         Command::Replicas(args) => placement::replicas(args),
         Command::LeaderZones(args) => placement::leader_zones(args),
         Command::Decommission(args) => decommission::run(args),
+        Command::Upgrade(command) => upgrade::run(command),
         Command::Recover(args) => recover::run(args),
         Command::TrustDisk(args) => trust_disk::run(args),
         Command::Salvage(args) => salvage::run(args),

@@ -4,7 +4,7 @@ use std::{io::IsTerminal, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use clap::value_parser;
+use clap::{CommandFactory, value_parser};
 use tallyport_model::transport::DEFAULT_PACKET_RATE;
 use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
@@ -148,6 +148,7 @@ pub fn run(args: Args) -> Result<()> {
     let log = LogQueue::start()?;
     start_logging(args.log_format, log.clone());
     let ending = tallyport_server::run(&Config {
+        release: crate::Command::command().get_version().unwrap_or_default().into(),
         dir: args.dir,
         advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
         peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A status asks every node, so a command that waits asks for one only once in this many polls.
-const POLLS_PER_STATUS: u32 = 5;
+pub const POLLS_PER_STATUS: u32 = 5;
 
 #[derive(clap::Args)]
 pub struct ReplicasArgs {

@@ -69,6 +69,7 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
 
     let up = nodes.iter().filter(|node| node.up).count();
     writeln!(out, "\ncluster  {cluster}, {up} of {} nodes up", nodes.len())?;
+    writeln!(out, "version  {}", crate::upgrade::describe(status))?;
     writeln!(
         out,
         "shards   {}: {} unavailable, {} under-replicated, {} moving",

@@ -2,14 +2,20 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use tallyport_model::version::{NEXT_RELEASE, Version};
 use tallyport_tls::NodeTls;
 
 /// The user that a secure cluster begins with.
 pub const FIRST_ADMIN: &str = "admin";
+/// The newest cluster version that this build speaks.
+pub(crate) const SPEAKS: Version =
+    if cfg!(feature = "next-release") { NEXT_RELEASE.version } else { Version::NEWEST };
 
 /// The settings of one node. Addresses are `HOST:PORT`.
 #[derive(Clone)]
 pub struct Config {
+    /// The name of this build, which `status` shows.
+    pub release: String,
     /// The data directory.
     pub dir: PathBuf,
     /// Where the evidence that `dir` is current is kept, if not in the usual place.

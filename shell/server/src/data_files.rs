@@ -19,7 +19,10 @@ use tallyport_model::{
 };
 use tallyport_storage::{self as storage, Disk, OpenError, quarantine};
 
-use crate::{config::Config, system::retry_while_held};
+use crate::{
+    config::{Config, SPEAKS},
+    system::retry_while_held,
+};
 
 /// The empty disk on which a node runs while its own is unusable. It never holds any data.
 const TEMPORARY: &str = "waiting-node.tmp";
@@ -146,6 +149,11 @@ impl DataFiles {
                 "most of this node's cluster has gone on in ANOTHER HISTORY, so it cannot rejoin; \
                  its data in {dir} is untouched, and may hold acknowledged writes that the cluster \
                  lacks; see \"Two histories\" in the runbook"
+            ),
+            Stop::OldRelease(required) => bail!(
+                "the cluster has been upgraded to version {required}, and this release speaks only up \
+                 to version {SPEAKS}; the data in {dir} is untouched; start the release that \
+                 `tallyport upgrade status` shows for the other nodes"
             ),
             Stop::Fenced(cluster) => {
                 tracing::warn!(

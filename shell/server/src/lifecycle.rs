@@ -15,6 +15,7 @@ use tallyport_model::{
     NodeId,
     disk::{DiskCondition, DiskEvent, Recovered},
     last_run::LastRun,
+    version::Release,
 };
 use tallyport_node::{self as node, AckTable, GiantGate, Input, Stop, Worker};
 use tallyport_placement::Identity;
@@ -24,7 +25,7 @@ use crate::{
     acceptor::{Acceptor, tls_handshaker},
     auth::{Authenticator, RecoveryKey},
     clients::{console_requests::ConsoleRequests, spooler},
-    config::Config,
+    config::{Config, SPEAKS},
     data_files::{self, DataFiles},
     mail::{Mail, Notice},
     mailbox::{Mailbox, MailboxReceiver},
@@ -63,6 +64,10 @@ pub fn run_once(
     // Open the disk, and build what the threads will share.
     let deliver = || deliver_to(mailboxes.clone(), shares.high_watermark, config.release_memory);
     let (disk, recovered) = files.open(shares.storage, deliver)?;
+    let required = tallyport_placement::required_version(recovered.node.as_deref());
+    if required > SPEAKS {
+        return Ok(Some(Stop::OldRelease(required)));
+    }
     let has_moved =
         tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
     let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
@@ -263,6 +268,9 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
             }
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Terminate | Notice::ShutDown | Notice::ClientsClosed) => {}
+            None if let Some(required) = shared.address_book.unspoken_version() => {
+                return Some(Stop::OldRelease(required));
+            }
             None => {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
                 let wait = memory_monitor.check(resident, || shared.relieve_memory());
@@ -361,6 +369,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
             join: config.join.clone(),
             new_cluster: config.new_cluster.clone(),
             accepts_partial_transactions: config.accepts_partial_transactions,
+            release: Release { name: config.release.clone(), speaks: SPEAKS },
         },
         index,
         workers: config.threads,

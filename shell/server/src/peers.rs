@@ -40,6 +40,7 @@ pub use names::resolve;
 use slab::Slab;
 use tallyport_model::{
     Envelope, HashMap, Instant, NodeId, health::PacketCount, transport::TokenBucket,
+    version::Version,
 };
 use tallyport_tls::NodeTls;
 
@@ -79,6 +80,8 @@ pub enum LinkError {
     Checksum,
     #[error("message format {0} cannot be read as format {ours}; run one release", ours = frame::FORMAT)]
     Format(u16),
+    #[error("the cluster requires version {0}, which one of the two releases does not speak")]
+    OldRelease(Version),
     #[error("the two nodes belong to different clusters; check --join")]
     OtherCluster,
     #[error("the address of {wanted:?} now belongs to {found:?}")]

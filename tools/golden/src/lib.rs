@@ -1,17 +1,21 @@
-//! Golden bytes for everything that Tallyport stores, so that a test notices a changed encoding.
+//! Golden bytes for everything that Tallyport stores or sends, so that a test notices a changed encoding.
 //!
 //! Each stored type has a file in `bytes/`, with a line for each of its variants. A line gives the
 //! variant's fields and the bytes of one sample. Whatever a stored type contains is found and checked
 //! with it.
 //!
+//! Whatever is stored or sent is also compared with `released.txt`, which has the last release's lines.
+//! None of those may change, and each new line needs a [gate](tallyport_model::version::Gate).
+//!
 //! | you have | what to do |
 //! |---|---|
-//! | added a variant at the end of an enum, or a new type | Run the test with `GOLDEN=add`, which only ever adds lines. |
-//! | renamed a field or a variant, or moved a type | Rename it in its line, or rename the file. The bytes stay. |
+//! | added a variant at the end of an enum, or a new type | Gate it. If it is stored, run the test with `GOLDEN=add`, which only ever adds lines. |
+//! | renamed a field or a variant, or moved a type | Rename it in its lines, and rename its file. The bytes stay. |
 //! | changed any bytes | Stored data would no longer open. Undo that, or migrate the data. |
 
 #![warn(missing_docs)]
 
+mod released;
 mod sampler;
 
 use std::{collections::BTreeMap, fs, path::Path};
@@ -29,14 +33,54 @@ macro_rules! stored_types {
     };
 }
 
+/// Declares that these types pass between processes, and makes a test that the last release reads them.
+#[macro_export]
+macro_rules! sent_types {
+    ($($sent:ty),+ $(,)?) => {
+        #[test]
+        fn sent_types_match_their_golden_bytes() {
+            $($crate::check_sent_type::<$sent>(concat!(module_path!(), "::", stringify!($sent)));)+
+        }
+    };
+}
+
 /// Checks every variant of `T` and of the types inside it. `alias` names the file if `T` is only
 /// another name for a tuple or a list.
 pub fn check_type<T: Serialize + DeserializeOwned>(alias: &str) {
-    let mut files = BTreeMap::<String, Vec<_>>::new();
+    by_owner::<T>(alias).into_iter().for_each(|(owner, samples)| check_bytes(&owner, samples));
+}
+
+/// The same for a type that is sent and not stored.
+pub fn check_sent_type<T: Serialize + DeserializeOwned>(alias: &str) {
+    by_owner::<T>(alias).into_iter().for_each(|(owner, samples)| check_sent_bytes(&owner, samples));
+}
+
+fn by_owner<T: Serialize + DeserializeOwned>(
+    alias: &str,
+) -> BTreeMap<String, Vec<(String, Vec<u8>)>> {
+    let mut owners = BTreeMap::<String, Vec<_>>::new();
     for sample in sampler::samples::<T>(alias) {
-        files.entry(sample.owner).or_default().push((sample.shape, sample.bytes));
+        owners.entry(sample.owner).or_default().push((sample.shape, sample.bytes));
     }
-    files.into_iter().for_each(|(owner, samples)| check_bytes(&owner, samples));
+    owners
+}
+
+fn lines(samples: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<[u8]>)>) -> Vec<String> {
+    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    samples.into_iter().map(|it| format!("{} = {}", it.0.as_ref(), hex(it.1.as_ref()))).collect()
+}
+
+/// The command-line crate is named `tallyport`, so it keeps its name.
+fn short(name: &str) -> &str {
+    name.strip_prefix("tallyport_").unwrap_or(name)
+}
+
+/// Checks labelled bytes that are encoded by hand, and are sent and not stored.
+pub fn check_sent_bytes(
+    name: &str,
+    samples: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<[u8]>)>,
+) {
+    released::check(short(name), &lines(samples));
 }
 
 /// Checks labelled bytes against the file of this name, which has the form of a Rust path. It is
@@ -45,11 +89,9 @@ pub fn check_bytes(
     name: &str,
     samples: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<[u8]>)>,
 ) {
-    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    let lines = samples.into_iter().map(|it| format!("{} = {}", it.0.as_ref(), hex(it.1.as_ref())));
-    let lines: Vec<_> = lines.collect();
-    // The command-line crate is named `tallyport`.
-    let name = name.strip_prefix("tallyport_").unwrap_or(name).replacen("::", "/", 1);
+    let lines = lines(samples);
+    released::check(short(name), &lines);
+    let name = short(name).replacen("::", "/", 1);
     let file = format!("{}/bytes/{}.txt", env!("CARGO_MANIFEST_DIR"), name.replace("::", "."));
     let golden = fs::read_to_string(&file).unwrap_or_default();
     match compare(&golden, &lines) {

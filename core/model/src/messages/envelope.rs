@@ -81,6 +81,9 @@ pub struct Envelope {
     pub history: placement::HistoryId,
 }
 
+#[cfg(test)]
+tallyport_golden::sent_types!(Envelope);
+
 impl Envelope {
     /// An envelope that takes the direct link.
     pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {

@@ -32,6 +32,7 @@ use crate::{
     protocol::{Attempt, Commit},
     quorum_recovery::{Doubt, Inspection, InspectionResult, RecoveryPlan, RevivedIntent},
     users::Users,
+    version::{Release, Version},
 };
 
 /// From one node's agent to another's. Any of them may be lost, late or repeated.
@@ -150,6 +151,13 @@ pub enum Message {
     },
     /// The answer to a `Configure`, if the committed map has that value.
     Configured(Setting),
+    /// Asks the planner to raise the cluster version, if every member speaks the new one.
+    Finalize {
+        /// The sender's cluster.
+        cluster: ClusterId,
+        /// The new version.
+        to: Version,
+    },
 
     /// `status` asks every node for a report.
     StatusRequest {
@@ -361,6 +369,8 @@ pub struct Candidate {
     pub profile: Profile,
     /// Whether the node is free to join.
     pub bootstrap_state: BootstrapState,
+    /// The newest cluster version that it speaks.
+    pub speaks: Version,
 }
 
 /// How far a node has come towards belonging to a cluster.
@@ -427,6 +437,10 @@ pub struct NodeReport {
     pub evidence: u64,
     /// An operator has given their word that the disk is current, and replicas still wait.
     pub is_trusted: bool,
+    /// The build that it runs.
+    pub release: Release,
+    /// Its disk would refuse a release that does not speak this cluster version.
+    pub requires: Version,
 }
 
 /// One running replica.

@@ -74,7 +74,8 @@ impl Agent {
         } else {
             BootstrapState::Unformed { claimed_by: record.claimed_by() }
         };
-        let node = Candidate { profile: self.out.me.clone(), bootstrap_state };
+        let speaks = self.heartbeater.release.speaks;
+        let node = Candidate { profile: self.out.me.clone(), bootstrap_state, speaks };
         let peers = self.discovery.peers(record);
         self.out.send(from, Message::BootstrapProbeResponse { attempt, address, node, peers });
     }

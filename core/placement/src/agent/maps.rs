@@ -143,7 +143,11 @@ impl Agent {
     fn adopt(&mut self, map: Arc<ShardMap>, now: Instant) {
         self.conclude_init(Some(Outcome::Refused(bootstrap::ALREADY_FORMED.into())), now);
         let role = map.members.get(&self.out.me.id).map(|me| me.role);
-        if role == Some(Role::Lost) || self.local_map_store.record().declared_lost {
+        let required = map.cluster_version().required;
+        if required > self.heartbeater.release.speaks {
+            coverage::reached("placement: a map requires a newer release");
+            self.stop(Stop::OldRelease(required));
+        } else if role == Some(Role::Lost) || self.local_map_store.record().declared_lost {
             self.accept_declared_lost(map.cluster, None, now);
         } else if role == Some(Role::Fenced) {
             self.stop(Stop::Fenced(map.cluster));

@@ -198,6 +198,7 @@ impl Agent {
                 }
             }
             Message::NodeReport(_)
+            | Message::Finalize { .. }
             | Message::ForwardJoin { .. }
             | Message::Decommission { .. }
             | Message::ProposeUsers { .. } => {

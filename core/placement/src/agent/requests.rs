@@ -65,6 +65,13 @@ impl Agent {
                 };
                 self.out.answer(ticket, answer);
             }
+            AdminRequest::Finalize(to) => {
+                let answer = match self.local_map_store.published() {
+                    Some(map) => crate::upgrade::serve(to, map, &self.heartbeater, &mut self.out),
+                    None => AdminAnswer::Refused(status::unformed().status.verdict),
+                };
+                self.out.answer(ticket, answer);
+            }
             AdminRequest::TrustDisk { user } => {
                 let answer = self.recoveries.trust.serve(user, &self.heartbeater, now);
                 self.out.answer(ticket, answer);

@@ -12,6 +12,7 @@ use tallyport_model::{
     GroupId, HashMap, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
     placement::{LeaderStatus, NodeReport, ShardMap},
+    version::Version,
 };
 
 use super::weights::{ORDINARY, Traffic, Weighing};
@@ -71,6 +72,9 @@ pub(super) struct NodeState {
     pub disk_usage: Option<Arc<DiskUsage>>,
     pub disk_damaged: bool,
     pub slow: bool,
+    /// The newest cluster version that its release speaks, and the one that its disk requires.
+    pub speaks: Version,
+    pub requires: Version,
     pub lost: Vec<(GroupId, ReplicaId)>,
     /// When it last reported a change to `lost`.
     lost_changed: Instant,
@@ -190,6 +194,7 @@ impl Liveness {
         }
         (node.heard_at, node.incarnation, node.sequence) =
             (now, report.incarnation, report.sequence);
+        (node.speaks, node.requires) = (report.release.speaks, report.requires);
         (node.version, node.draining) = (report.version, report.draining);
         node.disk_damaged = report.disk_damaged;
         if node.lost != report.lost {

@@ -17,8 +17,9 @@ use std::{
 use fastrand::Rng;
 use tallyport_model::{
     ClusterId, Instant, NodeId, coverage,
-    placement::{AdminAnswer, BootstrapState, Candidate, Claim, Message, ShardMap},
+    placement::{AdminAnswer, BootstrapState, Candidate, Claim, Message, Property, ShardMap},
     request::Ticket,
+    version::ClusterVersion,
 };
 
 use crate::{
@@ -225,8 +226,11 @@ impl Bootstrap {
         if self.ticket.is_some() && self.attempt.unclaimed.as_ref().is_some_and(BTreeSet::is_empty)
         {
             let nodes = self.attempt.found().into_values().map(|node| node.profile.clone());
-            let map =
+            let mut map =
                 layout::first_map(self.attempt.id, nodes.collect(), self.wanted, &self.tuning);
+            let common = self.attempt.found().into_values().map(|node| node.speaks).min();
+            let version = ClusterVersion::at(common.unwrap_or_default());
+            map.properties.set(Property::ClusterVersion(version));
             return Some(Outcome::Formed(map));
         }
         if now >= self.timeout_ends {

@@ -39,7 +39,7 @@ pub fn seconds(count: u64) -> Duration {
 #[derive(Clone)]
 pub struct Disk {
     pub id: NodeId,
-    record: Option<Bytes>,
+    pub record: Option<Bytes>,
     sync_seq: u64,
     pub condition: DiskCondition,
     pub quarantined: Vec<ClusterId>,
@@ -98,6 +98,8 @@ pub struct Harness {
     pub busy: bool,
     /// Whether the planner's changes wait to be committed.
     pub is_map_held: bool,
+    /// The node whose saves do not finish, if any.
+    pub stalled_disk: Option<usize>,
     pub nodes: Vec<Node>,
     pub groups: BTreeMap<GroupId, Group>,
     pub cluster: Option<ClusterId>,
@@ -127,6 +129,7 @@ impl Harness {
             cut_links: Vec::new(),
             busy: true,
             is_map_held: false,
+            stalled_disk: None,
             nodes: Vec::new(),
             groups: BTreeMap::new(),
             cluster: None,
@@ -364,7 +367,9 @@ impl Harness {
         }
         for index in 0..self.nodes.len() {
             let node = &mut self.nodes[index];
-            if let Some((save, record)) = node.unsynced.take_if(|_| self.rng.bool()) {
+            if let Some((save, record)) =
+                node.unsynced.take_if(|_| self.rng.bool() && self.stalled_disk != Some(index))
+            {
                 node.disk.record = Some(record);
                 self.with_agent(index, |agent, now| agent.saved(save, now));
             }

@@ -15,4 +15,5 @@ mod runs;
 mod settings;
 mod slow_nodes;
 mod status;
+mod upgrades;
 mod users;

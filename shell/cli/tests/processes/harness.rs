@@ -104,6 +104,12 @@ impl Cluster {
         self.nodes[node].command.insert_str(0, &format!("env {variable} "));
     }
 
+    /// Changes a part of the command line with which the node is next restarted.
+    pub fn edit_command(&mut self, node: usize, from: &str, to: &str) {
+        assert!(self.nodes[node].command.contains(from));
+        self.nodes[node].command = self.nodes[node].command.replace(from, to);
+    }
+
     pub fn remove_flags(&mut self, node: usize, flags: &str) {
         self.nodes[node].command = self.nodes[node].command.replace(flags, "");
     }

@@ -24,6 +24,7 @@ mod pipelines;
 mod placement;
 mod pressure;
 mod recovery;
+mod rolling_upgrades;
 mod runbook;
 mod scrub;
 mod session;

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{LinkError, sync_gossip::GossipSender};
 
 const MAGIC: [u8; 2] = *b"TP";
-/// Rises whenever older nodes could misread what newer ones send.
+/// Nodes with different numbers refuse each other, so raising it rules out an upgrade in service.
 pub const FORMAT: u16 = 17;
 const HEADER_BYTES: usize = 24;
 const HAS_GOSSIP: u8 = 0x80;
@@ -41,6 +41,9 @@ pub enum Kind {
     Fragment,
     /// An empty one says that its sender has given the message up.
     LastFragment,
+    /// An empty frame of the made-up next release, at which any other release closes the link.
+    #[cfg(feature = "next-release")]
+    Next,
 }
 
 pub struct Frame<'a> {
@@ -62,7 +65,13 @@ pub fn take<'a>(bytes: &mut &'a [u8], max_payload: usize) -> Result<Option<Frame
     if format != FORMAT {
         return Err(LinkError::Format(format));
     }
-    let kinds = [Kind::Messages, Kind::Fragment, Kind::LastFragment];
+    let kinds = [
+        Kind::Messages,
+        Kind::Fragment,
+        Kind::LastFragment,
+        #[cfg(feature = "next-release")]
+        Kind::Messages,
+    ];
     let Some(&kind) =
         kinds.get(usize::from(header[7] & !HAS_GOSSIP)).filter(|_| length <= max_payload)
     else {
@@ -153,6 +162,13 @@ impl Outbound {
     /// Every later frame ends with what `gossip` has to say.
     pub fn with_gossip(self, gossip: GossipSender) -> Outbound {
         Outbound { gossip: Some(gossip), ..self }
+    }
+
+    #[cfg(feature = "next-release")]
+    pub fn with_next_form(mut self, cluster: Option<ClusterId>) -> Outbound {
+        self.open_frame();
+        self.seal_as(Kind::Next, cluster);
+        self
     }
 
     /// Adds a small message to the open frame.

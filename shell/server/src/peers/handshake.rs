@@ -3,6 +3,9 @@
 //! The dialler sends messages right behind its [`Greeting`] without waiting for one back. None of
 //! them is read unless the greeting is accepted, so a node never hears what was meant for another
 //! cluster, or for whoever had its address before.
+//!
+//! Two nodes talk only if each speaks the cluster version that the other requires. A greeting is read
+//! before that is known, so no gate can ever change it.
 
 use std::{
     collections::BTreeMap,
@@ -13,7 +16,11 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{ClusterId, HashMap, NodeId, codec, transport::DEFAULT_PACKET_RATE};
+use tallyport_model::{
+    ClusterId, HashMap, NodeId, codec,
+    transport::DEFAULT_PACKET_RATE,
+    version::{ClusterVersion, Version},
+};
 use tallyport_storage::SyncCounts;
 
 use super::{
@@ -22,7 +29,7 @@ use super::{
     names::KnownNames,
     receive_budget::ReceiveBudget,
 };
-use crate::net::socket::Socket;
+use crate::{config::SPEAKS, net::socket::Socket};
 
 /// The largest first frame.
 const MAX_GREETING: usize = 1024;
@@ -34,7 +41,12 @@ pub enum Greeting {
     Hello(Hello),
     /// Why the connection is about to close.
     Refused(String),
+    /// It is about to close because one end does not speak this version, which the other requires.
+    OldRelease(Version),
 }
+
+#[cfg(test)]
+tallyport_golden::sent_types!(Greeting);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -46,6 +58,10 @@ pub struct Hello {
     pub lane: Lane,
     /// The [number](tallyport_model::last_run::LastRun::number) of the sender's run.
     pub run: u64,
+    /// The newest cluster version that the sender speaks.
+    pub speaks: Version,
+    /// The version that its cluster requires, as far as it knows.
+    pub requires: Version,
 }
 
 /// Who this node is and where the others are: what all its threads' links have in common.
@@ -56,6 +72,10 @@ pub struct AddressBook {
     address: String,
     run: u64,
     cluster: OnceLock<ClusterId>,
+    /// From the node's map.
+    version: RwLock<ClusterVersion>,
+    /// A version that a peer requires and this release does not speak.
+    unspoken: OnceLock<Version>,
     addresses: RwLock<HashMap<NodeId, PeerAddress>>,
     /// The size of `addresses`, which is wanted for every envelope.
     known: AtomicUsize,
@@ -95,6 +115,8 @@ impl AddressBook {
             address,
             run: 0,
             cluster,
+            version: RwLock::default(),
+            unspoken: OnceLock::new(),
             addresses,
             known,
             frame_budget,
@@ -131,6 +153,19 @@ impl AddressBook {
 
     pub fn join(&self, cluster: ClusterId) {
         assert_eq!(*self.cluster.get_or_init(|| cluster), cluster, "a node has one cluster");
+    }
+
+    pub fn version(&self) -> ClusterVersion {
+        *self.version.read().expect("a panic stops the node")
+    }
+
+    pub fn set_version(&self, version: ClusterVersion) {
+        *self.version.write().expect("a panic stops the node") = version;
+    }
+
+    /// The version for want of which this node must stop, if a peer has named one.
+    pub fn unspoken_version(&self) -> Option<Version> {
+        self.unspoken.get().copied()
     }
 
     pub fn peers(&self) -> usize {
@@ -180,13 +215,20 @@ impl AddressBook {
 
     /// An outbound queue that opens with this node's greeting.
     pub fn greet(&self, to: Option<NodeId>, lane: Lane) -> Outbound {
-        self.opening(Greeting::Hello(Hello {
+        let outbound = self.opening(Greeting::Hello(Hello {
             from: self.node,
             address: self.address.clone(),
             to,
             lane,
             run: self.run,
-        }))
+            speaks: SPEAKS,
+            requires: self.version().required,
+        }));
+        #[cfg(feature = "next-release")]
+        if self.version().allows(tallyport_model::version::NEXT_RELEASE) {
+            return outbound.with_next_form(self.cluster());
+        }
+        outbound
     }
 
     fn opening(&self, greeting: Greeting) -> Outbound {
@@ -207,11 +249,16 @@ impl AddressBook {
     pub fn read_greeting(&self, frame: &Frame) -> Result<Hello, LinkError> {
         match codec::decode(frame.payload).map_err(|_| LinkError::Malformed)? {
             Greeting::Refused(reason) => Err(LinkError::Refused(reason)),
+            Greeting::OldRelease(required) => Err(self.refuse_release(required)),
             Greeting::Hello(Hello { to: Some(wanted), .. }) if wanted != self.node => {
                 Err(LinkError::OtherNode { wanted, found: self.node })
             }
             Greeting::Hello(hello) => {
                 self.admit(frame)?;
+                let required = hello.requires.max(self.version().required);
+                if required > hello.speaks.min(SPEAKS) {
+                    return Err(self.refuse_release(required));
+                }
                 self.update(hello.from, |known| {
                     known.current.clone_from(&hello.address);
                     known.run = Some(hello.run);
@@ -219,6 +266,14 @@ impl AddressBook {
                 Ok(hello)
             }
         }
+    }
+
+    /// One end of a link does not speak `required`. If it is this end, the node is to stop.
+    fn refuse_release(&self, required: Version) -> LinkError {
+        if required > SPEAKS {
+            _ = self.unspoken.set(required);
+        }
+        LinkError::OldRelease(required)
     }
 }
 
@@ -245,7 +300,10 @@ impl PendingPeer {
     pub fn listen(&mut self, address_book: &AddressBook) -> Result<Option<Hello>, LinkError> {
         let result = self.read_hello(address_book);
         if let Err(error) = &result {
-            let mut refusal = address_book.opening(Greeting::Refused(error.to_string()));
+            let mut refusal = address_book.opening(match error {
+                LinkError::OldRelease(required) => Greeting::OldRelease(*required),
+                _ => Greeting::Refused(error.to_string()),
+            });
             _ = refusal.flush(address_book.cluster(), |bytes| self.socket.write(bytes));
         }
         result

@@ -99,6 +99,23 @@ mod tests {
     }
 
     #[test]
+    fn frames_match_their_golden_bytes() {
+        let cluster = Some(tallyport_model::ClusterId(9));
+        let counts = Arc::new(SyncCounts::new(NodeId(1), [(NodeId(1), 0)]));
+        counts.raise(0, 300);
+        let mut frames = Outbound::default().with_gossip(GossipSender::new(counts));
+        frames.push(&7u8, cluster);
+        frames.push_fragment(b"first", false, cluster);
+        frames.push_fragment(b"last", true, cluster);
+        let check = |bytes: &[u8]| {
+            let sample = ("a message with gossip, and two fragments", bytes);
+            tallyport_golden::check_sent_bytes("server::peers::frame", [sample]);
+            Ok(bytes.len())
+        };
+        frames.flush(cluster, check).unwrap();
+    }
+
+    #[test]
     fn a_count_is_passed_on_by_a_node_that_writes_nothing() {
         let members = [1, 2, 3].map(|node| (NodeId(node), 0));
         let [first, middle, last] =

@@ -192,6 +192,23 @@ fn nothing_reaches_another_cluster_or_an_addresss_new_owner() {
     }
 }
 
+#[test]
+fn a_release_that_is_too_old_hears_nothing_and_learns_why_whichever_end_dials() {
+    use tallyport_model::version::ClusterVersion;
+    let required = Version(crate::config::SPEAKS.0 + 1);
+    for is_dialler_old in [true, false] {
+        let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
+        let (old, upgraded) = if is_dialler_old { (&a, &b) } else { (&b, &a) };
+        upgraded.address_book.set_version(ClusterVersion { required, ..Default::default() });
+        let old = old.address_book.clone();
+        a.address_book.learn(NodeId(2), &b.address());
+        a.send(2, 1);
+        run_until(&mut a, &mut b, |a, _| a.peers.links.is_empty());
+        assert!(b.received.is_empty());
+        assert_eq!(old.unspoken_version(), Some(required));
+    }
+}
+
 /// It has no port, so looking it up fails at once and asks no name service.
 const NAME: &str = "db2";
 

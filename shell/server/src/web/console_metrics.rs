@@ -26,6 +26,9 @@ pub struct ConsoleMetrics {
     pub events: Vec<RecordedEvent>,
 }
 
+#[cfg(test)]
+tallyport_golden::sent_types!(ConsoleMetrics);
+
 /// Gathers the node's metrics and gives them to worker 0.
 pub fn take_console_metrics(node: &Shared) {
     let (worker_metrics, disk, mut rates) =

@@ -3,6 +3,7 @@
 use tallyport_model::{
     placement::{AdminAnswer, AdminRequest, RecoverRequest, Setting},
     users::DEFAULT_USER,
+    version::Version,
 };
 
 use crate::{auth::RecoveryKey, shared::Shared};
@@ -55,6 +56,9 @@ pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRe
             init(nodes, shards, Some(replica_count(replicas)?))?
         }
         ("replicas", [count]) => AdminRequest::Configure(Setting::Replicas(replica_count(count)?)),
+        ("finalize", [version]) => {
+            AdminRequest::Finalize(Version(version.parse().map_err(|_| "give a cluster version")?))
+        }
         ("leader-zones", zones) => AdminRequest::Configure(Setting::LeaderZones(zones.to_vec())),
         ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
         ("with-key", [key, verb, arguments @ ..]) if !verb.eq_ignore_ascii_case("with-key") => {

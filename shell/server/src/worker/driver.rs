@@ -489,6 +489,7 @@ impl Dispatcher {
             Effect::Map(map) => {
                 self.supersede_other_directories(map.cluster);
                 self.node.events.set_map(map.clone());
+                self.node.address_book.set_version(map.cluster_version());
                 self.node.disk.sync_counts().track(&map, self.node.address_book.node);
                 self.update_addresses(map);
             }

@@ -6,7 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Role, Setting, StallCause};
-use crate::{quorum_recovery::RecoveryReport, users::Users};
+use crate::{
+    quorum_recovery::RecoveryReport,
+    users::Users,
+    version::{ClusterVersion, Release, Version},
+};
 
 /// A request from the `tallyport` command or the console.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +26,8 @@ pub enum AdminRequest {
     },
     /// Changes a setting. It must be asked again until the answer is not to wait.
     Configure(Setting),
+    /// Raises the cluster version to this. It must be asked again until the answer is not to wait.
+    Finalize(Version),
     /// Polls every node, and summarises the cluster's health.
     Status,
     /// The status, with the details that the console draws.
@@ -169,6 +175,9 @@ pub struct Status {
     pub cluster: Option<String>,
     /// The [name](super::HistoryId) of the history that the node which was asked is in.
     pub history: Option<String>,
+    /// The cluster version.
+    #[serde(default)]
+    pub version: ClusterVersion,
     /// The members, whether or not they answered.
     pub nodes: Vec<NodeStatus>,
     /// The state of the shards, in total.
@@ -238,6 +247,8 @@ pub struct NodeStatus {
     pub zone: String,
     /// How many workers it has.
     pub threads: u16,
+    /// The build that it runs, if it answered.
+    pub release: Option<Release>,
     /// Whether it is staying in the cluster.
     pub role: Role,
     /// It is handing over its leaderships, in order to exit.

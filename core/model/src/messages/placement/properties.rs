@@ -16,6 +16,8 @@ pub enum Property {
     LeaderZones(Vec<String>),
     /// Which nodes share shards.
     Cells(super::Cells),
+    /// Which forms of messages and stored data may be used.
+    ClusterVersion(crate::version::ClusterVersion),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.
