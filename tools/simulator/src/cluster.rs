@@ -109,6 +109,7 @@ pub struct Cluster {
     /// The [`Process::wall_fault`] with which the next process starts.
     pub next_wall_fault: i64,
     pub leaps: ClockLeaps,
+    pub releases: crate::upgrade::Releases,
     deletions: Deletions,
     rng: SeededRng,
     packets: BTreeMap<(Time, u64), Packet>,
@@ -161,6 +162,7 @@ impl Cluster {
             stopped_clocks: Vec::new(),
             next_wall_fault: 0,
             leaps: ClockLeaps::default(),
+            releases: crate::upgrade::Releases::of(&setup),
             deletions: Deletions::default(),
             packets: BTreeMap::new(),
             serial: 0,
@@ -251,7 +253,7 @@ impl Cluster {
             // A copy is given every member's address, so that it finds one on its side of a partition.
             join.extend(others.iter().skip(1));
         }
-        let identity = Identity {
+        let mut identity = Identity {
             client: client_address(address),
             cluster_mode: client_address(address),
             peer: peer_address(address),
@@ -259,6 +261,7 @@ impl Cluster {
             join: join.iter().copied().map(peer_address).collect(),
             new_cluster: None,
             accepts_partial_transactions: false,
+            release: Default::default(),
         };
         let (rng, setup, machine) = (&mut self.rng, &self.setup, &mut self.machines[index]);
         let rate = (1000 + rng.between(-setup.drift, setup.drift)) as u64;
@@ -274,6 +277,7 @@ impl Cluster {
         let mut recovered = machine.open_disk(wall, || NodeId::from_random(rng.bits()));
         // Every copy is a snapshot of a volume, which is the hardest kind to notice.
         recovered.fingerprint.machine = machine.id;
+        identity.release.speaks = self.releases.start(index, recovered.node.as_deref());
         let tuning = &setup.tuning;
         let ack_table = tallyport_node::AckTable::default();
         let thread = |worker| {
@@ -763,6 +767,7 @@ impl Cluster {
                 (machine.condition, machine.is_proved_old) = (worse, true);
             }
             Stop::Damaged(_) => (machine.condition, machine.is_proved_old) = (worse, false),
+            Stop::OldRelease(_) => self.releases.install_next(index),
             Stop::Staggered => machine.disk.contents.is_staggered = true,
             // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
             Stop::Replaceable(cluster) | Stop::Fenced(cluster) => {
@@ -800,6 +805,7 @@ impl Cluster {
             ensure!(agrees, Recovers, "there are two maps: {map:?} and {newest:?}");
         }
         if self.map.as_ref().is_none_or(|newest| newest.version < map.version) {
+            self.check_version(&map)?;
             for (group, assignment) in &map.groups {
                 let nodes: BTreeSet<_> = assignment.target.iter().map(|it| it.node()).collect();
                 ensure!(

@@ -15,6 +15,8 @@ pub struct Features {
     pub moves: bool,
     /// Earlier copies of disks are started.
     pub copies: bool,
+    /// Nodes go to the next release and back during the storms, and an operator tries to finalize.
+    pub upgrade: bool,
     /// Clients send many commands on a connection without waiting for the replies.
     pub pipelines: bool,
     /// Most transactions add to some of a few counters.
@@ -54,6 +56,7 @@ impl Features {
             faults,
             moves: rng.chance(0.5),
             copies: faults && rng.chance(0.6),
+            upgrade: faults && some % 23 < 8,
             pipelines: rng.chance(0.6),
             hot_counters,
             delegation: hot_counters && rng.chance(0.7),
@@ -90,6 +93,7 @@ impl Features {
             (!self.faults, "feature: no fault"),
             (self.moves, "feature: moves"),
             (self.copies, "feature: copies"),
+            (self.upgrade, "feature: upgrade"),
             (self.pipelines, "feature: pipelines"),
             (self.hot_counters, "feature: hot counters"),
             (self.delegation, "feature: delegation"),

@@ -48,6 +48,7 @@ mod setup;
 mod statement;
 mod steps;
 mod trace;
+mod upgrade;
 mod workload;
 
 use std::{

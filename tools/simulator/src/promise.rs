@@ -40,6 +40,8 @@ pub enum Promise {
     Goodput,
     /// Once faults stop, the cluster becomes healthy, tidies up and its replicas agree.
     Recovers,
+    /// No form of a new cluster version is used while a member could still run an older release.
+    OneVersion,
     /// Caches and requests take no more memory than they are given.
     WithinMemory,
     /// A machine that is slow but not dead loses its leaders within 5 seconds. A busy one does not.

@@ -58,6 +58,8 @@ pub enum Action {
     /// Damage to this machine's disk, perhaps only to its replica of this group.
     Damage(usize, GroupId),
     Repair(Repair),
+    /// The next step of an operator who is upgrading the cluster.
+    Upgrade,
 }
 
 pub struct Run {
@@ -141,6 +143,9 @@ impl Run {
             .into_iter()
             .try_for_each(|request| self.retry_until_final(request))?;
         self.run_storms()?;
+        if self.cluster.setup.features.upgrade {
+            self.finish_upgrade()?;
+        }
         let mut whole_since = Time::default();
         if self.cluster.setup.features.faults {
             self.run_single_faults()?;
@@ -251,6 +256,9 @@ impl Run {
         self.has_lost_disk = false;
         self.storm_until = self.cluster.now + length;
         self.schedule(millis(100), Action::InjectFault);
+        if features.upgrade {
+            self.schedule(millis(150), Action::Upgrade);
+        }
         self.run_clients_for(length);
     }
 
@@ -574,6 +582,7 @@ impl Run {
             Action::Unpin(call) => self.cluster.unpin(call),
             Action::Damage(machine, group) => self.damage(machine, group),
             Action::Repair(repair) => self.repair(repair),
+            Action::Upgrade => self.take_upgrade_step(),
             Action::Arrivals | Action::ArrivalsAt(_) | Action::Request(_) | Action::InjectFault => {
             }
         }
