@@ -73,7 +73,13 @@ impl Sampler {
         let value = make(self);
         if is_ours(owner) {
             let (shape, bytes) = (self.shape.split_off(shape_start), &self.bytes[bytes_start..]);
-            let sample = Sample { owner: owner.into(), shape, bytes: bytes.into() };
+            // A `#[serde(remote)]` type gives its owner a second encoding.
+            let path = owner.split('<').next().unwrap_or_default();
+            let owner = match path.rsplit("::").next() == Some(name) {
+                true => owner.into(),
+                false => format!("{owner}::{name}"),
+            };
+            let sample = Sample { owner, shape, bytes: bytes.into() };
             if turns == self.turns && !self.samples.contains(&sample) {
                 self.samples.push(sample);
             }
