@@ -24,16 +24,17 @@ mod values;
 use std::{
     hash::{BuildHasher, RandomState},
     io::Write,
+    path::PathBuf,
     process::ExitCode,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind};
 use rustix::fs::Mode;
 
 /// A sharded, replicated key-value store where one transaction spans many shards.
 #[derive(Parser)]
-#[command(name = "tallyport", version)]
+#[command(name = "tallyport", version = env!("TALLYPORT_VERSION"))]
 enum Command {
     /// Run a whole cluster on this machine
     Dev(dev::Args),
@@ -71,6 +72,8 @@ enum Command {
     Certs(certs::Args),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each of these commands into a directory
+    ManPages { dir: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -123,6 +126,9 @@ fn run(command: Command) -> Result<()> {
             clap_complete::generate(shell, &mut Command::command(), "tallyport", &mut script);
             Ok(std::io::stdout().write_all(&script)?)
         }
+        Command::ManPages { dir } => std::fs::create_dir_all(&dir)
+            .and_then(|()| clap_mangen::generate_to(Command::command(), &dir))
+            .with_context(|| format!("choose another directory than {}", dir.display())),
     }
 }
 
