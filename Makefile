@@ -3,7 +3,7 @@ BINARY ?= $(or $(CARGO_TARGET_DIR),target)/release/tallyport
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 STAGES = @scripts/stage --all $(MAKE) --no-print-directory --keep-going --jobs $(CORES) --file scripts/stages.mk CORES=$(CORES) $@
 
-.PHONY: build unprofiled demo docs faults defects audit test check setup rocksdb
+.PHONY: build unprofiled dist demo docs faults defects audit test check setup rocksdb
 
 # The binary: target/release/tallyport, optimised for a profile of the workloads.
 build: unprofiled
@@ -12,6 +12,10 @@ build: unprofiled
 # The same without the profile, which saves five minutes.
 unprofiled: rocksdb
 	cargo build --release --locked --bin tallyport
+
+# The optimised binary as a tarball and a Debian package, in target/dist.
+dist: build
+	@scripts/dist $(BINARY) $(or $(CARGO_TARGET_DIR),target)/dist
 
 # A local cluster under trade load, whose nodes you can kill while the coin total holds.
 demo: unprofiled

@@ -1,9 +1,11 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t tallyport .
+# From the repository's root:
+#   docker build -f deploy/Dockerfile --build-arg TALLYPORT_COMMIT=$(git rev-parse --short=8 HEAD) -t tallyport .
 
 FROM rust:1.95-bookworm AS build
 RUN apt-get update && apt-get install -y --no-install-recommends libclang-dev
 WORKDIR /src
 COPY . .
+ARG TALLYPORT_COMMIT
 RUN --mount=type=cache,target=/src/target --mount=type=cache,target=/usr/local/cargo/registry \
     cargo build --release --locked -p tallyport-cli && cp target/release/tallyport /
 

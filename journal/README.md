@@ -122,6 +122,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [security](decisions/security.md) | TLS and users that cost nothing when unused. |
 | [slow-log](decisions/slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [stalled-shards](decisions/stalled-shards.md) | Making `status` measure progress, and not only leaders. |
+| [packaging](decisions/packaging.md) | One binary as a package, a tarball and a chart, and flags that survive `cargo install`. |
 | [console](decisions/console.md) | The whole cluster on one page, from any node. |
 
 | knowing that it works | |

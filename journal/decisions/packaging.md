@@ -1,0 +1,41 @@
+# Packaging
+
+**Conclusion.** One short script packs the binary that has already been built, as a tarball and a Debian package. No flag that matters to speed lives in `.cargo/config.toml`, so `cargo install --git` compiles what `make unprofiled` does. The Helm chart is one StatefulSet.
+
+## The problem
+
+A studio had to compile RocksDB for half an hour and copy four files by hand. Two releases with different disk formats both called themselves 0.1.0. `cargo install --git` worked, but Cargo reads no `.cargo/config.toml` from the repository that it fetches, so RocksDB lost `-msse4.2 -mpclmul`.
+
+## The flags
+
+In RocksDB's sources those flags matter to `util/crc32c.cc`, and to a population count. Tables use XXH3 and there is no write-ahead log, so the CRC is computed only for the manifest and for values of 1 KiB or more, which go to blob files.
+
+| option | why not |
+|---|---|
+| Document `CXXFLAGS=... cargo install`. | Whoever types the usual command gets the slow CRC, and is not told. |
+| Put `rustflags` in the profile. | It needs a nightly Cargo. |
+| Patch `librocksdb-sys`. | The repository would carry all of RocksDB. |
+| **Compile that one file again in the storage crate's build script.** | Chosen. It relies on the linker taking no member of an archive whose symbols it already has. |
+
+The flags are gone from `.cargo/config.toml`, so every build takes this one route, and a test reads RocksDB's own report that the fast CRC is linked.
+Cargo cannot be made to optimise for a profile, so `make build` and `make dist` stay about a sixth faster than any `cargo install`.
+
+## The package
+
+- **A script over `dpkg-deb`, and not `cargo-deb` or debhelper.** Those want to own the build, and the release build is already the longest stage of the tests. Packing a finished binary takes about 13 s on two busy cores.
+- **It never starts or restarts the node.** Debian's habit is to restart on upgrade, and unattended upgrades would then stop a majority at once.
+- **The commit is stamped by the last crate's build script,** which watches the reflog. A commit therefore rebuilds only `tallyport-cli`. That is also why `INFO` has the version and not the commit.
+- **The unit says `${CREDENTIALS_DIRECTORY}` and not `%d`.** The first needs systemd 247 and the second 251, which Ubuntu 22.04 lacks.
+
+## The chart
+
+| question | choice | what lost |
+|---|---|---|
+| How does a node learn its zone? | From the pod's own topology label, which needs Kubernetes 1.35. | A StatefulSet for each zone works everywhere, but three of them roll at the same time, and so stop majorities. An init container needs the right to read nodes. |
+| Who runs `init`? | An ordinary job. | A post-install hook runs only after `--wait` has seen the pods ready, and none is ready before `init`. |
+| Whom does a pod join? | Always the first three. | With every pod in the list, adding one would restart them all. |
+| Where is the evidence kept? | In the host's `/dev/shm`, with a switch for clusters that forbid host paths. | An `emptyDir` makes every new pod a reboot. |
+
+No container engine was at hand, so the image has not been built, and no Dockerfile linter was to be had. The chart was applied to a real API server, controller manager and scheduler (1.34.3, with the gate for topology labels on), with nine machines that existed only as objects.
+Six pods went to six machines, two in each zone, and each got its zone's label. The budget allowed one eviction and refused a second. With `hostMounts=false`, the `restricted` standard admitted the pods.
+Helm is built from its Go module for the tests, which costs 200 s of CPU once.
