@@ -15,9 +15,9 @@ from pathlib import Path
 
 import pytest
 import yaml
-from tallyport import Client
 
 from rig import BINARY, BUILT, PATIENCE, claim_ports, eventually
+from tallyport import Client
 
 CHART = Path(__file__).resolve().parents[2] / "deploy/helm/tallyport"
 SECURE = "image=tallyport,certs.nodeSecret=db-node,certs.adminSecret=db-admin"

@@ -4,7 +4,6 @@ import gzip
 import os
 import re
 import subprocess
-import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -14,7 +13,7 @@ import redis
 from rig import BINARY, claim_ports, eventually
 
 REPO = Path(__file__).resolve().parents[2]
-VERSION = tomllib.loads((REPO / "Cargo.toml").read_text())["workspace"]["package"]["version"]
+VERSION = re.search(r'^version = "(.*)"', (REPO / "Cargo.toml").read_text(), re.MULTILINE)[1]
 TRADE = "TXN order-17 SET wallet:{ann} 100 ADD wallet:{ann} -30 ADD wallet:{bob} 30 GET wallet:{ann}".split()
 
 
