@@ -27,6 +27,8 @@ Cargo cannot be made to optimise for a profile, so `make build` and `make dist` 
 - **The commit is stamped by the last crate's build script,** which watches the reflog. A commit therefore rebuilds only `tallyport-cli`. That is also why `INFO` has the version and not the commit.
 - **The unit says `${CREDENTIALS_DIRECTORY}` and not `%d`.** The first needs systemd 247 and the second 251, which Ubuntu 22.04 lacks.
 
+In a virtual machine with Debian 12 and systemd 252, the package installed with `apt-get`, and its unit served a trade over TLS. An upgrade left the same process running, a restart served at once, and a purge stopped the node and kept its files. No older systemd was run.
+
 ## The chart
 
 | question | choice | what lost |
