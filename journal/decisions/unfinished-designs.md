@@ -8,6 +8,3 @@ Each is one commit in the history, with its own journal entries. `git cherry-pic
 | `e7233a92` | One fair queue at a hot key's leader. It mends starved coordinators, and leaves two limiters of five. | Overload seeds 23 and 900000037 and plain seed 108 fail, and so did 15 of 65 fresh overload seeds. |
 | `187d5eba` | A congestion window for each worker, a packet rate that adapts, and cached `CLUSTER` replies. | Single seconds of a long backlog keep only 23 to 49% of capacity. The process tests and overload seeds have not been run. |
 | `778a8a22` | Lists and blocking pops. | Blocked clients poll and are served in no order, and the simulator does not run them. |
-
-A fifth voter of the shard map was also tried as the cure for a rare failure of the simulator's unseen copies. When one of five nodes is declared dead, the map's group shrinks to four, and two old disks then leave it waiting for an operator (seed 1786 of `d6f44150`).
-Keeping the dead voter left the cluster `DEGRADED` for good in two scenarios, so `status` would have to change too.

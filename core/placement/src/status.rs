@@ -27,7 +27,7 @@ use self::{
     summary::{Responses, StatusSummary},
     verdict::verdict,
 };
-use crate::layout::{REPLICAS, replicas_promised};
+use crate::layout::{REPLICAS, WITNESSED_FROM, replicas_promised};
 
 /// Answers a request for a status or an overview. A node's readiness does not follow from those.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
@@ -186,8 +186,11 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     let map_is_whole = planner.is_some_and(|(_, leading)| {
         // It is not short of the voters that it has yet to gain beyond those of a shard.
         let (sound, voters) = summary.sound_voters(GroupId::MAP, leading);
-        sound
-            >= replicas_needed(&map.groups[&GroupId::MAP]).min(voters.max(map.replication_factor()))
+        let needed = replicas_needed(&map.groups[&GroupId::MAP]);
+        // Nor is it short of a fifth while only four nodes are up.
+        let up = status.nodes.iter().filter(|node| node.up).count();
+        sound >= needed.min(voters.max(map.replication_factor()))
+            || [sound, up] == [WITNESSED_FROM - 1; 2]
     });
     let map_stall = planner.and_then(|(_, leading)| leading.stall);
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0

@@ -55,7 +55,7 @@ pub(super) fn repair(
         addresses.collect::<HashSet<_>>().len()
     };
     // The map's group takes more than three voters only from nodes that are up, since a fourth makes it
-    // weaker until it has a fifth. It gives up a dead one for which there is no other node.
+    // weaker until it has a fifth. It gives up dead ones for which there is no other node.
     let nodes = heard_within(tuning.down_timeout).max(active.clone().count().min(layout::REPLICAS));
     let living = heard_within(tuning.dead_timeout);
     let factor = map_store.draft().replication_factor();
@@ -111,7 +111,8 @@ pub(super) fn repair(
             }
             (None, Some(replaced))
                 if group == GroupId::MAP
-                    && assignment.target.len() > layout::REPLICAS.max(living) =>
+                    && assignment.target.len() > layout::REPLICAS.max(living)
+                    && !is_awaited_witness(cluster_load, assignment, replaced, living, tuning) =>
             {
                 coverage::reached("placement: the map's group shrinks");
                 withdraw(cluster_load, map_store, group, replaced, None);
@@ -131,6 +132,23 @@ pub(super) fn repair(
         }
     }
     repairs
+}
+
+/// Whether this is the one dead voter of the map's five. Four voters would need the same three for a
+/// majority, and could not count on the fifth when it returns.
+fn is_awaited_witness(
+    cluster_load: &ClusterLoad,
+    assignment: &Assignment,
+    replica: ReplicaId,
+    living: usize,
+    tuning: &Tuning,
+) -> bool {
+    let node_load = cluster_load.node_load(replica.node());
+    let votes = |state: &GroupState| state.leading.membership.voters.contains(&replica);
+    [assignment.target.len(), living + 1] == [layout::WITNESSED_FROM; 2]
+        && node_load.role == Role::Active
+        && node_load.silence >= tuning.dead_timeout
+        && cluster_load.state(GroupId::MAP).is_some_and(votes)
 }
 
 /// Cuts each shard down to the replication factor. It keeps the replicas that are sound and best placed.

@@ -60,17 +60,21 @@ fn no_healthy_leader_is_moved_just_after_a_failure() {
 
 #[test]
 fn a_dead_planners_replicas_are_rebuilt_and_it_gets_a_share_when_it_returns() {
-    let mut harness = Harness::formed(5);
-    let planner = harness.leader_of(GroupId::MAP).unwrap();
-    harness.kill(planner);
-    harness.run(seconds(19));
-    let status = harness.await_stable(seconds(30));
-    assert_eq!((status.nodes[planner].replicas, status.tolerates), (0, 1));
-    assert!(!harness.voters_of(GroupId::MAP).contains(&planner));
+    for nodes in [5, 6] {
+        let mut harness = Harness::formed(nodes);
+        let planner = harness.leader_of(GroupId::MAP).unwrap();
+        harness.kill(planner);
+        harness.run(seconds(19));
+        let status = harness.await_stable(seconds(30));
+        assert_eq!((status.nodes[planner].replicas, status.tolerates), (0, 1));
+        // Only a sixth node can take its vote.
+        let voters = harness.voters_of(GroupId::MAP);
+        assert_eq!((voters.len(), voters.contains(&planner)), (5, nodes == 5));
 
-    harness.start(planner);
-    let status = harness.await_stable(seconds(90));
-    assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (12, 12));
+        harness.start(planner);
+        let status = harness.await_stable(seconds(90));
+        assert_eq!(spread(status.nodes.iter().map(|node| node.replicas)), (12, 12));
+    }
 }
 
 #[test]

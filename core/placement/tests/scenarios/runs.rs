@@ -124,12 +124,15 @@ fn four_nodes_do_not_pass_for_five_when_one_has_lost_its_disk() {
 }
 
 #[test]
-fn the_maps_group_gives_up_a_dead_voter_that_has_no_successor_and_takes_it_back() {
+fn the_maps_group_keeps_one_dead_voter_but_gives_up_two_and_takes_them_back() {
     let mut harness = idle(5);
-    harness.kill(4);
-    harness.run(harness.tuning.dead_timeout);
-    harness.await_stable(seconds(60));
-    assert_eq!(harness.voters_of(GroupId::MAP).len(), 4);
+    for (dead, voters) in [(4, 5), (3, 3)] {
+        harness.kill(dead);
+        harness.run(harness.tuning.dead_timeout);
+        harness.await_stable(seconds(60));
+        assert_eq!(harness.voters_of(GroupId::MAP).len(), voters);
+    }
+    harness.start(3);
     harness.start(4);
     harness.run(seconds(5));
     harness.await_stable(seconds(60));
