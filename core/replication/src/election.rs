@@ -25,6 +25,8 @@ pub(crate) struct ElectionTimer {
     retry_timeout: usize,
     quick_retries: u8,
     at_once: bool,
+    /// The term in which this replica has voted for an invited candidate, until that election ends.
+    invited_in: Option<u64>,
     /// The order in which replicas should take over. It is empty until placement has said.
     pub succession: Vec<ReplicaId>,
 }
@@ -36,6 +38,7 @@ impl ElectionTimer {
             retry_timeout: rng.usize(tuning.retry_ticks.clone()),
             quick_retries: 0,
             at_once: false,
+            invited_in: None,
             succession: Vec::new(),
         }
     }
@@ -50,8 +53,17 @@ impl ElectionTimer {
     }
 
     /// Gives an invited candidate the full timeout. It has no rival, so a quick retry could only undercut it.
-    pub fn await_transferee(&mut self) {
+    pub fn await_transferee(&mut self, ctx: &Context) {
         self.quick_retries = 0;
+        self.invited_in = Some(ctx.raft.term);
+    }
+
+    /// Whether the invited candidate that has this replica's vote may be about to win.
+    pub fn awaits_transferee(&self, ctx: &Context) -> bool {
+        let has_lost = ctx.raft.vote == ctx.replica.0 && ctx.raft.state != StateRole::Candidate;
+        self.invited_in == Some(ctx.raft.term)
+            && ctx.raft.election_elapsed < ctx.tuning.election_ticks.start
+            && !has_lost
     }
 
     pub fn campaign_last(&mut self, tuning: &Tuning) {
@@ -61,7 +73,7 @@ impl ElectionTimer {
 
     /// Notes that there is a leader, so that its loss is met with a full set of quick retries.
     pub fn note_leader(&mut self) {
-        self.at_once = false;
+        (self.at_once, self.invited_in) = (false, None);
         self.quick_retries = QUICK_RETRIES;
     }
 
@@ -96,7 +108,7 @@ impl ElectionTimer {
 
     /// Starts the timer again, as a campaign begins.
     pub fn restart(&mut self, ctx: &mut Context) {
-        self.at_once = false;
+        (self.at_once, self.invited_in) = (false, None);
         self.quick_retries -=
             u8::from(self.is_quick(ctx) && ctx.raft.state == StateRole::Candidate);
         self.timeout = ctx.rng.usize(ctx.tuning.election_ticks.clone());

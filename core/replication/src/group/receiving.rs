@@ -74,7 +74,9 @@ impl Group {
             }
             Body::HeartbeatResponse => self.on_heartbeat_response(from, term),
 
-            // Elections.
+            // Elections. A rival's new term would depose a transferee just as it wins.
+            Body::RequestVote { pre_vote: true, .. }
+                if self.election_timer.awaits_transferee(&self.ctx) => {}
             Body::RequestVote { pre_vote, invited, last, commit }
                 if self.disk_status.may_support(&self.ctx, last) =>
             {
@@ -88,7 +90,7 @@ impl Group {
                 }
                 self.step(request);
                 if invited && (self.ctx.raft.term, self.ctx.raft.vote) == (term, from.0) {
-                    self.election_timer.await_transferee();
+                    self.election_timer.await_transferee(&self.ctx);
                 }
             }
             Body::VoteResponse { pre_vote, granted, commit }
@@ -112,7 +114,7 @@ impl Group {
                 self.apply();
                 if self.may_campaign() {
                     self.step(addressed(Type::MsgTimeoutNow, from, term));
-                    self.election_timer.await_transferee();
+                    self.election_timer.await_transferee(&self.ctx);
                 }
             }
 

@@ -161,3 +161,24 @@ fn a_transferee_whose_voters_are_slow_to_write_is_not_undercut_by_them() {
         assert_eq!((harness.leader(), harness.report(1).term), (Some(1), term + 1));
     }
 }
+
+#[test]
+fn a_late_transferee_that_can_still_win_is_not_undercut_by_the_leader_that_gave_it_up() {
+    for seed in 0..10 {
+        let mut harness = Harness::seeded(seed);
+        harness.run(1000);
+        let term = harness.report(0).term;
+        harness.set_target(&[0, 1, 2], Some(1));
+        harness.within(2000, |harness| harness.group(1).is_about_to_lead());
+        harness.nodes[1].disk.log_stalled = true;
+        harness.within(1000, |harness| !harness.group(0).is_transferring_leadership());
+        // Only the leader has this entry, so the third replica votes for the transferee.
+        harness.append_delay_ms = 200;
+        harness.propose(0).unwrap();
+        harness.run(5);
+        harness.delays_ms.insert((2, 1), 20);
+        harness.nodes[1].disk.log_stalled = false;
+        harness.run(500);
+        assert_eq!((harness.leader(), harness.report(1).term), (Some(1), term + 1));
+    }
+}
