@@ -33,6 +33,8 @@ const FILL_ENTRIES: usize = 1024;
 const FILL_BYTES: usize = 512 << 10;
 
 #[derive(clap::Args)]
+// The cluster serves nobody yet, so no room is left for trades.
+#[command(mut_arg("jobs", |jobs| jobs.default_value("12")))]
 pub struct RestoreArgs {
     /// The directory or s3://BUCKET/PREFIX that `tallyport backup` wrote
     #[arg(long, value_name = "DIR")]

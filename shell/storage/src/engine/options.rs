@@ -44,6 +44,8 @@ pub fn database(config: &Config, new: bool) -> Options {
     options.set_allow_concurrent_memtable_write(false);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_file_opening_threads(2);
+    // An iterator fetches each large value by itself, so a copy of a shard needs the kernel to read ahead.
+    options.set_advise_random_on_open(false);
     // Small, steady write-backs keep a flush from stalling the log's syncs. They are strict (below),
     // so that unwritten pages do not pile up in the page cache either.
     options.set_bytes_per_sync(MIB);
