@@ -163,3 +163,17 @@ Every run was over its latency budget, so these are ceilings and not sustained r
 |---|---|---|---|
 | `ASYNC`, 3,072 callers | 62,655; 68,778; 65,144; 90,419 | 61,489; 63,938; 63,356; 72,244 | 66,961 and 63,647 |
 | multiplexed, 1,024 callers | 38,693; 38,646; 39,176; 43,617 | 36,633; 38,043; 37,034; 41,073 | 38,935 and 37,539 |
+
+## Read batches and the market, at `2fd96b1b`
+
+Three pairs ran in turn on an idle 32-core AMD EPYC, both built by `make unprofiled`, with closed loops that were all over budget. They show no clear gain, since the old build itself sped up by a quarter meanwhile, which favours whichever runs second.
+
+| committed/s | `fd0a86f8` | `2fd96b1b` |
+|---|---|---|
+| `ASYNC`, 3,072 callers | 47,618; 51,198; 61,192 | 43,861; 61,769; 81,369 |
+| multiplexed, 1,024 callers | 35,108; 36,006; 43,069 | 33,173; 42,656; 41,631 |
+
+| 512 buyers | Redis 7.0 with `appendfsync always` | `2fd96b1b` | ratio of medians |
+|---|---|---|--:|
+| 200 markets | 15,557; 16,062; 15,156 | 25,801; 31,412; 28,029 | 1.80 |
+| one market | 18,437; 20,317; 21,327 | 9,267; 9,488; 8,815 | 0.46 |
