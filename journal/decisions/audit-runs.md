@@ -21,6 +21,7 @@ Add a row for each run. `kept` means only that the run did not break a promise, 
 | 2027-01-02 | `82919f8` | 59849435291385, 147311044539581 and 44673418496040 | Each kept 69 and broke P9, in 434 faults and 8,169,721 requests together. None exercised P55. |
 | 2027-01-08 | `26f69926` | 179181401360026 | Kept 66 and broke four, in 133 faults and 2,196,463 requests, on 7 cores of a busy machine. No rule about data broke. **P9:** 10 of 32 shards took no write after a planned reboot beside a dead node, since this commit has no seals. **P65:** two `SCAN`s on another node's cluster-mode port got `UNAVAILABLE slot 0 is changing its leader`, 0.2 and 0.4 s after a SIGTERM. That was a new bug, from having one node answer for all keys. **P35:** in the surge, 28 commands on one ordered connection waited up to 3.84 s. **P36:** five requests in that surge and one in the drop got `UNKNOWN` or `UNAVAILABLE` after over 2.3 s. The cores were not reserved, so the run cannot say whether the node or the machine caused those two. P55 was not exercised: no `MOVED` came, but the rule was judged only when it broke, which has been mended. |
 | 2027-01-08 | `95f5c6ea` | 58657349499575 | Kept all 71, in 146 faults and 2,941,170 requests, on 11 cores of its own. This was the only run of that build. Seals and the removal of the one node that answered for all keys account for P9 and P65. P35 and P36 held under a heavier surge than before, but on more cores and with other code, so the cause of their earlier break is still unknown. |
+| 2027-01-08 | `2fd96b1b` | 88747655636001 | Kept all 71, in 148 faults. A separate record of 310,584 requests with scripts and sorted sets, under 60 faults, had no violation. |
 
 ## What the first runs found
 
