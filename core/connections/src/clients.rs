@@ -384,6 +384,7 @@ impl<S: Stream> Clients<S> {
 
     fn close(&mut self, key: usize) {
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
+        self.connections[key].count_as_blocked(false, &self.load);
         if self.connections[key].has_large_page {
             self.release_large_page();
         }

@@ -16,6 +16,8 @@ pub struct ClientLoad {
     pub connections: Vec<AtomicUsize>,
     /// The memory that the connections hold.
     pub buffered: AtomicUsize,
+    /// How many of them have a blocking pop that is waiting.
+    pub blocked: AtomicUsize,
     pub(crate) max_buffered: usize,
     pub(crate) has_large_page: AtomicBool,
     pub(crate) spooler: Spooler,
@@ -33,6 +35,7 @@ impl ClientLoad {
             ClientLoad {
                 connections,
                 buffered,
+                blocked: AtomicUsize::new(0),
                 max_buffered,
                 has_large_page,
                 spooler,

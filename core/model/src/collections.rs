@@ -10,6 +10,7 @@
 //! `TABLE`.
 
 mod field_key;
+pub mod list;
 mod ordered;
 pub mod sorted_set;
 
@@ -19,7 +20,11 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::{
     field_key::FieldKey,
-    ordered::{Access, CollectionOp, MAX_ROW_NAME_BYTES, OrderedKind, Rows, try_each},
+    list::List,
+    ordered::{
+        Access, CollectionOp, MAX_REMOVED, MAX_ROW_NAME_BYTES, MAX_ROWS, OrderedKind, Rows,
+        try_each,
+    },
     sorted_set::SortedSet,
 };
 use crate::{
@@ -32,6 +37,7 @@ const TABLE: &[Definition] = &[
     Definition { type_name: "hash", has_values: true, layout: Layout::Hashed },
     Definition { type_name: "set", has_values: false, layout: Layout::Hashed },
     Definition::of::<SortedSet>(),
+    Definition::of::<List>(),
 ];
 
 thread_local! {

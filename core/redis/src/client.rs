@@ -77,6 +77,8 @@ pub enum Awaited {
     Watch(Vec<Blob>),
     Exec(Vec<ReplyFormat>),
     ReadModifyWrite(Box<ReadModifyWrite>),
+    /// A blocking pop, which is looking at its keys or is between two looks.
+    Blocked,
     Locate,
     Topology(TopologyFormat),
     Admin,

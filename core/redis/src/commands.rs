@@ -3,6 +3,7 @@
 
 mod acl;
 pub mod async_requests;
+pub mod blocking;
 pub mod cluster;
 pub mod command;
 pub mod connection;
@@ -12,6 +13,7 @@ pub mod history;
 mod introspection;
 mod keys;
 pub mod listing_guard;
+mod lists;
 mod random_key;
 pub mod scans;
 pub mod scripts;

@@ -5,6 +5,7 @@
 
 mod lcs;
 mod listing;
+mod lists;
 pub mod outcome;
 mod set_operations;
 mod sorted_sets;
@@ -19,6 +20,7 @@ use tallyport_model::{
 pub use self::{
     lcs::Lcs,
     listing::Listing,
+    lists::ListReply,
     set_operations::{SetOp, pairs},
     sorted_sets::{Aggregate, Combination, Shape, SortedSetReply, scored},
 };
@@ -118,6 +120,7 @@ pub enum ReplyFormat {
     SortedSet(Box<SortedSetReply>),
     /// A reply in RESP3, such as that of a script which ran in its session.
     Script(Blob),
+    List(ListReply),
 }
 
 #[cfg(test)]
@@ -249,6 +252,7 @@ impl ReplyFormat {
                     replies,
                 );
             }
+            ReplyFormat::List(reply) => reply.reply(&outputs[0], replies),
             ReplyFormat::SortedSet(reply) => reply.reply(outputs, replies),
             ReplyFormat::Listing(listing) => listing.reply(outputs, replies),
             ReplyFormat::OneOf { listing, seed } => listing.reply_with_one(*seed, outputs, replies),
@@ -264,6 +268,7 @@ impl ReplyFormat {
     /// What Redis says when a command of this reply format fails for this reason.
     pub fn error(&self, reason: Reason) -> Error {
         match reason {
+            _ if matches!(self, ReplyFormat::List(_)) => ListReply::error(reason),
             _ if matches!(self, ReplyFormat::SortedSet(_)) => SortedSetReply::error(reason),
             Reason::WrongType if matches!(self, ReplyFormat::Lcs(_)) => {
                 "ERR The specified keys must contain string values".into()

@@ -8,6 +8,7 @@
 //! and responses with the node, and `flow_control` bounds the connection's memory.
 
 mod arrivals;
+mod blocked;
 mod calls;
 mod dispatch;
 mod flow_control;
@@ -65,6 +66,8 @@ pub struct Session {
     is_current_alone: bool,
     /// Whether the node has told the time since a queued command last had a chance to start.
     is_time_fresh: bool,
+    /// Set if that command is a blocking pop.
+    blocked: Option<Box<blocked::Blocked>>,
     arrivals: Arrivals,
     overload: Overload,
     refusals: Refusals,
@@ -100,6 +103,7 @@ impl Session {
             current: Source::default(),
             is_current_alone: false,
             is_time_fresh: false,
+            blocked: None,
             arrivals: Arrivals::default(),
             overload: Overload::default(),
             refusals: Refusals::default(),

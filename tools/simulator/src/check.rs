@@ -8,6 +8,7 @@ mod commands;
 mod extras;
 mod feed;
 mod keyspace;
+mod lists;
 mod pins;
 mod pipeline_order;
 mod replies;

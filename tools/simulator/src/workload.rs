@@ -8,6 +8,7 @@ mod counters;
 mod extras;
 pub mod feed;
 mod large;
+mod lists;
 mod pins;
 mod scripts;
 mod sorted_sets;

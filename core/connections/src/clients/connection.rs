@@ -1,12 +1,12 @@
 //! One client's socket and session, and what is decided about that client alone.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tallyport_model::{HashMap, Instant, coverage, request::Ticket};
 use tallyport_redis::{CallId, Session};
 
 use super::{backlog::Backlog, departure::Departure, large_requests::Arriving};
-use crate::{Stream, wire::Wire};
+use crate::{ClientLoad, Stream, wire::Wire};
 
 /// A client that has taken none of its replies for this long has stalled, and its input is spooled.
 pub(super) const STALL: Duration = Duration::from_millis(50);
@@ -62,6 +62,8 @@ pub(super) struct Connection<S> {
     pub arriving: Option<Arriving>,
     /// Whether it is counted in the table's count of those that are pipelining.
     pub is_pipelining: bool,
+    /// Likewise in the node's count of those that are blocked.
+    pub is_blocked: bool,
 }
 
 impl<S: Stream> Connection<S> {
@@ -85,6 +87,7 @@ impl<S: Stream> Connection<S> {
             has_large_page: false,
             arriving: None,
             is_pipelining: false,
+            is_blocked: false,
             wire,
             session,
             address,
@@ -210,6 +213,22 @@ impl<S: Stream> Connection<S> {
         let spared = if self.has_large_page { self.session.stream_bytes() } else { 0 };
         let bytes = own + self.session.buffered_bytes() + self.wire.buffered_bytes() - spared;
         *sum = *sum + bytes - std::mem::replace(&mut self.buffered, bytes);
+    }
+
+    /// Lets a blocking pop go on, and keeps the node's count of those. Returns when to do so again.
+    #[inline]
+    pub fn review_blocked(&mut self, load: &ClientLoad, now: Instant) -> Option<Instant> {
+        let waiters =
+            if self.is_blocked { load.blocked.load(Relaxed) / load.connections.len() } else { 0 };
+        let due = self.session.review_blocked(self.ended, waiters, now);
+        self.count_as_blocked(self.session.is_blocked(), load);
+        due
+    }
+
+    pub fn count_as_blocked(&mut self, is_blocked: bool, load: &ClientLoad) {
+        if std::mem::replace(&mut self.is_blocked, is_blocked) != is_blocked {
+            load.blocked.fetch_add(if is_blocked { 1 } else { usize::MAX }, Relaxed);
+        }
     }
 
     /// Keeps a count of the connections that are pipelining true for this one.

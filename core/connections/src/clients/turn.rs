@@ -258,6 +258,7 @@ impl<S: Stream> Clients<S> {
             connection.review_departure(now).max(connection.review_backlog(unit, spare));
         self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
         let refusals_due = connection.session.release_refusals(&mut self.resends, now);
+        let look_at = connection.review_blocked(&self.load, now);
         let write_at = connection.after_last_write(COALESCE_DELAY);
         let coalesces = connection.calls.len() >= BURST
             && now < write_at
@@ -268,7 +269,7 @@ impl<S: Stream> Clients<S> {
         let review_at = if coalesces { Some(write_at) } else { connection.review_stall(now) };
         // Output that is left over brings another flush, and until then refusals may find no room.
         let refusals_due = refusals_due.filter(|&due| due > now || connection.is_all_written());
-        if let Some(at) = review_at.into_iter().chain(refusals_due).min()
+        if let Some(at) = review_at.into_iter().chain(refusals_due).chain(look_at).min()
             && connection.timer.is_none_or(|timer| at < timer)
         {
             connection.timer = Some(at);

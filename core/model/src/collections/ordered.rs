@@ -6,13 +6,19 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{CollectionKind, FieldKey, Layout};
 use crate::{
-    Blob, codec,
+    Blob, Threshold, codec,
     key_scan::MAX_NAME_BYTES,
     step::{Op, Output, Reason},
 };
 
 /// The longest name of an ordered row. It has room for a member, and for what that is sorted by.
 pub const MAX_ROW_NAME_BYTES: usize = 2 * MAX_NAME_BYTES;
+/// One request may go through no more rows than this in one shard.
+pub const MAX_ROWS: usize = 500_000;
+/// A step may remove a range of more members than this only if it leaves no more.
+pub const MAX_REMOVED: u64 = 100_000;
+/// A removal of more members than this, if they are most of a collection, builds it again from the rest.
+const WORTH_REBUILDING: Threshold = Threshold::new(10_000, 5);
 
 /// A kind's header is the row before all others, so it is undone, recorded and copied as they are.
 const HEADER_PLACE: u64 = 0;
@@ -124,6 +130,14 @@ pub fn try_each<T>(
         }
     }
     result
+}
+
+/// Whether a step that removes a range of members should [clear](Rows::clear) the rows, and add the rest again.
+pub(super) fn is_rebuilt(removed: u64, kept: u64, rows: &dyn Rows) -> Result<bool, Reason> {
+    if removed.min(kept) > MAX_REMOVED {
+        return Err(Reason::TooLarge);
+    }
+    Ok(removed > kept.max(WORTH_REBUILDING.get() as u64) && rows.can_clear())
 }
 
 /// What a step may do, which decides its lock and the rights that it needs.

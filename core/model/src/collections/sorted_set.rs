@@ -22,8 +22,6 @@ use crate::{
 pub const MAX_LISTED: u64 = 1 << 20;
 /// The most different members that one step draws at random.
 pub const MAX_SAMPLED: u64 = 100_000;
-/// The most members that one step pops. It may remove a larger span if it leaves no more than this.
-pub const MAX_REMOVED: u64 = 100_000;
 
 /// The kind of collection.
 pub struct SortedSet;

@@ -100,7 +100,7 @@ fn compile(
             let reply_format = compile(arguments, &mut plan)?;
             (Call::Request(Request::Read(plan.steps)), Awaited::Single(reply_format))
         }
-        Run::Write(compile) => {
+        Run::Write(compile) if super::blocking::awaited_kind(command).is_none() => {
             let reply_format = compile(arguments, &mut plan)?;
             (
                 Call::Request(Request::Write { steps: plan.steps, idempotency_key: None }),

@@ -47,11 +47,14 @@ pub enum Keys {
     Second,
     FirstTwo,
     All,
+    AllButLast,
     EveryOther,
     /// As many as the first argument says.
     Counted,
     /// The first argument, and as many after the second as that says.
     FirstAndCounted,
+    /// As `Counted`, but after one other argument.
+    CountedBySecond,
     /// As many after the second argument as that says.
     OfScript,
     /// Those that `TXN`'s clauses name.
@@ -62,11 +65,12 @@ impl Keys {
     /// The keys that have fixed places among a command's arguments.
     pub fn among<'a>(self, arguments: Arguments<'a>) -> impl Iterator<Item = &'a [u8]> {
         let (first, count, step) = match self {
-            Keys::None | Keys::Counted | Keys::Clauses => (0, 0, 1),
+            Keys::None | Keys::Counted | Keys::CountedBySecond | Keys::Clauses => (0, 0, 1),
             Keys::First | Keys::FirstAndCounted => (0, 1, 1),
             Keys::OfScript => (2, natural(&arguments[1]).unwrap_or(0) as usize, 1),
             Keys::Second => (1, 1, 1),
             Keys::FirstTwo => (0, 2, 1),
+            Keys::AllButLast => (0, arguments.len() - 1, 1),
             Keys::All => (0, usize::MAX, 1),
             Keys::EveryOther => (0, usize::MAX, 2),
         };
@@ -102,7 +106,7 @@ impl Command {
         let ends_in_operands = usage.ends_with(")...");
         let mut operands_left = match self.keys {
             Keys::Counted => counted(arguments).map_or(0, |(keys, _)| 1 + keys.len()),
-            Keys::FirstAndCounted => {
+            Keys::FirstAndCounted | Keys::CountedBySecond => {
                 counted(arguments.skip(1)).map_or(0, |(keys, _)| 2 + keys.len())
             }
             _ => syntax::operands_before_keywords(usage),

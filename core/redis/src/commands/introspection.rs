@@ -62,7 +62,9 @@ fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
     replies.statuses(match command.run {
         _ if keys == Keys::Clauses => &["write", "movablekeys", "no_multi"],
         _ if command.keys == Keys::Clauses => &["write", "no_multi"],
-        Run::Write(_) if matches!(keys, Keys::Counted | Keys::FirstAndCounted) => {
+        Run::Write(_)
+            if matches!(keys, Keys::Counted | Keys::FirstAndCounted | Keys::CountedBySecond) =>
+        {
             &["write", "movablekeys"]
         }
         _ if keys == Keys::Counted => &["readonly", "movablekeys"],
@@ -74,7 +76,10 @@ fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
         Run::Constant(_) | Run::Control(_) => &["fast"],
     });
     let first_last_and_step = match keys {
-        Keys::None | Keys::OfScript | Keys::Clauses | Keys::Counted => [0, 0, 0],
+        Keys::None | Keys::OfScript | Keys::Clauses | Keys::Counted | Keys::CountedBySecond => {
+            [0, 0, 0]
+        }
+        Keys::AllButLast => [1, -2, 1],
         Keys::Second => [2, 2, 1],
         Keys::FirstTwo => [1, 2, 1],
         Keys::First | Keys::FirstAndCounted => [1, 1, 1],
@@ -124,6 +129,8 @@ fn getkeys(
             arguments.first(1).iter().chain(counted(arguments.skip(1))?.0.iter()).collect()
         }
         Keys::OfScript => super::scripts::split_keys(arguments)?.0.iter().collect(),
+        Keys::CountedBySecond => counted(arguments.skip(1))?.0.iter().collect(),
+        Keys::AllButLast => Keys::AllButLast.among(arguments).collect(),
         Keys::All => arguments.iter().collect(),
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {

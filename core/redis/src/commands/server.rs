@@ -67,11 +67,14 @@ const SETTINGS: [(&str, &str); 6] = [
 
 /// Redis's choices of how to lay values out in memory. No reply depends on them, and Tallyport has
 /// one layout, so setting them is allowed and changes nothing. Changing anything else is refused.
-const LAYOUT_HINTS: [&str; 9] = [
+const LAYOUT_HINTS: [&str; 12] = [
     "hash-max-listpack-entries",
     "hash-max-listpack-value",
     "hash-max-ziplist-entries",
     "hash-max-ziplist-value",
+    "list-compress-depth",
+    "list-max-listpack-size",
+    "list-max-ziplist-size",
     "set-max-intset-entries",
     "zset-max-listpack-entries",
     "zset-max-listpack-value",

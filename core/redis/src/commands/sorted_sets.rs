@@ -40,11 +40,11 @@ const COMBINE: &str =
 const STORE: &str = "destination numkeys key... [WEIGHTS weight...] [AGGREGATE (SUM | MIN | MAX)]";
 const ADD_OPTIONS: [&str; 6] = ["NX", "XX", "GT", "LT", "CH", "INCR"];
 
-const fn reading(name: &'static str, arity: i64, compile: Compile) -> Command {
+pub const fn reading(name: &'static str, arity: i64, compile: Compile) -> Command {
     Command::new(name, arity, Keys::First, Read(compile))
 }
 
-const fn writing(name: &'static str, arity: i64, compile: Compile) -> Command {
+pub const fn writing(name: &'static str, arity: i64, compile: Compile) -> Command {
     Command::new(name, arity, Keys::First, Write(compile))
 }
 
@@ -223,23 +223,41 @@ fn rank(command: &str, from: End, arguments: Arguments, plan: &mut Plan) -> Resu
 
 fn pop(from: End, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (count, reply) = match arguments.len() {
-        1 => (Some(1), SortedSetReply::FlatPairs),
-        2 => (natural(&arguments[1]), SortedSetReply::Pairs),
+        1 => (1, SortedSetReply::FlatPairs),
+        2 => (pop_count(&arguments[1])?, SortedSetReply::Pairs),
         _ => return Err(SYNTAX.into()),
     };
-    let count = count.ok_or("ERR value is out of range, must be positive")?;
     ask(&arguments[0], SortedSetStep::Pop { from, count }, plan)?;
     Ok(reply.into())
 }
 
-fn zmpop(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+pub fn pop_count(word: &[u8]) -> Result<u64> {
+    Ok(natural(word).ok_or("ERR value is out of range, must be positive")?)
+}
+
+/// Pops one member from the first of the keys that exists.
+pub fn pop_first(from: End, keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    let key = first_existing(keys, plan)?;
+    ask(key, SortedSetStep::Pop { from, count: 1 }, plan)?;
+    Ok(SortedSetReply::KeyAndPair(key.into()).into())
+}
+
+pub fn zmpop(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    let (key, from, count) = multiple_pop(arguments, [("MIN", Lowest), ("MAX", Highest)], plan)?;
+    ask(key, SortedSetStep::Pop { from, count }, plan)?;
+    Ok(SortedSetReply::Popped(key.into()).into())
+}
+
+/// The key from which `ZMPOP` or `LMPOP` pops, which of these ends, and how many.
+pub fn multiple_pop<'a, T>(
+    arguments: Arguments<'a>,
+    ends: [(&str, T); 2],
+    plan: &mut Plan,
+) -> Result<(&'a [u8], T, u64)> {
     let positive = |word| natural(word).filter(|&number| number > 0);
     let keys = positive(&arguments[0]).ok_or("ERR numkeys should be greater than 0")? as usize;
-    let from = match arguments.get(keys + 1) {
-        Some(word) if is(word, "MIN") => Lowest,
-        Some(word) if is(word, "MAX") => Highest,
-        _ => return Err(SYNTAX.into()),
-    };
+    let word = arguments.get(keys + 1).ok_or(SYNTAX)?;
+    let (_, from) = ends.into_iter().find(|(name, _)| is(word, name)).ok_or(SYNTAX)?;
     let (keys, options) = (arguments.skip(1).first(keys), arguments.skip(keys + 2));
     let count = match options.len() {
         0 => 1,
@@ -248,13 +266,11 @@ fn zmpop(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         _ => return Err(SYNTAX.into()),
     };
-    let key = first_existing(keys, plan)?;
-    ask(key, SortedSetStep::Pop { from, count }, plan)?;
-    Ok(SortedSetReply::Popped(key.into()).into())
+    Ok((first_existing(keys, plan)?, from, count))
 }
 
 /// The first of the keys that exists, or else the last. So a lone key is not read first.
-fn first_existing<'a>(keys: Arguments<'a>, plan: &mut Plan) -> Result<&'a [u8]> {
+pub fn first_existing<'a>(keys: Arguments<'a>, plan: &mut Plan) -> Result<&'a [u8]> {
     let others = keys.first(keys.len() - 1);
     let reads = others.iter().map(|key| (key, Op::Exists { field: None }));
     let found = if others.is_empty() { Vec::new() } else { plan.consult(reads.collect())? };

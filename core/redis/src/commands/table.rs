@@ -6,9 +6,9 @@
 use std::sync::LazyLock;
 
 use super::{
-    acl, async_requests, cluster,
+    acl, async_requests, blocking, cluster,
     command::{Command, CommandTable, Family, Keys, Run::Alone},
-    connection, expiry, hashes, history, introspection, keys, scans, scripts, server, sets,
+    connection, expiry, hashes, history, introspection, keys, lists, scans, scripts, server, sets,
     slowlog, snapshots, sorted_sets, strings, transactions,
 };
 
@@ -23,6 +23,9 @@ const FAMILIES: &[Family] = &[
     ("hash", hashes::COMMANDS),
     ("set", sets::COMMANDS),
     ("sorted-set", sorted_sets::COMMANDS),
+    ("sorted-set", blocking::ON_SORTED_SETS),
+    ("list", lists::COMMANDS),
+    ("list", blocking::ON_LISTS),
     ("generic", keys::COMMANDS),
     ("generic", expiry::COMMANDS),
     ("generic", scans::COMMANDS),

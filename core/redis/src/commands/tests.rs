@@ -78,6 +78,20 @@ const ON_SORTED_SETS: [&str; 22] = [
     "ZINTERCARD 1 limit LIMIT 3",
 ];
 
+const ON_LISTS_OR_BLOCKING: [&str; 11] = [
+    "LMPOP 2 left count LEFT COUNT 2",
+    "LMPOP 1 right RIGHT",
+    "LMOVE left right LEFT RIGHT",
+    "LPOS rank count RANK 1 COUNT 2 MAXLEN 3",
+    "LINSERT after BEFORE before after",
+    "LINSERT before AFTER after before",
+    "BLMPOP 0 2 left count LEFT COUNT 2",
+    "BLMPOP 0 1 right RIGHT",
+    "BLMOVE left right RIGHT LEFT 0",
+    "BZMPOP 0 2 min count MIN COUNT 2",
+    "BZMPOP 0 1 max MAX",
+];
+
 fn examples_with_keywords() -> Vec<String> {
     let mut examples = Vec::from(WITH_KEYWORDS.map(String::from));
     for name in ["EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT"] {
@@ -87,7 +101,7 @@ fn examples_with_keywords() -> Vec<String> {
     for name in ["FLUSHALL", "FLUSHDB", "SCRIPT FLUSH"] {
         examples.extend(["ASYNC", "SYNC"].map(|mode| format!("{name} {mode}")));
     }
-    examples.extend(ON_SORTED_SETS.map(String::from));
+    examples.extend(ON_SORTED_SETS.into_iter().chain(ON_LISTS_OR_BLOCKING).map(String::from));
     for name in ["ZUNION", "ZINTER", "ZUNIONSTORE weights", "ZINTERSTORE sum"] {
         let with = |how| format!("{name} 2 min aggregate WEIGHTS 1 2 AGGREGATE {how}");
         examples.extend(["SUM", "MIN", "MAX"].map(with));

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, HashMap,
-    collections::sorted_set::{MAX_LISTED, MAX_REMOVED, Score},
+    collections::{
+        MAX_REMOVED,
+        sorted_set::{MAX_LISTED, Score},
+    },
     step::{MAX_COPY_FIELDS, Output, Reason},
 };
 
@@ -38,6 +41,8 @@ pub enum SortedSetReply {
         /// The outputs, if they were read before the steps ran.
         known: Option<Vec<Output>>,
     },
+    /// This key, one member and its score, or nil.
+    KeyAndPair(Blob),
 }
 
 /// What is said of a combination's members.
@@ -147,6 +152,14 @@ impl SortedSetReply {
             SortedSetReply::Pairs => write_pairs(listed().into_iter(), is_nested, replies),
             SortedSetReply::FlatPairs => write_pairs(listed().into_iter(), false, replies),
             SortedSetReply::Popped(_) if pairs(&outputs[0]).next().is_none() => replies.nil_array(),
+            SortedSetReply::KeyAndPair(key) => {
+                let Some((member, score)) = pairs(&outputs[0]).next() else {
+                    return replies.nil_array();
+                };
+                replies.array(3);
+                replies.entry(&**key, member);
+                replies.double(score);
+            }
             SortedSetReply::Popped(key) => {
                 replies.array(2);
                 replies.bulk(&**key);

@@ -105,6 +105,15 @@ impl Replies {
         self.buffer.drain(self.sent + unsent..).as_slice().to_vec()
     }
 
+    /// Drops what was written since so many bytes were unsent if that is a nil, and says whether it was.
+    pub fn take_back_nil(&mut self, unsent: usize) -> bool {
+        let is_nil = matches!(&self.unsent()[unsent..], b"*-1\r\n" | b"$-1\r\n" | b"_\r\n");
+        if is_nil {
+            self.take_back(unsent);
+        }
+        is_nil
+    }
+
     pub fn append(&mut self, replies: &[u8]) {
         self.buffer.extend_from_slice(replies);
     }

@@ -150,6 +150,11 @@ impl Arrivals {
         }
     }
 
+    /// A blocking pop has waited until now by its client's wish, which costs no command any time.
+    pub fn renew(&mut self, now: Instant) {
+        self.floor = now;
+    }
+
     pub fn note_depth(&mut self, depth: Depth) {
         self.depth = self.depth.max(depth);
     }

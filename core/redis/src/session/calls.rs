@@ -242,7 +242,7 @@ impl Session {
             && matches!(response, Response::Answer(Answer::Snapshot { .. }))
             && has_succeeded(&response);
         let unsent = self.output().len();
-        if let Err(error) = self.client.resume(awaited, response) {
+        if let Err(error) = self.resume_current(awaited, response) {
             self.client.replies.error(error);
         } else if shows_read_size {
             self.pipeline.adjust_width(false, 1, self.output().len() - unsent);

@@ -5,7 +5,7 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use super::{Session, calls::must_be_fresh, pipeline::Source};
+use super::{Session, blocked::Blocked, calls::must_be_fresh, pipeline::Source};
 use crate::{
     acl::NOT_LOGGED_IN,
     api::Response,
@@ -58,8 +58,13 @@ impl Session {
                     // This is only a cheaper way to the refusal in `enqueue_current`.
                     self.overload.note_offered(true);
                     client.replies.fixed_error(OVERLOADED);
-                } else if let Err(error) = command.and_then(|command| run(client, command, words)) {
-                    refuse(client, &words[0], error);
+                } else {
+                    match command.and_then(|command| run(client, command, words).map(|()| command))
+                    {
+                        Ok(_) if client.block.open => {}
+                        Ok(command) => self.blocked = Blocked::of(command, words.skip(1)),
+                        Err(error) => refuse(client, &words[0], error),
+                    }
                 }
             }
             _ if is_behind_others => return None,
@@ -83,7 +88,7 @@ impl Session {
         client.read_at = self.arrivals.read_at(end);
         self.arrivals.note_command(self.current.end, client.read_at);
         self.current = Source { name: client.command, bytes, end, read_at: client.read_at };
-        self.is_current_alone = bytes >= LARGE_COMMAND_BYTES.get();
+        self.is_current_alone = bytes >= LARGE_COMMAND_BYTES.get() || self.blocked.is_some();
         self.enqueue_current(unsent);
         Some(())
     }
@@ -96,7 +101,7 @@ impl Session {
             let is_refused = self.overload.refuses(self.pipeline.len());
             self.overload.note_offered(is_refused);
             if is_refused {
-                client.call = None;
+                (client.call, self.blocked) = (None, None);
                 let awaited = client.awaited.take().expect("it was matched above");
                 if let Err(error) = client.resume(awaited, Response::Answer(Answer::Overloaded)) {
                     client.replies.error(error);

@@ -112,6 +112,7 @@ impl Session {
             + self.block_bytes()
             + self.exec_bytes()
             + async_requests.memory()
+            + self.blocked.as_ref().map_or(0, |blocked| blocked.memory())
             + self.refusals.memory()
             + self.held.memory();
         self.parser.memory() + self.arrivals.memory() + replies.memory() + commands

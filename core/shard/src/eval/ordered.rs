@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use tallyport_model::{
     Blob, Threshold,
-    collections::{Access, CollectionKind, CollectionOp, FieldKey, MAX_ROW_NAME_BYTES, Rows},
+    collections::{
+        Access, CollectionKind, CollectionOp, FieldKey, MAX_ROW_NAME_BYTES, MAX_ROWS, Rows,
+    },
     coverage,
     step::{MAX_VALUE_BYTES, Output, Reason},
 };
@@ -21,8 +23,6 @@ use crate::{
     },
 };
 
-/// One request may go through no more rows than this in one shard, nor more than a reply could hold.
-const MAX_ROWS: usize = 500_000;
 /// One trial of a request's steps notes no more missing rows than this.
 pub const MAX_LACKED_ROWS: Threshold = Threshold::new(16_384, 9);
 /// A page has this many rows more than its step wants, for the steps that will follow it.

@@ -5,10 +5,10 @@ use std::ops::Range;
 use tallyport_model::{
     Blob,
     collections::{
-        OrderedKind, SortedSet,
+        MAX_REMOVED, OrderedKind, SortedSet,
         sorted_set::{
             End::{self, Highest, Lowest},
-            MAX_REMOVED, Only, Score,
+            Only, Score,
             SortedSetStep::{self, Count, Pop, Rank, RemoveSpan},
             Span,
         },

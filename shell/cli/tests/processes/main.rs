@@ -16,6 +16,7 @@ mod harness;
 mod history;
 mod keyspace;
 mod large_values;
+mod lists;
 mod mix;
 mod nodes;
 mod old_disks;

@@ -21,6 +21,7 @@ fn node_metrics(
         ("Server", "uptime_in_seconds", node.started_at.elapsed().as_secs()),
         ("Server", "worker_threads", node.config.threads.into()),
         ("Clients", "connected_clients", node.clients.total_connections() as u64),
+        ("Clients", "blocked_clients", node.clients.blocked.load(Relaxed) as u64),
         ("Clients", "requests_in_flight", sum(|metrics| metrics.in_flight)),
         ("Memory", "maxmemory", node.config.memory as u64),
         ("Memory", "used_memory_rss", memory::resident().unwrap_or(0) as u64),

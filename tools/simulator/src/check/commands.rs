@@ -219,7 +219,9 @@ fn members(value: &Value) -> Result<BTreeSet<Blob>, Reason> {
         Value::Missing => Ok(BTreeSet::new()),
         Value::Set(members) => Ok(members.clone()),
         Value::Expiring(value, _) => members(value),
-        Value::String(_) | Value::Hash(_) | Value::SortedSet(_) => Err(Reason::WrongType),
+        Value::String(_) | Value::Hash(_) | Value::SortedSet(_) | Value::List(_) => {
+            Err(Reason::WrongType)
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyport_model::{
     Blob,
-    collections::{OrderedKind, SortedSet},
+    collections::{List, OrderedKind, SortedSet},
     step::{
         Kind, Lifetime, MAX_VALUE_BYTES, Op, Output, ReadOp, Reason, ScriptOp, UnixMillis, WriteOp,
     },
@@ -29,6 +29,7 @@ impl Value {
             Op::ReadOp(look) => self.look(look, expires),
             Op::WriteOp { field, edit } => self.edit(field, edit, &mut expires),
             _ if let Some(step) = SortedSet::step(op) => self.apply_to_scores(step),
+            _ if let Some(step) = List::step(op) => self.apply_to_list(step),
             _ => self.apply_plain(op),
         };
         let is_replaced = matches!(op, Op::Set { field: None, .. });
@@ -48,6 +49,7 @@ impl Value {
             (ReadOp::Kind, Value::String(_)) => Output::Integer(Kind::String as i64),
             (ReadOp::Kind, Value::Hash(_)) => Output::Integer(Kind::Hash as i64),
             (ReadOp::Kind, Value::SortedSet(_)) => Output::Integer(SortedSet::KIND.type_code()),
+            (ReadOp::Kind, Value::List(_)) => Output::Integer(List::KIND.type_code()),
             (ReadOp::Kind, _) => Output::Integer(Kind::Set as i64),
             (ReadOp::Expiry, Value::Missing) => Output::Integer(-2),
             (ReadOp::Expiry, _) => Output::Integer(expires.unwrap_or(-1)),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
     Blob, HashMap, HashSet, Timestamp,
-    collections::{OrderedKind, SortedSet},
+    collections::{List, OrderedKind, SortedSet},
     control::ControlRequest,
     coverage,
     history::{
@@ -349,6 +349,13 @@ fn apply_change(value: Value, Change { target, edit }: &Change) -> Option<Value>
                 scores.insert(name.clone(), sorted_sets::parse_stored(&new)?);
             }
             Some(Value::of_scores(scores))
+        }
+        (Target::Row { kind: List::KIND, name, .. }, value @ (Value::List(_) | Value::Missing)) => {
+            let mut all = if let Value::List(all) = value { all } else { BTreeMap::new() };
+            let position = integer(name)?;
+            let new = edited(all.remove(&position).as_ref())?;
+            all.extend(new.map(|new| (position, new)));
+            Some(Value::of_positions(all))
         }
         _ => None,
     }

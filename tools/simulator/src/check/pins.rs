@@ -4,7 +4,7 @@
 use tallyport_model::{
     Blob, GroupId, HashMap, Slot, Timestamp,
     backup::Export,
-    collections::{CollectionKind, OrderedKind, SortedSet},
+    collections::{CollectionKind, List, OrderedKind, SortedSet},
     control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin},
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Outcome, Request},
@@ -301,6 +301,10 @@ fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry>
                 collection(CollectionKind::HASH, fields.len(), bytes),
                 fields.iter().map(field).collect(),
             )
+        }
+        Value::List(all) => {
+            let fields = all.iter().map(|(&position, element)| field((&position.into(), element)));
+            (collection(List::KIND, 0, 0), fields.collect())
         }
         Value::SortedSet(scores) => {
             let fields =

@@ -15,6 +15,7 @@ pub enum Value {
     Hash(BTreeMap<Blob, Blob>),
     Set(BTreeSet<Blob>),
     SortedSet(super::sorted_sets::Scores),
+    List(super::lists::Positions),
     Expiring(Box<Value>, UnixMillis),
 }
 

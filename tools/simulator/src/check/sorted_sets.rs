@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyport_model::{
     Blob,
     collections::{
-        OrderedKind, SortedSet,
+        List, OrderedKind, SortedSet,
         sorted_set::{Cut, End, Only, Score, ScoreTest, SortedSetStep, Span},
     },
     control::{Content, Entry},
@@ -201,12 +201,18 @@ pub fn parse_stored(value: &Blob) -> Option<i64> {
     tallyport_model::integer(&SortedSet::show(value)).filter(|&score| stored(score) == *value)
 }
 
-/// A backup's entry, without what depends on the shape of a sorted set's tree. That the tree is whole
-/// shows in the answers of a cluster that is restored from it.
+/// A backup's entry, without a list's header or what depends on the shape of a sorted set's tree.
+/// That those are whole shows in the answers of a cluster that is restored from it.
 pub fn without_tree(entry: &Entry) -> Option<Entry> {
     let content = match entry.content.clone() {
-        Content::Collection { kind: kind @ SortedSet::KIND, expires, .. } => {
+        Content::Collection { kind: kind @ (SortedSet::KIND | List::KIND), expires, .. } => {
             Content::Collection { size: 0, kind, expires, bytes: 0 }
+        }
+        Content::Row { place, name, value }
+            if tallyport_model::integer(&name)
+                .is_some_and(|it| it as u32 % (1 << 31) + 1 == place) =>
+        {
+            Content::Field { field: name, value }
         }
         Content::Row { place: ..MEMBER_PLACES, .. } => return None,
         Content::Row { place, name, value } if place == MEMBER_PLACES | step::place(&name) => {

@@ -1,9 +1,10 @@
-//! Requests on sorted sets: a few hot ones, which are used together with the economy's keys.
+//! Requests on sorted sets and a list: a few hot ones, which are used together with the economy's keys.
 
 use tallyport_model::{
     Blob,
     collections::{
-        OrderedKind, SortedSet,
+        List, OrderedKind, SortedSet,
+        list::ListStep,
         sorted_set::{Cursor, Cut, End, Only, Score, ScoreTest, SortedSetStep, Span},
     },
     coverage,
@@ -11,7 +12,7 @@ use tallyport_model::{
     step::{Conditions, Op, ReadOp, Step, WriteOp},
 };
 
-use super::{Workload, extras::whole};
+use super::{Workload, extras::whole, lists::QUEUE};
 use crate::steps::{answered, step};
 
 /// Every member of a key that is named like this has the score 0, so that names can cut it.
@@ -20,6 +21,9 @@ const BY_SCORE: &str = "ladder";
 
 /// The reads that show all of such a key: its order, and each member's own row.
 pub(super) fn audit(key: &Blob) -> Vec<Step> {
+    if key.starts_with(QUEUE.as_bytes()) {
+        return vec![answered(key, List::op(&ListStep::Slice(0, -1)))];
+    }
     let cursor = Cursor { from: 1, count: 10_000 };
     let (span, from) = (Span::ALL, End::Lowest);
     let list = SortedSetStep::List { span, from, offset: 0, limit: u64::MAX, with_scores: true };
@@ -63,8 +67,13 @@ impl Workload {
 
     fn sorted_set(&mut self) -> Blob {
         let (kind, owner) =
-            self.rng.pick(&[(BY_SCORE, 0), (BY_SCORE, 0), (BY_SCORE, 1), (BY_NAME, 2)]);
+            self.rng.pick(&[(BY_SCORE, 0), (BY_SCORE, 0), (BY_SCORE, 1), (BY_NAME, 2), (QUEUE, 1)]);
         self.key(kind, owner)
+    }
+
+    /// Now and then a key is mistaken for the other kind.
+    fn is_used_as_list(&mut self, key: &Blob) -> bool {
+        key.starts_with(QUEUE.as_bytes()) != self.rng.chance(0.02)
     }
 
     fn change_scores(&mut self, key: &Blob) -> Op {
@@ -80,6 +89,7 @@ impl Workload {
                     only: Conditions::default(),
                 });
             }
+            _ if self.is_used_as_list(key) => return self.change_list(),
             4..8 => SortedSetStep::RemoveSpan(self.span(key)),
             8..15 => {
                 SortedSetStep::Pop { from: self.end(), count: self.rng.pick(&[0, 1, 1, 2, 9]) }
@@ -105,6 +115,7 @@ impl Workload {
                 return Op::ReadOp(ReadOp::MemberGuard { member, exists: self.rng.chance(0.3) });
             }
             0 => return Op::ReadOp(ReadOp::Kind),
+            _ if self.is_used_as_list(key) => return self.read_list(),
             1 => SortedSetStep::Score(member),
             2 | 3 => SortedSetStep::Rank(self.end(), member),
             4 | 5 => SortedSetStep::Count(self.span(key)),

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
-use super::{End, MAX_REMOVED, Only, Score, node, tree::Tree};
-use crate::{Blob, Threshold, collections::try_each, coverage, step::Reason};
-
-/// A removal of more members than this, if they are most of the set, builds it again from the rest.
-const WORTH_REBUILDING: Threshold = Threshold::new(10_000, 5);
+use super::{End, Only, Score, node, tree::Tree};
+use crate::{
+    Blob,
+    collections::{MAX_REMOVED, ordered, try_each},
+    coverage,
+    step::Reason,
+};
 
 impl Tree<'_> {
     /// Gives each member the score that `decide` makes of its old one and its operand, or removes it.
@@ -102,10 +104,7 @@ impl Tree<'_> {
     /// Its work is in proportion to the members that go or to those that stay, whichever are fewer.
     pub fn remove_ranks(&mut self, ranks: Range<u64>) -> Result<u64, Reason> {
         let (size, removed) = (self.size()?.max(ranks.end), ranks.end - ranks.start);
-        if removed.min(size - removed) > MAX_REMOVED {
-            return Err(Reason::TooLarge);
-        }
-        if removed > (size / 2).max(WORTH_REBUILDING.get() as u64) && self.rows.can_clear() {
+        if ordered::is_rebuilt(removed, size - removed, self.rows)? {
             coverage::reached("a sorted set is rebuilt from the members that stay");
             let kept = self.select(&[0..ranks.start, ranks.end..size])?;
             let kept = kept.iter().map(|it| node::parse_entry(it).map(|(a, b)| (a, b.into())));

@@ -1,0 +1,348 @@
+//! Lists: a row for each element, named by its position in decimal.
+//!
+//! Positions are consecutive integers, and the header says where they begin and end. So either end and
+//! any index are one row away, and no step passes over the rows that earlier pops have deleted. An
+//! insertion or a removal in the middle moves the elements on its shorter side.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Access, CollectionKind, FieldKey, OrderedKind, Rows, ordered, try_each};
+use crate::{
+    Blob, Threshold, coverage,
+    step::{Output, Reason},
+};
+
+/// A step that lacks an element also asks for at least so many of the next, for the steps that follow.
+const READ_AHEAD: Threshold = Threshold::new(64, 3);
+const PLACES: i64 = 1 << 31;
+
+/// The kind of collection.
+pub struct List;
+
+/// One end of a list, or one side of an element.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// Towards index 0.
+    Left,
+    /// Towards index -1.
+    Right,
+}
+
+/// One step on a list. It returns several elements as the names of fields. A negative index counts from
+/// the right. Intents store these, so a new variant goes at the end.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ListStep {
+    /// Adds elements one after another, and returns the length.
+    Push {
+        /// Where they go.
+        side: Side,
+        /// The last ends up outermost.
+        elements: Vec<Blob>,
+        /// If not, a missing list stays missing.
+        creates: bool,
+    },
+    /// Removes and returns up to so many elements, or nil if there is no list.
+    Pop(Side, u64),
+    /// Moves an element from one end to the other or the same, and returns it or nil.
+    Rotate(Side, Side),
+    /// How many elements there are.
+    Length,
+    /// The element at an index, or nil.
+    Get(i64),
+    /// The elements from one index to another.
+    Slice(i64, i64),
+    /// Replaces an element. It fails as a guard if there is no list, and as an overflow beyond its ends.
+    Set(i64, Blob),
+    /// Returns the length, or -1 if no element equals the pivot.
+    Insert {
+        /// On which side of the pivot it goes.
+        side: Side,
+        /// The leftmost that is equal to this counts.
+        pivot: Blob,
+        /// What to insert.
+        element: Blob,
+    },
+    /// Removes the matches, and counts them.
+    Remove(Search),
+    /// The indexes of the matches.
+    Find(Search),
+    /// Keeps only the elements from one index to another.
+    Trim(i64, i64),
+}
+
+/// Some of the elements that are equal to one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Search {
+    /// What to look for.
+    pub element: Blob,
+    /// Where to start.
+    pub from: Side,
+    /// How many matches to pass over.
+    pub skipped: u64,
+    /// The most matches to take.
+    pub limit: u64,
+    /// The most elements to compare.
+    pub reach: u64,
+}
+
+/// The positions that are in use.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ends {
+    first: i64,
+    length: u64,
+}
+
+#[cfg(test)]
+tallyport_golden::stored_types!(ListStep, Ends);
+
+impl OrderedKind for List {
+    const KIND: CollectionKind = CollectionKind::numbered(3);
+    const TYPE_NAME: &'static str = "list";
+    type Step = ListStep;
+    type Header = Ends;
+
+    fn access(step: &ListStep) -> Access {
+        use ListStep::*;
+        match step {
+            Push { .. } | Rotate(..) | Set(..) | Insert { .. } => Access::Write,
+            Pop(..) | Remove(_) | Trim(..) => Access::Remove,
+            Length | Get(_) | Slice(..) | Find(_) => Access::Read,
+        }
+    }
+
+    fn run(step: ListStep, ends: &mut Ends, rows: &mut dyn Rows) -> Result<Output, Reason> {
+        // Only a backup that was tampered with has other ends, with which positions could overflow.
+        if ends.first.unsigned_abs() > 1 << 61 || ends.length > rows.count() {
+            return Err(Reason::Error);
+        }
+        let mut elements = Elements { all: ends.first..ends.first + ends.length as i64, rows };
+        let output = elements.run(step)?;
+        *ends = Ends { first: elements.all.start, length: length(&elements.all) as u64 };
+        Ok(output)
+    }
+
+    fn member(row: &FieldKey) -> Option<&[u8]> {
+        Some(&row.name)
+    }
+}
+
+/// Neighbours lie together in the engine, and have different places so that their names are not compared.
+fn row(position: i64) -> FieldKey {
+    FieldKey { place: 1 + position.rem_euclid(PLACES) as u64, name: position.into() }
+}
+
+fn length(positions: &Range<i64>) -> i64 {
+    positions.end - positions.start
+}
+
+/// Some positions, starting from one side.
+fn walk(positions: Range<i64>, from: Side) -> impl Iterator<Item = i64> {
+    let mirror = positions.start + positions.end - 1;
+    positions.map(move |position| if from == Side::Left { position } else { mirror - position })
+}
+
+fn listing(elements: &[Blob]) -> Output {
+    Output::Fields(elements.iter().map(|element| (&**element, &[][..])).collect())
+}
+
+struct Elements<'a> {
+    all: Range<i64>,
+    rows: &'a mut dyn Rows,
+}
+
+impl Elements<'_> {
+    fn run(&mut self, step: ListStep) -> Result<Output, Reason> {
+        let is_missing = self.all.is_empty();
+        Ok(match step {
+            ListStep::Push { creates: false, .. } | ListStep::Insert { .. } if is_missing => {
+                Output::Integer(0)
+            }
+            ListStep::Pop(..) | ListStep::Rotate(..) if is_missing => Output::Nil,
+            ListStep::Set(..) if is_missing => return Err(Reason::Guard),
+            ListStep::Push { side, elements, .. } => {
+                elements.into_iter().try_for_each(|element| self.push(side, element))?;
+                Output::Integer(length(&self.all))
+            }
+            ListStep::Pop(side, count) => listing(&self.pop(side, count)?),
+            ListStep::Rotate(from, to) if from == to => {
+                self.run(ListStep::Get(if from == Side::Left { 0 } else { -1 }))?
+            }
+            ListStep::Rotate(from, to) => {
+                let element = self.pop(from, 1)?.remove(0);
+                self.push(to, element.clone())?;
+                Output::String(element)
+            }
+            ListStep::Length => Output::Integer(length(&self.all)),
+            ListStep::Get(index) => self
+                .read(self.position(index).into_iter())?
+                .pop()
+                .map_or(Output::Nil, Output::String),
+            ListStep::Slice(first, last) => listing(&self.read(self.between(first, last))?),
+            ListStep::Set(index, element) => {
+                self.rows.set(row(self.position(index).ok_or(Reason::Overflow)?), Some(element))?;
+                Output::Nil
+            }
+            ListStep::Insert { side, pivot, element } => {
+                Output::Integer(if self.insert(side, pivot, element)? {
+                    length(&self.all)
+                } else {
+                    -1
+                })
+            }
+            ListStep::Remove(search) => Output::Integer(self.remove(&search)? as i64),
+            ListStep::Find(search) => {
+                let found = self.find(&search)?.into_iter();
+                listing(&Vec::from_iter(found.map(|position| (position - self.all.start).into())))
+            }
+            ListStep::Trim(first, last) => {
+                self.keep(self.between(first, last)).map(|()| Output::Nil)?
+            }
+        })
+    }
+
+    fn unbounded_position(&self, index: i64) -> i64 {
+        index.saturating_add(if index < 0 { self.all.end } else { self.all.start })
+    }
+
+    fn position(&self, index: i64) -> Option<i64> {
+        Some(self.unbounded_position(index)).filter(|position| self.all.contains(position))
+    }
+
+    fn between(&self, first: i64, last: i64) -> Range<i64> {
+        let start = self.unbounded_position(first).clamp(self.all.start, self.all.end);
+        start..self.unbounded_position(last).saturating_add(1).clamp(start, self.all.end)
+    }
+
+    /// Shows `visit` each element with its position, for as long as it asks for more.
+    fn scan(
+        &mut self,
+        mut positions: impl Iterator<Item = i64>,
+        mut visit: impl FnMut(i64, Blob) -> bool,
+    ) -> Result<(), Reason> {
+        let mut passed = 0;
+        while let Some(position) = positions.next() {
+            let element = self.rows.get(&row(position));
+            if element == Err(Reason::Outdated) {
+                let ahead = positions.by_ref().take(READ_AHEAD.get().max(4 * passed));
+                try_each(ahead, |position| self.rows.get(&row(position)).map(drop))?;
+            }
+            if !visit(position, element?.ok_or(Reason::Error)?) {
+                break;
+            }
+            passed += 1;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, positions: impl Iterator<Item = i64>) -> Result<Vec<Blob>, Reason> {
+        self.read_first(positions.size_hint().0, positions)
+    }
+
+    fn read_first(
+        &mut self,
+        count: usize,
+        positions: impl Iterator<Item = i64>,
+    ) -> Result<Vec<Blob>, Reason> {
+        let mut elements = Vec::new();
+        match count {
+            0 => {}
+            1..ordered::MAX_ROWS => self.scan(positions, |_, element| {
+                elements.push(element);
+                elements.len() < count
+            })?,
+            _ => return Err(Reason::TooLarge),
+        }
+        Ok(elements)
+    }
+
+    fn find(&mut self, search: &Search) -> Result<Vec<i64>, Reason> {
+        let (mut found, wanted) = (Vec::new(), search.skipped.saturating_add(search.limit));
+        let positions = walk(self.all.clone(), search.from).take(search.reach as usize);
+        self.scan(positions, |position, element| {
+            found.extend((element == search.element).then_some(position));
+            (found.len() as u64) < wanted
+        })?;
+        Ok(found.into_iter().skip(search.skipped as usize).take(search.limit as usize).collect())
+    }
+
+    /// Adds a position at one end, whose row does not exist.
+    fn extend(&mut self, side: Side) -> i64 {
+        let position = if side == Side::Left { self.all.start - 1 } else { self.all.end };
+        self.all = self.all.start.min(position)..self.all.end.max(position + 1);
+        self.rows.deduce(&row(position), None);
+        position
+    }
+
+    fn push(&mut self, side: Side, element: Blob) -> Result<(), Reason> {
+        let position = self.extend(side);
+        self.write(position, [element])
+    }
+
+    fn write(
+        &mut self,
+        first: i64,
+        elements: impl IntoIterator<Item = Blob>,
+    ) -> Result<(), Reason> {
+        try_each((first..).zip(elements), |(at, element)| {
+            self.rows.set(row(at), Some(element)).map(drop)
+        })
+    }
+
+    fn pop(&mut self, side: Side, count: u64) -> Result<Vec<Blob>, Reason> {
+        let count = count.min(length(&self.all) as u64) as usize;
+        let elements = self.read_first(count, walk(self.all.clone(), side))?;
+        let positions = walk(self.all.clone(), side).take(count);
+        try_each(positions, |position| self.rows.set(row(position), None).map(drop))?;
+        match side {
+            Side::Left => self.all.start += count as i64,
+            Side::Right => self.all.end -= count as i64,
+        }
+        Ok(elements)
+    }
+
+    fn insert(&mut self, side: Side, pivot: Blob, element: Blob) -> Result<bool, Reason> {
+        let search =
+            Search { element: pivot, from: Side::Left, skipped: 0, limit: 1, reach: u64::MAX };
+        let Some(pivot) = self.find(&search)?.pop() else { return Ok(false) };
+        let gap = pivot + i64::from(side == Side::Right);
+        let (side, moved) = self.shorter_side(gap..gap);
+        let mut elements = self.read(moved.clone())?;
+        elements.insert((gap - moved.start) as usize, element);
+        let first = self.extend(side).min(moved.start);
+        self.write(first, elements).map(|()| true)
+    }
+
+    fn remove(&mut self, search: &Search) -> Result<usize, Reason> {
+        let mut found = self.find(search)?;
+        found.sort_unstable();
+        let Some((&first, &last)) = found.first().zip(found.last()) else { return Ok(0) };
+        let (side, moved) = self.shorter_side(first..last + 1);
+        let kept = moved.clone().zip(self.read(moved.clone())?);
+        let kept = kept.filter(|(position, _)| found.binary_search(position).is_err());
+        let start = moved.start + if side == Side::Left { found.len() as i64 } else { 0 };
+        self.write(start, kept.map(|(_, element)| element))?;
+        Ok(self.pop(side, found.len() as u64)?.len())
+    }
+
+    /// The nearer end to some positions, and all from that end through them.
+    fn shorter_side(&self, positions: Range<i64>) -> (Side, Range<i64>) {
+        let (left, right) = (self.all.start..positions.end, positions.start..self.all.end);
+        if length(&left) < length(&right) { (Side::Left, left) } else { (Side::Right, right) }
+    }
+
+    fn keep(&mut self, kept: Range<i64>) -> Result<(), Reason> {
+        let (left, right) =
+            ((kept.start - self.all.start) as u64, (self.all.end - kept.end) as u64);
+        if ordered::is_rebuilt(left + right, length(&kept) as u64, self.rows)? {
+            coverage::reached("a list is rebuilt from the elements that stay");
+            let elements = self.read(kept.clone())?;
+            self.rows.clear();
+            self.all = kept;
+            return self.write(self.all.start, elements);
+        }
+        self.pop(Side::Left, left)?;
+        self.pop(Side::Right, right).map(drop)
+    }
+}

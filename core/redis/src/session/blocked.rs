@@ -1,0 +1,178 @@
+//! A [blocking pop](crate::commands::blocking) that has found nothing.
+//!
+//! It holds nothing in any shard. It *looks* at its keys with an ordinary read, ever less often, and tries
+//! the pop again once one of them exists. So no election, move or split can make it miss an element.
+//! Each look and each try has the time of a new command.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Instant,
+    collections::CollectionKind,
+    request::{Answer, Request},
+    step::{Op, Output, ReadOp},
+};
+
+use super::Session;
+use crate::{
+    api::Response,
+    client::{Awaited, multi::Block},
+    commands::{
+        blocking,
+        command::{Command, Run},
+    },
+    error::Result,
+    plan::Plan,
+    reply::ReplyFormat,
+    resp::{Arguments, KeptArguments},
+};
+
+/// The pause between two looks is this fraction of the wait so far, within these bounds.
+const PAUSE_DIVISOR: u32 = 8;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// It is at least this long for each of the worker's connections that waits, which bounds all of their reads.
+const PAUSE_PER_WAITER: Duration = Duration::from_micros(500);
+const ENDED: &str = "UNAVAILABLE the connection is closing; this command had no effect";
+
+pub struct Blocked {
+    command: &'static Command,
+    kind: CollectionKind,
+    arguments: KeptArguments,
+    /// When its timeout began to run.
+    since: Option<Instant>,
+    state: State,
+    /// Whether its connection is ending, so that nobody may be left to take what it pops.
+    is_abandoned: bool,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Trying,
+    /// It has found nothing, and has yet to be told the time.
+    Idle,
+    Asleep {
+        until: Instant,
+    },
+    Looking {
+        is_last: bool,
+    },
+}
+
+impl Blocked {
+    /// For a command that has just begun its first try, if it is one that waits.
+    #[inline]
+    pub fn of(command: &'static Command, arguments: Arguments) -> Option<Box<Blocked>> {
+        let kind = blocking::awaited_kind(command)?;
+        let (arguments, state) = (arguments.keep(), State::Trying);
+        Some(Box::new(Blocked {
+            command,
+            kind,
+            arguments,
+            since: None,
+            state,
+            is_abandoned: false,
+        }))
+    }
+
+    pub fn memory(&self) -> usize {
+        let size = self.arguments.borrow().size();
+        size_of::<Blocked>() + size.bytes + size.arguments * size_of::<[usize; 2]>()
+    }
+
+    fn keys_and_timeout(&self) -> (Arguments<'_>, Duration) {
+        blocking::keys_and_timeout(self.command, self.arguments.borrow()).expect("it has compiled")
+    }
+}
+
+impl Session {
+    /// Whether a blocking pop is waiting for its keys.
+    #[inline]
+    pub fn is_blocked(&self) -> bool {
+        self.blocked.as_ref().is_some_and(|blocked| !matches!(blocked.state, State::Trying))
+    }
+
+    /// Lets a blocking pop look at its keys if that is due, and returns when to call this again. It must
+    /// also be called after each response. `waiters` is about how many connections of this worker wait.
+    #[inline]
+    pub fn review_blocked(
+        &mut self,
+        is_ending: bool,
+        waiters: usize,
+        now: Instant,
+    ) -> Option<Instant> {
+        let blocked = self.blocked.as_mut()?;
+        blocked.is_abandoned |= is_ending || self.client.closing;
+        let since = *blocked.since.get_or_insert(now);
+        let left = blocked.keys_and_timeout().1.saturating_sub(now - since);
+        let pause = ((now - since) / PAUSE_DIVISOR).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let until = match blocked.state {
+            State::Trying | State::Looking { .. } => return None,
+            State::Idle => now + pause.max(PAUSE_PER_WAITER * waiters as u32).min(left),
+            State::Asleep { until } => until,
+        };
+        if now < until && !blocked.is_abandoned {
+            blocked.state = State::Asleep { until };
+            return Some(until);
+        }
+        blocked.state = State::Looking { is_last: left.is_zero() };
+        let mut plan = Plan::default();
+        let mut keys = blocked.keys_and_timeout().0.iter();
+        let asked = keys.try_for_each(|key| plan.ask(key, Op::ReadOp(ReadOp::Kind)));
+        drop(keys);
+        let asked = if blocked.is_abandoned { Err(ENDED.into()) } else { asked };
+        self.arrivals.renew(now);
+        (self.client.awaited, self.needs_poll) = (None, true);
+        let look = |()| self.client.request(Request::Read(plan.steps), Awaited::Blocked);
+        if let Err(error) = asked.and_then(look) {
+            self.blocked = None;
+            self.client.replies.error(error);
+        }
+        None
+    }
+
+    /// As [`Client::resume`](crate::client::Client::resume), but a blocking pop that has found nothing
+    /// goes on waiting.
+    pub(super) fn resume_current(&mut self, awaited: Awaited, response: Response) -> Result {
+        let client = &mut self.client;
+        let Some(mut blocked) = self.blocked.take() else {
+            return client.resume(awaited, response);
+        };
+        let has_found_nothing = match (blocked.state, response, blocked.command.run) {
+            (State::Looking { .. }, ..) if blocked.is_abandoned => return Err(ENDED.into()),
+            (
+                State::Looking { is_last },
+                Response::Answer(Answer::Snapshot { outputs, .. }),
+                Run::Write(compile),
+            ) => {
+                let exists = outputs.contains(&Output::Integer(blocked.kind.type_code()));
+                if exists {
+                    blocked.state = State::Trying;
+                    client.start_read_modify_write(Block::of_one(
+                        compile,
+                        blocked.arguments.borrow(),
+                    ))?;
+                } else if is_last {
+                    client.replies.nil_array();
+                }
+                if is_last {
+                    return Ok(());
+                }
+                !exists
+            }
+            (State::Looking { .. }, refusal, _) => {
+                return client.resume(Awaited::Single(ReplyFormat::Nil), refusal);
+            }
+            (_, response, _) => {
+                let unsent = client.replies.unsent().len();
+                client.resume(awaited, response)?;
+                client.replies.take_back_nil(unsent)
+            }
+        };
+        if has_found_nothing {
+            (blocked.state, client.awaited) = (State::Idle, Some(Awaited::Blocked));
+        }
+        self.blocked = client.awaited.is_some().then_some(blocked);
+        Ok(())
+    }
+}

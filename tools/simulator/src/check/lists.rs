@@ -1,0 +1,131 @@
+//! What the steps on a list mean. Only the feed and backups show where its positions begin.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    Blob,
+    collections::list::{ListStep, Search, Side},
+    step::{Output, Reason},
+};
+
+use super::sequential::Value;
+
+/// Each element by its position.
+pub type Positions = BTreeMap<i64, Blob>;
+
+struct Model {
+    first: i64,
+    elements: Vec<Blob>,
+}
+
+impl Value {
+    /// Runs a step on a value that has been parted from its expiry.
+    pub(super) fn apply_to_list(&mut self, step: ListStep) -> Result<Output, Reason> {
+        let mut model = match self {
+            Value::Missing => Model { first: 0, elements: Vec::new() },
+            Value::List(all) => Model {
+                first: *all.keys().next().expect("no list is empty"),
+                elements: all.values().cloned().collect(),
+            },
+            _ => return Err(Reason::WrongType),
+        };
+        let output = model.run(step)?;
+        *self = Value::of_positions((model.first..).zip(model.elements).collect());
+        Ok(output)
+    }
+
+    pub(super) fn of_positions(all: Positions) -> Value {
+        if all.is_empty() { Value::Missing } else { Value::List(all) }
+    }
+}
+
+impl Model {
+    fn run(&mut self, step: ListStep) -> Result<Output, Reason> {
+        let length = self.elements.len() as i64;
+        let absolute = |index: i64| if index < 0 { index + length } else { index };
+        let listing =
+            |all: Vec<Blob>| Output::Fields(all.iter().map(|it| (&**it, &[][..])).collect());
+        let between = |first, last| {
+            let wanted =
+                (0..length).filter(|index| (absolute(first)..=absolute(last)).contains(index));
+            wanted.map(|index| self.elements[index as usize].clone()).collect()
+        };
+        Ok(match step {
+            ListStep::Push { side, elements, creates } => {
+                elements
+                    .into_iter()
+                    .filter(|_| creates || length > 0)
+                    .for_each(|it| self.push(side, it));
+                Output::Integer(self.elements.len() as i64)
+            }
+            ListStep::Pop(..) if length == 0 => Output::Nil,
+            ListStep::Pop(side, count) => {
+                listing((0..count).map_while(|_| self.pop(side)).collect())
+            }
+            ListStep::Rotate(from, to) => self
+                .pop(from)
+                .inspect(|it| self.push(to, it.clone()))
+                .map_or(Output::Nil, Output::String),
+            ListStep::Length => Output::Integer(length),
+            ListStep::Get(index) => self
+                .elements
+                .get(absolute(index) as usize)
+                .cloned()
+                .map_or(Output::Nil, Output::String),
+            ListStep::Slice(first, last) => listing(between(first, last)),
+            ListStep::Set(index, element) => {
+                let fault = if length == 0 { Reason::Guard } else { Reason::Overflow };
+                *self.elements.get_mut(absolute(index) as usize).ok_or(fault)? = element;
+                Output::Nil
+            }
+            ListStep::Insert { side, pivot, element } => {
+                let Some(index) = self.elements.iter().position(|it| *it == pivot) else {
+                    return Ok(Output::Integer(-length.min(1)));
+                };
+                let index = index + usize::from(side == Side::Right);
+                self.first -= i64::from(2 * index < self.elements.len());
+                self.elements.insert(index, element);
+                Output::Integer(length + 1)
+            }
+            ListStep::Remove(search) => {
+                let (found, mut indexes) = (self.find(&search), 0..);
+                let ends = found.first().zip(found.last());
+                if ends.is_some_and(|(one, other)| one + other + 1 < length) {
+                    self.first += found.len() as i64;
+                }
+                self.elements
+                    .retain(|_| indexes.next().is_some_and(|index| !found.contains(&index)));
+                Output::Integer(found.len() as i64)
+            }
+            ListStep::Find(search) => {
+                listing(self.find(&search).into_iter().map(Blob::from).collect())
+            }
+            ListStep::Trim(first, last) => {
+                self.elements = between(first, last);
+                self.first += absolute(first).clamp(0, length);
+                Output::Nil
+            }
+        })
+    }
+
+    fn push(&mut self, side: Side, element: Blob) {
+        self.first -= i64::from(side == Side::Left);
+        self.elements.insert(if side == Side::Left { 0 } else { self.elements.len() }, element);
+    }
+
+    fn pop(&mut self, side: Side) -> Option<Blob> {
+        let last = self.elements.len().checked_sub(1)?;
+        self.first += i64::from(side == Side::Left);
+        Some(self.elements.remove(if side == Side::Left { 0 } else { last }))
+    }
+
+    fn find(&self, search: &Search) -> Vec<i64> {
+        let mut all = Vec::from_iter((0..).zip(&self.elements));
+        if search.from == Side::Right {
+            all.reverse();
+        }
+        let equal =
+            all.into_iter().take(search.reach as usize).filter(|it| *it.1 == search.element);
+        equal.skip(search.skipped as usize).take(search.limit as usize).map(|it| it.0).collect()
+    }
+}
