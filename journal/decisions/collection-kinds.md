@@ -2,7 +2,7 @@
 
 **Conclusion.** A collection is a kind and some rows, and each row is named by a place and then by bytes. Hashes and sets put a row where its name hashes to. Any other kind chooses its own places, and within a place its rows are in byte order.
 A kind is one file and one line in a table. Its steps say nothing of what they need: a step stops at the first row that is not in memory, and is run again once that is loaded. No stored byte changed.
-[The manual](../../docs/internals/collections.md) says how to add one.
+[The manual](../../docs/internals/collections.md) says how to add one. [Sorted sets](sorted-sets.md) and [lists](lists.md) use it. For them, a step came to name many missing rows at once, and a trial that lacks nothing came to stand for the evaluation.
 
 **The problem.** A set was a hash with an `is_set` flag, and 16 files knew that flag or matched on hashes. Every layer worked out a field's row from its name, by hashing it. Sorted sets and lists need rows in their own order,
 so each would have had to change the cache, the undo log, pins, history, backup, roll-forward and restore. The storage engine also had its own copy of the rows' prefixes.

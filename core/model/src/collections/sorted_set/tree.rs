@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// A node is split when it outgrows these, and joins a neighbour when it shrinks to a third. Nodes of
-/// any size can be read, so they may be tuned. journal/decisions/sorted-sets.md has the measurements.
+/// any size can be read, so they may be tuned.
 const LEAF_BYTES: Threshold = Threshold::new(512, 36);
 const BRANCH_CHILDREN: Threshold = Threshold::new(48, 4);
 /// A child counts once more for each time that its bound is this long.
