@@ -20,6 +20,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
+| [write-path](decisions/write-path.md) | Where a write spends its time, what each change to that gained, and what gave nothing. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |
 | [follower-acks](decisions/follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
@@ -56,6 +57,9 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [client-failover](decisions/client-failover.md) | Which node a client uses, so that one lost shard does not move every caller, and the TypeScript package. |
 | [cluster-mode](decisions/cluster-mode.md) | Looking like a Redis Cluster without its restrictions: whom to name as a leader, and when to say `MOVED`. |
 | [listing-in-cluster-mode](decisions/listing-in-cluster-mode.md) | Why masters cannot share out `SCAN`, `KEYS` and `DBSIZE`, and the client name that makes them exact. |
+| [lua-interpreter](decisions/lua-interpreter.md) | Luau with a meter, and the interpreter of our own that lost to it. |
+| [where-scripts-run](decisions/where-scripts-run.md) | At a leader or in the session, what is stored, and the fair queue. |
+| [market](decisions/market.md) | The `market` workload, beside Redis. |
 | [commands-that-read-first](decisions/commands-that-read-first.md) | `RENAME` and its kind, across shards. |
 | [expiry](decisions/expiry.md) | Keys that expire and never come back, whatever the clocks do. |
 | [whole-keyspace](decisions/whole-keyspace.md) | Counting, listing and flushing every key at one snapshot, and keys that expire together. |
@@ -95,6 +99,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [closing-when-cut-off](decisions/closing-when-cut-off.md) | Why no node answers `MOVED`, how one that is cut off sends its clients away, and why most do not come back by themselves. |
 | [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
 | [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |
+| [short-pipelines](decisions/short-pipelines.md) | Short pipelines of writes span shards, in batches that narrow when they meet. And larger pages for `SCAN`. |
 | [pipelines](decisions/pipelines.md) | Many callers on one connection: overlapping commands with IDs, and committing plain writes in groups. |
 
 | clusters | |
@@ -102,6 +107,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [lost-majority](decisions/lost-majority.md) | Rebuilding shards from one survivor, naming the transactions that this breaks, and keeping the lost nodes out. |
 | [fencing](decisions/fencing.md) | Why `trust-disk` fences the absent nodes first, and why two histories have names and never merge. |
 | [five replicas](decisions/five-replicas.md) | Settings in a map whose format is fixed, what five replicas cost, and zones. |
+| [cells](decisions/cells.md) | Sharing a dead node's work among six peers, what that costs, and quicker repair. |
+| [balance by load](decisions/load-balance.md) | Spreading hot shards over the whole cluster, and making that settle. |
 | [placement](decisions/placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [messages-and-packets](decisions/messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [fleet](decisions/fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
