@@ -17,3 +17,5 @@
 Polling costs six of Redis's own tests: three expect waiters to be served in order, and three expect one to be served before the push is answered. A hint from the leader could later cut the delay, with the poll as its safety net.
 
 In one run on two busy cores, with 256 callers, `RPUSH` made 13,850 a second and `LPOP` 13,175, beside 14,870 for `HSET`. Redis made 37,594, 22,297 and 40,000.
+
+**What is left.** The simulator runs lists under faults, but not blocking pops, and the fault harness runs neither. `scripts/redis-compare` uses only short lists. Nobody has timed a long list, `LMOVE` on a busy one, or thousands of waiters. There is no `CLIENT UNBLOCK`.
