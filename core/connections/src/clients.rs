@@ -23,6 +23,7 @@ mod departure;
 mod large_pages;
 mod large_requests;
 mod memory;
+mod notices;
 mod rotation;
 pub mod turn;
 
@@ -344,7 +345,7 @@ impl<S: Stream> Clients<S> {
 
     /// Whether some connection has more to do without any further event.
     pub fn is_busy(&self) -> bool {
-        !self.to_flush.is_empty() || self.may_have_calls()
+        !self.to_flush.is_empty() || self.may_have_calls() || self.has_notices()
     }
 
     /// When some replies or a large command will have waited for long enough, or a look is due.
@@ -392,7 +393,7 @@ impl<S: Stream> Clients<S> {
 
     fn close(&mut self, key: usize) {
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
-        self.connections[key].count_as_blocked(false, &self.load);
+        self.connections[key].stop_waiting(&self.load);
         if self.connections[key].has_large_page {
             self.release_large_page();
         }

@@ -12,11 +12,13 @@
 #![warn(missing_docs)]
 
 mod clients;
+mod inbox;
 mod load;
 pub mod pipe;
 pub mod spool;
 mod stream;
 pub mod tickets;
+mod waiters;
 mod wire;
 
 pub use clients::{

@@ -1,14 +1,18 @@
 //! What the workers of one node know of each other's clients.
 
 use std::sync::{
-    Arc,
+    Arc, Mutex,
     atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     mpsc::Receiver,
 };
 
 use tallyport_redis::RefusalMarks;
 
-use crate::spool::{Job, Spooler};
+use crate::{
+    inbox::{Inbox, Notice},
+    spool::{Job, Spooler},
+    waiters::Waiters,
+};
 
 /// What all of a node's clients hold between them.
 pub struct ClientLoad {
@@ -22,6 +26,9 @@ pub struct ClientLoad {
     pub(crate) has_large_page: AtomicBool,
     pub(crate) spooler: Spooler,
     pub(crate) refusal_marks: Arc<RefusalMarks>,
+    pub(crate) waiters: Mutex<Waiters>,
+    pub(crate) inboxes: Vec<Inbox>,
+    wake: Box<dyn Fn(u16) + Send + Sync>,
     is_cut_off: AtomicBool,
 }
 
@@ -40,10 +47,24 @@ impl ClientLoad {
                 has_large_page,
                 spooler,
                 refusal_marks: Arc::new(RefusalMarks::new(workers)),
+                waiters: Mutex::default(),
+                inboxes: (0..workers).map(|_| Inbox::default()).collect(),
+                wake: Box::new(drop),
                 is_cut_off,
             },
             jobs,
         )
+    }
+
+    /// Says how to make a worker take a turn, when another has left something for its table.
+    pub fn waking(self, wake: impl Fn(u16) + Send + Sync + 'static) -> ClientLoad {
+        ClientLoad { wake: Box::new(wake), ..self }
+    }
+
+    pub(crate) fn notify(&self, worker: u16, notice: Notice) {
+        if self.inboxes[usize::from(worker)].push(notice) {
+            (self.wake)(worker);
+        }
     }
 
     /// Whether the node can reach no shard, and so takes no cluster-mode clients.

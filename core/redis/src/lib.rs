@@ -50,5 +50,8 @@ pub use commands::scripts::calls::evaluate_script;
 pub use reply::outcome::explain;
 pub use resends::{RefusalMarks, ResendDetector};
 pub use script_cache::ScriptCache;
-pub use session::Session;
+pub use session::{
+    Session,
+    blocked::{AwaitedKey, Standing},
+};
 pub use tallyport_lua::{reset as reset_interpreter, set_cpu_clock};

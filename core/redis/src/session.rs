@@ -8,7 +8,7 @@
 //! and responses with the node, and `flow_control` bounds the connection's memory.
 
 mod arrivals;
-mod blocked;
+pub mod blocked;
 mod calls;
 mod dispatch;
 mod flow_control;

@@ -8,7 +8,7 @@ use tallyport_model::{
     request::{Answer, Outcome, Request},
     step::Output,
 };
-use tallyport_redis::{Call, Moment, Response, Session};
+use tallyport_redis::{Call, Moment, Response, Session, Standing};
 
 /// A session, and a node whose one list has one element from some time on.
 struct Waiter {
@@ -58,7 +58,8 @@ impl Waiter {
     fn finish(&mut self, waiters: usize, ends_at: Instant) -> String {
         self.serve();
         while self.session.is_waiting() {
-            let due = self.session.review_blocked(self.now >= ends_at, waiters, self.now);
+            let standing = Standing { polled_keys: waiters, ..Standing::default() };
+            let due = self.session.review_blocked(self.now >= ends_at, &standing, self.now);
             self.now = due.unwrap_or(self.now);
             self.serve();
         }

@@ -73,6 +73,8 @@ pub fn run_once(
     let tls_handshaker = MailboxReceiver::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let (clients, spool_jobs) = ClientLoad::new(config.threads, shares.clients);
+    let workers = mailboxes.clone();
+    let clients = clients.waking(move |worker| workers[usize::from(worker)].send(Mail::Wake));
     let shared = Arc::new(Shared {
         config: config.clone(),
         started_at: Instant::now(),

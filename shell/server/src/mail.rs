@@ -31,6 +31,8 @@ pub enum Mail {
     Client(NewClient),
     /// The spooler has done something for a client of this worker.
     Spooled(Box<Progress>),
+    /// Another worker has left something for this one's table of connections.
+    Wake,
     /// The users have changed.
     PolicyChanged,
     /// The bytes that this worker's caches may now hold.

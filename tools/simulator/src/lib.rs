@@ -34,6 +34,7 @@ mod fuzz;
 mod history;
 mod machine;
 mod measure;
+mod messaging;
 mod network;
 mod overload;
 mod promise;

@@ -141,6 +141,9 @@ impl Run {
             .into_iter()
             .try_for_each(|request| self.retry_until_final(request))?;
         self.run_storms()?;
+        if self.rng.chance(0.15) {
+            self.run_messaging_storm()?;
+        }
         let mut whole_since = Time::default();
         if self.cluster.setup.features.faults {
             self.run_single_faults()?;

@@ -6,7 +6,12 @@ use tallyport_model::{HashMap, Instant, coverage, request::Ticket};
 use tallyport_redis::{CallId, Session};
 
 use super::{backlog::Backlog, departure::Departure, large_requests::Arriving};
-use crate::{ClientLoad, Stream, wire::Wire};
+use crate::{
+    ClientLoad, Stream,
+    inbox::{Notice, lock},
+    waiters::Place,
+    wire::Wire,
+};
 
 /// A client that has taken none of its replies for this long has stalled, and its input is spooled.
 pub(super) const STALL: Duration = Duration::from_millis(50);
@@ -62,8 +67,8 @@ pub(super) struct Connection<S> {
     pub arriving: Option<Arriving>,
     /// Whether it is counted in the table's count of those that are pipelining.
     pub is_pipelining: bool,
-    /// Likewise in the node's count of those that are blocked.
-    pub is_blocked: bool,
+    /// Set while a blocking pop waits.
+    place: Option<Box<Place>>,
 }
 
 impl<S: Stream> Connection<S> {
@@ -87,7 +92,7 @@ impl<S: Stream> Connection<S> {
             has_large_page: false,
             arriving: None,
             is_pipelining: false,
-            is_blocked: false,
+            place: None,
             wire,
             session,
             address,
@@ -215,20 +220,35 @@ impl<S: Stream> Connection<S> {
         *sum = *sum + bytes - std::mem::replace(&mut self.buffered, bytes);
     }
 
-    /// Lets a blocking pop go on, and keeps the node's count of those. Returns when to do so again.
+    /// Lets a blocking pop go on, and keeps its place in line. Returns when to do so again.
     #[inline]
-    pub fn review_blocked(&mut self, load: &ClientLoad, now: Instant) -> Option<Instant> {
-        let waiters =
-            if self.is_blocked { load.blocked.load(Relaxed) / load.connections.len() } else { 0 };
-        let due = self.session.review_blocked(self.ended, waiters, now);
-        self.count_as_blocked(self.session.is_blocked(), load);
-        due
+    pub fn review_blocked(
+        &mut self,
+        load: &ClientLoad,
+        seat: (u16, usize),
+        now: Instant,
+    ) -> Option<Instant> {
+        let command = self.session.blocked_command();
+        if self.place.as_ref().is_some_and(|place| Some(place.command) != command) {
+            self.stop_waiting(load);
+        }
+        let (command, mut waiters) = (command?, lock(&load.waiters));
+        let place = self.place.get_or_insert_with(|| {
+            load.blocked.fetch_add(1, Relaxed);
+            Box::new(waiters.join(command, self.session.awaited_keys(), seat))
+        });
+        let standing = waiters.standing(place, load.connections.len());
+        drop(waiters);
+        self.session.review_blocked(self.ended, &standing, now)
     }
 
-    pub fn count_as_blocked(&mut self, is_blocked: bool, load: &ClientLoad) {
-        if std::mem::replace(&mut self.is_blocked, is_blocked) != is_blocked {
-            load.blocked.fetch_add(if is_blocked { 1 } else { usize::MAX }, Relaxed);
-        }
+    pub fn stop_waiting(&mut self, load: &ClientLoad) {
+        let Some(place) = self.place.take() else { return };
+        load.blocked.fetch_sub(1, Relaxed);
+        let promoted = lock(&load.waiters).leave(*place);
+        promoted
+            .into_iter()
+            .for_each(|(worker, key)| load.notify(worker, Notice::FirstInLine(key)));
     }
 
     /// Keeps a count of the connections that are pipelining true for this one.

@@ -76,6 +76,7 @@ impl<S: Stream> Clients<S> {
         scratch: &mut [u8],
         now: Instant,
     ) -> bool {
+        self.take_notices();
         if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
             self.slots = slots.clone();
         }
@@ -258,7 +259,7 @@ impl<S: Stream> Clients<S> {
             connection.review_departure(now).max(connection.review_backlog(unit, spare));
         self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
         let refusals_due = connection.session.release_refusals(&mut self.resends, now);
-        let look_at = connection.review_blocked(&self.load, now);
+        let look_at = connection.review_blocked(&self.load, (self.worker, key), now);
         let write_at = connection.after_last_write(COALESCE_DELAY);
         let coalesces = connection.calls.len() >= BURST
             && now < write_at

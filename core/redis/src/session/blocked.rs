@@ -1,13 +1,14 @@
 //! A [blocking pop](crate::commands::blocking) that has found nothing.
 //!
-//! It holds nothing in any shard. It *looks* at its keys with an ordinary read, ever less often, and tries
-//! the pop again once one of them exists. So no election, move or split can make it miss an element.
+//! It holds nothing in any shard. It *looks* at the keys for which it is first in line with an ordinary read,
+//! ever less often, and tries the pop again once one of them exists.
+//! So no election, move or split can make it miss an element.
 //! Each look and each try has the time of a new command.
 
 use std::time::Duration;
 
 use tallyport_model::{
-    Instant,
+    Blob, Instant,
     collections::CollectionKind,
     request::{Answer, Request},
     step::{Op, Output, ReadOp},
@@ -31,9 +32,25 @@ use crate::{
 const PAUSE_DIVISOR: u32 = 8;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
-/// It is at least this long for each of the worker's connections that waits, which bounds all of their reads.
-const PAUSE_PER_WAITER: Duration = Duration::from_micros(500);
+/// It is at least this long for each key that the worker polls, which bounds all of their reads.
+const PAUSE_PER_KEY: Duration = Duration::from_micros(500);
+/// A pop stands in line for this many of its keys, and looks at any others whoever came first.
+const MAX_QUEUED_KEYS: usize = 64;
+/// A timer cannot be cancelled, so none is set further ahead than this.
+const LONGEST_SLEEP: Duration = Duration::from_secs(10);
 const ENDED: &str = "UNAVAILABLE the connection is closing; this command had no effect";
+
+/// A key, with the type code of the collection that a pop wants there.
+pub type AwaitedKey = (Blob, i64);
+
+/// Where a pop stands among those of its node that wait.
+#[derive(Default)]
+pub struct Standing {
+    /// For each of its [keys](Session::awaited_keys), whether another pop has waited for that longer.
+    pub is_behind: Vec<bool>,
+    /// About how many keys this worker polls.
+    pub polled_keys: usize,
+}
 
 pub struct Blocked {
     command: &'static Command,
@@ -41,6 +58,8 @@ pub struct Blocked {
     arguments: KeptArguments,
     /// When its timeout began to run.
     since: Option<Instant>,
+    /// When it came to be first in line for some key.
+    first_since: Option<Instant>,
     state: State,
     /// Whether its connection is ending, so that nobody may be left to take what it pops.
     is_abandoned: bool,
@@ -51,6 +70,8 @@ enum State {
     Trying,
     /// It has found nothing, and has yet to be told the time.
     Idle,
+    /// Others are before it for all of its keys.
+    InLine,
     Asleep {
         until: Instant,
     },
@@ -70,6 +91,7 @@ impl Blocked {
             kind,
             arguments,
             since: None,
+            first_since: None,
             state,
             is_abandoned: false,
         }))
@@ -86,29 +108,45 @@ impl Blocked {
 }
 
 impl Session {
-    /// Whether a blocking pop is waiting for its keys.
+    /// If a blocking pop has found nothing and is unanswered, the offset in the input at which it ends.
     #[inline]
-    pub fn is_blocked(&self) -> bool {
-        self.blocked.as_ref().is_some_and(|blocked| !matches!(blocked.state, State::Trying))
+    pub fn blocked_command(&self) -> Option<u64> {
+        let blocked = self.blocked.as_ref()?;
+        (blocked.since.is_some() || !matches!(blocked.state, State::Trying))
+            .then_some(self.current.end)
+    }
+
+    /// The keys for which that pop stands in line.
+    pub fn awaited_keys(&self) -> Vec<AwaitedKey> {
+        let Some(blocked) = &self.blocked else { return Vec::new() };
+        let keys = blocked.keys_and_timeout().0.iter().take(MAX_QUEUED_KEYS);
+        keys.map(|key| (key.into(), blocked.kind.type_code())).collect()
     }
 
     /// Lets a blocking pop look at its keys if that is due, and returns when to call this again. It must
-    /// also be called after each response. `waiters` is about how many connections of this worker wait.
-    #[inline]
+    /// also be called after each response, and whenever the pop's standing has improved.
     pub fn review_blocked(
         &mut self,
         is_ending: bool,
-        waiters: usize,
+        standing: &Standing,
         now: Instant,
     ) -> Option<Instant> {
         let blocked = self.blocked.as_mut()?;
         blocked.is_abandoned |= is_ending || self.client.closing;
         let since = *blocked.since.get_or_insert(now);
-        let left = blocked.keys_and_timeout().1.saturating_sub(now - since);
-        let pause = ((now - since) / PAUSE_DIVISOR).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let (keys, timeout) = blocked.keys_and_timeout();
+        let left = timeout.saturating_sub(now - since);
+        let may_look = |index| left.is_zero() || standing.is_behind.get(index) != Some(&true);
+        if !blocked.is_abandoned && !(0..keys.len()).any(may_look) {
+            blocked.state = State::InLine;
+            return Some(now + left.min(LONGEST_SLEEP));
+        }
+        let polled = now - *blocked.first_since.get_or_insert(now);
+        let pause = (polled / PAUSE_DIVISOR).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         let until = match blocked.state {
             State::Trying | State::Looking { .. } => return None,
-            State::Idle => now + pause.max(PAUSE_PER_WAITER * waiters as u32).min(left),
+            State::InLine => now,
+            State::Idle => now + pause.max(PAUSE_PER_KEY * standing.polled_keys as u32).min(left),
             State::Asleep { until } => until,
         };
         if now < until && !blocked.is_abandoned {
@@ -117,9 +155,10 @@ impl Session {
         }
         blocked.state = State::Looking { is_last: left.is_zero() };
         let mut plan = Plan::default();
-        let mut keys = blocked.keys_and_timeout().0.iter();
-        let asked = keys.try_for_each(|key| plan.ask(key, Op::ReadOp(ReadOp::Kind)));
-        drop(keys);
+        let keys = blocked.keys_and_timeout().0.iter().enumerate();
+        let asked = keys
+            .filter(|&(index, _)| may_look(index))
+            .try_for_each(|(_, key)| plan.ask(key, Op::ReadOp(ReadOp::Kind)));
         let asked = if blocked.is_abandoned { Err(ENDED.into()) } else { asked };
         self.arrivals.renew(now);
         (self.client.awaited, self.needs_poll) = (None, true);

@@ -340,6 +340,7 @@ impl Driver {
                         );
                     }
                 }
+                Mail::Wake => {}
                 Mail::PolicyChanged => {
                     let policy = self.dispatcher.node.authenticator.policy();
                     let edition = policy.users.edition;

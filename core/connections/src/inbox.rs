@@ -1,0 +1,40 @@
+//! How the tables of a node's workers tell each other things.
+
+use std::sync::{
+    Mutex, MutexGuard,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
+
+pub(crate) enum Notice {
+    /// The blocking pop of the connection with this key has come to the head of a queue.
+    FirstInLine(usize),
+}
+
+/// One worker's notices. Each stands for a connection that is waiting, which bounds them.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    notices: Mutex<Vec<Notice>>,
+    is_flagged: AtomicBool,
+}
+
+impl Inbox {
+    /// Says whether the worker must be woken.
+    pub fn push(&self, notice: Notice) -> bool {
+        lock(&self.notices).push(notice);
+        !self.is_flagged.swap(true, SeqCst)
+    }
+
+    #[inline]
+    pub fn is_flagged(&self) -> bool {
+        self.is_flagged.load(SeqCst)
+    }
+
+    pub fn take(&self) -> Vec<Notice> {
+        self.is_flagged.store(false, SeqCst);
+        std::mem::take(&mut lock(&self.notices))
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the node")
+}

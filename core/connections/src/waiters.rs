@@ -1,0 +1,60 @@
+//! The order in which a node's blocking pops began to wait.
+//!
+//! Only the first in line for a key looks at it. So they are served in order, and a thousand clients that
+//! wait for one key cost what one does. Nothing is safe because of these queues, since each pop is a transaction.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::HashMap;
+use tallyport_redis::{AwaitedKey, Standing};
+
+/// A worker, and a connection's key in its table.
+type Seat = (u16, usize);
+
+#[derive(Default)]
+pub(crate) struct Waiters {
+    arrivals: u64,
+    queues: HashMap<AwaitedKey, BTreeMap<u64, Seat>>,
+}
+
+/// One pop's place in the queue of each of its keys.
+pub(crate) struct Place {
+    /// Which of its connection's commands it is.
+    pub command: u64,
+    arrival: u64,
+    keys: Vec<AwaitedKey>,
+}
+
+impl Waiters {
+    pub fn join(&mut self, command: u64, keys: Vec<AwaitedKey>, seat: Seat) -> Place {
+        self.arrivals += 1;
+        for key in &keys {
+            self.queues.entry(key.clone()).or_default().insert(self.arrivals, seat);
+        }
+        Place { command, arrival: self.arrivals, keys }
+    }
+
+    pub fn standing(&self, place: &Place, workers: usize) -> Standing {
+        let is_behind = |key| self.queues[key].range(..place.arrival).next().is_some();
+        Standing {
+            is_behind: place.keys.iter().map(is_behind).collect(),
+            polled_keys: self.queues.len() / workers,
+        }
+    }
+
+    /// Returns those that have become first.
+    pub fn leave(&mut self, place: Place) -> Vec<Seat> {
+        let mut promoted = Vec::new();
+        for key in &place.keys {
+            let Some(queue) = self.queues.get_mut(key) else { continue };
+            queue.remove(&place.arrival);
+            match queue.first_key_value() {
+                Some((&arrival, &seat)) => {
+                    promoted.extend((arrival > place.arrival).then_some(seat))
+                }
+                None => drop(self.queues.remove(key)),
+            }
+        }
+        promoted
+    }
+}
