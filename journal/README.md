@@ -16,6 +16,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
 | [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |
+| [lists](decisions/lists.md) | A row for each position, and blocking pops that poll. |
 | [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
@@ -48,6 +49,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [change-feed](decisions/change-feed.md) | A feed of whole transactions from each shard's own records, and a key's history with hardly any index. |
 | [pinned-snapshots](decisions/pinned-snapshots.md) | Holding one moment for hours, for audits. |
 | [continuous-backup](decisions/continuous-backup.md) | A backup that outlasts changes of leader, and restoring to a moment. |
+| [cold-copies](decisions/cold-copies.md) | Reading ahead for a backup, and more jobs for a restore. |
 
 | commands | |
 |---|---|
