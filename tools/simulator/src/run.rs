@@ -146,6 +146,9 @@ impl Run {
         if self.cluster.setup.features.upgrade {
             self.finish_upgrade()?;
         }
+        if self.rng.chance(0.15) {
+            self.run_messaging_storm()?;
+        }
         let mut whole_since = Time::default();
         if self.cluster.setup.features.faults {
             self.run_single_faults()?;
