@@ -2,8 +2,10 @@
 //!
 //! The queues and windows are the coordinator's. The worker bounds the time that a turn gives to new
 //! requests and to large ones, and measures the delay by which coordinators size their windows.
+//! While the whole cluster is late, it also limits its requests in flight to all shards together.
 
 pub mod backlog;
+pub mod congestion;
 pub mod giant_gate;
 pub mod intake;
 pub mod pressure;

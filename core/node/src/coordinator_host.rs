@@ -10,11 +10,16 @@ use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot, SlotMap,
     placement::ShardMap,
     protocol::{ToCoordinator, ToShard},
-    request::{Request, Ticket},
+    request::{Answer, Request, Ticket},
     wall_time,
 };
 
-use crate::{Config, Effect, Location, lifetime_check::LifetimeCheck, router::Router};
+use crate::{
+    Config, Effect, Location,
+    admission::congestion::{CongestionControl, Verdict},
+    lifetime_check::LifetimeCheck,
+    router::Router,
+};
 
 /// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
 const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -22,6 +27,7 @@ const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
 pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
     pub lifetime_check: LifetimeCheck,
+    pub congestion: CongestionControl,
     node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
@@ -67,6 +73,7 @@ impl CoordinatorHost {
         CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
+            congestion: CongestionControl::default(),
             node: config.node,
             endpoint,
             map: None,
@@ -111,14 +118,51 @@ impl CoordinatorHost {
             _ => self.lifetime_check.hold(ticket, request, &router.clock),
         };
         if let Some(request) = ready {
-            self.coordinator.submit(ticket, request, &mut router.clock);
+            self.admit(ticket, request, router);
         }
     }
 
     pub fn receive_time(&mut self, message: wall_time::Message, router: &mut Router) {
         for (ticket, request) in self.lifetime_check.receive(message, router) {
-            self.coordinator.submit(ticket, request, &mut router.clock);
+            self.admit(ticket, request, router);
         }
+    }
+
+    fn admit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        if let Some(request) = self.congestion.admit(ticket, request, router.now()) {
+            self.start(ticket, request, router);
+        }
+    }
+
+    fn start(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        let running = self.coordinator.running();
+        self.coordinator.submit(ticket, request, &mut router.clock);
+        if self.coordinator.running() > running {
+            self.congestion.note_start(ticket, router.now());
+        }
+    }
+
+    /// Whether the congestion window has no room for a further request, which then counts as refused.
+    pub fn refuses_for_congestion(&mut self, is_resent: bool) -> bool {
+        let is_refused = self.congestion.refuses(is_resent);
+        if is_refused {
+            self.coordinator.count_refusal();
+        }
+        is_refused
+    }
+
+    /// Stops the requests that were let in under rights which may be gone.
+    pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
+        self.lifetime_check.revoke(&is_revoked, router);
+        for ticket in self.congestion.withdraw(&is_revoked) {
+            self.refuse(ticket, router);
+        }
+        self.coordinator.revoke(is_revoked);
+    }
+
+    fn refuse(&mut self, ticket: Ticket, router: &mut Router) {
+        self.coordinator.count_refusal();
+        router.emit(Effect::Answer(ticket, Answer::Overloaded));
     }
 
     pub fn receive(
@@ -149,6 +193,9 @@ impl CoordinatorHost {
 
     pub fn tick(&mut self, router: &mut Router) {
         self.coordinator.set_grace(router.grace());
+        let lateness = router.lateness_meter.reading(router.now());
+        self.congestion.advance(lateness, self.coordinator.running(), router.now());
+        router.lateness_meter.is_queueing = self.congestion.is_in_control();
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
         }
@@ -158,12 +205,26 @@ impl CoordinatorHost {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.coordinator.deadline().into_iter().chain(self.lifetime_check.deadline()).min()
+        [self.coordinator.deadline(), self.lifetime_check.deadline(), self.congestion.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
-    /// Passes the coordinator's effects to the router.
+    /// Passes the coordinator's effects to the router, and starts the requests for which its answers make room.
     pub fn route_effects(&mut self, router: &mut Router) {
         self.answer_pending_locates(router);
+        self.drain_effects(router);
+        while let Some(verdict) = self.congestion.next_verdict(router.now()) {
+            match verdict {
+                Verdict::Start(ticket, request) => self.start(ticket, request, router),
+                Verdict::Refuse(ticket) => self.refuse(ticket, router),
+            }
+            self.drain_effects(router);
+        }
+    }
+
+    fn drain_effects(&mut self, router: &mut Router) {
         for effect in self.coordinator.effects() {
             match effect {
                 coordinator::Effect::Send { to, message } => {
@@ -174,6 +235,7 @@ impl CoordinatorHost {
                 }
                 coordinator::Effect::Event(event) => router.record(event),
                 coordinator::Effect::Answer { ticket, answer } => {
+                    self.congestion.note_answer(ticket);
                     router.emit(Effect::Answer(ticket, answer));
                 }
             }

@@ -255,18 +255,21 @@ impl Worker {
 
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
     pub fn is_shedding(&self) -> bool {
-        self.ctx.coordinator_host.coordinator.is_shedding()
+        let host = &self.ctx.coordinator_host;
+        host.congestion.waiting() > 0 || host.coordinator.is_shedding()
     }
 
     /// Whether the driver should answer `OVERLOADED` to a request for these keys, and spare itself
     /// the cost of making it. Calling it is optional.
     pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
-        self.ctx.coordinator_host.coordinator.refuses(keys, is_read, has_time, now)
+        let host = &mut self.ctx.coordinator_host;
+        host.refuses_for_congestion(false) || host.coordinator.refuses(keys, is_read, has_time, now)
     }
 
     /// The same for a request that was refused before, which gets only the room that others leave.
     pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
-        self.ctx.coordinator_host.coordinator.refuses_resent(keys, is_read, now)
+        let host = &mut self.ctx.coordinator_host;
+        host.refuses_for_congestion(true) || host.coordinator.refuses_resent(keys, is_read, now)
     }
 
     /// The driver has just written part of a [bulk](Envelope::is_bulk) message. Its neighbours will
@@ -353,7 +356,8 @@ impl Worker {
             slow: self.replica_set.is_slow(router.node),
             draining: coordinator_host.is_draining(),
             requests_in_flight: coordinator_host.coordinator.in_flight()
-                + coordinator_host.lifetime_check.len(),
+                + coordinator_host.lifetime_check.len()
+                + coordinator_host.congestion.waiting(),
             hot_keys: coordinator_host.coordinator.hot_keys(router.now()),
             replicas: self.replica_set.iter().map(|replica| replica.state(router.now())).collect(),
         }
@@ -438,9 +442,7 @@ impl Worker {
                 ctx.agent().set_console_metrics(console_metrics)
             }
             Input::UsersEnforced { edition, allowed } => {
-                let is_revoked = |ticket| !allowed.contains(&ticket);
-                ctx.coordinator_host.lifetime_check.revoke(is_revoked, &mut ctx.router);
-                ctx.coordinator_host.coordinator.revoke(is_revoked);
+                ctx.coordinator_host.revoke(|ticket| !allowed.contains(&ticket), &mut ctx.router);
                 // What the coordinator has already sent was let in under the earlier edition.
                 ctx.coordinator_host.route_effects(&mut ctx.router);
                 self.users_fence.enforce(edition, &mut ctx.router);

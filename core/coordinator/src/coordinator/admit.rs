@@ -74,6 +74,16 @@ impl Coordinator {
         self.admission.set_slow(is_slow);
     }
 
+    /// How many requests are under way, and wait in no queue.
+    pub fn running(&self) -> usize {
+        self.calls.len() - self.admission.queued()
+    }
+
+    /// Counts a request that was answered `OVERLOADED` without being submitted.
+    pub fn count_refusal(&mut self) {
+        self.context.counters.overloaded += 1;
+    }
+
     /// Tells how many clients are connected, so that a closed loop is not taken for an overload.
     pub fn set_connections(&mut self, connections: usize) {
         self.admission.connections = connections;

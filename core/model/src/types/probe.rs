@@ -9,6 +9,8 @@ pub struct Probe {
     pub sent: u16,
     /// The `sent` of the receiver's latest probe, plus the time since that arrived.
     pub echo: Option<u16>,
+    /// That time, in which the two clocks may have drifted apart.
+    pub held_ms: u16,
     /// The wait for the sending worker's turns that it reports as pressure.
     pub turn_delay_ms: u16,
     /// How late the sending worker finds its own round trips.

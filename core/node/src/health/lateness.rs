@@ -44,11 +44,31 @@ const MAX_GRACE: Duration = Duration::from_secs(1);
 /// The grace falls to nothing over this time, since queues drain and fill again under overload.
 const GRACE_MEMORY: Duration = Duration::from_secs(3);
 
+/// Two clocks may drift apart by this fraction of the time for which a peer has held a probe.
+const DRIFT_DIVISOR: u16 = 6;
+/// No one round trip counts for more than this in the mean, so a slow node or two cannot raise it far.
+const MAX_IN_MEAN_MS: u16 = 250;
+
+/// How late a worker finds its round trips.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lateness {
+    /// The median, as far as nearly all peers agree with it.
+    pub agreed: Duration,
+    /// The mean, which also shows a queue on only a few of the paths.
+    pub mean: Duration,
+    /// How many round trips have ever been timed.
+    pub samples: u64,
+}
+
 /// One worker's measure of lateness.
 #[derive(Default)]
 pub(crate) struct LatenessMeter {
     /// The wait for this worker's turns that it reports as pressure.
     pub turn_delay: Duration,
+    /// Whether the lateness is known to be a queue, which must not come to be taken for distance.
+    pub is_queueing: bool,
+    /// The greatest distance of the peers that have been timed for a whole period, and when it was found.
+    farthest: Option<(u16, Instant)>,
     peers: HashMap<NodeId, Peer>,
     /// Oldest first, and one for each peer.
     panel: Vec<Sample>,
@@ -56,6 +76,8 @@ pub(crate) struct LatenessMeter {
     own_ms: u16,
     lateness_ms: u16,
     expires: Instant,
+    mean_ms: u16,
+    samples: u64,
     /// The latest peak of the grace, and when it was.
     grace: (Duration, Instant),
 }
@@ -73,18 +95,24 @@ struct Distance {
     least_ms: [u16; 2],
     period_began: Instant,
     round_trips: u32,
+    /// Whether a period has ended. Until then, every round trip may have met a queue.
+    is_settled: bool,
 }
 
 impl Distance {
-    /// Takes a round trip, and returns by how much it exceeds the distance.
-    fn excess_of(&mut self, round_trip: u16, now: Instant) -> u16 {
-        if now - self.period_began >= PERIOD.0 && self.round_trips >= PERIOD.1 {
+    fn new(round_trip: u16, now: Instant) -> Distance {
+        Distance { least_ms: [round_trip; 2], period_began: now, round_trips: 0, is_settled: false }
+    }
+
+    /// Takes a round trip, and returns the distance.
+    fn update(&mut self, round_trip: u16, is_queueing: bool, now: Instant) -> u16 {
+        if now - self.period_began >= PERIOD.0 && self.round_trips >= PERIOD.1 && !is_queueing {
             let least_ms = [self.least_ms[1], round_trip];
-            *self = Distance { least_ms, period_began: now, round_trips: 0 };
+            *self = Distance { least_ms, is_settled: true, ..Distance::new(round_trip, now) };
         }
         self.least_ms[1] = self.least_ms[1].min(round_trip);
-        self.round_trips += 1;
-        round_trip - self.least_ms[0].min(self.least_ms[1])
+        self.round_trips = self.round_trips.saturating_add(1);
+        self.least_ms[0].min(self.least_ms[1])
     }
 }
 
@@ -99,6 +127,11 @@ struct Sample {
 impl LatenessMeter {
     fn lateness(&self, now: Instant) -> Duration {
         Duration::from_millis(if now < self.expires { self.lateness_ms.into() } else { 0 })
+    }
+
+    pub fn reading(&self, now: Instant) -> Lateness {
+        let mean = Duration::from_millis(self.mean_ms.into());
+        Lateness { agreed: self.lateness(now), mean, samples: self.samples }
     }
 
     /// How much longer than usual a reply should be awaited.
@@ -121,13 +154,15 @@ impl LatenessMeter {
         peer.next_probe = now + PROBE_INTERVAL;
         let (sent, offset) = (clock_ms(now), peer.offset.filter(|&(_, at)| now - at < SAMPLE_TTL));
         let echo = offset.map(|(offset, _)| sent.wrapping_add(offset));
-        Some(Probe { sent, echo, turn_delay_ms: whole_ms(turn_delay), lateness_ms })
+        let held_ms = offset.map_or(0, |(_, at)| whole_ms(now - at));
+        Some(Probe { sent, echo, held_ms, turn_delay_ms: whole_ms(turn_delay), lateness_ms })
     }
 
     /// Takes a probe that has come straight from `from`.
     pub fn receive(&mut self, from: NodeId, probe: Probe, now: Instant) {
         let turns_ms =
             whole_ms(self.turn_delay).saturating_add(probe.turn_delay_ms).saturating_mul(2);
+        let is_queueing = self.is_queueing;
         let peer = self.peer(from, now);
         peer.offset = Some((probe.sent.wrapping_sub(clock_ms(now)), now));
         // Both clocks are rounded down, so a short round trip may seem to end before it began.
@@ -135,12 +170,18 @@ impl LatenessMeter {
         let Some(round_trip) = round_trip.filter(|&it| it <= MAX_ROUND_TRIP_MS) else {
             return;
         };
-        let Some(distance) = &mut peer.distance else {
-            let least_ms = [round_trip; 2];
-            peer.distance = Some(Distance { least_ms, period_began: now, round_trips: 1 });
-            return;
-        };
-        let excess = distance.excess_of(round_trip, now);
+        let drift = probe.held_ms.min(MAX_ROUND_TRIP_MS) / DRIFT_DIVISOR;
+        let known = peer.distance.get_or_insert_with(|| Distance::new(round_trip + drift, now));
+        let mut distance = known.update(round_trip + drift, is_queueing, now);
+        let (is_settled, is_first) = (known.is_settled, known.round_trips == 1);
+        match self.farthest {
+            Some((farthest, _)) if !is_settled => distance = distance.min(farthest),
+            None if !is_settled && is_first => return,
+            None if !is_settled => {}
+            Some((farthest, at)) if farthest > distance && now - at < PERIOD.0 => {}
+            _ => self.farthest = Some((distance, now)),
+        }
+        let excess = round_trip.saturating_sub(distance);
 
         self.panel.retain(|it| it.peer != from && now - it.at < SAMPLE_TTL);
         if self.panel.len() == PANEL {
@@ -152,9 +193,13 @@ impl LatenessMeter {
     }
 
     fn update(&mut self, now: Instant) {
+        self.samples += 1;
+        let sum: u16 = self.panel.iter().map(|it| it.lateness_ms.min(MAX_IN_MEAN_MS)).sum();
+        let median = self.quantile(2, |it| it.lateness_ms);
+        self.mean_ms = median.max(sum / self.panel.len() as u16);
         let Some(spare) = self.panel.len().checked_sub(MIN_PANEL) else { return };
         self.expires = self.panel[spare].at + SAMPLE_TTL;
-        self.own_ms = self.quantile(2, |it| it.lateness_ms);
+        self.own_ms = median;
         let most = self.quantile(7, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
         self.lateness_ms = self.own_ms.min(most);
         let grace = self.lateness(now).saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
@@ -218,7 +263,7 @@ mod tests {
                 let echo = Some(clock_ms(self.1).wrapping_sub(round_trip_ms));
                 self.0.receive(
                     NodeId(peer),
-                    Probe { sent: 0, echo, turn_delay_ms: 0, lateness_ms },
+                    Probe { sent: 0, echo, held_ms: 0, turn_delay_ms: 0, lateness_ms },
                     self.1,
                 );
             }
