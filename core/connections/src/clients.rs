@@ -96,6 +96,8 @@ pub struct Clients<S> {
     /// Connections that may have input to read or a call to make.
     rotation: Rotation,
     resends: ResendDetector,
+    /// Whether packets are scarce, as the worker last found.
+    is_congested: bool,
     /// When to flush the connections whose replies are being coalesced or held, or which are about to stall.
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
@@ -149,6 +151,7 @@ impl<S: Stream> Clients<S> {
             awake_at: None,
             backlogs: 0,
             look_at: None,
+            is_congested: false,
             calls: 0,
             evicted: 0,
             buffered: 0,

@@ -193,9 +193,9 @@ impl CoordinatorHost {
 
     pub fn tick(&mut self, router: &mut Router) {
         self.coordinator.set_grace(router.grace());
-        let lateness = router.lateness_meter.reading(router.now());
-        self.congestion.advance(lateness, self.coordinator.running(), router.now());
-        router.lateness_meter.is_queueing = self.congestion.is_in_control();
+        let queueing = router.lateness_meter.queueing(router.now());
+        self.congestion.advance(queueing, self.coordinator.running(), router.now());
+        router.lateness_meter.is_queueing = self.congestion.has_window();
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
         }

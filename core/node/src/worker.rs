@@ -203,6 +203,7 @@ impl Worker {
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
         self.catch_up_clock(ended);
         self.pressure_meter.end_turn(began, ended);
+        self.ctx.coordinator_host.congestion.utilization = self.pressure_meter.utilization();
         self.ctx.step_limiter.end_turn(began, ended, |id| {
             self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
         });
@@ -253,10 +254,14 @@ impl Worker {
         self.ctx.coordinator_host.coordinator.set_connections(connections);
     }
 
+    /// Whether requests are waiting because the worker's messages meet queues.
+    pub fn is_congested(&self) -> bool {
+        self.ctx.coordinator_host.congestion.waiting() > 0
+    }
+
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
     pub fn is_shedding(&self) -> bool {
-        let host = &self.ctx.coordinator_host;
-        host.congestion.waiting() > 0 || host.coordinator.is_shedding()
+        self.is_congested() || self.ctx.coordinator_host.coordinator.is_shedding()
     }
 
     /// Whether the driver should answer `OVERLOADED` to a request for these keys, and spare itself

@@ -16,6 +16,8 @@ use crate::{
 const CALLS_PER_CHECK: usize = 16;
 /// The replies of a connection with a whole burst in flight are coalesced for this long after a write, or until they fill a buffer.
 pub(super) const COALESCE_DELAY: Duration = Duration::from_micros(500);
+/// While the network is congested, those of a connection with any call in flight are, for this long.
+const CONGESTED_DELAY: Duration = Duration::from_millis(25);
 
 /// What starts the calls that clients make.
 pub trait Host {
@@ -79,6 +81,7 @@ impl<S: Stream> Clients<S> {
         if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
             self.slots = slots.clone();
         }
+        self.is_congested = worker.is_congested();
         let mut given = false;
         while self.may_have_calls() && !intake.is_spent() {
             let began = host.now();
@@ -258,8 +261,10 @@ impl<S: Stream> Clients<S> {
             connection.review_departure(now).max(connection.review_backlog(unit, spare));
         self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
         let refusals_due = connection.session.release_refusals(&mut self.resends, now);
-        let write_at = connection.after_last_write(COALESCE_DELAY);
-        let coalesces = connection.calls.len() >= BURST
+        let (calls, delay) =
+            if self.is_congested { (1, CONGESTED_DELAY) } else { (BURST, COALESCE_DELAY) };
+        let write_at = connection.after_last_write(delay);
+        let coalesces = connection.calls.len() >= calls
             && now < write_at
             && (1..unit).contains(&connection.session.output().len());
         let Ok(may_write) = (if coalesces { Ok(false) } else { connection.write(now) }) else {

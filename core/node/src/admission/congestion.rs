@@ -1,12 +1,12 @@
-//! The congestion window, which limits a worker's requests in flight while the whole cluster is late.
+//! The congestion window, which limits a worker's requests in flight while their messages meet queues.
 //!
 //! In a large cluster a coordinator has less than one request in flight to each shard, so no shard's
 //! window fills, and a full network leaves the workers idle, so none reports pressure. This window covers
-//! all shards, and goes by [lateness](crate::health::lateness). It exists only from when nearly all nodes
-//! find their round trips late until no request has had to wait for a while.
+//! all shards, and goes by the [queueing](Queueing) that the worker's round trips meet.
 //!
-//! A delay need not come from load. So the rate that was served before it began is let through whatever
-//! the window holds, unless the delay is longer than distance could explain.
+//! A delay need not come from load, so a window opens only if requests have also surged, or if nearly all
+//! nodes are very late. It ends when no request has had to wait for a while. It limits what is in flight
+//! and not a rate, because the measure lags, and a rate that is slightly too high fills any queue.
 //!
 //! Only a request's start is limited. Whatever it sends after that is never held back.
 
@@ -17,28 +17,36 @@ use tallyport_model::{
     request::{Request, Ticket},
 };
 
-use crate::health::lateness::Lateness;
+use crate::health::lateness::Queueing;
 
-/// The lateness at which a window opens, and the mean lateness that it then keeps to.
-const ONSET: Duration = Duration::from_millis(50);
+/// The delay that a window keeps to, the delay at which a surge opens one, and the lateness of a whole
+/// cluster at which one opens anyway.
 const TARGET: Duration = Duration::from_millis(30);
+const ONSET: Duration = Duration::from_millis(40);
+const COLLAPSE: Duration = Duration::from_millis(200);
+/// A worker that is always computing allows this many times as much again. Its long turns delay messages
+/// too, and they are what makes it efficient.
+const BUSY_ALLOWANCE: f32 = 4.0;
 /// The size changes once the measure has this many new round trips, and by at most this factor.
-const SAMPLES_PER_STEP: u64 = 15;
+const SAMPLES_PER_STEP: u64 = 20;
 const MAX_STEP: f32 = 2.0;
+const MAX_SIZE: f32 = 65_536.0;
 /// What is in flight at the onset has piled up, so a window begins at this fraction of it.
 const FIRST_DIVISOR: f32 = 16.0;
 /// A request that takes longer waits for a lock or a lost shard, and gives up its place.
-const LEASE: Duration = Duration::from_millis(500);
+const LEASE: Duration = Duration::from_secs(1);
 /// The window ends when no request has had to wait for this long.
 const LINGER: Duration = Duration::from_secs(3);
 
-/// The calm rate is an average over about this many seconds, and this multiple of it is let through.
+/// The calm rate is an average over about this many seconds.
 const CALM_SECONDS: f32 = 3.0;
+/// A surge is so many requests beyond this multiple of the calm rate. It counts for that long afterwards.
+const SURGE_REQUESTS: f32 = 12.0;
 const CALM_MARGIN: f32 = 1.25;
-/// Beyond this lateness, that allowance falls with the square of the lateness.
-const LONGEST_DETOUR: Duration = Duration::from_millis(150);
-/// The allowance can be saved up for this long.
-const BURST: Duration = Duration::from_millis(250);
+const SURGE_MEMORY: Duration = Duration::from_secs(1);
+/// A window holds at least so many requests, and at least what the calm rate starts in this time.
+const MIN_SIZE: f32 = 1.0;
+const LEAST_SPAN: Duration = Duration::from_millis(60);
 
 /// Requests start in order until one has waited for half of this, and then the newest goes first.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -50,9 +58,12 @@ const MAX_WAITING: usize = 8192;
 /// One worker's congestion window, and the requests that wait for it.
 #[derive(Default)]
 pub(crate) struct CongestionControl {
+    /// The share of its time for which the worker has lately been computing.
+    pub utilization: f32,
     window: Option<Window>,
     calm: CalmRate,
-    /// In order of arrival.
+    advanced: Instant,
+    /// The oldest first.
     waiting: VecDeque<Waiting>,
 }
 
@@ -73,12 +84,9 @@ struct Window {
     in_flight: HashSet<Ticket>,
     /// When the lease ends of each request that has started, in order.
     leases: VecDeque<(Instant, Ticket)>,
-    /// How many requests may start beyond the size, and when that was worked out.
-    allowance: f32,
-    updated: Instant,
     /// When the size last changed, and how many round trips had been timed by then.
     resized: (Instant, u64),
-    /// When a request last had to wait.
+    /// When a request last had to wait, or filled it.
     needed_at: Instant,
 }
 
@@ -90,10 +98,22 @@ struct CalmRate {
     pending: Option<f32>,
     started: u32,
     since: Instant,
+    /// How many requests have lately started beyond the margin.
+    excess: f32,
+    surging_until: Instant,
 }
 
 impl CalmRate {
-    fn advance(&mut self, now: Instant) {
+    fn note_start(&mut self) {
+        (self.started, self.excess) = (self.started + 1, self.excess + 1.0);
+    }
+
+    fn advance(&mut self, elapsed: Duration, now: Instant) {
+        self.excess = (self.excess - CALM_MARGIN * self.rate * elapsed.as_secs_f32()).max(0.0);
+        let most = SURGE_REQUESTS + self.least_window();
+        if self.excess > most {
+            (self.excess, self.surging_until) = (most, now + SURGE_MEMORY);
+        }
         let seconds = (now - self.since).as_secs_f32();
         if seconds >= 1.0 {
             let latest = std::mem::take(&mut self.started) as f32 / seconds;
@@ -102,49 +122,51 @@ impl CalmRate {
             self.since = now;
         }
     }
+
+    fn least_window(&self) -> f32 {
+        (self.rate * LEAST_SPAN.as_secs_f32()).max(MIN_SIZE)
+    }
 }
 
 impl Window {
     fn has_room(&self) -> bool {
-        (self.in_flight.len() as f32) < self.size.round() || self.allowance >= 1.0
+        (self.in_flight.len() as f32) < self.size.round()
     }
 
-    fn advance(&mut self, lateness: Lateness, calm_rate: f32, now: Instant) {
-        while let Some((_, ticket)) = self.leases.pop_front_if(|it| it.0 <= now) {
-            self.in_flight.remove(&ticket);
-        }
-        let doubt = LONGEST_DETOUR.div_duration_f32(lateness.mean.max(LONGEST_DETOUR));
-        let rate = CALM_MARGIN * calm_rate * doubt * doubt;
-        let elapsed = now - std::mem::replace(&mut self.updated, now);
-        let most = 1.0 + rate * BURST.as_secs_f32();
-        self.allowance = most.min(self.allowance + rate * elapsed.as_secs_f32());
-
+    fn resize(&mut self, delay: Duration, samples: u64, least: f32, now: Instant) {
         // The last change must have had time to show.
-        let (at, samples) = self.resized;
-        if lateness.samples >= samples + SAMPLES_PER_STEP && now - at >= TARGET + lateness.mean {
+        let (at, samples_then) = self.resized;
+        if samples >= samples_then + SAMPLES_PER_STEP && now - at >= TARGET + delay {
             let most = if self.needed_at >= at { MAX_STEP } else { 1.0 };
-            let step = (2 * TARGET).div_duration_f32(TARGET + lateness.mean);
-            self.size = (self.size * step.clamp(1.0 / MAX_STEP, most)).max(1.0);
-            self.resized = (now, lateness.samples);
+            let step = (2 * TARGET).div_duration_f32(TARGET + delay);
+            self.size =
+                (self.size * step.clamp(1.0 / MAX_STEP, most)).clamp(least, MAX_SIZE.max(least));
+            self.resized = (now, samples);
         }
     }
 }
 
 impl CongestionControl {
     /// Lets time pass. `running` is how many requests the coordinator has under way.
-    pub fn advance(&mut self, lateness: Lateness, running: usize, now: Instant) {
-        let is_late = lateness.agreed >= ONSET;
+    pub fn advance(&mut self, queueing: Queueing, running: usize, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.advanced, now);
+        let scaled = |ms: u16| {
+            Duration::from_millis(
+                (f32::from(ms) / (1.0 + BUSY_ALLOWANCE * self.utilization)) as u64,
+            )
+        };
+        let (delay, least) = (scaled(queueing.delay_ms), self.calm.least_window());
         let Some(window) = &mut self.window else {
-            self.calm.advance(now);
-            if is_late {
-                coverage::reached("a late cluster opens a congestion window");
+            self.calm.advance(elapsed, now);
+            let is_from_load =
+                now < self.calm.surging_until || scaled(queueing.lateness_ms) >= COLLAPSE;
+            if queueing.is_current && delay >= ONSET && is_from_load {
+                coverage::reached("a congestion window opens");
                 self.window = Some(Window {
-                    size: (running as f32 / FIRST_DIVISOR).max(1.0),
+                    size: (running as f32 / FIRST_DIVISOR).max(least),
                     in_flight: HashSet::default(),
                     leases: VecDeque::new(),
-                    allowance: self.calm.rate * BURST.as_secs_f32(),
-                    updated: now,
-                    resized: (now, lateness.samples),
+                    resized: (now, queueing.samples),
                     needed_at: now,
                 });
             }
@@ -153,8 +175,11 @@ impl CongestionControl {
         if !self.waiting.is_empty() {
             window.needed_at = now;
         }
-        window.advance(lateness, self.calm.rate, now);
-        if !is_late && now - window.needed_at >= LINGER {
+        while let Some((_, ticket)) = window.leases.pop_front_if(|it| it.0 <= now) {
+            window.in_flight.remove(&ticket);
+        }
+        window.resize(delay, queueing.samples, least, now);
+        if now - window.needed_at >= LINGER {
             self.calm = CalmRate { rate: self.calm.rate, since: now, ..CalmRate::default() };
             (self.window, self.waiting) = Default::default();
         }
@@ -164,21 +189,27 @@ impl CongestionControl {
     #[inline]
     pub fn admit(&mut self, ticket: Ticket, request: Request, now: Instant) -> Option<Request> {
         let is_full = |window: &Window| !self.waiting.is_empty() || !window.has_room();
-        if !self.window.as_ref().is_some_and(is_full) || !is_limited(&request) {
+        if !self.window.as_ref().is_some_and(is_full) {
             return Some(request);
         }
+        let Some(begun) = begun_if_limited(&request, now) else { return Some(request) };
         coverage::reached("a request waits for the congestion window");
-        self.waiting.push_back(Waiting { ticket, request, since: now });
+        // One that has used much of its time on its connection must still be answered in time.
+        let since = now.min(begun + LONGEST_WAIT);
+        let place = self.waiting.partition_point(|it| it.since <= since);
+        self.waiting.insert(place, Waiting { ticket, request, since });
         None
     }
 
     /// A request is under way. One that queues for a hot key or a busy shard is not, and takes no room.
     #[inline]
     pub fn note_start(&mut self, ticket: Ticket, now: Instant) {
-        let Some(window) = &mut self.window else { return self.calm.started += 1 };
+        let Some(window) = &mut self.window else { return self.calm.note_start() };
         window.in_flight.insert(ticket);
         window.leases.push_back((now + LEASE, ticket));
-        window.allowance = (window.allowance - 1.0).max(0.0);
+        if !window.has_room() {
+            window.needed_at = now;
+        }
     }
 
     #[inline]
@@ -215,9 +246,8 @@ impl CongestionControl {
             .is_some_and(|it| self.waiting.len() as f32 >= windows * (it.size + 2.0))
     }
 
-    /// Whether the window is what holds the lateness where it is, which is then a queue and no distance.
-    pub fn is_in_control(&self) -> bool {
-        self.window.as_ref().is_some_and(|it| it.size > 1.0)
+    pub fn has_window(&self) -> bool {
+        self.window.is_some()
     }
 
     /// Takes out the waiting requests that have these tickets.
@@ -232,8 +262,7 @@ impl CongestionControl {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let window = self.window.as_ref().filter(|_| !self.waiting.is_empty())?;
-        Some(last_sweep(window.updated) + SWEEP_INTERVAL)
+        self.waiting.front().map(|_| last_sweep(self.advanced) + SWEEP_INTERVAL)
     }
 }
 
@@ -241,12 +270,18 @@ fn last_sweep(now: Instant) -> Instant {
     Instant(now.0 - now.0 % SWEEP_INTERVAL.as_nanos() as u64)
 }
 
-/// The other kinds are rare, or settle something, or have narrow limits of their own.
-fn is_limited(request: &Request) -> bool {
+/// When a read's or a write's time began to run. Other requests are rare, or settle something, or have
+/// narrow limits of their own.
+fn begun_if_limited(request: &Request, latest: Instant) -> Option<Instant> {
     match request {
-        Request::Continuation { request, .. } => is_limited(request),
-        Request::Write { .. } | Request::MergedWrite { .. } => true,
-        Request::Read(_) | Request::MergedRead(_) => true,
-        _ => false,
+        Request::Continuation { begun, request, .. } => {
+            begun_if_limited(request, latest.min(*begun))
+        }
+        Request::Write { .. } | Request::MergedWrite { .. } => Some(latest),
+        Request::Read(_) | Request::MergedRead(_) => Some(latest),
+        _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -37,6 +37,8 @@ pub(crate) struct PressureMeter {
     turn_time: Duration,
     /// The share of its turns' time for which the thread really had a core.
     cpu_share: f32,
+    /// The same since the last reading alone, and with no floor.
+    latest_cpu_share: f32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -58,6 +60,7 @@ impl PressureMeter {
             cpu_time,
             turn_time,
             cpu_share: 1.0,
+            latest_cpu_share: 1.0,
         }
     }
 
@@ -72,7 +75,12 @@ impl PressureMeter {
         Pressure((100.0 * delay * utilization * utilization) as u16)
     }
 
-    /// The same, as a time.
+    /// The share of its time for which the worker has lately been computing.
+    pub fn utilization(&self) -> f32 {
+        self.averages.utilization * self.latest_cpu_share
+    }
+
+    /// The pressure, as a time.
     pub fn delay(&self, now: Instant) -> Duration {
         self.target.mul_f32(self.pressure(now).ratio())
     }
@@ -82,6 +90,7 @@ impl PressureMeter {
         let used = cpu_time.saturating_sub(std::mem::replace(&mut self.cpu_time, cpu_time));
         let turns = std::mem::take(&mut self.turn_time);
         let share = if used < turns { used.div_duration_f32(turns) } else { 1.0 };
+        self.latest_cpu_share = share;
         self.cpu_share = f32::midpoint(self.cpu_share, share.max(MIN_CPU_SHARE));
     }
 

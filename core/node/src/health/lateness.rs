@@ -11,6 +11,8 @@
 //! - Only a probe that arrives by the direct link counts, so a dead node or a broken link adds nothing.
 //! - Nearly all of those peers must find their own round trips late too. Otherwise the fault is this
 //!   node's or its zone's, and is to be found as quickly as ever.
+//!
+//! The congestion window goes by the same round trips, but by their [`Queueing`].
 
 use std::time::Duration;
 
@@ -46,16 +48,24 @@ const GRACE_MEMORY: Duration = Duration::from_secs(3);
 
 /// Two clocks may drift apart by this fraction of the time for which a peer has held a probe.
 const DRIFT_DIVISOR: u16 = 6;
-/// No one round trip counts for more than this in the mean, so a slow node or two cannot raise it far.
-const MAX_IN_MEAN_MS: u16 = 250;
+/// A queue comes and goes, and a detour does not. So the queueing is at most this many times the amount
+/// by which a peer's round trips change, over at least that time.
+const QUEUE_PER_CHANGE: u16 = 16;
+const REFERENCE_AGE: Duration = Duration::from_millis(200);
+/// No round trip counts for more than this in a mean, so that a few slow nodes cannot raise it far.
+const MAX_QUEUE_MS: u16 = 250;
+/// A period is this many times as long while the lateness is thought to be a queue.
+const QUEUEING_PERIODS: u32 = 4;
 
-/// How late a worker finds its round trips.
+/// The queues that a worker's round trips meet.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Lateness {
-    /// The median, as far as nearly all peers agree with it.
-    pub agreed: Duration,
-    /// The mean, which also shows a queue on only a few of the paths.
-    pub mean: Duration,
+pub(crate) struct Queueing {
+    /// The mean over peers, which also shows a queue on only a few of the paths.
+    pub delay_ms: u16,
+    /// The lateness on which nearly all peers agree.
+    pub lateness_ms: u16,
+    /// Whether enough peers have been heard lately.
+    pub is_current: bool,
     /// How many round trips have ever been timed.
     pub samples: u64,
 }
@@ -65,7 +75,7 @@ pub(crate) struct Lateness {
 pub(crate) struct LatenessMeter {
     /// The wait for this worker's turns that it reports as pressure.
     pub turn_delay: Duration,
-    /// Whether the lateness is known to be a queue, which must not come to be taken for distance.
+    /// Whether the lateness is thought to be a queue, which must not soon be taken for distance.
     pub is_queueing: bool,
     /// The greatest distance of the peers that have been timed for a whole period, and when it was found.
     farthest: Option<(u16, Instant)>,
@@ -76,7 +86,7 @@ pub(crate) struct LatenessMeter {
     own_ms: u16,
     lateness_ms: u16,
     expires: Instant,
-    mean_ms: u16,
+    queue_ms: u16,
     samples: u64,
     /// The latest peak of the grace, and when it was.
     grace: (Duration, Instant),
@@ -88,6 +98,27 @@ struct Peer {
     /// Its clock as its latest probe left, less ours as that arrived, and when that was.
     offset: Option<(u16, Instant)>,
     distance: Option<Distance>,
+    /// A recent round trip, and by how much it differed from the one that was kept before.
+    reference: Option<(RoundTrip, u16)>,
+}
+
+#[derive(Clone, Copy)]
+struct RoundTrip {
+    length_ms: u16,
+    held_ms: u16,
+    ended: Instant,
+}
+
+impl Peer {
+    /// Takes a round trip, and returns by how much they have lately changed.
+    fn change_at(&mut self, new: RoundTrip) -> u16 {
+        let (old, change) = self.reference.get_or_insert((new, u16::MAX));
+        if new.ended - old.ended >= REFERENCE_AGE {
+            let drift = old.held_ms.abs_diff(new.held_ms) / DRIFT_DIVISOR;
+            (*change, *old) = (old.length_ms.abs_diff(new.length_ms).saturating_sub(drift), new);
+        }
+        *change
+    }
 }
 
 struct Distance {
@@ -106,7 +137,8 @@ impl Distance {
 
     /// Takes a round trip, and returns the distance.
     fn update(&mut self, round_trip: u16, is_queueing: bool, now: Instant) -> u16 {
-        if now - self.period_began >= PERIOD.0 && self.round_trips >= PERIOD.1 && !is_queueing {
+        let period = PERIOD.0 * if is_queueing { QUEUEING_PERIODS } else { 1 };
+        if now - self.period_began >= period && self.round_trips >= PERIOD.1 {
             let least_ms = [self.least_ms[1], round_trip];
             *self = Distance { least_ms, is_settled: true, ..Distance::new(round_trip, now) };
         }
@@ -120,6 +152,7 @@ struct Sample {
     peer: NodeId,
     at: Instant,
     lateness_ms: u16,
+    change_ms: u16,
     /// What that peer finds of its own round trips.
     reported_ms: u16,
 }
@@ -129,9 +162,9 @@ impl LatenessMeter {
         Duration::from_millis(if now < self.expires { self.lateness_ms.into() } else { 0 })
     }
 
-    pub fn reading(&self, now: Instant) -> Lateness {
-        let mean = Duration::from_millis(self.mean_ms.into());
-        Lateness { agreed: self.lateness(now), mean, samples: self.samples }
+    pub fn queueing(&self, now: Instant) -> Queueing {
+        let LatenessMeter { queue_ms: delay_ms, lateness_ms, samples, .. } = *self;
+        Queueing { delay_ms, lateness_ms, is_current: now < self.expires, samples }
     }
 
     /// How much longer than usual a reply should be awaited.
@@ -170,6 +203,8 @@ impl LatenessMeter {
         let Some(round_trip) = round_trip.filter(|&it| it <= MAX_ROUND_TRIP_MS) else {
             return;
         };
+        let change =
+            peer.change_at(RoundTrip { length_ms: round_trip, held_ms: probe.held_ms, ended: now });
         let drift = probe.held_ms.min(MAX_ROUND_TRIP_MS) / DRIFT_DIVISOR;
         let known = peer.distance.get_or_insert_with(|| Distance::new(round_trip + drift, now));
         let mut distance = known.update(round_trip + drift, is_queueing, now);
@@ -188,18 +223,18 @@ impl LatenessMeter {
             self.panel.remove(0);
         }
         let (lateness_ms, reported_ms) = (excess.saturating_sub(turns_ms), probe.lateness_ms);
-        self.panel.push(Sample { peer: from, at: now, lateness_ms, reported_ms });
+        let change_ms = change.min(lateness_ms);
+        self.panel.push(Sample { peer: from, at: now, lateness_ms, change_ms, reported_ms });
         self.update(now);
     }
 
     fn update(&mut self, now: Instant) {
         self.samples += 1;
-        let sum: u16 = self.panel.iter().map(|it| it.lateness_ms.min(MAX_IN_MEAN_MS)).sum();
-        let median = self.quantile(2, |it| it.lateness_ms);
-        self.mean_ms = median.max(sum / self.panel.len() as u16);
+        let most = self.mean(|it| it.change_ms) * QUEUE_PER_CHANGE;
+        self.queue_ms = self.mean(|it| it.lateness_ms).min(most);
         let Some(spare) = self.panel.len().checked_sub(MIN_PANEL) else { return };
         self.expires = self.panel[spare].at + SAMPLE_TTL;
-        self.own_ms = median;
+        self.own_ms = self.quantile(2, |it| it.lateness_ms);
         let most = self.quantile(7, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
         self.lateness_ms = self.own_ms.min(most);
         let grace = self.lateness(now).saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
@@ -207,6 +242,13 @@ impl LatenessMeter {
             coverage::reached("a late cluster's timeouts are stretched");
             self.grace = (grace.min(MAX_GRACE), now);
         }
+    }
+
+    /// The mean of all but the greatest, so that no one peer counts for anything.
+    fn mean(&self, figure: impl Fn(&Sample) -> u16) -> u16 {
+        let figures = self.panel.iter().map(|it| figure(it).min(MAX_QUEUE_MS));
+        let (sum, greatest) = figures.fold((0, 0), |(sum, most), it| (sum + it, it.max(most)));
+        (sum - greatest) / (self.panel.len() as u16 - 1).max(1)
     }
 
     /// The figure that is below those of all but one in so many peers. Ties go to the lower.
@@ -309,6 +351,36 @@ mod tests {
         let mut rig = Rig::new(1);
         assert_eq!(rig.hear(0..20, 500, 0), ms(0));
         assert!(rig.0.probe(NodeId(0), rig.1).unwrap().lateness_ms > 490);
+    }
+
+    #[test]
+    fn a_delay_counts_as_queueing_only_while_it_changes() {
+        let mut rig = Rig::new(1);
+        let queueing = [101, 101, 121, 121].map(|round_trip_ms| {
+            rig.1 = rig.1 + REFERENCE_AGE;
+            rig.hear(0..20, round_trip_ms, 0);
+            rig.0.queueing(rig.1).delay_ms
+        });
+        assert_eq!(queueing, [100, 0, 120, 0]);
+    }
+
+    #[test]
+    fn one_slow_peer_is_no_queueing_but_a_few_are() {
+        let mut rig = Rig::new(1);
+        rig.hear(0..20, 1, 0);
+        rig.1 = rig.1 + REFERENCE_AGE;
+        rig.hear(0..1, 2000, 0);
+        assert_eq!(rig.0.queueing(rig.1).delay_ms, 0);
+        rig.hear(1..4, 2000, 0);
+        assert_eq!(rig.0.queueing(rig.1).delay_ms, 3 * MAX_QUEUE_MS / 14);
+    }
+
+    #[test]
+    fn a_stranger_is_taken_to_be_no_further_than_the_farthest_known_peer() {
+        let mut rig = Rig::new(30);
+        (0..800).for_each(|_| _ = rig.hear(0..20, 30, 0));
+        assert_eq!(rig.hear(100..120, 30, 500), ms(0));
+        assert_eq!(rig.hear(200..220, 330, 500), ms(300));
     }
 
     #[test]

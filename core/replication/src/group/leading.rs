@@ -1,6 +1,8 @@
 //! What a [`Group`] does while it leads: proposals, ReadIndex rounds, heartbeats and membership
 //! changes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::{
     StateRole,
@@ -94,6 +96,13 @@ impl Group {
         let Leadership { read_index, peers, .. } = leadership.expect("only a leader confirms");
         let count = read_index.begin(&self.ctx, peers, now);
         self.send_read_index_requests(count);
+    }
+
+    /// Makes this leader wait so much longer before it repeats a round, because the whole cluster is late.
+    pub fn set_round_grace(&mut self, grace: Duration) {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.read_index.grace = grace;
+        }
     }
 
     pub(super) fn widen_read_index_if_due(&mut self, now: Instant) {

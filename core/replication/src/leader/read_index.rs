@@ -6,6 +6,8 @@
 //! Unlike in etcd, a round has its own messages, and at first it asks only the quorum that answered
 //! last time. If that quorum is late, the round is *widened* to every member.
 
+use std::time::Duration;
+
 use tallyport_model::{Instant, ReplicaId, consistency::Consistency, coverage, verify};
 
 use super::peer::Peer;
@@ -18,6 +20,8 @@ pub(crate) struct ReadIndex {
     confirmed: u64,
     /// When to ask every member about the rounds that are still open.
     widen_at: Option<Instant>,
+    /// How much longer than usual an answer is awaited.
+    pub grace: Duration,
 }
 
 impl ReadIndex {
@@ -36,7 +40,7 @@ impl ReadIndex {
     /// Begins a round, and returns how many of the first `peers` must be asked to make a quorum.
     pub fn begin(&mut self, ctx: &Context, peers: &[Peer], now: Instant) -> usize {
         self.latest += 1;
-        self.widen_at.get_or_insert(now + ctx.tuning.confirm_timeout);
+        self.widen_at.get_or_insert(now + ctx.tuning.confirm_timeout + self.grace);
         let is_enough = |&count: &usize| {
             ctx.is_quorum_with(|id| peers[..count].iter().any(|peer| peer.id == id))
         };
@@ -48,7 +52,8 @@ impl ReadIndex {
         let is_due = self.widen_at.is_some_and(|due| due <= now);
         if is_due {
             coverage::reached("replication: round put to everyone");
-            self.widen_at = Some(now + ctx.tuning.confirm_timeout.max(ctx.tuning.tick));
+            self.widen_at =
+                Some(now + ctx.tuning.confirm_timeout.max(ctx.tuning.tick) + self.grace);
         }
         is_due
     }

@@ -147,3 +147,62 @@ fn expected_failure_zones_that_become_distant_lose_no_request_and_are_soon_taken
     assert!(goodput.iter().all(|&it| it >= 270.0), "{goodput:?}");
     fleet.assert_no_grace(Load::Resent(1000.0), 3);
 }
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_never_give_up() {
+    let mut fleet = fleet(Pattern::Cold, 1);
+    let capacity = fleet.cap_packets(CAP);
+    let (broken, elections) = (fleet.broken_links(), fleet.run.cluster.history.elections.len());
+    let surge = [(); 4].map(|()| fleet.goodput_under(Load::Resent(4.0 * capacity), seconds(1)));
+    println!("capacity {capacity}, and in the surge {surge:?}");
+    assert!(surge.iter().all(|&it| it >= capacity / 2.0), "{surge:?} of {capacity}");
+    let calm = Load::Resent(capacity / 5.0);
+    while fleet.clients.waiting as f64 > 2.0 * capacity {
+        let goodput = fleet.goodput_under(calm, seconds(1));
+        assert!(goodput >= capacity / 2.0, "{goodput} of {capacity}, with a backlog");
+    }
+    fleet.await_recovery(calm, seconds(10)).unwrap();
+    assert_eq!(fleet.broken_links(), broken);
+    assert_eq!(fleet.run.cluster.history.elections.len(), elections);
+    fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn an_overload_that_fills_only_the_busiest_nodes_links_keeps_half_of_the_capacity() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    let capacity = fleet.cap_packets(PacketCap { hosts: NODES, packets_per_second: 600, ..CAP });
+    let goodput = [(); 3].map(|()| fleet.goodput_under(Load::Open(2.0 * capacity), seconds(4)));
+    println!("capacity {capacity}, and behind a few full links {goodput:?}");
+    assert!(goodput.iter().all(|&it| it >= capacity / 2.0), "{goodput:?} of {capacity}");
+    fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_node_that_dies_in_a_full_network_is_still_replaced() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    let capacity = fleet.cap_packets(CAP);
+    let load = Load::Open(2.0 * capacity);
+    fleet.offer(load, seconds(3)).unwrap();
+    let victim = fleet.run.cluster.leaders()[&GroupId(0)].0;
+    fleet.run.cluster.crash(victim);
+    fleet.offer(load, seconds(5)).unwrap();
+    assert_ne!(fleet.run.cluster.leaders()[&GroupId(0)].0, victim);
+    let goodput = fleet.goodput_under(load, seconds(3));
+    assert!(goodput >= capacity / 2.0, "{goodput} of {capacity}");
+    fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_surge_that_comes_just_as_every_link_lengthens_is_soon_served_in_full() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    fleet.offer(Load::Open(100.0), seconds(10)).unwrap();
+    fleet.delay_links(|_, _| true, millis(50));
+    fleet.offer(Load::Open(1000.0), seconds(3)).unwrap();
+    let goodput = fleet.goodput_under(Load::Open(1000.0), seconds(3));
+    assert!(goodput >= 900.0, "{goodput}");
+    fleet.check_answers();
+}
