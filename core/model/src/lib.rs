@@ -21,6 +21,7 @@ pub mod rows;
 mod simulation;
 #[cfg(test)]
 mod stored_types;
+pub mod sync_clock;
 mod txn;
 mod types;
 pub mod users;
@@ -40,6 +41,7 @@ pub use types::{
     overload::{OverloadDetector, TOLERABLE_WAIT},
     pressure::Pressure,
     probe::Probe,
+    script_pace::ScriptPace,
     slot::Slot,
     slot_map::{SlotMap, SlotRange},
     time::{Clock, Instant, Mark, TimeLeft, Timestamp},

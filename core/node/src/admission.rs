@@ -9,4 +9,5 @@ pub mod congestion;
 pub mod giant_gate;
 pub mod intake;
 pub mod pressure;
+pub mod script_time;
 pub mod step_limiter;

@@ -16,7 +16,10 @@ use tallyport_model::{
 
 use crate::{
     Config, Effect, Location,
-    admission::congestion::{CongestionControl, Verdict},
+    admission::{
+        congestion::{CongestionControl, Verdict},
+        script_time::ScriptTime,
+    },
     lifetime_check::LifetimeCheck,
     router::Router,
 };
@@ -28,6 +31,7 @@ pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
     pub lifetime_check: LifetimeCheck,
     pub congestion: CongestionControl,
+    script_time: ScriptTime,
     node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
@@ -74,6 +78,7 @@ impl CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             congestion: CongestionControl::default(),
+            script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
             node: config.node,
             endpoint,
             map: None,
@@ -113,6 +118,9 @@ impl CoordinatorHost {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        if let Some(work) = ScriptTime::wanted_by(&request) {
+            return self.script_time.submit(ticket, work, router);
+        }
         let ready = match self.shards() {
             0 => Some(request),
             _ => self.lifetime_check.hold(ticket, request, &router.clock),
@@ -192,6 +200,7 @@ impl CoordinatorHost {
     }
 
     pub fn tick(&mut self, router: &mut Router) {
+        self.script_time.tick(router);
         self.coordinator.set_grace(router.grace());
         let queueing = router.lateness_meter.queueing(router.now());
         self.congestion.advance(queueing, self.coordinator.running(), router.now());
@@ -205,10 +214,8 @@ impl CoordinatorHost {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        [self.coordinator.deadline(), self.lifetime_check.deadline(), self.congestion.deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        let others = self.lifetime_check.deadline().into_iter().chain(self.script_time.deadline());
+        others.chain(self.coordinator.deadline()).chain(self.congestion.deadline()).min()
     }
 
     /// Passes the coordinator's effects to the router, and starts the requests for which its answers make room.

@@ -83,6 +83,7 @@ impl Worker {
         *requests = (config.memory / IN_FLIGHT_DIVISOR).max(MIN_REQUEST_BYTES).min(*requests);
         let batch = &mut config.tuning.shard.max_batch_bytes;
         *batch = (config.memory / BATCH_DIVISOR).max(MIN_BATCH_BYTES).min(*batch);
+        config.tuning.shard.long_scripts = Default::default();
         let mut seeds = fastrand::Rng::with_seed(config.seed);
         let router = Router::new(&config, now);
         let coordinator_host = CoordinatorHost::new(&config, seeds.u64(..));
@@ -592,6 +593,10 @@ impl Worker {
                 let return_path = relay.map(|path| path.reversed()).unwrap_or_default();
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.receive_link_message(from.node, return_path, message, router);
+            }
+            (Endpoint::Agent, Endpoint::Agent, Message::SyncCheck(message)) => {
+                let (supervisor, router) = ctx.supervisor();
+                supervisor.sync_check.receive(from.node, *message, router.now());
             }
             (Endpoint::Agent, Endpoint::Agent, Message::Health(message)) => {
                 let (supervisor, router) = ctx.supervisor();
