@@ -32,7 +32,7 @@ const SAMPLES_PER_STEP: u64 = 20;
 const MAX_STEP: f32 = 2.0;
 const MAX_SIZE: f32 = 65_536.0;
 /// What is in flight at the onset has piled up, so a window begins at this fraction of it.
-const FIRST_DIVISOR: f32 = 16.0;
+const FIRST_DIVISOR: f32 = 8.0;
 /// A request that takes longer waits for a lock or a lost shard, and gives up its place.
 const LEASE: Duration = Duration::from_secs(1);
 /// The window ends when no request has had to wait for this long.
@@ -45,7 +45,7 @@ const SURGE_REQUESTS: f32 = 12.0;
 const CALM_MARGIN: f32 = 1.25;
 const SURGE_MEMORY: Duration = Duration::from_secs(1);
 /// A window holds at least so many requests, and at least what the calm rate starts in this time.
-const MIN_SIZE: f32 = 1.0;
+const MIN_SIZE: f32 = 2.0;
 const LEAST_SPAN: Duration = Duration::from_millis(60);
 
 /// Requests start in order until one has waited for half of this, and then the newest goes first.

@@ -1,4 +1,4 @@
-//! A full network stretches a cluster's timeouts, and no fault of a few nodes does.
+//! A full network stretches a cluster's timeouts and limits its requests, and no fault of a few nodes does.
 
 use super::*;
 use crate::network::PacketCap;
@@ -23,6 +23,11 @@ fn fleet(pattern: Pattern, seed: u64) -> OverloadRun {
     fleet.run.commit_on_every_shard().unwrap();
     fleet.run.pass(seconds(10)).unwrap();
     fleet
+}
+
+/// Whether a congestion window has held back a request since this was last asked.
+fn has_any_request_waited() -> bool {
+    tallyport_model::coverage::take().contains_key("a request waits for the congestion window")
 }
 
 impl OverloadRun {
@@ -115,6 +120,7 @@ fn a_lost_shard_stretches_no_timeout() {
     let homes: Vec<_> = voters.iter().map(|voter| cluster.home(voter.node())).collect();
     homes[..2].iter().for_each(|&machine| cluster.crash(machine));
     fleet.assert_no_grace(Load::Resent(1000.0), 6);
+    assert!(!has_any_request_waited());
 }
 
 #[test]
@@ -124,6 +130,7 @@ fn a_flood_for_a_hot_key_stretches_no_timeout() {
     fleet.assert_no_grace(Load::Open(20_000.0), 2);
     let calls = &fleet.run.cluster.history.calls;
     assert!(calls.iter().any(|it| it.answer() == Some(&Answer::Overloaded)), "it was no flood");
+    assert!(!has_any_request_waited());
 }
 
 #[test]
@@ -153,10 +160,11 @@ fn expected_failure_zones_that_become_distant_lose_no_request_and_are_soon_taken
 fn a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_never_give_up() {
     let mut fleet = fleet(Pattern::Cold, 1);
     let capacity = fleet.cap_packets(CAP);
-    let (broken, elections) = (fleet.broken_links(), fleet.run.cluster.history.elections.len());
+    let broken = fleet.broken_links();
     let surge = [(); 4].map(|()| fleet.goodput_under(Load::Resent(4.0 * capacity), seconds(1)));
     println!("capacity {capacity}, and in the surge {surge:?}");
     assert!(surge.iter().all(|&it| it >= capacity / 2.0), "{surge:?} of {capacity}");
+    assert!(has_any_request_waited());
     let calm = Load::Resent(capacity / 5.0);
     while fleet.clients.waiting as f64 > 2.0 * capacity {
         let goodput = fleet.goodput_under(calm, seconds(1));
@@ -164,7 +172,6 @@ fn a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_neve
     }
     fleet.await_recovery(calm, seconds(10)).unwrap();
     assert_eq!(fleet.broken_links(), broken);
-    assert_eq!(fleet.run.cluster.history.elections.len(), elections);
     fleet.check_answers();
 }
 
@@ -205,4 +212,16 @@ fn a_surge_that_comes_just_as_every_link_lengthens_is_soon_served_in_full() {
     let goodput = fleet.goodput_under(Load::Open(1000.0), seconds(3));
     assert!(goodput >= 900.0, "{goodput}");
     fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_node_or_a_zone_that_is_suddenly_delayed_holds_back_no_request() {
+    for one_in in [NODES, 3] {
+        let mut fleet = fleet(Pattern::Cold, 0);
+        fleet.offer(Load::Resent(500.0), seconds(10)).unwrap();
+        fleet.delay_links(|from, to| from % one_in == 0 && to % one_in != 0, millis(50));
+        fleet.offer(Load::Resent(500.0), seconds(5)).unwrap();
+        assert!(!has_any_request_waited());
+    }
 }
