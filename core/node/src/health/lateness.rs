@@ -321,7 +321,9 @@ mod tests {
         far.receive(NodeId(1), near.probe(NodeId(2), here).unwrap(), there);
         assert_eq!(near.probe(NodeId(2), here + ms(1)), None);
         near.receive(NodeId(2), far.probe(NodeId(1), there + ms(300)).unwrap(), here + ms(320));
-        assert_eq!(near.peers[&NodeId(2)].distance.as_ref().unwrap().least_ms, [21; 2]);
+        let Peer { reference, distance, .. } = &near.peers[&NodeId(2)];
+        assert_eq!(reference.unwrap().0.length_ms, 21);
+        assert_eq!(distance.as_ref().unwrap().least_ms, [21 + 300 / DRIFT_DIVISOR; 2]);
     }
 
     #[test]

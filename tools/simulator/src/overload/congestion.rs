@@ -142,11 +142,9 @@ fn a_node_that_is_suddenly_delayed_stretches_no_timeout() {
     fleet.assert_no_grace(Load::Resent(1000.0), 5);
 }
 
-/// Only its last check is expected to fail: see journal/decisions/lateness.md.
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-#[should_panic(expected = "timeouts are stretched")]
-fn expected_failure_zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
+fn zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
     let mut fleet = fleet(Pattern::Cold, 0);
     fleet.offer(Load::Resent(300.0), seconds(5)).unwrap();
     fleet.delay_links(|from, to| from % 3 != to % 3, millis(40));
