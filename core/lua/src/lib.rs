@@ -1,0 +1,108 @@
+//! Lua as Redis offers it to scripts, on [Luau](https://luau.org), sandboxed and within a budget.
+//!
+//! A script shares its thread with other requests, so it must end within milliseconds. Luau is the one
+//! well-kept Lua that can be stopped anywhere, even inside a pattern or under `pcall`. Each thread has
+//! one interpreter, in which all that outlives a run is read-only, so no script can affect the next.
+//!
+//! | module | what it holds |
+//! |---|---|
+//! | `interpreter` | a thread's Luau, its compiled scripts and its garbage |
+//! | `meter` | counting a run's work and memory |
+//! | `library`, `prelude.lua` | what a script can reach: the parts in Rust, and those in Lua |
+//! | `blind_calls` | finding the commands whose replies a script ignores |
+//! | `shebang` | the flags on a script's first line |
+//! | `reply`, `number` | values to and from RESP, and numbers to and from text |
+
+#![warn(missing_docs)]
+
+mod blind_calls;
+mod interpreter;
+mod library;
+mod meter;
+mod number;
+mod reply;
+mod shebang;
+
+use tallyport_model::Blob;
+
+pub use crate::{
+    interpreter::{compile, reset, run},
+    meter::set_cpu_clock,
+    shebang::forbids_writes,
+};
+
+/// A longer script is refused, since it is compiled in one go.
+pub const MAX_SOURCE_BYTES: usize = 64 << 10;
+/// The most that one run may allocate in all.
+pub const MAX_MEMORY_BYTES: usize = 8 << 20;
+
+/// What runs the commands that a script calls.
+pub trait Commands {
+    /// Returns the command's reply in RESP, and the work that it took. `None` ends the run.
+    fn call(&mut self, call: Call) -> Option<(Vec<u8>, u64)>;
+}
+
+/// One `redis.call` or `redis.pcall`.
+pub struct Call<'a> {
+    /// The command's name and its arguments, one after another.
+    pub bytes: &'a [u8],
+    /// Where each of those words is. There is at least one.
+    pub spans: &'a [std::ops::Range<usize>],
+    /// Whether the reply is wanted in RESP3.
+    pub is_resp3: bool,
+    /// Whether the script drops the reply and cannot catch an error, so that it goes the same way
+    /// whatever the command returns, or else fails as a whole.
+    pub is_blind: bool,
+    /// A command that finds that it would take more than this may stop, and say so by its work.
+    pub work_left: u64,
+}
+
+/// What a script is given.
+#[derive(Default)]
+pub struct Input<'a> {
+    /// `KEYS`.
+    pub keys: &'a [Blob],
+    /// `ARGV`.
+    pub arguments: &'a [Blob],
+    /// For `math.random`.
+    pub seed: u64,
+}
+
+/// Why a run has no reply.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Failure {
+    /// Nothing caught this error.
+    Error {
+        /// Its text, which begins with a code such as `ERR`.
+        text: String,
+        /// The line that was running.
+        line: usize,
+    },
+    /// Something has ended it that no script can catch.
+    Halt(Halt),
+}
+
+/// What can end a run from outside.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Halt {
+    /// Its work is spent.
+    Work,
+    /// It would have passed [`MAX_MEMORY_BYTES`].
+    Memory,
+    /// It has used far more [CPU time](set_cpu_clock) than its work accounts for. Unlike the others,
+    /// this may not happen again.
+    Time,
+    /// A [call](Commands::call) has ended it.
+    Call,
+}
+
+/// A script's error as text. A receipt may keep it for ever, so it is cut short.
+pub fn error_text(error: &[u8]) -> String {
+    const MAX_BYTES: usize = 1024;
+    String::from_utf8_lossy(&error[..error.len().min(MAX_BYTES)]).into_owned()
+}
+
+/// The SHA-1 of some bytes in hexadecimal, by which Redis names a script.
+pub fn sha1_hex(bytes: &[u8]) -> String {
+    sha1_smol::Sha1::from(bytes).digest().to_string()
+}
