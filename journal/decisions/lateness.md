@@ -1,6 +1,8 @@
 # One measure of lateness, which stretches timeouts
 
-**Conclusion.** Each worker times the round trips of its ordinary messages, and takes a median over its peers. That stretches the timeouts which used to feed an overload. In single, noisy runs, large clusters kept far more of their commits in a surge, but **no case of `scripts/surges` is shown to hold**.
+**Conclusion.** The measure stands. A [congestion window](congestion-window.md) has since taken the pacer's place and ended the grace that remained, and [resends](resends.md) are held. The rest of this entry is from before those.
+
+Each worker times the round trips of its ordinary messages, and takes a median over its peers. That stretches the timeouts which used to feed an overload. In single, noisy runs, large clusters kept far more of their commits in a surge, but **no case of `scripts/surges` is shown to hold**.
 A pacer that is driven by the same measure was built (`02088674`) and [left out](#why-the-pacer-was-left-out). With it, 96 nodes on a full network recovered in time in three runs of three.
 
 **The problem.** `scripts/surges` shows two ways in which a large cluster stayed down. With a cap on packets, workers were idle and every window was empty, so nothing was limited. With too few cores, late replies were taken for broken links and slow nodes, and the remedies made more replies late.
