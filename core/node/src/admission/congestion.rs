@@ -28,7 +28,7 @@ const COLLAPSE: Duration = Duration::from_millis(200);
 /// too, and they are what makes it efficient.
 const BUSY_ALLOWANCE: f32 = 4.0;
 /// The size changes once the measure has this many new round trips, and by at most this factor.
-const SAMPLES_PER_STEP: u64 = 20;
+const SAMPLES_PER_STEP: u64 = 30;
 const MAX_STEP: f32 = 2.0;
 const MAX_SIZE: f32 = 65_536.0;
 /// What is in flight at the onset has piled up, so a window begins at this fraction of it.
@@ -109,7 +109,9 @@ impl CalmRate {
     }
 
     fn advance(&mut self, elapsed: Duration, now: Instant) {
-        self.excess = (self.excess - CALM_MARGIN * self.rate * elapsed.as_secs_f32()).max(0.0);
+        // A low rate varies by chance, so two standard deviations are allowed too.
+        let usual = CALM_MARGIN * self.rate + 2.0 * self.rate.sqrt();
+        self.excess = (self.excess - usual * elapsed.as_secs_f32()).max(0.0);
         let most = SURGE_REQUESTS + self.least_window();
         if self.excess > most {
             (self.excess, self.surging_until) = (most, now + SURGE_MEMORY);
