@@ -7,4 +7,5 @@
 pub mod lateness;
 pub mod links;
 pub mod metrics_sampler;
+pub mod packet_rate;
 pub mod watchdog;

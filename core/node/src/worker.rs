@@ -27,7 +27,7 @@ use crate::{
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
     fence::Fence,
-    health::metrics_sampler::MetricsSampler,
+    health::{metrics_sampler::MetricsSampler, packet_rate::PacketRate},
     replica::{self, Replica},
     replica_set::ReplicaSet,
     router::Router,
@@ -63,6 +63,7 @@ pub struct Worker {
     users_fence: UsersFence,
     client_routes: ClientRoutes,
     pressure_meter: PressureMeter,
+    packet_rate: PacketRate,
     backlog: Backlog,
     /// See [`Config::memory`].
     memory: usize,
@@ -100,6 +101,7 @@ impl Worker {
             users_fence: UsersFence::default(),
             client_routes,
             pressure_meter: PressureMeter::new(tuning.delay_target),
+            packet_rate: PacketRate::default(),
             backlog: Backlog::default(),
             ctx: WorkerContext {
                 router,
@@ -207,7 +209,13 @@ impl Worker {
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
         self.catch_up_clock(ended);
         self.pressure_meter.end_turn(began, ended);
-        self.ctx.coordinator_host.congestion.utilization = self.pressure_meter.utilization();
+        let utilization = self.pressure_meter.utilization();
+        self.ctx.coordinator_host.congestion.utilization = utilization;
+        self.packet_rate.advance(
+            self.ctx.router.lateness_meter.queueing(ended),
+            utilization,
+            ended,
+        );
         self.ctx.step_limiter.end_turn(began, ended, |id| {
             self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
         });
@@ -290,6 +298,11 @@ impl Worker {
     /// How much longer than usual a link may stay silent, because the whole cluster is late.
     pub fn grace(&self) -> Duration {
         self.ctx.router.grace()
+    }
+
+    /// How many packets a second the node can afford to write to its peers.
+    pub fn packet_rate(&self) -> u32 {
+        self.packet_rate.get()
     }
 
     /// Tells what TCP has sent to `peer` since the last call. Calling it is optional, but without it a

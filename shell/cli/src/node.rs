@@ -5,7 +5,6 @@ use std::{io::IsTerminal, path::PathBuf, time::Duration};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
-use tallyport_model::transport::DEFAULT_PACKET_RATE;
 use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
 
@@ -88,7 +87,8 @@ pub struct Args {
     scrub_period: Duration,
     /// In a cluster of more than three, about how many packets a second to write to other nodes.
     /// A higher rate makes requests quicker, if packets are cheap on your network
-    #[arg(long, default_value_t = DEFAULT_PACKET_RATE, value_parser = clap::value_parser!(u32).range(2000..))]
+    /// [default: from 7000 to 40000, as the network allows]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2000..))]
     packet_rate: u32,
     /// Where the node notes how far --dir has been written: memory-backed, outside --dir, and kept
     /// when the process ends [default: /dev/shm/tallyport-UID]

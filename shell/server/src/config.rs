@@ -47,7 +47,8 @@ pub struct Config {
     /// About how long the scrub takes to check all of the node's rows once. Zero turns it off.
     pub scrub_period: Duration,
     /// About how many packets a second the node writes to its peers, if it has more than two.
-    pub packet_rate: u32,
+    /// With none, the rate follows what the network carries.
+    pub packet_rate: Option<u32>,
     /// Whether replicas take part after a short wait, even without evidence that the disk is
     /// current.
     pub prefer_availability: bool,

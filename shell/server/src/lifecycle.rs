@@ -78,7 +78,6 @@ pub fn run_once(
         started_at: Instant::now(),
         address_book: Arc::new(
             AddressBook::new(name, config.peer_advertise.clone(), config.memory)
-                .with_packet_rate(config.packet_rate)
                 .with_sync_counts(disk.sync_counts().clone())
                 .with_run(run.as_ref().map_or(0, |run| run.number)),
         ),

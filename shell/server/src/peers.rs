@@ -39,7 +39,9 @@ use mio::{Registry, Token, event::Event, net::TcpStream};
 pub use names::resolve;
 use slab::Slab;
 use tallyport_model::{
-    Envelope, HashMap, Instant, NodeId, health::PacketCount, transport::TokenBucket,
+    Envelope, HashMap, Instant, NodeId,
+    health::PacketCount,
+    transport::{DEFAULT_PACKET_RATE, TokenBucket},
 };
 use tallyport_tls::NodeTls;
 
@@ -158,6 +160,8 @@ impl DialBudget {
 pub struct Peers {
     /// How much longer than usual a reply may take, because the whole cluster is late.
     pub grace: Duration,
+    /// How many packets a second all of the node's paced links write between them.
+    pub packet_rate: u32,
     address_book: Arc<AddressBook>,
     registry: Registry,
     tls: Option<NodeTls>,
@@ -192,6 +196,7 @@ impl Peers {
     ) -> Peers {
         Peers {
             grace: Duration::ZERO,
+            packet_rate: DEFAULT_PACKET_RATE,
             address_book,
             registry,
             tls,
@@ -338,7 +343,8 @@ impl Peers {
         }
         for position in (0..self.to_flush.len()).rev() {
             let link = self.links.get_mut(self.to_flush[position]);
-            if link.is_some_and(|link| !link.admit_write(&self.address_book, now)) {
+            if link.is_some_and(|link| !link.admit_write(self.packet_rate, &self.address_book, now))
+            {
                 continue;
             }
             let key = self.to_flush.swap_remove(position);
@@ -361,7 +367,7 @@ impl Peers {
         }
         let gathering = self.to_flush.iter().filter_map(|&key| self.links.get(key));
         let check = (!self.links.is_empty()).then_some(self.next_check + CHECK_SLACK);
-        gathering.map(|link| link.due(&self.address_book)).chain(check).min()
+        gathering.map(|link| link.due(self.packet_rate, &self.address_book)).chain(check).min()
     }
 
     fn dial(&mut self, (target, lane): (Target, Lane), now: Instant) -> Option<usize> {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{ClusterId, HashMap, NodeId, codec, transport::DEFAULT_PACKET_RATE};
+use tallyport_model::{ClusterId, HashMap, NodeId, codec};
 use tallyport_storage::SyncCounts;
 
 use super::{
@@ -51,8 +51,6 @@ pub struct Hello {
 /// Who this node is and where the others are: what all its threads' links have in common.
 pub struct AddressBook {
     pub node: NodeId,
-    /// How many packets a second its paced links write between them.
-    pub(super) packet_rate: u32,
     address: String,
     run: u64,
     cluster: OnceLock<ClusterId>,
@@ -91,7 +89,6 @@ impl AddressBook {
         let page_budget = ReceiveBudget::for_pages(memory);
         AddressBook {
             node,
-            packet_rate: DEFAULT_PACKET_RATE,
             address,
             run: 0,
             cluster,
@@ -104,10 +101,6 @@ impl AddressBook {
             names: KnownNames::default(),
             sync_counts: Arc::new(SyncCounts::new(node, [])),
         }
-    }
-
-    pub fn with_packet_rate(self, packet_rate: u32) -> AddressBook {
-        AddressBook { packet_rate, ..self }
     }
 
     pub fn with_sync_counts(self, sync_counts: Arc<SyncCounts>) -> AddressBook {

@@ -125,15 +125,13 @@ impl Link {
     }
 
     /// When what is unsent should be written.
-    pub fn due(&self, address_book: &AddressBook) -> Instant {
-        self.write_pacer
-            .due(self.lane.packet_budget(address_book.packet_rate, address_book.peers()))
+    pub fn due(&self, rate: u32, address_book: &AddressBook) -> Instant {
+        self.write_pacer.due(self.lane.packet_budget(rate, address_book.peers()))
     }
 
     /// Whether to [`flush`](Link::flush) now, or to let more gather.
-    pub fn admit_write(&mut self, address_book: &AddressBook, now: Instant) -> bool {
-        self.write_pacer
-            .admit(self.lane.packet_budget(address_book.packet_rate, address_book.peers()), now)
+    pub fn admit_write(&mut self, rate: u32, address_book: &AddressBook, now: Instant) -> bool {
+        self.write_pacer.admit(self.lane.packet_budget(rate, address_book.peers()), now)
     }
 
     /// Writes what it can, and says whether it could write more at once.

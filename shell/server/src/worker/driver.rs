@@ -218,6 +218,8 @@ impl Driver {
 
         // Send output: to the disk, the other workers and the peers, and last to the clients.
         self.dispatcher.peers.grace = self.worker.grace();
+        let fixed_rate = self.dispatcher.node.config.packet_rate;
+        self.dispatcher.peers.packet_rate = fixed_rate.unwrap_or(self.worker.packet_rate());
         self.dispatcher.flush(now);
         if self.dispatcher.peers.take_sent_bulk() {
             self.worker.note_bulk_transfer();
