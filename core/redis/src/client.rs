@@ -100,6 +100,7 @@ pub enum Awaited {
 }
 
 /// The subcommands of `CLUSTER` that describe the topology.
+#[derive(Clone, Copy, PartialEq)]
 pub enum TopologyFormat {
     Slots,
     Shards,

@@ -226,3 +226,21 @@ fn a_client_named_all_keys_is_shown_this_node_alone() {
     assert_eq!(shards.matches("nodes *1 *14 $2 id $40 n1").count(), 2);
     assert!(!nodes.contains("n2") && !shards.contains("n2"));
 }
+
+#[test]
+fn a_remembered_reply_is_never_given_for_another_topology_or_protocol() {
+    let mut connection = Connection::new(true);
+    let changes: [fn(&mut Connection); 5] = [
+        |it| it.topology.leaders[0] = NodeId(1),
+        |it| it.topology.exited.push(NodeId(2)),
+        |it| it.topology.me.cluster_mode = "other:1".into(),
+        |it| Arc::make_mut(&mut it.topology.map).version += 1,
+        |it| drop(it.send("HELLO 3")),
+    ];
+    for change in changes {
+        let before = connection.send("CLUSTER SLOTS; CLUSTER NODES");
+        assert_eq!(connection.send("CLUSTER SLOTS; CLUSTER NODES"), before);
+        change(&mut connection);
+        assert_ne!(connection.send("CLUSTER SLOTS; CLUSTER NODES"), before);
+    }
+}

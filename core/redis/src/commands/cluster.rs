@@ -3,7 +3,7 @@
 //! In Redis a node is either a master or one master's replica. Here each node leads some shards and
 //! follows others, so `SLOTS` and `SHARDS` give it both roles, and `NODES` calls every node a master.
 
-use std::{collections::BTreeMap, fmt::Write, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, fmt::Write, sync::Arc};
 
 use tallyport_model::{GroupId, HashMap, HashSet, NodeId, Slot, placement::Topology};
 
@@ -12,7 +12,7 @@ use crate::{
     api::Call,
     client::{Awaited, Client, TopologyFormat},
     error::{Error, Result},
-    resp::{Arguments, Replies},
+    resp::{Arguments, Protocol, Replies},
 };
 
 pub const COMMANDS: &[Command] = &[
@@ -74,7 +74,51 @@ fn alone(topology: &Topology) -> Topology {
 
 pub fn reply(format: TopologyFormat, topology: Option<&Topology>, client: &mut Client) -> Result {
     let (topology, replies) = (joined(topology)?, &mut client.replies);
-    let topology = if client.sees_one_node { &alone(topology) } else { topology };
+    let variant = (format, replies.protocol, client.sees_one_node);
+    LAST_REPLIES.with_borrow_mut(|cache| {
+        replies.append(cache.get_or_write(topology, variant));
+    });
+    Ok(())
+}
+
+thread_local! {
+    /// A reply depends only on its key, so this changes nothing but the time that it takes.
+    static LAST_REPLIES: RefCell<ReplyCache> = RefCell::default();
+}
+
+/// A subcommand, the version of RESP, and whether the client is shown only one node.
+type Variant = (TopologyFormat, Protocol, bool);
+
+/// The replies for the latest topology. In a large cluster each takes milliseconds to write, and after a
+/// failover every client asks for one.
+#[derive(Default)]
+struct ReplyCache {
+    topology: Option<Topology>,
+    replies: Vec<(Variant, Vec<u8>)>,
+}
+
+impl ReplyCache {
+    fn get_or_write(&mut self, topology: &Topology, variant: Variant) -> &[u8] {
+        let Topology { map, me, leaders, exited } = topology;
+        let is_same = |old: &Topology| {
+            Arc::ptr_eq(&old.map, map)
+                && (&old.me, &old.leaders, &old.exited) == (me, leaders, exited)
+        };
+        if !self.topology.as_ref().is_some_and(is_same) {
+            *self = ReplyCache { topology: Some(topology.clone()), replies: Vec::new() };
+        }
+        let place = self.replies.iter().position(|it| it.0 == variant).unwrap_or_else(|| {
+            self.replies.push((variant, write_reply(topology, variant)));
+            self.replies.len() - 1
+        });
+        &self.replies[place].1
+    }
+}
+
+fn write_reply(topology: &Topology, (format, protocol, sees_one_node): Variant) -> Vec<u8> {
+    let topology = if sees_one_node { &alone(topology) } else { topology };
+    let replies = &mut Replies::default();
+    replies.protocol = protocol;
     match format {
         TopologyFormat::Slots => slots(topology, replies),
         TopologyFormat::Shards => shards(topology, replies),
@@ -82,7 +126,7 @@ pub fn reply(format: TopologyFormat, topology: Option<&Topology>, client: &mut C
         TopologyFormat::Info => replies.verbatim(&info(topology)),
         TopologyFormat::MyId => replies.bulk(node_name(topology.me.id)),
     }
-    Ok(())
+    replies.take_back(0)
 }
 
 fn slots(topology: &Topology, replies: &mut Replies) {
