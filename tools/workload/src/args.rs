@@ -128,6 +128,10 @@ pub struct Options {
     #[arg(long, help_heading = "Overload", value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(default_value_if("surge", IsPresent, "1"))]
     pub refusals: Option<u32>,
+    /// Drop a request that is answered OVERLOADED if resending it would take the resends past this
+    /// percentage of the requests that are served
+    #[arg(long, help_heading = "Overload", value_name = "PERCENT", value_parser = value_parser!(u32).range(..=1000))]
+    pub retry_budget: Option<u32>,
     /// Drop a request unsent if no connection can take it for this long [with --surge: 100]
     #[arg(long, help_heading = "Overload", value_name = "MS")]
     #[arg(default_value_if("surge", IsPresent, "100"))]

@@ -245,6 +245,7 @@ impl<'a, E: Economy> Generator<'a, E> {
         let kind = if id.is_some() { Kind::Write } else { Kind::Read };
         let purpose = Errand { arrival, id, job };
         let mut request = Request::new(kind, command, self.deadline(arrival), purpose);
+        request.is_persistent = arrival.persistent;
         if let Some(refusals) = self.schedule.retries.refusals.filter(|_| !arrival.persistent) {
             request.refusals_left = refusals;
         }

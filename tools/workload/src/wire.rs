@@ -5,6 +5,7 @@ mod leaders;
 mod link;
 mod pool;
 mod resp;
+mod retry_budget;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -60,6 +61,8 @@ pub struct Cluster {
     async_connections: usize,
     /// How much silence makes a client send its request again.
     resend_after: Option<Duration>,
+    /// With `--retry-budget`.
+    retry_percent: Option<u32>,
     threads: Option<usize>,
 }
 
@@ -105,6 +108,7 @@ impl Cluster {
             separates_reads: options.separate_reads,
             async_connections: options.async_connections as usize,
             resend_after: options.resend_after.map(Duration::from_millis),
+            retry_percent: options.retry_budget,
             threads: options.threads.map(|threads| threads as usize),
         })
     }

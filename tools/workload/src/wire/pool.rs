@@ -30,6 +30,7 @@ use slab::Slab;
 use super::{
     Cluster, Command, Exchange, Kind, Leaders, Reply,
     link::{ASYNC_MAX, Destination, Link, SILENCE_MAX, Sent},
+    retry_budget::RetryBudget,
 };
 
 const TEND_EVERY: Duration = Duration::from_millis(20);
@@ -45,6 +46,8 @@ pub struct Request<T> {
     pub deadline: Instant,
     /// How many more `OVERLOADED` replies make its client give up.
     pub refusals_left: u32,
+    /// Whether it is resent whatever the retry budget holds.
+    pub is_persistent: bool,
     pub resends: u32,
     /// Whether some copy of it may have taken effect, or may yet.
     pub in_doubt: bool,
@@ -54,7 +57,16 @@ pub struct Request<T> {
 impl<T> Request<T> {
     pub fn new(kind: Kind, command: Command, deadline: Instant, purpose: T) -> Request<T> {
         let refusals_left = u32::MAX;
-        Request { kind, command, deadline, refusals_left, resends: 0, in_doubt: false, purpose }
+        Request {
+            kind,
+            command,
+            deadline,
+            refusals_left,
+            is_persistent: true,
+            resends: 0,
+            in_doubt: false,
+            purpose,
+        }
     }
 }
 
@@ -128,6 +140,7 @@ pub struct Pool<T> {
     is_async: bool,
     separates_reads: bool,
     resend_after: Option<Duration>,
+    retry_budget: Option<RetryBudget>,
     /// With `ASYNC` and `resend_after`: the newest copy of each request and its link, oldest first.
     resend_timers: VecDeque<(Sent, usize)>,
     /// How long each `OVERLOADED` took to come, from when its copy was sent.
@@ -189,6 +202,7 @@ impl<T> Pool<T> {
             is_async: cluster.is_async,
             separates_reads,
             resend_after: cluster.resend_after,
+            retry_budget: cluster.retry_percent.map(RetryBudget::new),
             resend_timers: VecDeque::new(),
             refusal_latencies: Vec::new(),
             last_error: Vec::new(),
@@ -479,6 +493,7 @@ impl<T> Pool<T> {
                         reply.error().unwrap_or_default().clone_into(&mut self.last_error);
                         setbacks.push((sent, setback, now));
                     } else if let Some(request) = self.in_flight.remove(sent) {
+                        self.retry_budget.iter_mut().for_each(RetryBudget::note_served);
                         ended(request, Some(reply), now);
                     }
                 });
@@ -492,7 +507,14 @@ impl<T> Pool<T> {
         let now = Instant::now();
         broken.into_iter().for_each(|index| self.close(index, now));
         for (sent, setback, at) in setbacks {
-            if let Some(request) = self.end_copy(sent, setback, at) {
+            if let Some(mut request) = self.end_copy(sent, setback, at) {
+                let must_pay = setback == Setback::Overloaded
+                    && request.refusals_left > 0
+                    && !request.is_persistent;
+                if must_pay && self.retry_budget.as_mut().is_some_and(|budget| !budget.try_spend())
+                {
+                    request.refusals_left = 0;
+                }
                 match request.refusals_left {
                     0 => ended(request, None, at),
                     _ => self.back_off(request, now),
