@@ -33,6 +33,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [overload-detection](decisions/overload-detection.md) | Where the time of failing overload seeds went, a quicker test of overload, and a delay target that suits real machines. |
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
 | [congestion window](decisions/congestion-window.md) | One limiter that sees a full network, and why it is a window and not a rate. |
+| [packet rate](decisions/packet-rate.md) | A packet rate that rises while the network and the workers have room. |
 | [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
 | [lateness](decisions/lateness.md) | Seeing a full network, stretching timeouts by it, and a pacer that was not safe enough. |
 | [lock-table](decisions/lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |

@@ -38,6 +38,10 @@ This is `scripts/surges packets` with the generator of `fd0a86f8`, beside builds
 
 The script called the last two runs no overload, since over half of the surge was served. Its closed loop finds about half of what these nodes serve when they batch. Sharing packets among replies showed no gain by itself in its one run.
 
+The case `cpu`, of 240 nodes on six cores, is not shown to hold. With held refusals alone it had seconds without a commit, and did not recover. With the window, its worst seconds were 810 and 628 against capacities of 462 and 389, and it recovered in 4 and 5 s. But the script called both runs no overload, as it did a run without the window that recovered in 2 s.
+In eight later runs on the busy machine, `init` got no answer, with `279593a1` too. The nodes were searching for relays before they had heard enough peers for a measure.
+The case `fleet` held once with 120 nodes, which loaded with default options and recovered in 3 s. It was not run with 1,000.
+
 ## Why it is built so
 
 - **A window, and not a rate.** At five trades a second, a node needs over half a second to hear 15 peers. A rate that is a fifth too high adds 100 ms of queue meanwhile, and a window adds none.
@@ -50,6 +54,7 @@ The script called the last two runs no overload, since over half of the surge wa
 
 - **That a small enough window empties the network.** With one request in flight on each node, lateness still rose to 590 ms. Counting messages showed 4,500 ReadIndex messages a second, against 1,700 at capacity. A leader with any round open asked every follower again on each tick.
 - **That the calm rate is always safe to let through.** After a load of 80% it kept the network full for good.
+- **That twelve extra requests are a surge.** At 20 a second they come by chance, and a zone that had become distant then opened a window. The margin grows with the square root of the rate.
 - **That the smallest window is the safest.** Real nodes batch, so they serve more with a longer queue, and the worst second was the one in which all windows were at one.
 
 The grace that [remained between distant zones](lateness.md#a-grace-that-remains) went once a probe said how long it had been held, so that drift could be allowed for.
@@ -57,4 +62,5 @@ The grace that [remained between distant zones](lateness.md#a-grace-that-remains
 ## What is left
 
 In a simulated backlog of 25 s, a dozen leaderships moved although no node was at fault. After a long overload, a load of 80% was still not served in full 4 s later.
+This adds one limiter, and made none needless: the others guard single shards, keys, turns and pings, and all must work in clusters too small for this measure.
 The three probers were not merged. Lateness needs no ping, and the [reasons against merging](slow-nodes.md#one-prober-for-links-and-slow-nodes) the others stand.
