@@ -21,7 +21,7 @@ use crate::health::lateness::Queueing;
 
 /// The delay that a window keeps to, the delay at which a surge opens one, and the lateness of a whole
 /// cluster at which one opens anyway.
-const TARGET: Duration = Duration::from_millis(30);
+const TARGET: Duration = Duration::from_millis(20);
 const ONSET: Duration = Duration::from_millis(40);
 const COLLAPSE: Duration = Duration::from_millis(200);
 /// A worker that is always computing allows this many times as much again. Its long turns delay messages
@@ -30,6 +30,10 @@ const BUSY_ALLOWANCE: f32 = 4.0;
 /// The size changes once the measure has this many new round trips, and by at most this factor.
 const SAMPLES_PER_STEP: u64 = 30;
 const MAX_STEP: f32 = 2.0;
+/// With more delay than this, it grows by one request or by that share of itself. Otherwise the few
+/// workers whose paths are emptiest would take hundreds of places, and flood the rest.
+const NO_QUEUE: Duration = Duration::from_millis(2);
+const GROWTH: f32 = 0.06;
 const MAX_SIZE: f32 = 65_536.0;
 /// What is in flight at the onset has piled up, so a window begins at this fraction of it.
 const FIRST_DIVISOR: f32 = 8.0;
@@ -139,7 +143,11 @@ impl Window {
         // The last change must have had time to show.
         let (at, samples_then) = self.resized;
         if samples >= samples_then + SAMPLES_PER_STEP && now - at >= TARGET + delay {
-            let most = if self.needed_at >= at { MAX_STEP } else { 1.0 };
+            let most = match self.needed_at >= at {
+                true if delay <= NO_QUEUE => MAX_STEP,
+                true => 1.0 + (1.0 / self.size).max(GROWTH),
+                false => 1.0,
+            };
             let step = (2 * TARGET).div_duration_f32(TARGET + delay);
             self.size =
                 (self.size * step.clamp(1.0 / MAX_STEP, most)).clamp(least, MAX_SIZE.max(least));
