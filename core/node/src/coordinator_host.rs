@@ -9,7 +9,7 @@ use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot, SlotMap,
     placement::ShardMap,
-    protocol::{ToCoordinator, ToShard},
+    protocol::{RequestId, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
     wall_time,
 };
@@ -20,6 +20,7 @@ use crate::{
         congestion::{CongestionControl, Verdict},
         script_time::ScriptTime,
     },
+    leader_acks::LocalAcks,
     lifetime_check::LifetimeCheck,
     router::Router,
 };
@@ -32,6 +33,9 @@ pub(crate) struct CoordinatorHost {
     pub lifetime_check: LifetimeCheck,
     pub congestion: CongestionControl,
     script_time: ScriptTime,
+    pub local_acks: LocalAcks,
+    /// The requests for those, between being made and being answered.
+    ack_requests: Vec<(GroupId, RequestId)>,
     node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
@@ -75,10 +79,13 @@ impl CoordinatorHost {
         let endpoint = Endpoint::Coordinator(config.index);
         let timeout = config.tuning.coordinator.deadline;
         CoordinatorHost {
-            coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
+            coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone())
+                .with_read_batches(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             congestion: CongestionControl::default(),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
+            local_acks: LocalAcks::default(),
+            ack_requests: Vec::new(),
             node: config.node,
             endpoint,
             map: None,
@@ -221,19 +228,40 @@ impl CoordinatorHost {
     /// Passes the coordinator's effects to the router, and starts the requests for which its answers make room.
     pub fn route_effects(&mut self, router: &mut Router) {
         self.answer_pending_locates(router);
-        self.drain_effects(router);
+        loop {
+            self.coordinator.send_reads(&mut router.clock);
+            self.pass_on_effects(router);
+            if !self.end_waits(router) && self.ack_requests.is_empty() {
+                return;
+            }
+            for (shard, request_id) in self.ack_requests.drain(..) {
+                let from = Address { node: self.node, endpoint: Endpoint::Group(shard) };
+                let reply =
+                    ToCoordinator::LeaderAck { request_id, ack: self.local_acks.get(shard) };
+                self.coordinator.receive(from, reply, router.pressure, &mut router.clock);
+            }
+        }
+    }
+
+    /// Starts or refuses the requests that are done waiting for the congestion window. Says whether any was.
+    fn end_waits(&mut self, router: &mut Router) -> bool {
+        let waiting = self.congestion.waiting();
         while let Some(verdict) = self.congestion.next_verdict(router.now()) {
             match verdict {
                 Verdict::Start(ticket, request) => self.start(ticket, request, router),
                 Verdict::Refuse(ticket) => self.refuse(ticket, router),
             }
-            self.drain_effects(router);
         }
+        self.congestion.waiting() < waiting
     }
 
-    fn drain_effects(&mut self, router: &mut Router) {
+    fn pass_on_effects(&mut self, router: &mut Router) {
         for effect in self.coordinator.effects() {
             match effect {
+                coordinator::Effect::Send {
+                    to: Address { node, endpoint: Endpoint::Group(shard) },
+                    message: ToShard::LeaderAckRequest { request_id },
+                } if node == self.node => self.ack_requests.push((shard, request_id)),
                 coordinator::Effect::Send { to, message } => {
                     router.send(self.endpoint, to, Message::Shard(message));
                 }
