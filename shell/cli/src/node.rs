@@ -89,7 +89,7 @@ pub struct Args {
     /// A higher rate makes requests quicker, if packets are cheap on your network
     /// [default: from 7000 to 40000, as the network allows]
     #[arg(long, value_parser = clap::value_parser!(u32).range(2000..))]
-    packet_rate: u32,
+    packet_rate: Option<u32>,
     /// Where the node notes how far --dir has been written: memory-backed, outside --dir, and kept
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR", value_parser = values::directory())]
