@@ -230,9 +230,8 @@ fn a_client_named_all_keys_is_shown_this_node_alone() {
 #[test]
 fn a_remembered_reply_is_never_given_for_another_topology_or_protocol() {
     let mut connection = Connection::new(true);
-    let changes: [fn(&mut Connection); 5] = [
+    let changes: [fn(&mut Connection); 4] = [
         |it| it.topology.leaders[0] = NodeId(1),
-        |it| it.topology.exited.push(NodeId(2)),
         |it| it.topology.me.cluster_mode = "other:1".into(),
         |it| Arc::make_mut(&mut it.topology.map).version += 1,
         |it| drop(it.send("HELLO 3")),

@@ -30,9 +30,10 @@ const BUSY_ALLOWANCE: f32 = 4.0;
 /// The size changes once the measure has this many new round trips, and by at most this factor.
 const SAMPLES_PER_STEP: u64 = 30;
 const MAX_STEP: f32 = 2.0;
-/// With more delay than this, it grows by one request or by that share of itself. Otherwise the few
-/// workers whose paths are emptiest would take hundreds of places, and flood the rest.
+/// Until the delay has been this short for that long, it grows by one request or by a share of itself.
+/// Otherwise the few workers whose paths are emptiest would take hundreds of places, and flood the rest.
 const NO_QUEUE: Duration = Duration::from_millis(2);
+const QUIET: Duration = Duration::from_millis(500);
 const GROWTH: f32 = 0.06;
 const MAX_SIZE: f32 = 65_536.0;
 /// What is in flight at the onset has piled up, so a window begins at this fraction of it.
@@ -92,6 +93,8 @@ struct Window {
     resized: (Instant, u64),
     /// When a request last had to wait, or filled it.
     needed_at: Instant,
+    /// When its messages last met a queue.
+    queued_at: Instant,
 }
 
 /// How many requests a second have started while the cluster was prompt.
@@ -140,11 +143,14 @@ impl Window {
     }
 
     fn resize(&mut self, delay: Duration, samples: u64, least: f32, now: Instant) {
+        if delay > NO_QUEUE {
+            self.queued_at = now;
+        }
         // The last change must have had time to show.
         let (at, samples_then) = self.resized;
         if samples >= samples_then + SAMPLES_PER_STEP && now - at >= TARGET + delay {
             let most = match self.needed_at >= at {
-                true if delay <= NO_QUEUE => MAX_STEP,
+                true if now - self.queued_at >= QUIET => MAX_STEP,
                 true => 1.0 + (1.0 / self.size).max(GROWTH),
                 false => 1.0,
             };
@@ -178,6 +184,7 @@ impl CongestionControl {
                     leases: VecDeque::new(),
                     resized: (now, queueing.samples),
                     needed_at: now,
+                    queued_at: now,
                 });
             }
             return;

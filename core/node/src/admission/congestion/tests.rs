@@ -113,6 +113,7 @@ fn a_window_grows_quickly_once_the_delay_has_gone_and_then_ends() {
     let mut rig = Rig::congested();
     assert!((0..1000).all(|_| !rig.offer(read())) && rig.control.refuses(false));
     rig.queueing.delay_ms = 0;
+    rig.pass(QUIET);
     (0..10).for_each(|_| rig.pass(ms(30)));
     assert_eq!(rig.verdicts(), (1000, 0));
     rig.pass(LINGER);
