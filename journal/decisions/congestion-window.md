@@ -54,7 +54,8 @@ The case `fleet` held once with 120 nodes, which loaded with default options and
 
 - **That a small enough window empties the network.** With one request in flight on each node, lateness still rose to 590 ms. Counting messages showed 4,500 ReadIndex messages a second, against 1,700 at capacity. A leader with any round open asked every follower again on each tick.
 - **That the calm rate is always safe to let through.** After a load of 80% it kept the network full for good.
-- **That a window may always double.** Once replicas were in cells, single windows grew to between 100 and 500 while the mean was 8, and the next second kept 37% of capacity. A node's death left 48%. So growth is additive unless there is no queue at all, and the target is 20 ms in place of 30. **The runs on real nodes are all from before this change and the next.**
+- **That a window may always double.** Once replicas were in cells, single windows grew to between 100 and 500 while the mean was 8, and the next second kept 37% of capacity. A node's death left 48%. So growth is additive unless there is no queue at all, and the target is 20 ms in place of 30. **The runs on real nodes are all from before this change and the next two.**
+- **That the grace would last while windows were open.** Small windows gather the queue on one host, the peers then disagree, and the grace fell from 630 to 150 ms in a second that kept a third of capacity. So with a window open, the grace for rounds follows the worker's own queueing.
 - **That twelve extra requests are a surge.** At 20 a second they come by chance, and a zone that had become distant then opened a window. The margin grows with the square root of the rate.
 - **That the smallest window is the safest.** Real nodes batch, so they serve more with a longer queue, and the worst second was the one in which all windows were at one.
 

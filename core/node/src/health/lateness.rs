@@ -176,6 +176,13 @@ impl LatenessMeter {
         }
     }
 
+    /// The same for a ReadIndex round, whose repeats can fill a link by themselves. They find no fault,
+    /// so during congestion the peers need not agree: the whole queue may be on one host's link.
+    pub fn round_grace(&self, now: Instant) -> Duration {
+        let queue = Duration::from_millis(if self.is_queueing { self.queue_ms.into() } else { 0 });
+        self.grace(now).max(queue * GRACE_FACTOR).min(MAX_GRACE) / 2
+    }
+
     /// The probe for a message that is about to go straight to `peer`, if one is due.
     pub fn probe(&mut self, peer: NodeId, now: Instant) -> Option<Probe> {
         let lateness_ms = if now < self.expires { self.own_ms } else { 0 };
