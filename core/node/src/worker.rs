@@ -3,6 +3,8 @@
 //! A turn is the unit of batching. All the inputs that have arrived are taken first, and each Raft
 //! group then proposes one entry for everything that its leader did.
 
+mod prefetch;
+
 use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
@@ -410,9 +412,7 @@ impl Worker {
             if !ctx.router.has_local() || pass == MAX_PASSES {
                 return;
             }
-            while let Some(input) = self.ctx.router.next_local() {
-                self.dispatch(input);
-            }
+            self.take_local_inputs();
         }
     }
 

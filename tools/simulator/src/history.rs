@@ -48,6 +48,8 @@ pub struct Call {
     pub tied: Option<BTreeSet<Blob>>,
     /// If it has committed with scripts: its steps, with those replaced by what they mean.
     pub expanded: OnceCell<Vec<Step>>,
+    /// Whether its coordinator has reported that it met another transaction.
+    pub is_contended: bool,
     /// What its label held before it was marked.
     memo: Blob,
 }
@@ -179,8 +181,9 @@ impl History {
     /// shared one failed, lifetimes must count from now, however long the statement was queued.
     pub fn note_start(&mut self, exchange: usize, wall: Option<UnixMillis>) {
         let exchange = &mut self.exchanges[exchange];
+        let is_first = exchange.last_wall == 0;
         exchange.last_wall = exchange.last_wall.max(wall.unwrap_or(0));
-        if exchange.calls.last().is_none_or(|&call| self.calls[call].exchanges.len() > 1) {
+        if exchange.calls.last().map_or(is_first, |&call| self.calls[call].exchanges.len() > 1) {
             exchange.note_time(wall);
         }
     }
@@ -296,6 +299,7 @@ impl History {
             machine: None,
             heard,
             expiry,
+            is_contended: false,
             exchanges,
             may_be_too_large,
             tied,
