@@ -1,6 +1,7 @@
 # One window for the whole worker, which sees a full network
 
 **Conclusion.** When requests have surged and round trips show a changing delay, a worker limits its requests in flight to all shards together. With it, 96 nodes on a full network kept most of their capacity in a fourfold surge, and recovered in under 10 s. Without it they fell to no commits.
+Those runs came before the last tuning, and in simulation a long backlog still has [bad seconds](#what-is-left).
 It works only because leaders also stop repeating ReadIndex rounds in a late cluster.
 
 **The problem.** Nothing limited new requests on a full network, and the [first pacer](lateness.md#why-the-pacer-was-left-out) throttled clusters that load had not made late.
@@ -55,7 +56,7 @@ The case `fleet` held once with 120 nodes, which loaded with default options and
 - **That a small enough window empties the network.** With one request in flight on each node, lateness still rose to 590 ms. Counting messages showed 4,500 ReadIndex messages a second, against 1,700 at capacity. A leader with any round open asked every follower again on each tick.
 - **That the calm rate is always safe to let through.** After a load of 80% it kept the network full for good.
 - **That a window may always double.** Once replicas were in cells, single windows grew to between 100 and 500 while the mean was 8, and the next second kept 37% of capacity. A node's death left 48%. So growth is additive unless there is no queue at all, and the target is 20 ms in place of 30. **The runs on real nodes are all from before this change and the next two.**
-- **That the grace would last while windows were open.** Small windows gather the queue on one host, the peers then disagree, and the grace fell from 630 to 150 ms in a second that kept a third of capacity. So with a window open, the grace for rounds follows the worker's own queueing.
+- **That the grace would last while windows were open.** Small windows gather the queue on one host, the peers then disagree, and the grace fell from 630 to 150 ms in a second that kept a third of capacity. So with a window open, the grace for rounds follows the worker's own queueing. That did not end such seconds, and showed no gain by itself.
 - **That twelve extra requests are a surge.** At 20 a second they come by chance, and a zone that had become distant then opened a window. The margin grows with the square root of the rate.
 - **That the smallest window is the safest.** Real nodes batch, so they serve more with a longer queue, and the worst second was the one in which all windows were at one.
 
@@ -63,6 +64,7 @@ The grace that [remained between distant zones](lateness.md#a-grace-that-remains
 
 ## What is left
 
+**Single seconds of a long backlog keep only a quarter to a half of capacity.** The test of that passed before replicas were placed in cells, and has since failed with 37%, 49%, 33% and 23%, through three changes. It is kept as an expected failure. Windows were small in the last such second that was traced, and two leaderships moved in it, so the slow-node detector is the next suspect.
 In a simulated backlog of 25 s, a dozen leaderships moved although no node was at fault. After a long overload, a load of 80% was still not served in full 4 s later.
 This adds one limiter, and made none needless: the others guard single shards, keys, turns and pings, and all must work in clusters too small for this measure.
 The three probers were not merged. Lateness needs no ping, and the [reasons against merging](slow-nodes.md#one-prober-for-links-and-slow-nodes) the others stand.
