@@ -67,4 +67,5 @@ The grace that [remained between distant zones](lateness.md#a-grace-that-remains
 **Single seconds of a long backlog keep only a quarter to a half of capacity.** The test of that passed before replicas were placed in cells, and has since failed with 37%, 49%, 33% and 23%, through three changes. It is kept as an expected failure. Windows were small in the last such second that was traced, and two leaderships moved in it, so the slow-node detector is the next suspect.
 In a simulated backlog of 25 s, a dozen leaderships moved although no node was at fault. After a long overload, a load of 80% was still not served in full 4 s later.
 This adds one limiter, and made none needless: the others guard single shards, keys, turns and pings, and all must work in clusters too small for this measure.
+All three cases of `scripts/surges`, the process tests and the overload seeds have yet to be run on the final build.
 The three probers were not merged. Lateness needs no ping, and the [reasons against merging](slow-nodes.md#one-prober-for-links-and-slow-nodes) the others stand.
