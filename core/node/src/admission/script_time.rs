@@ -1,6 +1,6 @@
 //! The sessions that wait for their worker to have time for a long run of a script.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     Instant, ScriptPace, Timestamp,
@@ -9,18 +9,20 @@ use tallyport_model::{
 
 use crate::{Effect, router::Router};
 
-/// The last of so many of the longest runs begins within a second. Further ones are refused.
-const MAX_WAITING: usize = 64;
+/// A run that would wait for longer is refused.
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub struct ScriptTime {
     pace: ScriptPace,
     /// Each with the work that it has asked for.
     waiting: VecDeque<(Ticket, u64)>,
+    /// After a session's run, the worker's shards have the first claim until this, so neither side starves.
+    yields_until: Instant,
 }
 
 impl ScriptTime {
     pub fn new(pace: ScriptPace) -> ScriptTime {
-        ScriptTime { pace, waiting: VecDeque::new() }
+        ScriptTime { pace, waiting: VecDeque::new(), yields_until: Instant(0) }
     }
 
     /// The work that a request wants time for, if that is all that it wants.
@@ -34,9 +36,10 @@ impl ScriptTime {
     }
 
     pub fn submit(&mut self, ticket: Ticket, work: u64, router: &mut Router) {
+        let pauses = self.waiting.iter().map(|&(_, work)| ScriptPace::pause(work));
         if work == 0 {
             grant(ticket, router);
-        } else if self.waiting.len() == MAX_WAITING {
+        } else if pauses.sum::<Duration>() > MAX_WAIT {
             router.emit(Effect::Answer(ticket, Answer::Overloaded));
         } else {
             self.waiting.push_back((ticket, work));
@@ -44,13 +47,15 @@ impl ScriptTime {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        (!self.waiting.is_empty()).then(|| self.pace.free_at())
+        (!self.waiting.is_empty()).then(|| self.pace.free_at().max(self.yields_until))
     }
 
     pub fn tick(&mut self, router: &mut Router) {
         let now = router.now();
-        if let Some((ticket, work)) = self.waiting.pop_front_if(|_| self.pace.free_at() <= now) {
+        let is_due = self.deadline().is_some_and(|deadline| deadline <= now);
+        if let Some((ticket, work)) = self.waiting.pop_front_if(|_| is_due) {
             self.pace.note_run(work, now);
+            self.yields_until = self.pace.free_at() + ScriptPace::pause(work) / 2;
             grant(ticket, router);
         }
     }
