@@ -157,7 +157,8 @@ fn zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 #[should_panic(expected = "with a backlog")]
-fn expected_failure_a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_never_give_up() {
+fn expected_failure_a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_never_give_up()
+ {
     let mut fleet = fleet(Pattern::Cold, 1);
     let capacity = fleet.cap_packets(CAP);
     let broken = fleet.broken_links();
