@@ -4,8 +4,7 @@ use std::{io::IsTerminal, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use clap::{CommandFactory, value_parser};
-use tallyport_model::transport::DEFAULT_PACKET_RATE;
+use clap::value_parser;
 use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
 
@@ -88,8 +87,9 @@ pub struct Args {
     scrub_period: Duration,
     /// In a cluster of more than three, about how many packets a second to write to other nodes.
     /// A higher rate makes requests quicker, if packets are cheap on your network
-    #[arg(long, default_value_t = DEFAULT_PACKET_RATE, value_parser = clap::value_parser!(u32).range(2000..))]
-    packet_rate: u32,
+    /// [default: from 7000 to 40000, as the network allows]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2000..))]
+    packet_rate: Option<u32>,
     /// Where the node notes how far --dir has been written: memory-backed, outside --dir, and kept
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR", value_parser = values::directory())]
@@ -148,7 +148,7 @@ pub fn run(args: Args) -> Result<()> {
     let log = LogQueue::start()?;
     start_logging(args.log_format, log.clone());
     let ending = tallyport_server::run(&Config {
-        release: crate::Command::command().get_version().unwrap_or_default().into(),
+        release: env!("TALLYPORT_VERSION").into(),
         dir: args.dir,
         advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
         peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),
