@@ -126,6 +126,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [slow-nodes](decisions/slow-nodes.md) | Moving leaders off a machine that is slow but not dead, and off no other. |
 | [events](decisions/events.md) | Letting a core that cannot log say what it does, and why. |
 | [security](decisions/security.md) | TLS and users that cost nothing when unused. |
+| [certificate renewal](decisions/certificate-renewal.md) | Reloading by reading the files each second, and warning before they expire. |
 | [slow-log](decisions/slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [stalled-shards](decisions/stalled-shards.md) | Making `status` measure progress, and not only leaders. |
 | [packaging](decisions/packaging.md) | One binary as a package, a tarball and a chart, and flags that survive `cargo install`. |

@@ -113,6 +113,8 @@ pub enum Input {
     WorkerMessage(WorkerMessage),
     /// For worker 0 only: the encoded metrics that the node gives in any [`AdminAnswer::Overview`].
     ConsoleMetrics(Bytes),
+    /// For worker 0 only: the Unix time at which the node's certificate expires.
+    CertificateExpiry(i64),
     /// For worker 0 only: transfer every leadership, and then emit [`Stop::Drained`]. Requests
     /// are served throughout, so that no client is refused on a connection that is still open.
     Drain,

@@ -471,6 +471,7 @@ impl Worker {
             Input::ConsoleMetrics(console_metrics) => {
                 ctx.agent().set_console_metrics(console_metrics)
             }
+            Input::CertificateExpiry(time) => ctx.agent().set_certificate_expiry(time),
             Input::UsersEnforced { edition, allowed } => {
                 ctx.coordinator_host.revoke(|ticket| !allowed.contains(&ticket), &mut ctx.router);
                 // What the coordinator has already sent was let in under the earlier edition.

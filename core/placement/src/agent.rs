@@ -240,6 +240,11 @@ impl Agent {
         self.console_metrics = console_metrics;
     }
 
+    /// Notes the Unix time at which the node's certificate expires, for `status`.
+    pub fn set_certificate_expiry(&mut self, time: i64) {
+        self.heartbeater.certificate_expires = Some(time);
+    }
+
     /// A replica is damaged and has been stopped. It stays in the view, and so keeps its data, until
     /// the planner sees that its group can do without it.
     pub fn lose(&mut self, group: GroupId, replica: ReplicaId) {

@@ -44,6 +44,7 @@ pub(crate) struct Heartbeater {
     pub release: Release,
     /// The cluster version that the saved map requires.
     pub requires: Version,
+    pub certificate_expires: Option<i64>,
     pub boot_sync_seq: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -83,6 +84,7 @@ impl Heartbeater {
             is_trusted: false,
             release: Release::default(),
             requires: Version::FIRST,
+            certificate_expires: None,
             boot_sync_seq: sync_seq,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -182,6 +184,7 @@ impl Heartbeater {
             is_trusted: self.is_trusted,
             release: self.release.clone(),
             requires: self.requires,
+            certificate_expires: self.certificate_expires,
         })
     }
 

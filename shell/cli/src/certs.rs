@@ -6,6 +6,8 @@
 //! clients/        NAME.crt  NAME.key
 //! ```
 
+pub mod renewal;
+
 use std::{
     fs::{self, File},
     io::Write,
@@ -92,14 +94,22 @@ fn admin_options(dir: &Path) -> String {
 /// Reads a node's own folder.
 pub fn load(own: &Path, require_client_certificates: bool) -> Result<Security> {
     let load = || -> Result<Security> {
-        let pem = Pem { certificate: read(own, "node.crt")?, key: read(own, "node.key")? };
         Ok(Security {
-            tls: NodeTls::new(&read(own, AUTHORITY)?, &pem)?,
+            tls: parse_tls(read_tls(own)?)?,
             admin_hash: read(own, ADMIN_HASH)?.trim_end().to_owned(),
             require_client_certificates,
         })
     };
     load().context("give --certs a folder that `tallyport certs` made under nodes/, or renew it")
+}
+
+/// The texts of the authority, the certificate and the key in a node's folder.
+fn read_tls(own: &Path) -> Result<[String; 3]> {
+    Ok([read(own, AUTHORITY)?, read(own, "node.crt")?, read(own, "node.key")?])
+}
+
+fn parse_tls([authority, certificate, key]: [String; 3]) -> Result<NodeTls> {
+    NodeTls::new(&authority, &Pem { certificate, key })
 }
 
 /// Makes the authority and the first admin's password, unless they exist.

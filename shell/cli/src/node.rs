@@ -142,15 +142,19 @@ pub fn run(args: Args) -> Result<()> {
         "--cluster-advertise needs --cluster-listen"
     );
     let security =
-        args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
+        args.certs.as_ref().map(|own| certs::load(own, args.require_client_certs)).transpose()?;
     exit_with_parent();
     crate::allocator::fit_to(args.memory);
     let log = LogQueue::start()?;
     start_logging(args.log_format, log.clone());
+    let advertise = args.advertise.unwrap_or_else(|| args.listen.clone());
+    if let Some((own, security)) = args.certs.zip(security.as_ref()) {
+        certs::renewal::watch(own, security.tls.clone(), advertise.clone())?;
+    }
     let ending = tallyport_server::run(&Config {
         release: env!("TALLYPORT_VERSION").into(),
         dir: args.dir,
-        advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
+        advertise,
         peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),
         listen: args.listen,
         cluster_advertise: args.cluster_advertise.or_else(|| args.cluster_listen.clone()),

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use anyhow::{Result, ensure};
 use tallyport_model::placement::{DEFAULT_REPLICAS, NodeStatus, Role, StalledShard, Status};
 
-use crate::{admin::Admin, options::Host};
+use crate::{admin::Admin, certs::renewal::expiry_warning, options::Host};
 
 /// With more nodes than this, only those that need attention are listed.
 const LIST_ALL_UP_TO: usize = 50;
@@ -65,6 +65,15 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
     }
     if status.lost_majority {
         writeln!(out, "{LOST_MAJORITY}")?;
+    }
+    let expiries = nodes.iter().filter_map(|node| Some((node.certificate_expires?, &node.addr)));
+    let expiring = expiries.filter_map(|(time, addr)| Some((time, addr, expiry_warning(time)?)));
+    if let Some((_, addr, when)) = expiring.clone().min() {
+        let due = format!("{} of {} nodes", expiring.count(), nodes.len());
+        writeln!(
+            out,
+            "the certificate of {addr} {when}; renew those of {due} with `tallyport certs`"
+        )?;
     }
 
     let up = nodes.iter().filter(|node| node.up).count();

@@ -62,18 +62,6 @@ pub fn run(config: &Config) -> Result<()> {
     );
     worker::watchdog::log_panics();
     tallyport_redis::set_cpu_clock(system::thread_cpu_time);
-    // Peers do not check the host, so only clients would notice a certificate for an old address.
-    if config
-        .security
-        .as_ref()
-        .is_some_and(|security| !security.tls.is_valid_for(&config.advertise))
-    {
-        let host = tallyport_tls::host_of(&config.advertise);
-        tracing::warn!(
-            "this node's certificate does not name {host}, so clients that dial that host will \
-             refuse it; make another with `tallyport certs --node {host}`"
-        );
-    }
     let mut acceptor = Acceptor::open(config)?;
     let mut files = DataFiles::new(config);
     while let Some(stop) = lifecycle::run_once(config, &mut files, &mut acceptor)?

@@ -1,6 +1,9 @@
 //! The TLS settings of nodes and clients: which certificate each shows, and which it accepts.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, RwLock},
+};
 
 use anyhow::{Context, Result, ensure};
 use rustls::{
@@ -14,14 +17,17 @@ use rustls::{
 
 use crate::{NODE_NAME, Pem, Tunnel};
 
-/// A node's side of all its connections.
+/// A node's side of all its connections. Clones share their certificates, which can be replaced.
 #[derive(Clone)]
-pub struct NodeTls {
+pub struct NodeTls(Arc<RwLock<Arc<Configs>>>);
+
+struct Configs {
     without_client_auth: Arc<ServerConfig>,
     with_client_auth: Arc<ServerConfig>,
     with_optional_client_auth: Arc<ServerConfig>,
     to_peers: Arc<ClientConfig>,
     certificate: CertificateDer<'static>,
+    expires: i64,
 }
 
 impl NodeTls {
@@ -46,7 +52,10 @@ impl NodeTls {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         to_peers.resumption = Resumption::disabled();
-        Ok(NodeTls {
+        // While an authority is being replaced, the file also has the old one, which may lapse.
+        let last_authority = expiries(&certificates(authorities)?)?.into_iter().max();
+        let configs = Configs {
+            expires: expiries(&chain)?.into_iter().chain(last_authority).fold(i64::MAX, i64::min),
             without_client_auth: serve(WebPkiClientVerifier::no_client_auth())?,
             with_optional_client_auth: serve(
                 WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
@@ -58,12 +67,28 @@ impl NodeTls {
             )?,
             to_peers: Arc::new(to_peers),
             certificate: chain[0].clone(),
-        })
+        };
+        Ok(NodeTls(Arc::new(RwLock::new(Arc::new(configs)))))
+    }
+
+    /// Later connections use the certificates of `newer`. Those that are open stay open.
+    pub fn replace_with(&self, newer: &NodeTls) {
+        *self.0.write().expect("nothing panics while it holds the lock") = newer.current();
+    }
+
+    /// The Unix time at which the node's certificate expires, or one that it depends on does.
+    pub fn expires(&self) -> i64 {
+        self.current().expires
+    }
+
+    fn current(&self) -> Arc<Configs> {
+        self.0.read().expect("nothing panics while it holds the lock").clone()
     }
 
     /// Whether a client that dials `address`, which is `HOST:PORT`, finds that host in the certificate.
     pub fn is_valid_for(&self, address: &str) -> bool {
-        let certificate = ParsedCertificate::try_from(&self.certificate).ok();
+        let current = self.current();
+        let certificate = ParsedCertificate::try_from(&current.certificate).ok();
         let name = ServerName::try_from(host_of(address)).ok();
         certificate
             .zip(name)
@@ -72,25 +97,31 @@ impl NodeTls {
 
     /// Begins the handshake with a client. If `needs_certificate`, the client must show one.
     pub fn accept_client(&self, needs_certificate: bool) -> io::Result<Tunnel> {
-        let config =
-            if needs_certificate { &self.with_client_auth } else { &self.without_client_auth };
+        let config = if needs_certificate {
+            &self.current().with_client_auth
+        } else {
+            &self.current().without_client_auth
+        };
         Tunnel::new(ServerConnection::new(config.clone()), None)
     }
 
     /// Begins the handshake with a client that is asked for a certificate, but may show none.
     /// [`Tunnel::has_certificate`] then says whether it did.
     pub fn accept_any_client(&self) -> io::Result<Tunnel> {
-        Tunnel::new(ServerConnection::new(self.with_optional_client_auth.clone()), None)
+        Tunnel::new(ServerConnection::new(self.current().with_optional_client_auth.clone()), None)
     }
 
     /// Begins the handshake with a node that dialled this one. It must show a node's certificate.
     pub fn accept_peer(&self) -> io::Result<Tunnel> {
-        Tunnel::new(ServerConnection::new(self.with_client_auth.clone()), Some(node_name()))
+        Tunnel::new(
+            ServerConnection::new(self.current().with_client_auth.clone()),
+            Some(node_name()),
+        )
     }
 
     /// Begins the handshake with another node, whatever its host is called.
     pub fn dial_peer(&self) -> io::Result<Tunnel> {
-        Tunnel::new(ClientConnection::new(self.to_peers.clone(), node_name()), None)
+        Tunnel::new(ClientConnection::new(self.current().to_peers.clone(), node_name()), None)
     }
 }
 
@@ -145,6 +176,13 @@ fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>> {
     let all = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>()?;
     ensure!(!all.is_empty(), "a certificate file holds no PEM certificate");
     Ok(all)
+}
+
+fn expiries(certificates: &[CertificateDer]) -> Result<Vec<i64>> {
+    let expiry = |der: &CertificateDer| {
+        Ok(x509_parser::parse_x509_certificate(der)?.1.validity().not_after.timestamp())
+    };
+    certificates.iter().map(expiry).collect()
 }
 
 #[cfg(test)]

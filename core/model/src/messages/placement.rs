@@ -441,6 +441,8 @@ pub struct NodeReport {
     pub release: Release,
     /// Its disk would refuse a release that does not speak this cluster version.
     pub requires: Version,
+    /// The Unix time at which its certificate expires, if it has one.
+    pub certificate_expires: Option<i64>,
 }
 
 /// One running replica.

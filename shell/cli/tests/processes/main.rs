@@ -6,6 +6,7 @@ mod backups;
 mod bad_disks;
 mod bad_input;
 mod bulk_loads;
+mod certificates;
 mod client;
 mod cluster_mode;
 mod commands;

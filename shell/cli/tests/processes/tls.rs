@@ -17,13 +17,13 @@ use crate::{
     session::{Session, admin_password},
 };
 
-fn make_certs(cluster: &Cluster, folder: &str, options: &str) {
+pub fn make_certs(cluster: &Cluster, folder: &str, options: &str) {
     let mut command = tallyport(&format!("certs {options}"));
     assert!(command.arg("--dir").arg(cluster.path(folder)).output().unwrap().status.success());
 }
 
 /// Sends `request` over TLS, and returns all that comes back until the server hangs up.
-fn converse(tls: &ClientTls, address: &str, name: &str, request: &[u8]) -> String {
+pub fn converse(tls: &ClientTls, address: &str, name: &str, request: &[u8]) -> String {
     let mut stream = eventually("a connection", || TcpStream::connect(address).ok());
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     let (mut tunnel, mut unsent) = (tls.dial(name).unwrap(), request);
@@ -38,7 +38,7 @@ fn converse(tls: &ClientTls, address: &str, name: &str, request: &[u8]) -> Strin
 }
 
 /// Trusts the cluster, and shows the certificate whose files begin with `stem`.
-fn showing(cluster: &Cluster, stem: Option<&str>) -> ClientTls {
+pub fn showing(cluster: &Cluster, stem: Option<&str>) -> ClientTls {
     let read = |name: &str| fs::read_to_string(cluster.path(name)).unwrap();
     let own = stem.map(|stem| Pem {
         certificate: read(&format!("{stem}.crt")),

@@ -45,4 +45,7 @@ pub fn take_console_metrics(node: &Shared) {
     };
     node.mailbox(0)
         .send(Mail::Input(Input::ConsoleMetrics(codec::encode(&console_metrics).into())));
+    if let Some(tls) = node.config.tls() {
+        node.mailbox(0).send(Mail::Input(Input::CertificateExpiry(tls.expires())));
+    }
 }

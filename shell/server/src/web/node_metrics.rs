@@ -17,7 +17,7 @@ fn node_metrics(
     let max =
         |value: fn(&WorkerMetrics) -> u64| worker_metrics.iter().map(value).max().unwrap_or(0);
     let disk = node.readings().disk;
-    vec![
+    let mut metrics = vec![
         ("Server", "uptime_in_seconds", node.started_at.elapsed().as_secs()),
         ("Server", "worker_threads", node.config.threads.into()),
         ("Clients", "connected_clients", node.clients.total_connections() as u64),
@@ -68,7 +68,10 @@ fn node_metrics(
         ("Stats", "total_rereads", sum(|metrics| metrics.counters.answers.rereads)),
         ("Stats", "total_turns", sum(|metrics| metrics.counters.turns)),
         ("Stats", "total_envelopes_sent", sum(|metrics| metrics.counters.sent)),
-    ]
+    ];
+    let expires = node.config.tls().map(|tls| tls.expires() as u64);
+    metrics.extend(expires.map(|time| ("Server", "certificate_expiry_timestamp_seconds", time)));
+    metrics
 }
 
 pub fn info_fields(node: &Shared) -> Vec<InfoField> {

@@ -249,6 +249,8 @@ pub struct NodeStatus {
     pub threads: u16,
     /// The build that it runs, if it answered.
     pub release: Option<Release>,
+    /// The Unix time at which its certificate expires, if it answered and has one.
+    pub certificate_expires: Option<i64>,
     /// Whether it is staying in the cluster.
     pub role: Role,
     /// It is handing over its leaderships, in order to exit.
