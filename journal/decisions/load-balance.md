@@ -24,3 +24,9 @@ Moving a shard only where the total is lower was argued and dropped. A node with
 - **A limit on each node's total left idle workers at 1 and 3,** so it applies only while traffic is uneven.
 - **Every transfer to a node restarted its wait for relief.** Without that, 27 nodes took 30 s instead of 45.
 - **Chains were found before single transfers,** so a node that returned got its four leaders by eight transfers.
+
+## Moves that did not end in an overload
+
+Nine overloaded machines moved leaders 458 times in 200 seconds, among 108 shards, and each move chilled a cache. A shard's rate was then what it could serve, which seems to have swung with each round of moves.
+Resting while nodes shed load was rejected, since a crowd on one node makes it shed, and is just when leaders should move. Instead, weighings that follow each other closely double their smoothing and their patience, up to eight times.
+With rates that swing by 60% every five seconds, four minutes had 129, 62, 51 and 38 moves before, and 95, 0, 0 and 0 after. The cost is that a real change soon after such swings is noticed in 16 seconds or more, and not in two.

@@ -2,6 +2,9 @@
 //!
 //! A weight is a small whole number that changes only when it has been far out for a while. So noise
 //! moves no leaders, and an even load, or none, is balanced by count.
+//!
+//! In an overload, a shard's rate depends on where it is led, so moves could cause more moves. Weighings
+//! that follow each other closely therefore take an ever longer view.
 
 use std::time::Duration;
 
@@ -21,14 +24,24 @@ const ROUNDING_SLACK: f64 = 0.7;
 const PATIENCE: u32 = 4;
 /// Rates are then still on their way, so the shards are weighed once more after this many reports.
 const SETTLING: u32 = 3 * SMOOTHING;
+/// One change of the traffic takes about this many weighings.
+const FREE_WEIGHINGS: u32 = 3;
+/// Each further one doubles the smoothing and the patience, at most this many times.
+const MAX_DOUBLINGS: u32 = 3;
+/// One doubling is undone after this many reports without a weighing.
+const FORGIVENESS: u32 = 120;
 
 /// One shard's traffic.
 pub(super) struct Traffic {
     /// When `rate` was last updated, and the leader's count of requests then.
     sample: (Instant, u64),
     samples: u32,
+    /// Over about how many samples `rate` is smoothed.
+    smoothing: u32,
     /// Requests a second, smoothed.
     rate: f64,
+    /// Whether the last sample had no request.
+    is_idle: bool,
     weight: u32,
     /// What the weight was rounded from.
     exact: f64,
@@ -41,7 +54,9 @@ impl Traffic {
         Traffic {
             sample: (now, requests),
             samples: 0,
+            smoothing: SMOOTHING,
             rate: 0.0,
+            is_idle: true,
             weight: ORDINARY,
             exact: ORDINARY.into(),
             wrong_since: None,
@@ -62,9 +77,9 @@ impl Traffic {
         let elapsed = now - self.sample.0;
         if elapsed >= interval {
             let rate = requests.saturating_sub(self.sample.1) as f64 / elapsed.as_secs_f64();
-            self.samples = (self.samples + 1).min(SMOOTHING);
+            self.samples = (self.samples + 1).min(self.smoothing);
             self.rate += (rate - self.rate) / f64::from(self.samples);
-            self.sample = (now, requests);
+            (self.sample, self.is_idle) = ((now, requests), rate == 0.0);
         }
     }
 }
@@ -73,6 +88,8 @@ impl Traffic {
 #[derive(Default)]
 pub(super) struct Weighing {
     again_at: Option<Instant>,
+    /// How many weighings count as recent, and when that last changed.
+    recent: (u32, Instant),
 }
 
 impl Weighing {
@@ -83,8 +100,17 @@ impl Weighing {
         let mean = total as f64 / shards.len().max(1) as f64;
         let idle_rate = f64::from(tuning.idle_rate);
         let exact = |it: &Traffic| f64::from(ORDINARY) * (it.rate + idle_rate) / (mean + idle_rate);
+        if now - self.recent.1 >= tuning.report_interval * FORGIVENESS {
+            self.recent = (self.recent.0.saturating_sub(1), now);
+        }
+        // An idle cluster has no swings, and traffic that begins must be weighed promptly.
+        if shards.iter().all(|shard| shard.is_idle) {
+            self.recent.0 = 0;
+        }
+        let doublings = self.recent.0.saturating_sub(FREE_WEIGHINGS);
         let mut is_due = false;
         for shard in &mut shards {
+            shard.smoothing = SMOOTHING << doublings;
             let (weight, (sampled, _)) = (shard.exact, shard.sample);
             // Small errors would otherwise outlast the traffic, and keep an idle cluster uneven.
             let is_stale = total == 0 && shard.weight != ORDINARY;
@@ -94,10 +120,11 @@ impl Weighing {
             // When traffic begins, the shards that report first look hot for a moment.
             is_due |= shard
                 .wrong_since
-                .is_some_and(|at| sampled - at >= tuning.report_interval * PATIENCE);
+                .is_some_and(|at| sampled - at >= tuning.report_interval * (PATIENCE << doublings));
         }
         if is_due {
-            self.again_at = Some(now + tuning.report_interval * SETTLING);
+            self.again_at = Some(now + tuning.report_interval * (SETTLING << doublings));
+            self.recent = ((self.recent.0 + 1).min(FREE_WEIGHINGS + MAX_DOUBLINGS), now);
         } else if self.again_at.take_if(|at| *at <= now).is_none() {
             return;
         }

@@ -80,3 +80,23 @@ fn any_uneven_load_settles_and_its_end_restores_the_even_layout() {
         assert!(harness.leaders_by_worker().iter().all(|&led| led == 2), "seed {seed}");
     }
 }
+
+/// In an overload a shard's rate is what it can serve, and that swings as its leader's neighbours change.
+#[test]
+fn rates_that_swing_about_one_mean_soon_stop_moving_leaders() {
+    let mut harness = Harness::in_zones(9, 1, 6);
+    let moves = [(); 4].map(|()| {
+        harness.events.clear();
+        for _ in 0..12 {
+            let rates: Vec<_> =
+                harness.shards().iter().map(|_| harness.rng.u64(400..1600)).collect();
+            offer(&mut harness, &rates, seconds(5));
+        }
+        harness
+            .events
+            .iter()
+            .filter(|it| matches!(it, Event::PreferredLeaderChanged { .. }))
+            .count()
+    });
+    assert!(moves[2] + moves[3] <= 20, "{moves:?} in each minute");
+}
