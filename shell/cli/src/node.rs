@@ -148,6 +148,7 @@ pub fn run(args: Args) -> Result<()> {
     let log = LogQueue::start()?;
     start_logging(args.log_format, log.clone());
     let ending = tallyport_server::run(&Config {
+        release: env!("TALLYPORT_VERSION").into(),
         dir: args.dir,
         advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
         peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),
