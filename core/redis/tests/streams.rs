@@ -67,6 +67,7 @@ impl Harness {
                     serial: 0,
                 }),
                 Call::SlowLog(_) => Response::Refused("ERR there is no log".into()),
+                Call::Clients(_) => Response::Clients(Default::default()),
                 Call::InfoFields => Response::InfoFields(vec![]),
             };
             self.session.respond(id, response);
@@ -294,7 +295,7 @@ fn a_request_at_a_limit_runs_and_one_beyond_it_is_refused_by_name() {
         (MAX_CLAUSES, "1000 clauses", |n| {
             encode([vec!["TXN", "id"], ["DEL", "k"].repeat(n)].concat())
         }),
-        (MAX_CLAUSES, "1000 queued commands", |n| block(b"DEL k\r\n", n)),
+        (MAX_BLOCK_COMMANDS, "10000 queued commands", |n| block(b"DEL k\r\n", n)),
         (MAX_ARGUMENTS, "250000 arguments", |n| encode(["DEL"].repeat(n))),
         (7, "8 MiB", mset),
         (MAX_REQUEST_BYTES / MAX_KEY_BYTES, "8 MiB", |n| {
