@@ -20,6 +20,7 @@
 mod backlog;
 mod connection;
 mod departure;
+mod key_count;
 mod large_pages;
 mod large_requests;
 mod memory;
@@ -101,6 +102,7 @@ pub struct Clients<S> {
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     pending_unpins: Vec<Request>,
+    key_count: key_count::KeyCount,
     large_requests: LargeRequests,
     /// The connection that holds the node's one large page, if it is here, and since which turn.
     large_page: Option<(usize, Option<Instant>)>,
@@ -114,6 +116,8 @@ pub struct Clients<S> {
     /// When next to look at the connections that have backlogs or are being sent away, if there may be any.
     look_at: Option<Instant>,
     calls: u64,
+    /// The commands that `load` does not include yet.
+    commands: u64,
     evicted: u64,
     buffered: usize,
     /// The value of `buffered` that `load` includes.
@@ -134,6 +138,7 @@ impl<S: Stream> Clients<S> {
         Clients {
             large_requests: LargeRequests::new(large_budget),
             large_page: None,
+            key_count: Default::default(),
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,
             slots: SlotMap::even(Slot::COUNT),
@@ -151,6 +156,7 @@ impl<S: Stream> Clients<S> {
             backlogs: 0,
             look_at: None,
             calls: 0,
+            commands: 0,
             evicted: 0,
             buffered: 0,
             reported: 0,
@@ -170,6 +176,8 @@ impl<S: Stream> Clients<S> {
         let key = self.next_key();
         let spools = Spools { spooler: self.load.spooler.clone(), worker: self.worker, key };
         let session = Session::new(id).under(self.policy.clone()).in_cluster_mode(is_cluster_mode);
+        let session = session.connected(address, self.awake_at.unwrap_or_default());
+        self.load.accepted.fetch_add(1, Relaxed);
         self.connections.insert(Connection::new(Wire::new(socket, spools), session, address));
         if self.closing {
             self.close(key);
@@ -303,6 +311,7 @@ impl<S: Stream> Clients<S> {
         let key = key_of(ticket);
         let call = self.connections.get_mut(key).and_then(|it| it.calls.remove(&ticket));
         let Some(id) = call else {
+            self.key_count.note_response(ticket, &response);
             if let Response::Answer(Answer::Pinned(pin)) = response {
                 self.pending_unpins.push(Request::Unpin(pin));
             }
@@ -350,7 +359,9 @@ impl<S: Stream> Clients<S> {
 
     /// When some replies or a large command will have waited for long enough, or a look is due.
     pub fn deadline(&self) -> Option<Instant> {
-        let others = [self.large_requests.recheck_at, self.look_at].into_iter().flatten();
+        let others = [self.large_requests.recheck_at, self.look_at, self.key_count.deadline()]
+            .into_iter()
+            .flatten();
         self.timers.peek().map(|it| it.0.0).into_iter().chain(others).min()
     }
 

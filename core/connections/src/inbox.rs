@@ -5,9 +5,14 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
+use tallyport_model::request::Ticket;
+use tallyport_redis::{ClientsCall, ClientsFound};
+
 pub(crate) enum Notice {
     /// The blocking pop of the connection with this key has come to the head of a queue.
     FirstInLine(usize),
+    /// It goes round the workers, and ends at the one whose client has asked.
+    Survey(Ticket, Box<ClientsCall>, ClientsFound),
 }
 
 /// One worker's notices. Each stands for a connection that is waiting, which bounds them.

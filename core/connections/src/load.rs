@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc, Mutex,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     mpsc::Receiver,
 };
 
@@ -22,6 +22,12 @@ pub struct ClientLoad {
     pub buffered: AtomicUsize,
     /// How many of them have a blocking pop that is waiting.
     pub blocked: AtomicUsize,
+    /// How many connections there have ever been.
+    pub accepted: AtomicU64,
+    /// How many more have been turned away.
+    pub rejected: AtomicU64,
+    /// How many commands have been taken up.
+    pub commands: AtomicU64,
     pub(crate) max_buffered: usize,
     pub(crate) has_large_page: AtomicBool,
     pub(crate) spooler: Spooler,
@@ -43,6 +49,9 @@ impl ClientLoad {
                 connections,
                 buffered,
                 blocked: AtomicUsize::new(0),
+                accepted: AtomicU64::new(0),
+                rejected: AtomicU64::new(0),
+                commands: AtomicU64::new(0),
                 max_buffered,
                 has_large_page,
                 spooler,

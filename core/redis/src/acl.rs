@@ -264,7 +264,9 @@ impl Access {
             Call::Admin { .. } | Call::EditUsers(..) if self.policy.provisional => {
                 self.require_admin().and(Err(NOT_JOINED.into()))
             }
-            Call::Admin { .. } | Call::EditUsers(..) | Call::SlowLog(_) => self.require_admin(),
+            Call::Admin { .. } | Call::EditUsers(..) | Call::SlowLog(_) | Call::Clients(_) => {
+                self.require_admin()
+            }
             Call::Request(_) if self.policy.provisional => Err(NOT_JOINED.into()),
             Call::Request(request) => self.examine_request(login()?, request),
         }

@@ -9,7 +9,10 @@ use tallyport_model::{
     request_stage::StageTimes,
 };
 
-use crate::acl::rules::{Password, UserEdit};
+use crate::{
+    acl::rules::{Password, UserEdit},
+    client::listing::{ClientsCall, ClientsFound},
+};
 
 /// Counts the commands that a connection has queued.
 pub(crate) type Sequence = u64;
@@ -53,6 +56,8 @@ pub enum Call {
     },
     /// `INFO`. Wants [`Response::InfoFields`].
     InfoFields,
+    /// `CLIENT LIST`, `KILL` or `UNBLOCK`. Wants [`Response::Clients`], which the table of connections gives.
+    Clients(Box<ClientsCall>),
     /// `SLOWLOG`, or `CONFIG` on its settings. Wants [`Response::SlowLog`].
     SlowLog(SlowLogCall),
     /// `AUTH`: which of these hashes is the password's? Wants [`Response::Verified`].
@@ -81,6 +86,8 @@ pub enum Response {
     Admin(Result<String, String>),
     /// The node's lines of `INFO`.
     InfoFields(Vec<InfoField>),
+    /// The connections that a filter has chosen.
+    Clients(ClientsFound),
     /// What the node's slow log says.
     SlowLog(SlowLogResponse),
     /// The hash that the password matches, if there is one.
@@ -128,7 +135,7 @@ pub struct InfoField {
     pub section: &'static str,
     /// What comes before the colon.
     pub name: &'static str,
-    /// What comes after the colon.
+    /// What comes after the colon. If it is empty, only the section's heading is shown.
     pub value: String,
 }
 

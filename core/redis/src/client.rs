@@ -1,8 +1,12 @@
 //! What commands can see and change of their connection.
 
 mod contention;
+pub mod listing;
+pub mod modes;
 pub mod multi;
 pub mod read_modify_write;
+
+use std::net::SocketAddr;
 
 use slab::Slab;
 use tallyport_model::{
@@ -19,7 +23,7 @@ use crate::{
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
     },
-    commands::{listing_guard, scans},
+    commands::{client::ClientsReply, listing_guard, scans},
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     plan::scripts::{Scripts, Setting},
@@ -34,6 +38,9 @@ const ONLY_READS: &str = "ERR only keys can be read inside a snapshot; send SNAP
 pub struct Client {
     pub id: u64,
     pub name: Blob,
+    pub address: Option<SocketAddr>,
+    pub connected_at: Instant,
+    pub modes: modes::Modes,
     /// The command that was run or started last, or the first of a batch.
     pub command: &'static str,
     /// When the node read that command.
@@ -84,6 +91,9 @@ pub enum Awaited {
     Admin,
     /// `INFO`, with the sections asked for.
     Info(Vec<Blob>),
+    /// The time, for `CLIENT INFO`.
+    ClientInfo,
+    Clients(ClientsReply),
     SlowLog,
     /// `CONFIG GET`, with the names of the settings that it matched.
     Settings(Vec<&'static str>),
@@ -201,7 +211,9 @@ impl Client {
             };
         let call = if is_guarded { Call::Topology } else { Call::Moment };
         let has_script = block.has_script || multi::is_scripting(self.command);
-        let scripts = has_script.then(|| Box::new(Scripts::new(self.setting_of(&block))));
+        let mut scripts = has_script.then(|| Box::new(Scripts::new(self.setting_of(&block))));
+        // Only a script that runs here shows which keys it reads.
+        scripts.iter_mut().for_each(|it| it.run_here |= self.modes.tracks_next());
         self.call(call, Awaited::ReadModifyWrite(Box::new(ReadModifyWrite::new(block, scripts))))
     }
 

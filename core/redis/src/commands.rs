@@ -4,6 +4,7 @@
 mod acl;
 pub mod async_requests;
 pub mod blocking;
+pub mod client;
 pub mod cluster;
 pub mod command;
 pub mod connection;

@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 
 use crate::limits::{
-    MAX_ARGUMENTS, MAX_CLAUSES, MAX_COMPARISONS, MAX_CONFIG_PATTERNS, MAX_ID_BYTES, MAX_KEY_BYTES,
-    MAX_LISTED_KEYS, MAX_REQUEST_BYTES, MAX_SEARCHED_WILDCARD_BYTES, MAX_VALUE_BYTES,
+    MAX_ARGUMENTS, MAX_BLOCK_COMMANDS, MAX_CLAUSES, MAX_COMPARISONS, MAX_CONFIG_PATTERNS,
+    MAX_ID_BYTES, MAX_KEY_BYTES, MAX_LISTED_KEYS, MAX_REQUEST_BYTES, MAX_SEARCHED_WILDCARD_BYTES,
+    MAX_VALUE_BYTES,
 };
 
 /// Why a command did not go on.
@@ -136,7 +137,7 @@ impl From<Limit> for Error {
             Limit::Request => ("request too large", MAX_REQUEST_BYTES >> 20, "MiB"),
             Limit::Arguments => ("request too large", MAX_ARGUMENTS, "arguments"),
             Limit::Clauses => ("too many clauses", MAX_CLAUSES, "clauses"),
-            Limit::Commands => ("too many commands", MAX_CLAUSES, "queued commands"),
+            Limit::Commands => ("too many commands", MAX_BLOCK_COMMANDS, "queued commands"),
             Limit::Comparisons => ("too many LCS", MAX_COMPARISONS, "in a block"),
             Limit::Id => ("ID too large", MAX_ID_BYTES, "bytes"),
         };

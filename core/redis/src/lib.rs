@@ -45,6 +45,7 @@ pub use api::{
     Call, CallId, InfoField, LoadShedder, Location, Moment, RequestSummary, Response, SlowLogCall,
     SlowLogResponse, SlowRequest,
 };
+pub use client::listing::{ClientAction, ClientFilter, ClientsCall, ClientsFound};
 pub use commands::history::json::line as transaction_json;
 pub use commands::scripts::calls::evaluate_script;
 pub use reply::outcome::explain;

@@ -12,8 +12,10 @@ pub const MAX_VALUE_BYTES: usize = tallyport_model::step::MAX_VALUE_BYTES;
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// Likewise for arguments, since a step takes far more memory than a tiny key on the wire.
 pub const MAX_ARGUMENTS: usize = 250_000;
-/// A `TXN` with more clauses, or a block with more commands, is refused.
+/// A `TXN` with more clauses is refused.
 pub const MAX_CLAUSES: usize = 1000;
+/// So is a block with more commands.
+pub const MAX_BLOCK_COMMANDS: usize = 10_000;
 /// So is a block with more `LCS` commands, since their work is repeated for each `OUTCOME`.
 pub const MAX_COMPARISONS: usize = 8;
 /// A pattern is refused if its segments that lie between two stars and contain `?` or a class stand

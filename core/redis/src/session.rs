@@ -12,6 +12,7 @@ pub mod blocked;
 mod calls;
 mod dispatch;
 mod flow_control;
+mod listing;
 mod overload;
 mod pipeline;
 mod refusals;
@@ -84,6 +85,7 @@ pub struct Session {
     is_client_stalled: bool,
     /// The bytes of the commands that were run since the output was last written.
     run_bytes: usize,
+    command_count: u64,
     has_refused_stale_input: bool,
     /// No more commands run while this much output is unsent.
     output_limit: usize,
@@ -114,6 +116,7 @@ impl Session {
             is_loading: false,
             is_client_stalled: false,
             run_bytes: 0,
+            command_count: 0,
             has_refused_stale_input: false,
             output_limit: BUFFER_BYTES,
             input_limit: BUFFER_BYTES,

@@ -82,6 +82,7 @@ impl Harness {
                 agreed: Some([0; 2]),
                 serial: 0,
             }),
+            Call::Clients(_) => Response::Clients(Default::default()),
             Call::InfoFields => Response::InfoFields(Vec::new()),
         }
     }

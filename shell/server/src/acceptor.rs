@@ -236,6 +236,7 @@ impl Acceptor {
     ) {
         if node.clients.total_connections() >= node.readings().max_clients {
             _ = stream.write(b"-ERR max number of clients reached\r\n");
+            node.clients.rejected.fetch_add(1, Relaxed);
             return;
         }
         let accept =

@@ -15,6 +15,7 @@ mod console_metrics;
 mod node_handle;
 mod node_metrics;
 mod probes;
+mod redis_info;
 
 use std::{
     io,

@@ -1,7 +1,14 @@
 //! What a table does with the notices in its [inbox](crate::inbox).
 
+use tallyport_model::{Instant, request::Ticket};
+use tallyport_redis::{
+    ClientAction, ClientsCall, ClientsFound, Response, limits::MAX_REQUEST_BYTES,
+};
+
 use super::Clients;
-use crate::{Stream, inbox::Notice};
+use crate::{Stream, inbox::Notice, tickets};
+
+const TOO_MANY: &str = "ERR reply too large: the limit is 8 MiB, so list clients by TYPE or ID";
 
 impl<S: Stream> Clients<S> {
     #[inline]
@@ -9,7 +16,7 @@ impl<S: Stream> Clients<S> {
         self.load.inboxes[usize::from(self.worker)].is_flagged()
     }
 
-    pub(super) fn take_notices(&mut self) {
+    pub(super) fn take_notices(&mut self, now: Instant) {
         if !self.has_notices() {
             return;
         }
@@ -19,7 +26,56 @@ impl<S: Stream> Clients<S> {
                     self.schedule_flush(key)
                 }
                 Notice::FirstInLine(_) => {}
+                Notice::Survey(ticket, call, found) => self.survey(ticket, call, found, now),
             }
+        }
+    }
+
+    pub(super) fn pass_survey_on(
+        &self,
+        ticket: Ticket,
+        call: Box<ClientsCall>,
+        found: ClientsFound,
+    ) {
+        let next = (self.worker + 1) % self.load.connections.len() as u16;
+        self.load.notify(next, Notice::Survey(ticket, call, found));
+    }
+
+    fn survey(
+        &mut self,
+        ticket: Ticket,
+        call: Box<ClientsCall>,
+        mut found: ClientsFound,
+        now: Instant,
+    ) {
+        let chosen = self.connections.iter().filter(|(_, it)| it.session.passes(&call.filter));
+        for key in Vec::from_iter(chosen.map(|(key, _)| key)) {
+            let connection = &mut self.connections[key];
+            match call.action {
+                ClientAction::List if found.lines.len() > MAX_REQUEST_BYTES => break,
+                ClientAction::List => found.lines += &connection.session.describe(now),
+                ClientAction::Kill => {
+                    found.count += 1;
+                    let is_owed_reply =
+                        connection.session.kill() || connection.calls.contains_key(&ticket);
+                    if is_owed_reply && !connection.is_backed_up {
+                        self.schedule_flush(key)
+                    } else {
+                        self.close(key)
+                    }
+                }
+                ClientAction::Unblock { with_error } => {
+                    found.count += usize::from(connection.session.unblock(with_error));
+                    self.schedule_flush(key);
+                }
+            }
+        }
+        if tickets::worker_of(ticket) != self.worker {
+            self.pass_survey_on(ticket, call, found);
+        } else if found.lines.len() > MAX_REQUEST_BYTES {
+            self.respond(ticket, Response::Refused(TOO_MANY.into()));
+        } else {
+            self.respond(ticket, Response::Clients(found));
         }
     }
 }

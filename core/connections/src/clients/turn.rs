@@ -1,6 +1,8 @@
 //! The two halves of a worker's turn that serve its clients: reading and starting calls, and writing.
 
-use std::{cmp::Reverse, io::ErrorKind, net::SocketAddr, time::Duration};
+use std::{
+    cmp::Reverse, io::ErrorKind, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
+};
 
 use tallyport_model::{HashMap, Instant, request::Ticket};
 use tallyport_node::{Input, IntakeBudget, Worker};
@@ -76,11 +78,14 @@ impl<S: Stream> Clients<S> {
         scratch: &mut [u8],
         now: Instant,
     ) -> bool {
-        self.take_notices();
+        self.take_notices(now);
         if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
             self.slots = slots.clone();
         }
         let mut given = false;
+        if let Some(info) = self.key_count.release(now) {
+            self.route(info, Call::InfoFields, worker, host, now);
+        }
         while self.may_have_calls() && !intake.is_spent() {
             let began = host.now();
             self.note_time(began);
@@ -94,20 +99,69 @@ impl<S: Stream> Clients<S> {
                 };
                 let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
                 let Some((ticket, call)) = self.next_call(scratch, shedder, now) else { continue };
-                match host.start(call, self.origin(ticket), worker, now) {
-                    Route::Worker(input) => {
-                        worker.handle(now, input);
-                        given = true;
-                    }
-                    Route::Elsewhere => {}
-                    Route::Answered(response) => self.respond(ticket, response),
-                }
+                given |= self.start(ticket, call, worker, host, now);
             }
             let ended = host.now();
             worker.catch_up_clock(ended);
             intake.spend(ended - began);
         }
         given
+    }
+
+    /// Starts a call, which the table may have a part in. Says whether the worker was given anything.
+    #[inline]
+    fn start(
+        &mut self,
+        ticket: Ticket,
+        call: Call,
+        worker: &mut Worker,
+        host: &mut impl Host,
+        now: Instant,
+    ) -> bool {
+        let (ticket, call) = match call {
+            Call::Clients(call) => {
+                self.pass_survey_on(ticket, call, Default::default());
+                return false;
+            }
+            Call::InfoFields if self.wants_key_count(ticket) && worker.slots().is_some() => {
+                self.calls += 1;
+                let read = tickets::ticket(self.calls, self.worker, tickets::key_of(ticket));
+                match self.key_count.begin(ticket, read, &self.slots, now) {
+                    Some(request) => (read, Call::Request(request)),
+                    None => (ticket, call),
+                }
+            }
+            call => (ticket, call),
+        };
+        self.route(ticket, call, worker, host, now)
+    }
+
+    #[inline]
+    fn route(
+        &mut self,
+        ticket: Ticket,
+        call: Call,
+        worker: &mut Worker,
+        host: &mut impl Host,
+        now: Instant,
+    ) -> bool {
+        match host.start(call, self.origin(ticket), worker, now) {
+            Route::Worker(input) => {
+                worker.handle(now, input);
+                return true;
+            }
+            Route::Elsewhere => {}
+            Route::Answered(Response::InfoFields(mut fields)) => {
+                fields.extend(self.wants_key_count(ticket).then(|| self.key_count.field(now)));
+                self.respond(ticket, Response::InfoFields(fields));
+            }
+            Route::Answered(response) => self.respond(ticket, response),
+        }
+        false
+    }
+
+    fn wants_key_count(&self, ticket: Ticket) -> bool {
+        self.session(tickets::key_of(ticket)).is_some_and(Session::wants_key_count)
     }
 
     fn origin(&self, ticket: Ticket) -> Origin<'_> {
@@ -241,6 +295,9 @@ impl<S: Stream> Clients<S> {
         let mut to_flush = std::mem::take(&mut self.to_flush);
         to_flush.drain(..).for_each(|key| self.flush_one(key, now));
         self.to_flush = to_flush;
+        if self.commands > 0 {
+            self.load.commands.fetch_add(std::mem::take(&mut self.commands), Relaxed);
+        }
         self.check_large_page(now);
         self.keep_within_budget();
         self.admit_large_requests(now);
@@ -250,6 +307,7 @@ impl<S: Stream> Clients<S> {
         let has_backlog = self.connections.get(key).is_some_and(|it| it.backlog.is_some());
         let (unit, spare) = (self.unit(), if has_backlog { self.spare_share() } else { 0 });
         let Some(connection) = self.connections.get_mut(key) else { return };
+        self.commands += connection.session.take_command_count();
         match connection.wire.send_spooled(unit) {
             Ok(0) => {}
             Ok(_) => connection.written_at = Some(now),

@@ -15,7 +15,7 @@ use tallyport_model::{
 use crate::{
     commands::scans,
     error::{Error, Limit, Result},
-    limits::MAX_CLAUSES,
+    limits::MAX_BLOCK_COMMANDS,
     plan::{Compile, Fingerprint, Plan},
     reply::{ReplyFormat, outcome::BLOCK_POSITIONS},
     resp::{Arguments, KeptArguments, Size},
@@ -125,7 +125,7 @@ impl Block {
         arguments: Arguments,
         normalize: impl FnOnce() -> Words,
     ) -> Result {
-        if self.reply_formats.len() == MAX_CLAUSES {
+        if self.reply_formats.len() == MAX_BLOCK_COMMANDS {
             return Err(Limit::Commands.into());
         }
         self.admit(arguments)?;

@@ -47,6 +47,7 @@ pub fn refuse(client: &mut Client, number: i64, error: Error) {
 pub fn refuse_as_overloaded(client: &mut Client, number: i64) {
     head_reply(client, number);
     client.replies.fixed_error(OVERLOADED);
+    client.replies.drop_muted();
 }
 
 /// If these words are `ASYNC`, a number and a command that has arguments, returns the last two.

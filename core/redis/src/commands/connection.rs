@@ -6,7 +6,6 @@ use super::{
     command::{
         Command, Keys,
         Run::{Alone, Constant, Control},
-        subcommand,
     },
     server::REDIS_VERSION,
     snapshots,
@@ -14,7 +13,7 @@ use super::{
 use crate::{
     acl::{Access, NOT_LOGGED_IN, rules::Password},
     api::Call,
-    client::{Awaited, Client, Greeting, Login, multi::Block},
+    client::{Awaited, Client, Greeting, Login, modes::Modes, multi::Block},
     error::{Error, Limit, Result, SYNTAX, quote},
     limits::{MAX_CREDENTIAL_BYTES, MAX_FAILED_LOGINS, MAX_KEY_BYTES},
     plan::Plan,
@@ -33,10 +32,6 @@ pub const COMMANDS: &[Command] = &[
         "Chooses RESP2 or RESP3, and describes the server.",
     ),
     Command::new("auth", -2, Keys::None, Alone(auth)).doc("[username] password", "Logs in."),
-    Command::new("client", -2, Keys::None, Alone(client)).doc(
-        "(ID | INFO | GETNAME | SETNAME name | SETINFO attribute value | UNORDERED (ON | OFF))",
-        "Names or describes this connection, or lets its commands overlap.",
-    ),
     Command::new("reset", 1, Keys::None, Control(reset))
         .doc("", "Makes the connection as it was when new."),
     Command::new("quit", -1, Keys::None, Control(quit)).doc("", "Closes the connection."),
@@ -144,52 +139,8 @@ pub fn conclude(client: &mut Client, login: Login, proven: Result<Option<String>
     }
 }
 
-fn client(client: &mut Client, arguments: Arguments) -> Result {
-    let (verb, rest) = subcommand(arguments);
-    match (&verb[..], rest.len()) {
-        (b"id", 0) => client.replies.integer(client.id as i64),
-        (b"getname", 0) => {
-            client.replies.bulk_or_nil(Some(&*client.name).filter(|name| !name.is_empty()));
-        }
-        (b"setname", 1) => {
-            client.set_name(printable("Client names", &rest[0])?);
-            client.replies.ok();
-        }
-        (b"setinfo", 2) => {
-            match &rest[0].to_ascii_lowercase()[..] {
-                b"lib-name" => client.library_name = printable("lib-name", &rest[1])?,
-                b"lib-ver" => client.library_version = printable("lib-ver", &rest[1])?,
-                _ => return Err(format!("ERR Unrecognized option {}", quote(&rest[0])).into()),
-            }
-            client.replies.ok();
-        }
-        (b"unordered", 1) if is(&rest[0], "ON") || is(&rest[0], "OFF") => {
-            client.is_unordered = is(&rest[0], "ON");
-            client.replies.ok();
-        }
-        (b"unordered", 1) => return Err(SYNTAX.into()),
-        (b"info", 0) => {
-            let line = format!(
-                "id={} name={} db=0 user={} resp={} lib-name={} lib-ver={}\n",
-                client.id,
-                String::from_utf8_lossy(&client.name),
-                client.access.user_name().unwrap_or_default(),
-                client.replies.protocol as u8,
-                String::from_utf8_lossy(&client.library_name),
-                String::from_utf8_lossy(&client.library_version),
-            );
-            client.replies.verbatim(&line);
-        }
-        (b"id" | b"getname" | b"setname" | b"setinfo" | b"unordered" | b"info", _) => {
-            return Err(Error::arity(&format!("client|{}", verb.escape_ascii())));
-        }
-        _ => return Err(Error::unknown_subcommand("CLIENT", &arguments[0])),
-    }
-    Ok(())
-}
-
 /// A name that can stand in `CLIENT INFO`'s line.
-fn printable(what: &str, name: &[u8]) -> Result<Blob> {
+pub fn printable(what: &str, name: &[u8]) -> Result<Blob> {
     if name.len() > MAX_KEY_BYTES {
         Err(Limit::Name.into())
     } else if name.iter().all(u8::is_ascii_graphic) {
@@ -205,6 +156,8 @@ fn reset(client: &mut Client, _: Arguments) -> Result {
     client.name = Blob::default();
     client.sees_one_node = false;
     client.is_unordered = false;
+    client.modes = Modes::default();
+    client.replies.unmute();
     client.replies.protocol = Protocol::Resp2;
     client.replies.status("RESET");
     snapshots::release(client)

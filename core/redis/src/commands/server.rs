@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use tallyport_model::Blob;
+use tallyport_model::{Blob, key_scan::Scope, request::Request};
 
 use super::{
     command::{
@@ -122,10 +122,18 @@ fn info(client: &mut Client, sections: Arguments) -> Result {
     client.call(Call::InfoFields, Awaited::Info(sections.iter().map(Blob::new).collect()))
 }
 
-pub fn reply_to_info(wanted: &[Blob], info_fields: Vec<InfoField>, client: &mut Client) {
+fn is_wanted(section: &str, wanted: &[Blob]) -> bool {
     let is_named = |section| wanted.iter().any(|name| is(name, section));
-    let everything =
-        wanted.is_empty() || ["all", "default", "everything"].map(is_named).contains(&true);
+    wanted.is_empty() || [section, "all", "default", "everything"].into_iter().any(is_named)
+}
+
+/// Only a user that may send `DBSIZE` is shown the count.
+pub fn wants_key_count(client: &Client) -> bool {
+    matches!(&client.awaited, Some(Awaited::Info(wanted)) if is_wanted("keyspace", wanted))
+        && client.access.permit(&Call::Request(Request::KeyScan(Scope::Count))).is_ok()
+}
+
+pub fn reply_to_info(wanted: &[Blob], info_fields: Vec<InfoField>, client: &mut Client) {
     let given = info_fields.iter().map(|fact| (fact.section, fact.name, &*fact.value));
 
     let mut sections: Vec<(&str, String)> = Vec::new();
@@ -136,9 +144,11 @@ pub fn reply_to_info(wanted: &[Blob], info_fields: Vec<InfoField>, client: &mut 
             sections.push((section, format!("# {section}\r\n")));
             sections.len() - 1
         });
-        write!(sections[index].1, "{name}:{value}\r\n").expect("a string takes any text");
+        if !value.is_empty() {
+            write!(sections[index].1, "{name}:{value}\r\n").expect("a string takes any text");
+        }
     }
-    sections.retain(|(section, _)| everything || is_named(section));
+    sections.retain(|(section, _)| is_wanted(section, wanted));
     let texts: Vec<_> = sections.into_iter().map(|(_, text)| text).collect();
     client.replies.verbatim(&texts.join("\r\n"));
 }

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use super::{
-    acl, async_requests, blocking, cluster,
+    acl, async_requests, blocking, client, cluster,
     command::{Command, CommandTable, Family, Keys, Run::Alone},
     connection, expiry, hashes, history, introspection, keys, lists, scans, scripts, server, sets,
     slowlog, snapshots, sorted_sets, strings, transactions,
@@ -31,6 +31,7 @@ const FAMILIES: &[Family] = &[
     ("generic", scans::COMMANDS),
     ("scripting", scripts::COMMANDS),
     ("connection", connection::COMMANDS),
+    ("connection", client::COMMANDS),
     ("cluster", cluster::COMMANDS),
     ("server", server::COMMANDS),
     ("server", COMMAND),

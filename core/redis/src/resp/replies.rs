@@ -22,6 +22,8 @@ pub struct Replies {
     sent: usize,
     /// What must be sent before the buffer.
     stream: Option<Box<Stream>>,
+    /// After `CLIENT REPLY OFF`, how many of the unsent bytes are from before that.
+    audible: Option<usize>,
 }
 
 /// A part of a reply that is too long to be written at once.
@@ -46,6 +48,9 @@ impl Replies {
     /// Adds what a source of so many bytes will write, as fast as it is sent.
     pub fn stream(&mut self, source: Box<dyn Source>, source_bytes: usize) {
         assert!(self.stream.is_none(), "a command ran in the middle of a stream");
+        if self.is_muted() {
+            return;
+        }
         let ready = std::mem::take(&mut self.buffer);
         self.stream = Some(Box::new(Stream { ready, source, source_bytes }));
         self.refill();
@@ -75,6 +80,7 @@ impl Replies {
     pub fn mark_sent(&mut self, count: usize) {
         assert!(count <= self.unsent().len(), "more was sent than was there");
         self.sent += count;
+        self.audible = self.audible.map(|audible| audible.saturating_sub(count));
         if self.stream.is_some() {
             return self.refill();
         }
@@ -92,8 +98,30 @@ impl Replies {
         let ready = self.stream.as_mut().map_or(&mut self.buffer, |stream| &mut stream.ready);
         let mut unsent = std::mem::take(ready);
         unsent.drain(..std::mem::take(&mut self.sent));
+        self.audible = self.audible.map(|_| 0);
         self.refill();
         unsent
+    }
+
+    /// From now on, [`Replies::drop_muted`] takes back whatever is written.
+    pub fn mute(&mut self) {
+        self.audible = self.audible.or(Some(self.unsent().len()));
+    }
+
+    pub fn unmute(&mut self) {
+        self.drop_muted();
+        self.audible = None;
+    }
+
+    pub fn is_muted(&self) -> bool {
+        self.audible.is_some()
+    }
+
+    #[inline]
+    pub fn drop_muted(&mut self) {
+        if let Some(audible) = self.audible {
+            self.buffer.truncate(self.sent + audible);
+        }
     }
 
     pub fn shrink(&mut self) {
@@ -214,6 +242,11 @@ impl Replies {
     /// To be followed by `length` replies.
     pub fn set(&mut self, length: usize) {
         self.number(if self.protocol == Protocol::Resp2 { b'*' } else { b'~' }, length);
+    }
+
+    /// To be followed by the `length` parts of a message that answers no command.
+    pub fn push(&mut self, length: usize) {
+        self.number(if self.protocol == Protocol::Resp2 { b'*' } else { b'>' }, length);
     }
 
     /// A set of flags.

@@ -38,6 +38,7 @@ const PAUSE_PER_KEY: Duration = Duration::from_micros(500);
 const MAX_QUEUED_KEYS: usize = 64;
 /// A timer cannot be cancelled, so none is set further ahead than this.
 const LONGEST_SLEEP: Duration = Duration::from_secs(10);
+const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
 const ENDED: &str = "UNAVAILABLE the connection is closing; this command had no effect";
 
 /// A key, with the type code of the collection that a pop wants there.
@@ -63,6 +64,8 @@ pub struct Blocked {
     state: State,
     /// Whether its connection is ending, so that nobody may be left to take what it pops.
     is_abandoned: bool,
+    /// After `CLIENT UNBLOCK`, whether it is to be answered with an error.
+    unblocked: Option<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -94,6 +97,7 @@ impl Blocked {
             first_since: None,
             state,
             is_abandoned: false,
+            unblocked: None,
         }))
     }
 
@@ -116,6 +120,11 @@ impl Session {
             .then_some(self.current.end)
     }
 
+    /// Makes that pop give up, and says whether there was one.
+    pub fn unblock(&mut self, with_error: bool) -> bool {
+        self.blocked.as_mut().is_some_and(|blocked| blocked.unblocked.replace(with_error).is_none())
+    }
+
     /// The keys for which that pop stands in line.
     pub fn awaited_keys(&self) -> Vec<AwaitedKey> {
         let Some(blocked) = &self.blocked else { return Vec::new() };
@@ -135,7 +144,8 @@ impl Session {
         blocked.is_abandoned |= is_ending || self.client.closing;
         let since = *blocked.since.get_or_insert(now);
         let (keys, timeout) = blocked.keys_and_timeout();
-        let left = timeout.saturating_sub(now - since);
+        let left =
+            blocked.unblocked.map_or(timeout.saturating_sub(now - since), |_| Duration::ZERO);
         let may_look = |index| left.is_zero() || standing.is_behind.get(index) != Some(&true);
         if !blocked.is_abandoned && !(0..keys.len()).any(may_look) {
             blocked.state = State::InLine;
@@ -149,7 +159,7 @@ impl Session {
             State::Idle => now + pause.max(PAUSE_PER_KEY * standing.polled_keys as u32).min(left),
             State::Asleep { until } => until,
         };
-        if now < until && !blocked.is_abandoned {
+        if now < until && !blocked.is_abandoned && !left.is_zero() {
             blocked.state = State::Asleep { until };
             return Some(until);
         }
@@ -166,6 +176,7 @@ impl Session {
         if let Err(error) = asked.and_then(look) {
             self.blocked = None;
             self.client.replies.error(error);
+            self.client.replies.drop_muted();
         }
         None
     }
@@ -179,6 +190,14 @@ impl Session {
         };
         let has_found_nothing = match (blocked.state, response, blocked.command.run) {
             (State::Looking { .. }, ..) if blocked.is_abandoned => return Err(ENDED.into()),
+            (State::Looking { .. }, ..) if let Some(with_error) = blocked.unblocked => {
+                return if with_error {
+                    Err(UNBLOCKED.into())
+                } else {
+                    client.replies.nil_array();
+                    Ok(())
+                };
+            }
             (
                 State::Looking { is_last },
                 Response::Answer(Answer::Snapshot { outputs, .. }),

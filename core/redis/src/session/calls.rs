@@ -113,7 +113,9 @@ impl Session {
         // It is spent however this ends, since the next poll may be much later.
         let is_time_fresh = std::mem::take(&mut self.is_time_fresh);
         self.write_refusals();
-        while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
+        while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {
+            self.client.replies.drop_muted();
+        }
         self.pipeline.note_length(self.parser.backlog(), self.overload.is_falling_behind(), now);
         if let Some((place, request)) = self.client.async_requests.uncollected.take() {
             return Some((Caller::Async(place), Call::Request(request)));
@@ -225,6 +227,7 @@ impl Session {
             self.arrivals.note_failure(is_input_held);
         }
         self.has_served = is_success && (self.has_served || self.output().len() > unsent);
+        self.client.replies.drop_muted();
         self.needs_poll = true;
     }
 

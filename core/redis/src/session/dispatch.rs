@@ -84,11 +84,19 @@ impl Session {
             }
         }
         self.parser.consume();
+        self.command_count += 1;
         let end = self.arrivals.received() - self.parser.backlog() as u64;
         client.read_at = self.arrivals.read_at(end);
         self.arrivals.note_command(self.current.end, client.read_at);
         self.current = Source { name: client.command, bytes, end, read_at: client.read_at };
         self.is_current_alone = bytes >= LARGE_COMMAND_BYTES.get() || self.blocked.is_some();
+        if client.modes.are_in_use() {
+            client.modes.has_begun = true;
+            // The pipeline would make such a command's further requests, or write its reply, unseen.
+            let has_several_calls = matches!(client.awaited, Some(Awaited::ReadModifyWrite(_)));
+            self.is_current_alone |=
+                client.modes.muted_commands > 0 || has_several_calls && client.modes.tracks_next();
+        }
         self.enqueue_current(unsent);
         Some(())
     }
@@ -97,6 +105,9 @@ impl Session {
     /// behind those in the pipeline. A call that is not queued waits until the pipeline is empty.
     pub(super) fn enqueue_current(&mut self, unsent: usize) {
         let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
+        if client.modes.has_begun {
+            client.track_reads();
+        }
         if matches!(client.awaited, Some(Awaited::Single(_) | Awaited::Exec(_))) {
             let is_refused = self.overload.refuses(self.pipeline.len());
             self.overload.note_offered(is_refused);
@@ -115,12 +126,20 @@ impl Session {
         if !self.is_current_alone {
             self.pipeline.enqueue(&mut self.client, self.current);
         }
+        if self.client.modes.has_begun && self.client.awaited.is_none() {
+            let push = self.client.end_command();
+            match self.pipeline.is_empty() {
+                true => self.client.replies.append(&push),
+                false => self.pipeline.enqueue_reply(&push),
+            }
+        }
     }
 }
 
 fn may_compile_ahead(command: &Command, words: Arguments) -> bool {
     let is_harmless = matches!(command.run, Run::Read(_) | Run::Write(_) | Run::Constant(_))
-        || COMPILED_AHEAD.contains(&command.name);
+        || COMPILED_AHEAD.contains(&command.name)
+        || command.name == "client" && is(&words[1], "CACHING");
     is_harmless && words.size().bytes < LARGE_COMMAND_BYTES.get()
 }
 

@@ -96,6 +96,7 @@ impl Session {
                 Some(number) => async_requests::refuse(&mut self.client, number, UNREAD.into()),
                 None => self.client.replies.fixed_error(UNREAD),
             }
+            self.client.replies.drop_muted();
         }
     }
 }

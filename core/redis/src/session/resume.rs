@@ -8,7 +8,7 @@ use tallyport_model::{
 use crate::{
     api::{Call, Response, SlowLogResponse},
     client::{Awaited, Client, read_modify_write::Next},
-    commands::{cluster, connection, history, listing_guard, server, slowlog, snapshots},
+    commands::{client, cluster, connection, history, listing_guard, server, slowlog, snapshots},
     error::{Limit, Result},
     reply::{
         ReplyFormat,
@@ -100,6 +100,18 @@ impl Client {
             }
             (Awaited::Info(sections), Response::InfoFields(info_fields)) => {
                 server::reply_to_info(&sections, info_fields, self);
+            }
+            (Awaited::ClientInfo, Response::Moment(moment)) => {
+                let line = self.describe(
+                    false,
+                    0,
+                    self.replies.memory() + self.block.memory(),
+                    moment.now,
+                );
+                self.replies.verbatim(&line);
+            }
+            (Awaited::Clients(reply), Response::Clients(found)) => {
+                client::reply_with_found(self, reply, found)?
             }
             (Awaited::SlowLog, Response::SlowLog(response)) => slowlog::reply(self, response),
             (

@@ -7,6 +7,7 @@ mod bad_disks;
 mod bad_input;
 mod bulk_loads;
 mod client;
+mod client_commands;
 mod cluster_mode;
 mod commands;
 mod copies;

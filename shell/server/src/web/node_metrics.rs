@@ -93,6 +93,7 @@ pub fn info_fields(node: &Shared) -> Vec<InfoField> {
         name,
         value: value.to_string(),
     }));
+    info_fields.extend(super::redis_info::fields(node));
     info_fields
 }
 

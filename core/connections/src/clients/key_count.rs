@@ -1,0 +1,84 @@
+//! The count of keys in `INFO`.
+//!
+//! It takes a read of every shard. Some clients send `INFO` whenever they connect, and operators need it most
+//! while shards are lost. So counts are shared and spaced out, and `INFO` waits for one only briefly.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Instant, SlotMap,
+    request::{Answer, Request, Ticket},
+    step::{KeyspaceOp, Op, Output, Step},
+};
+use tallyport_redis::{InfoField, Response};
+
+const PATIENCE: Duration = Duration::from_millis(100);
+/// The time between two counts.
+const INTERVAL_PER_SHARD: Duration = Duration::from_millis(1);
+/// No older count is shown.
+const MAX_AGE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct KeyCount {
+    latest: Option<(Instant, i64)>,
+    asked_at: Option<Instant>,
+    /// The ticket of the read in flight.
+    read: Option<Ticket>,
+    /// The `INFO` that waits for it, and until when.
+    held: Option<(Ticket, Instant)>,
+}
+
+impl KeyCount {
+    /// If a count is due, holds the call `info` and returns the request to make as `read`.
+    pub fn begin(
+        &mut self,
+        info: Ticket,
+        read: Ticket,
+        slots: &SlotMap,
+        now: Instant,
+    ) -> Option<Request> {
+        let interval = INTERVAL_PER_SHARD * slots.shard_count().into();
+        if self.read.is_some()
+            || self.held.is_some()
+            || self.asked_at.is_some_and(|at| now < at + interval)
+        {
+            return None;
+        }
+        (self.asked_at, self.read, self.held) =
+            (Some(now), Some(read), Some((info, now + PATIENCE)));
+        let count =
+            |key| Step { key, op: Op::Keyspace(KeyspaceOp::Count), position: 1, answered: true };
+        Some(Request::Read(
+            slots.ranges().map(|(_, range)| count(range.first.some_key())).collect(),
+        ))
+    }
+
+    /// Takes a response for which no session is waiting.
+    pub fn note_response(&mut self, ticket: Ticket, response: &Response) {
+        if self.read.take_if(|read| *read == ticket).is_none() {
+            return;
+        }
+        if let Response::Answer(Answer::Snapshot { outputs, .. }) = response {
+            let count =
+                |it: &Output| if let Output::Integer(count) = it { Some(*count) } else { None };
+            self.latest = self.asked_at.zip(outputs.iter().map(count).sum()).or(self.latest);
+        }
+        self.held = self.held.map(|(info, _)| (info, Instant(0)));
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.held.map(|(_, until)| until)
+    }
+
+    #[inline]
+    pub fn release(&mut self, now: Instant) -> Option<Ticket> {
+        self.held.take_if(|(_, until)| *until <= now).map(|(info, _)| info)
+    }
+
+    /// Parsers expect all three numbers, though the last two are not counted.
+    pub fn field(&self, now: Instant) -> InfoField {
+        let shown = self.latest.filter(|&(at, keys)| keys > 0 && now - at < MAX_AGE);
+        let value = shown.map(|(_, keys)| format!("keys={keys},expires=0,avg_ttl=0"));
+        InfoField { section: "Keyspace", name: "db0", value: value.unwrap_or_default() }
+    }
+}
