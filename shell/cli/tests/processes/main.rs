@@ -8,6 +8,7 @@ mod bad_input;
 mod bulk_loads;
 mod certificates;
 mod client;
+mod client_commands;
 mod cluster_mode;
 mod commands;
 mod copies;
