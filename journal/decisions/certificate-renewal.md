@@ -13,3 +13,5 @@
 Open connections are left alone, since closing them would make every renewal a small outage. So the removal of a stolen key's authority still ends with a rolling restart.
 
 The expiry is the earliest in the node's own chain, but the latest among the authorities. Otherwise the old authority would keep the warning on throughout its replacement.
+
+The systemd unit passes the files by `LoadCredential`, which copies them once, so a node under that unit still needs a restart. The unit was left alone, since no systemd was at hand to test a change on.
