@@ -9,3 +9,4 @@
 | [parallel-commits](parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
 | [simulator-checks](simulator-checks.md) | Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [operator-forgets-its-word](operator-forgets-its-word.md) | The simulated operator would not trust a moved disk again after its first trust had fenced a node. |
+| [operator-leaves-one-address-to-two](operator-leaves-one-address-to-two.md) | The simulated operator ran `trust-disk` before ending a conflict of addresses, so it could not reach the shard map. |

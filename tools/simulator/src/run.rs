@@ -283,10 +283,7 @@ impl Run {
         }
         let hindrances = self.cluster.machines.iter().map(Machine::hindered_until);
         self.pass(hindrances.fold(self.cluster.network.quiet_from, Time::max) - self.cluster.now)?;
-        if let Some(Duplicate { original, copy }) = self.duplicate {
-            let wiped = self.rng.pick(&[original, copy]);
-            self.wipe_given_up_disk(wiped);
-        }
+        self.wipe_either_duplicate();
         self.eventually_copied(Run::why_unhealthy)?;
         // Status can be a moment ahead of the news that a disk is bad.
         if self.cluster.machines.iter().any(|machine| machine.disk_spoiled) {

@@ -65,6 +65,22 @@ impl Run {
         self.cut(length, |from, to| (sides >> from ^ sides >> to) & 1 == 1);
     }
 
+    pub fn wipe_either_duplicate(&mut self) {
+        if let Some(Duplicate { original, copy }) = self.duplicate {
+            let wiped = self.rng.pick(&[original, copy]);
+            self.wipe_given_up_disk(wiped);
+        }
+    }
+
+    /// Whether a node and its copy both run at one address, so that each peer reaches only one of them.
+    fn is_address_shared(&self) -> bool {
+        let running = self.cluster.running();
+        self.duplicate.is_some_and(|Duplicate { original, copy }| {
+            self.cluster.machines[copy].address == original
+                && [original, copy].iter().all(|machine| running.contains(machine))
+        })
+    }
+
     /// Starts a machine as a new node. If another has the same node's files, that one carries on.
     pub fn wipe_given_up_disk(&mut self, mut wiped: usize) {
         let is_party = |it: &mut Duplicate| [it.original, it.copy].contains(&wiped);
@@ -260,10 +276,16 @@ impl Run {
         let mut advice = String::new();
         for machine in [self.cluster.running(), self.cluster.running()].concat() {
             let is_advised = advice.contains(&client_address(machine));
-            if is_candidate(self, machine)
-                && (is_advised || self.waits_in_vain(machine))
-                && let Some(AdminAnswer::DiskTrusted { replicas: 1.., awaits, .. }) =
-                    self.await_trust(machine)?
+            if !is_candidate(self, machine) || !(is_advised || self.waits_in_vain(machine)) {
+                continue;
+            }
+            // The runbook mends the network first. The command might never reach the map's leader.
+            if self.is_address_shared() {
+                self.wipe_either_duplicate();
+                break;
+            }
+            if let Some(AdminAnswer::DiskTrusted { replicas: 1.., awaits, .. }) =
+                self.await_trust(machine)?
             {
                 tallyport_model::coverage::reached("an operator trusts a disk");
                 let Some(awaits) = awaits else { break };
