@@ -128,6 +128,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [events](decisions/events.md) | Letting a core that cannot log say what it does, and why. |
 | [security](decisions/security.md) | TLS and users that cost nothing when unused. |
 | [certificate renewal](decisions/certificate-renewal.md) | Reloading by reading the files each second, and warning before they expire. |
+| [audit log](decisions/audit-log.md) | Who did what, noted in three places, under a budget for each kind. |
 | [slow-log](decisions/slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [stalled-shards](decisions/stalled-shards.md) | Making `status` measure progress, and not only leaders. |
 | [packaging](decisions/packaging.md) | One binary as a package, a tarball and a chart, and flags that survive `cargo install`. |

@@ -43,7 +43,9 @@ use tallyport_model::{
     request::{Answer, Request, Ticket},
 };
 use tallyport_node::standstill::{MAX_SLEEP, has_stood_still};
-use tallyport_redis::{Policy, ResendDetector, Response, Session, limits::BUFFER_BYTES};
+use tallyport_redis::{
+    AuditEntry, Policy, ResendDetector, Response, Session, limits::BUFFER_BYTES,
+};
 
 use self::{
     backlog::{Backlog, LOOK_INTERVAL},
@@ -104,6 +106,8 @@ pub struct Clients<S> {
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     pending_unpins: Vec<Request>,
+    /// This turn's logins and denials, with their clients' addresses.
+    audit_entries: Vec<(Option<SocketAddr>, AuditEntry)>,
     key_count: key_count::KeyCount,
     large_requests: LargeRequests,
     /// The connection that holds the node's one large page, if it is here, and since which turn.
@@ -154,6 +158,7 @@ impl<S: Stream> Clients<S> {
             rotation: Rotation::default(),
             timers: BinaryHeap::new(),
             pending_unpins: Vec::new(),
+            audit_entries: Vec::new(),
             awake_at: None,
             backlogs: 0,
             look_at: None,
@@ -405,7 +410,20 @@ impl<S: Stream> Clients<S> {
         }
     }
 
+    /// Takes the logins and denials. It must be called after each [`Clients::flush`].
+    pub fn take_audit_entries(&mut self) -> Vec<(Option<SocketAddr>, AuditEntry)> {
+        std::mem::take(&mut self.audit_entries)
+    }
+
+    fn collect_audit_entries(&mut self, key: usize) {
+        let Connection { session, address, .. } = &mut self.connections[key];
+        for entry in session.take_audit_entries() {
+            self.audit_entries.push((*address, entry));
+        }
+    }
+
     fn close(&mut self, key: usize) {
+        self.collect_audit_entries(key);
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
         self.connections[key].stop_waiting(&self.load);
         if self.connections[key].has_large_page {

@@ -25,6 +25,7 @@
 
 mod acl;
 mod api;
+mod audit;
 mod client;
 mod commands;
 mod error;
@@ -45,6 +46,7 @@ pub use api::{
     Call, CallId, InfoField, LoadShedder, Location, Moment, RequestSummary, Response, SlowLogCall,
     SlowLogResponse, SlowRequest,
 };
+pub use audit::{AuditEntry, AuditKind};
 pub use client::listing::{ClientAction, ClientFilter, ClientsCall, ClientsFound};
 pub use commands::history::json::line as transaction_json;
 pub use commands::scripts::calls::evaluate_script;

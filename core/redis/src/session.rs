@@ -213,6 +213,17 @@ impl Session {
         self.client.access.user_name().is_some()
     }
 
+    /// The user that the connection acts as, if it has logged in or need not.
+    pub fn user_name(&self) -> Option<&str> {
+        self.client.access.user_name()
+    }
+
+    /// Takes the logins and denials since this was last called.
+    #[inline]
+    pub fn take_audit_entries(&mut self) -> Vec<crate::AuditEntry> {
+        std::mem::take(&mut self.client.replies.audit.entries)
+    }
+
     /// Whether [`Session::poll`] may have something to do.
     pub fn needs_poll(&self) -> bool {
         self.needs_poll

@@ -31,9 +31,13 @@ use tallyport_model::{
     request::Ticket,
     users::{DEFAULT_USER, Users},
 };
-use tallyport_redis::{Password, Policy, Response, Sender, UserEdit, limits::MAX_CREDENTIAL_BYTES};
+use tallyport_redis::{
+    AuditKind, Password, Policy, Response, Sender, UserEdit, limits::MAX_CREDENTIAL_BYTES,
+};
 
-use crate::{config::Config, mail::Mail, mailbox::Mailbox, net::http::Reply, system};
+use crate::{
+    config::Config, mail::Mail, mailbox::Mailbox, net::http::Reply, observe::audit, system,
+};
 
 /// Further logins, or edits, are answered `OVERLOADED`.
 const MAX_LOGINS_WAITING: usize = 4096;
@@ -179,10 +183,18 @@ impl Authenticator {
             }
             None => (DEFAULT_USER.to_owned(), None),
         };
-        match self.policy().admit(&name, verified.as_deref()) {
-            Some(user) if user.is_admin || required == Privilege::User => Ok(()),
-            _ if required == Privilege::Admin => Err(Reply::text(401, "log in as an admin\n")),
-            _ => Err(Reply::text(401, "log in as any user\n")),
+        let failure = match self.policy().admit(&name, verified.as_deref()) {
+            Some(user) if user.is_admin || required == Privilege::User => return Ok(()),
+            Some(_) => AuditKind::Denied,
+            None => AuditKind::FailedLogin,
+        };
+        // A browser always asks first without a password.
+        if header.is_some() {
+            audit::record_access(failure, &name, from, "HTTP", 0);
+        }
+        match required {
+            Privilege::Admin => Err(Reply::text(401, "log in as an admin\n")),
+            Privilege::User => Err(Reply::text(401, "log in as any user\n")),
         }
     }
 }

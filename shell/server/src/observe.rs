@@ -2,6 +2,7 @@
 //!
 //! Recording never makes a worker wait. [`crate::web`] shows what has been recorded.
 
+pub mod audit;
 pub mod events;
 pub mod metrics;
 pub mod slowlog;

@@ -360,6 +360,7 @@ impl<S: Stream> Clients<S> {
         };
         connection.update_buffered(&mut self.buffered);
         (connection.to_flush, connection.was_read) = (false, false);
+        self.collect_audit_entries(key);
         if has_more || may_read || may_write {
             self.add_to_rotation(key);
         }

@@ -129,7 +129,9 @@ fn log_in(client: &mut Client, user: &[u8], password: &[u8], greeting: Option<Gr
 
 /// Finishes `AUTH` or `HELLO`, given the hash that the password was found to have.
 pub fn conclude(client: &mut Client, login: Login, proven: Result<Option<String>>) -> Result {
-    proven.and_then(|proven| client.access.log_in(login.user, proven)).inspect_err(|_| {
+    let result = proven.and_then(|proven| client.access.log_in(login.user.clone(), proven));
+    client.replies.audit.note_login(&login.user, result.is_ok());
+    result.inspect_err(|_| {
         client.failed_logins += 1;
         client.closing |= client.failed_logins == MAX_FAILED_LOGINS;
     })?;
@@ -153,6 +155,7 @@ pub fn printable(what: &str, name: &[u8]) -> Result<Blob> {
 fn reset(client: &mut Client, _: Arguments) -> Result {
     client.block = Block::default();
     client.access = Access::new(client.access.policy().clone());
+    client.replies.audit.user = None;
     client.name = Blob::default();
     client.sees_one_node = false;
     client.is_unordered = false;

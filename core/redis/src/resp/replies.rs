@@ -18,6 +18,7 @@ pub enum Protocol {
 #[derive(Default)]
 pub struct Replies {
     pub protocol: Protocol,
+    pub audit: crate::audit::AuditTrail,
     buffer: Vec<u8>,
     sent: usize,
     /// What must be sent before the buffer.
@@ -168,8 +169,10 @@ impl Replies {
     }
 
     pub fn error(&mut self, error: impl Into<Error>) {
+        let text = error.into().into_text();
+        self.audit.note_error(&text);
         // A line break would let the rest of the text pass for another reply.
-        self.line(b'-', error.into().into_text().replace(['\r', '\n'], " ").as_bytes());
+        self.line(b'-', text.replace(['\r', '\n'], " ").as_bytes());
     }
 
     pub fn integer(&mut self, integer: i64) {

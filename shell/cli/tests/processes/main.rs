@@ -2,6 +2,7 @@
 //!
 //! Each test has a cluster of its own. None asserts a speed: waits are long, and end as soon as they can.
 
+mod audit_log;
 mod backups;
 mod bad_disks;
 mod bad_input;

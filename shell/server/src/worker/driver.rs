@@ -29,6 +29,7 @@ use crate::{
     mail::{Forwarded, Mail, NewClient, Notice},
     mailbox::{MAIL, MailboxReceiver},
     net::socket::Socket,
+    observe::audit,
     observe::metrics::MetricsPublisher,
     peers::{self, CopyThrottle, Lane, Peers, Target},
     resources::memory::Shares,
@@ -232,6 +233,7 @@ impl Driver {
         }
         let flush_began = self.worker.is_shedding().then(|| self.dispatcher.node.now());
         self.clients.flush(now);
+        self.clients.take_audit_entries().into_iter().for_each(audit::record_entry);
         let refusing =
             flush_began.map_or(Duration::ZERO, |began| self.dispatcher.node.now() - began);
 
@@ -394,6 +396,8 @@ impl Host for Dispatcher {
     fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
         let Origin { ticket, users_edition, address, .. } = origin;
         let read_at = || std::time::Instant::now() - origin.waited(now);
+        let user = || origin.session().and_then(|it| it.user_name()).unwrap_or_default();
+        audit::record_call(&call, address, user);
         Route::Answered(match call {
             Call::Request(request) => {
                 if let Some(session) = origin.session() {
