@@ -50,7 +50,7 @@ fn a_bad_setting_is_named_in_one_line() {
         ("\n\nzone =", "line 3"),
         ("listen = '0.0.0.0:1'\nadvertise = 'db1:1'", "add --certs"),
         ("http = '0.0.0.0:1'", "add --certs"),
-        ("certs = 'nowhere'", "cannot read nowhere/node.crt"),
+        ("certs = 'nowhere'", "cannot read nowhere/ca.crt"),
         (include_str!("../../../../deploy/node.toml"), "add --certs"),
         ("require-client-certs = true", "needs --certs"),
         ("parallel-commits = 'never'", "has no --parallel-commits"),
