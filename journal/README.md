@@ -14,6 +14,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
+| [splits](decisions/splits.md) | How a shard is divided while it serves. |
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
 | [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |

@@ -84,8 +84,8 @@ replica sets make packets coalesce, which is what trades per core depend on. The
 copysets of three, so a dead node's two mates each lead half as much again until it is back or rebuilt.
 [fleet.md](fleet.md) compares the two under load. It also says how later moves keep copysets together.
 
-`init` makes two shards for each worker thread (at least 12, at most 4,096). Shards do not split, so
-the cluster can double before a thread has nothing to lead, and `init` says so.
+`init` makes two shards for each worker thread (at least 12, at most 4,096). So
+the cluster can double before any shard must [split](splits.md), and `init` says so.
 
 A shard runs on the worker given by its number, so balance is by worker first and by node second. A
 move must leave its destination lower than its source was, so moves cannot go in circles. Three wrong

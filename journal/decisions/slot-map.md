@@ -1,7 +1,7 @@
 # One slot map, and shards that know their ranges
 
 **Conclusion.** `SlotMap` is the only product code that knows which shard owns a slot. It holds ranges, which need not be in the order of their shards' numbers, so a split can give the new half the next number.
-A leader is told its range, and takes no message that names a key or an ID outside it. Nothing that is stored has changed.
+A leader is told its range, and takes no message that names a key or an ID outside it. [Splits](splits.md) are built on this.
 
 **The problem.** Twenty files worked out a slot's owner as `slot * shards / 16384`, from a `shards: u16` that they passed along. A leader did not know its slots, so it would have stored any key that a coordinator with an old map sent it.
 Both stand in the way of splits.
@@ -15,14 +15,6 @@ Both stand in the way of splits.
 The options were argued and not measured apart, since a trade makes about twenty lookups in 160 µs.
 
 The leader's check costs one more CRC of a hash tag for each step. It shares the walk over the steps that already refused keys too long to name.
-
-## What a split must still do
-
-- `ShardMap` stores only the number of shards, and `ShardMap::slots` builds the even division from it. The map must store the ranges.
-- The range reaches a leader from its node's copy of the map, as the leader is built. It must be logged in the shard, so that it changes at one entry on every replica.
-- A message for a slot that the shard does not own is dropped, which no correct cluster causes yet. It needs a refusal that makes the coordinator fetch a newer map.
-- The `backup`, `restore` and `recover` commands learn only the number of shards, and suppose the even division. A manifest must record its ranges.
-- `Write::new` divides its steps once for all attempts, and sessions group pipelined writes by the map that they were last given.
 
 ## What went wrong
 

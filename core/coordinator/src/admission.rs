@@ -132,9 +132,10 @@ struct TrafficClass {
 
 /// All of a coordinator's limiters.
 pub struct Admission {
-    /// Those for large messages and background reads come first, and then the shards' in order.
-    /// Only keys' are removed.
+    /// Those for large messages and background reads come first. Only keys' are removed.
     limiters: Slab<Limiter>,
+    /// Each shard's two limiters, in order. A split adds a shard after keys have been given theirs.
+    shards: Vec<LimiterId>,
     /// The keys' limiters, for writes and for reads.
     keys: [HashMap<Resource, LimiterId>; 2],
     keys_pruned: Instant,
@@ -160,11 +161,10 @@ pub struct Admission {
 }
 
 impl Admission {
-    const FIRST_SHARD: u32 = 4;
-
     pub fn new(tuning: &Tuning) -> Admission {
         let mut admission = Admission {
             limiters: Slab::new(),
+            shards: Vec::new(),
             keys: Default::default(),
             keys_pruned: Instant(0),
             with_queues: Vec::new(),
@@ -190,7 +190,8 @@ impl Admission {
         for is_hot in [false, true] {
             let window = Window::new(self.initial_windows[usize::from(is_hot)], tuning);
             let id = self.insert(Resource::Shard { shard, is_hot }, window);
-            assert_eq!(id, Admission::shard(shard, is_hot), "the shards changed under load");
+            self.shards.push(id);
+            assert_eq!(id, self.shard(shard, is_hot), "shards are added in order");
         }
     }
 
@@ -219,8 +220,8 @@ impl Admission {
         LimiterId(self.limiters.insert(limiter) as u32)
     }
 
-    pub fn shard(shard: GroupId, is_hot: bool) -> LimiterId {
-        LimiterId(Admission::FIRST_SHARD + 2 * u32::from(shard.0) + u32::from(is_hot))
+    pub fn shard(&self, shard: GroupId, is_hot: bool) -> LimiterId {
+        self.shards[2 * usize::from(shard.0) + usize::from(is_hot)]
     }
 
     /// A key has a limiter only while it is hot.
@@ -230,7 +231,7 @@ impl Admission {
             Resource::LargeWrites => Some(LimiterId(1)),
             Resource::BackgroundReads => Some(LimiterId(2)),
             Resource::BackupPages => Some(LimiterId(3)),
-            Resource::Shard { shard, is_hot } => Some(Admission::shard(shard, is_hot)),
+            Resource::Shard { shard, is_hot } => Some(self.shard(shard, is_hot)),
             Resource::Key { is_read, .. } => {
                 self.keys[usize::from(is_read)].get(&resource).copied()
             }
@@ -295,7 +296,7 @@ impl Admission {
             }
         }
         let is_hot = !limiters.is_empty();
-        limiters.extend(shards.map(|shard| Admission::shard(shard, is_hot)));
+        limiters.extend(shards.map(|shard| self.shard(shard, is_hot)));
         limiters
     }
 
@@ -752,7 +753,7 @@ mod tests {
         let mut admission = Admission::new(&tuning);
         let [busy, idle] = [(GroupId(0), 2.0), (GroupId(1), 0.0)].map(|(shard, pressure)| {
             admission.add_shard(shard, &tuning);
-            let id = Admission::shard(shard, false);
+            let id = admission.shard(shard, false);
             admission.adjust(id, pressure, &tuning, now);
             for serial in 0..100 {
                 let request =

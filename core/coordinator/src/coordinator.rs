@@ -140,6 +140,10 @@ impl Coordinator {
             self.admission.add_shard(shard, &self.context.tuning);
         }
         self.awaiting_leader.resize(shards.into(), Vec::new());
+        // The next sweep lets each call divide its request anew.
+        if shards > self.context.routes.shards() {
+            self.next_sweep = Instant(0);
+        }
         self.context.routes.set_directory(directory);
     }
 
@@ -178,6 +182,11 @@ impl Coordinator {
         }
         if let Request::Outages = request {
             return self.context.answer(ticket, Answer::Outages(self.outages(clock.now())));
+        }
+        // The caller may have heard of a new shard before this coordinator has.
+        if matches!(request, Request::Control { shard: Some(it), .. } if it.0 >= self.context.routes.shards())
+        {
+            return self.context.answer(ticket, Answer::Unavailable);
         }
         if is_invalid_fill(&request, &self.context.routes.slots) {
             return self.context.answer(ticket, Answer::Control(vec![ControlResponse::Invalid]));

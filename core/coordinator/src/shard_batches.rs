@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use tallyport_model::{
     GroupId, Slot, SlotMap,
     protocol::LockRank,
+    step::{KeyspaceOp, Op},
     step::{Output, Step},
 };
 
@@ -38,11 +39,20 @@ pub struct ShardBatches {
     pub batches: SmallVec<[ShardBatch; 2]>,
     /// For each answered step, the batch that it went to.
     order: SmallVec<[u16; 8]>,
+    /// How many shards there were when the steps were divided.
+    pub shards: u16,
+    /// Whether they count the keys of an earlier division's shards, and so would miss some.
+    pub is_outdated: bool,
 }
 
 impl ShardBatches {
     pub fn divide(steps: Vec<Step>, slots: &SlotMap) -> ShardBatches {
-        let mut divided = ShardBatches { batches: SmallVec::new(), order: SmallVec::new() };
+        let mut divided = ShardBatches {
+            batches: SmallVec::new(),
+            order: SmallVec::new(),
+            shards: slots.shard_count(),
+            is_outdated: false,
+        };
         let mut indexes: SmallVec<[u16; 16]> = SmallVec::new();
         for run in steps.chunk_by(|a, b| a.key == b.key) {
             let index = divided.find_or_add(Slot::of(&run[0].key), slots) as u16;
@@ -57,7 +67,43 @@ impl ShardBatches {
                 divided.batches[usize::from(index)].steps.push(step);
             }
         }
+        divided.is_outdated = slots.formed_with() < slots.shard_count() && divided.miscounts();
         divided
+    }
+
+    /// Each count of all keys has one step for each shard. That names the shard's last slot, so a shard that
+    /// has split turns the step away, and the next division gives it to the child alone.
+    fn miscounts(&self) -> bool {
+        let is_count = |step: &&Step| matches!(step.op, Op::Keyspace(KeyspaceOp::Count));
+        let mut counts =
+            self.batches.iter().map(|batch| batch.steps.iter().filter(is_count).count());
+        let expected =
+            if self.batches.len() == self.shards.into() { counts.next() } else { Some(0) };
+        counts.any(|count| Some(count) != expected)
+    }
+
+    /// Divides the steps anew if one of their shards has split, and then forgets all that was sent.
+    /// Returns whether it has.
+    #[inline]
+    pub fn follow_splits(&mut self, slots: &SlotMap) -> bool {
+        if self.shards == slots.shard_count() {
+            return false;
+        }
+        let shards = std::mem::replace(&mut self.shards, slots.shard_count());
+        if !self.batches.iter().any(|batch| slots.has_split_since(batch.shard, shards)) {
+            return false;
+        }
+        let mut rest: Vec<_> =
+            self.batches.drain(..).map(|batch| batch.steps.into_iter()).collect();
+        let mut steps = Vec::new();
+        for &index in &self.order {
+            let batch = &mut rest[usize::from(index)];
+            let unanswered = batch.as_slice().iter().take_while(|step| !step.answered).count();
+            steps.extend(batch.take(unanswered + 1));
+        }
+        steps.extend(rest.into_iter().flatten());
+        *self = ShardBatches::divide(steps, slots);
+        true
     }
 
     /// The batch for the shard that owns `slot`, added if there is none.

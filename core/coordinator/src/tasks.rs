@@ -202,10 +202,10 @@ impl Task {
     pub fn limiters(&self, admission: &Admission) -> Limiters {
         match self {
             Task::FinalizeOutcome(task) => {
-                Limiters::from_slice(&[Admission::shard(task.shard(), false)])
+                Limiters::from_slice(&[admission.shard(task.shard(), false)])
             }
             Task::KeyScan(key_scan) => {
-                key_scan.shards().map(|shard| Admission::shard(shard, false)).collect()
+                key_scan.shards().map(|shard| admission.shard(shard, false)).collect()
             }
             Task::Read(_) | Task::Write(_) | Task::Broadcast(_) => {
                 admission.limiters_for(self.shards(), self.keys(), self.is_read())

@@ -26,7 +26,7 @@ pub use self::{
     timeline::{Dated, Doubt, Timeline, UNKNOWN_TIME},
 };
 use crate::{
-    Blob, GroupId, Slot, SlotMap, SlotRange, Threshold, Timestamp,
+    Blob, GroupId, Slot, SlotMap, SlotRange, Split, Threshold, Timestamp,
     control::{ControlRequest, Page},
     history::{
         Epoch, HistoryStatus, Position, QueryResult, Selection, ShardQuery, ShardReport,
@@ -51,6 +51,8 @@ pub struct Lease {
     pub seconds: u32,
     /// The time of the backup's latest checkpoint, if it has one and has every shard.
     pub restorable_to: Option<UnixMillis>,
+    /// Whether the copy begins with this lease, so that a pin from an earlier try is too old for it.
+    pub begins: bool,
 }
 
 /// A shard's answer to a [`Lease`].
@@ -68,6 +70,27 @@ pub struct LeaseGrant {
     pub epochs: Vec<Epoch>,
     /// The shard's clock when an intent that a partial backup had passed over last committed.
     pub late_commit: Timestamp,
+    /// The shards that have been split from this one, each with its first slot. They have the lease too,
+    /// and the later changes to those slots.
+    pub children: Vec<(GroupId, Slot)>,
+}
+
+impl LeaseGrant {
+    /// Whether `slots` has all of the shard's splits.
+    pub fn is_within(&self, slots: &SlotMap) -> bool {
+        self.children.iter().all(|(child, _)| child.0 < slots.shard_count())
+    }
+
+    /// Adds to `slots` the splits of `shard`, whose grant this is, as far as they come next in order.
+    pub fn extend(&self, shard: GroupId, slots: SlotMap) -> SlotMap {
+        self.children.iter().fold(slots, |slots, &(child, at)| {
+            let is_next = child.0 == slots.shard_count();
+            is_next
+                .then(|| slots.with_split(Split { parent: shard, at }))
+                .flatten()
+                .unwrap_or(slots)
+        })
+    }
 }
 
 /// Asks a shard for one [`Page`] of its contents.
@@ -129,6 +152,11 @@ impl ShardCopy {
     pub fn new(LeaseGrant { status, .. }: LeaseGrant) -> ShardCopy {
         let (start, rebuilt_in) = (status.clock, status.rebuilt_in);
         ShardCopy { start, rebuilt_in, copied_at: Vec::new(), bookmark: Some(Vec::new()) }
+    }
+
+    /// The copy of a shard that was split from this one after its last page. It needs no page of its own.
+    pub fn for_child(&self) -> ShardCopy {
+        ShardCopy { rebuilt_in: 0, ..self.clone() }
     }
 
     /// The bookmark of the next page, until the last has been copied.

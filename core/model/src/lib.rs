@@ -31,7 +31,7 @@ pub use messages::{
     control,
     envelope::{Address, Endpoint, Envelope, Message},
     health, leader_transfer, link, placement, protocol, quorum_recovery, read_batch, replication,
-    transport,
+    split, transport,
 };
 pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
 pub use txn::{key_scan, request, step};
@@ -44,7 +44,7 @@ pub use types::{
     probe::Probe,
     script_pace::ScriptPace,
     slot::Slot,
-    slot_map::{SlotMap, SlotRange},
+    slot_map::{SlotMap, SlotRange, Split},
     time::{Clock, Instant, Mark, TimeLeft, Timestamp},
     wall_time,
 };

@@ -10,4 +10,5 @@ pub mod protocol;
 pub mod quorum_recovery;
 pub mod read_batch;
 pub mod replication;
+pub mod split;
 pub mod transport;

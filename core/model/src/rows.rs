@@ -91,6 +91,11 @@ impl Changes {
         self.0.len()
     }
 
+    /// The changes so far, as [`Changes::decode`] reads them.
+    pub fn encoded(&self) -> &[u8] {
+        &self.0
+    }
+
     /// Empties this batch into an allocation of just the right size.
     pub fn take(&mut self) -> Bytes {
         let encoded = Bytes::copy_from_slice(&self.0);

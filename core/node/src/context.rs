@@ -12,6 +12,7 @@ use crate::{
 pub(crate) struct WorkerContext {
     pub router: Router,
     pub coordinator_host: CoordinatorHost,
+    pub division: crate::division::Division,
     pub metrics_sampler: MetricsSampler,
     pub step_limiter: StepLimiter,
     pub tuning: Tuning,

@@ -87,8 +87,8 @@ impl CoordinatorHost {
         }
     }
 
-    pub fn set_map(&mut self, map: &Arc<ShardMap>) {
-        let slots = self.slots.insert(map.slots()).clone();
+    pub fn set_map(&mut self, map: &Arc<ShardMap>, slots: SlotMap) {
+        self.slots = Some(slots.clone());
         self.coordinator.set_routes(Arc::new(Routes { map: map.clone(), slots, node: self.node }));
         self.map = Some(map.clone());
     }
@@ -100,11 +100,11 @@ impl CoordinatorHost {
 
     /// Zero until the node has a map.
     pub fn shards(&self) -> u16 {
-        self.map.as_ref().map_or(0, |map| map.shards)
+        self.slots.as_ref().map_or(0, SlotMap::shard_count)
     }
 
     pub fn is_shard(&self, group: GroupId) -> bool {
-        self.map.as_ref().is_some_and(|map| group.0 < map.shards)
+        group.0 < self.shards()
     }
 
     /// The node is about to stop. It goes on serving for as long as its clients are connected.

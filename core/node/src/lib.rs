@@ -32,6 +32,7 @@ mod api;
 mod client_routes;
 mod context;
 mod coordinator_host;
+mod division;
 mod event_limiter;
 mod fence;
 mod health;

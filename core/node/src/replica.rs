@@ -44,8 +44,9 @@ pub(crate) struct Replica {
     leader_state: LeaderState,
     /// Where the shard map wants the group to be.
     assignment: Arc<Assignment>,
-    /// What arrived between winning an election and being ready to serve.
-    pending: Vec<(Address, ToShard)>,
+    /// What arrived between winning an election and being ready to serve, and how many shards each
+    /// sender knew of.
+    pending: Vec<(Address, u16, ToShard)>,
     /// Set while this leader prepares another replica to take over.
     outgoing_transfer: Option<OutgoingTransfer>,
     /// Set while this follower prepares to take over.
@@ -147,6 +148,13 @@ impl Replica {
         }
     }
 
+    /// Tells its leader, if it has one, which splits a new map asks for. Returns whether any are asked for.
+    pub fn order_splits(&mut self, ctx: &WorkerContext) -> bool {
+        let orders = ctx.division.orders_for(self.group);
+        self.leader_state.leader_mut().into_iter().for_each(|leader| leader.order_splits(orders));
+        !orders.is_empty()
+    }
+
     pub fn set_memory(&mut self, bytes: usize) {
         self.leader_state.set_memory(bytes);
     }
@@ -200,7 +208,13 @@ impl Replica {
 
     /// Gives a request to the leader. If this replica does not lead, the request is redirected, or
     /// is kept if the replica is about to lead.
-    pub fn serve(&mut self, from: Address, mut message: ToShard, ctx: &mut WorkerContext) {
+    pub fn serve(
+        &mut self,
+        from: Address,
+        shards: u16,
+        mut message: ToShard,
+        ctx: &mut WorkerContext,
+    ) {
         let _activity = self.enter();
         // Replicas that cannot write at all cannot keep a leader either, so they warn the sender
         // themselves.
@@ -212,11 +226,19 @@ impl Replica {
             ctx.router.send(Endpoint::Group(self.group), from, warning);
         }
         if self.awaits_survivors() {
-            return redirect(self.group, None, from, message, &mut ctx.router);
+            return redirect(self.group, None, from, shards, message, &mut ctx.router);
+        }
+        if self.leader_state.is_child()
+            && let ToShard::Split(message) = message
+        {
+            return self.leader_state.fill(from, *message, !self.raft.is_full(), ctx);
         }
         self.note_caller(from);
         let can_date_commits = self.can_date_commits(ctx);
         if let Some(leader) = self.leader_state.leader_mut().filter(|_| can_date_commits) {
+            if !leader.is_addressee(from, shards, &message, ctx.router.now()) {
+                return;
+            }
             if let ToShard::Read { confirmation, .. } | ToShard::ReadBatch { confirmation, .. } =
                 &mut message
             {
@@ -232,14 +254,14 @@ impl Replica {
                 leader.refuse_as_busy(from, message, &mut ctx.router.clock);
             }
         } else if !self.expects_to_lead() {
-            redirect(self.group, self.leader(), from, message, &mut ctx.router);
+            redirect(self.group, self.leader(), from, shards, message, &mut ctx.router);
         } else if self.pending.len() < ctx.tuning.max_pending_messages {
-            self.pending.push((from, message));
+            self.pending.push((from, shards, message));
         } else {
             coverage::reached("too many messages waited for a new leader");
             // The sender then pings, and sends again as soon as the shard answers. If it heard nothing,
             // it would wait out a timeout, and a Decide may have time for only one more copy.
-            redirect(self.group, None, from, message, &mut ctx.router);
+            redirect(self.group, None, from, shards, message, &mut ctx.router);
         }
     }
 
@@ -256,11 +278,21 @@ impl Replica {
         // An election comes first, so that a new leader has its target before it moves any replica.
         self.route_raft_effects(ctx);
         let leader = self.leader_state.leader();
-        self.raft.postpone_transfer(leader.is_some_and(shard::Leader::is_timing_an_anchor));
+        self.raft.postpone_transfer(
+            leader.is_some_and(|it| it.is_timing_an_anchor() || it.is_copying(now)),
+        );
         self.raft.turn(now);
+        if self.leader_state.is_child() {
+            self.raft.checkpoint_now();
+        }
         self.route_raft_effects(ctx);
 
         // Take any succession, leader transfer or recovery one step on.
+        let is_replicated = || {
+            let RaftReport { membership, caught_up, .. } = self.raft.report();
+            membership.voters.iter().all(|voter| caught_up.contains(voter))
+        };
+        self.leader_state.tick_child(is_replicated, ctx);
         self.leader_state.succeed_if_due(ctx);
         self.prepare_transferee(ctx);
         self.warm_up(ctx);
@@ -274,10 +306,11 @@ impl Replica {
                 leader.tick(&mut ctx.router.clock);
             }
         }
-        if !self.pending.is_empty() && (self.leader_state.is_serving() || !self.expects_to_lead()) {
+        let is_serving = self.leader_state.is_serving() && !self.leader_state.is_child();
+        if !self.pending.is_empty() && (is_serving || !self.expects_to_lead()) {
             coverage::reached("messages waited for a new leader");
-            for (from, message) in std::mem::take(&mut self.pending) {
-                self.serve(from, message, ctx);
+            for (from, shards, message) in std::mem::take(&mut self.pending) {
+                self.serve(from, shards, message, ctx);
             }
         }
     }
@@ -355,11 +388,7 @@ impl Replica {
                     self.leader_state.deposed(ctx);
                 }
                 RaftEffect::Committed(count) => self.leader_state.committed(count, ctx),
-                RaftEffect::Stored(count) => {
-                    if let Some(leader) = self.leader_state.leader_mut() {
-                        leader.stored(count);
-                    }
-                }
+                RaftEffect::Stored(count) => self.leader_state.stored(count),
                 RaftEffect::Confirmed(count) => {
                     if let Some(leader) = self.leader_state.leader_mut() {
                         leader.confirmed(count);
@@ -382,6 +411,7 @@ impl Replica {
             self.redirect_callers(ctx);
         }
         if elected {
+            self.leader_state.set_term(self.raft.report().term);
             self.warm_up = None;
             (self.watchdog, self.stall) = Default::default();
             self.apply_assignment();
@@ -461,6 +491,7 @@ impl Replica {
                 leading.requests = prepares + commits + reads;
                 leading.open_intents = shard.open_intents as u64;
                 leading.oldest_intent = shard.oldest_intent;
+                leading.split = shard.split;
             }
             leading
         });
@@ -482,6 +513,7 @@ pub(crate) fn redirect(
     shard: GroupId,
     leader: Option<NodeId>,
     from: Address,
+    shards: u16,
     message: ToShard,
     router: &mut Router,
 ) {
@@ -491,7 +523,11 @@ pub(crate) fn redirect(
     // A coordinator sends again at once, but a shard only after a timeout, with keys held meanwhile.
     // The copy comes from `here`, so it is not passed on a second time.
     let from_another_shard = matches!(from.endpoint, Endpoint::Group(_)) && from.endpoint != here;
-    if from_another_shard && let Some(node) = leader {
+    // It would also claim to know of as many shards as this worker does.
+    if from_another_shard
+        && shards >= router.shards
+        && let Some(node) = leader
+    {
         router.send(here, Address { node, endpoint: here }, Message::Shard(message));
     }
 }

@@ -228,11 +228,15 @@ impl ReplicaSet {
         for (group, wanted) in assignments {
             let assignment = &view.map.groups[&group];
             if let Some(slot) = self.running.get_mut(&group) {
-                if slot.replica.reassign(assignment) {
+                if slot.replica.reassign(assignment) | slot.replica.order_splits(ctx) {
                     slot.touch(group, &mut self.touched);
                 }
             } else if !self.damaged.contains_key(&group) {
-                let replica = Replica::new(group, self.start(wanted, ctx), assignment.clone());
+                let mut pending = view.map.pending_splits();
+                let is_new = pending
+                    .any(|(child, it)| child == group && it.founders.contains(&self.evidence.id));
+                let replica =
+                    Replica::new(group, self.start(wanted, is_new, ctx), assignment.clone());
                 self.running.insert(
                     group,
                     Box::new(ReplicaSlot { replica, touched: false, timer: None, log_bytes: 0 }),
@@ -290,7 +294,13 @@ impl ReplicaSet {
 
     /// Restarts a replica from the disk, or makes a new one: an initial voter, or else a blank
     /// replica that waits for its leader.
-    fn start(&mut self, wanted: &ReplicaAssignment, ctx: &mut WorkerContext) -> Group {
+    /// `is_new` says that the group was planned under this disk's present evidence.
+    fn start(
+        &mut self,
+        wanted: &ReplicaAssignment,
+        is_new: bool,
+        ctx: &mut WorkerContext,
+    ) -> Group {
         let (mut tuning, now) = (ctx.tuning.replication.clone(), ctx.router.now());
         // The map's own group cannot wait for the map. It has more voters instead.
         tuning.is_run_unrecorded = self.is_run_unrecorded && wanted.group != GroupId::MAP;
@@ -304,7 +314,10 @@ impl ReplicaSet {
         let mut raft = match self.recovered.remove(&wanted.group) {
             Some(found) => Group::recover(found, self.evidence, seed, tuning, now),
             None if wanted.initial_voters.is_empty() => Group::join(identity, tuning, now),
-            None if self.has_run_before && wanted.replica.generation() == 0 => {
+            None if self.has_run_before
+                && (!is_new || self.is_run_unrecorded)
+                && wanted.replica.generation() == 0 =>
+            {
                 Group::found_late(identity, &wanted.initial_voters, tuning, now)
             }
             None => Group::found(identity, &wanted.initial_voters, tuning, now),

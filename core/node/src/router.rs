@@ -29,6 +29,8 @@ pub(crate) struct Router {
     pub users_edition: u64,
     /// The history of the map that this worker goes by.
     pub history: HistoryId,
+    /// How many shards this worker routes by.
+    pub shards: u16,
     index: u16,
     workers: u16,
     echo_local: bool,
@@ -52,6 +54,7 @@ impl Router {
             pressure: Pressure(0),
             users_edition: 0,
             history: HistoryId::NONE,
+            shards: 0,
             index: config.index,
             workers: config.workers,
             echo_local: config.echo_local,
@@ -74,7 +77,13 @@ impl Router {
         let from = Address { node: self.node, endpoint: from };
         let envelope = Envelope::new(from, to, self.clock.reading(), message);
         let wall = self.clock.own_wall().0 / 1_000_000;
-        Envelope { wall, users_edition: self.users_edition, history: self.history, ..envelope }
+        Envelope {
+            wall,
+            users_edition: self.users_edition,
+            history: self.history,
+            shards: self.shards,
+            ..envelope
+        }
     }
 
     pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {

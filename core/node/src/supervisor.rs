@@ -117,6 +117,7 @@ impl Supervisor {
                 self.wall_clocks.ask_again(router);
             }
             WorkerReport::OldUsers(peer) => self.agent().update_users_of(peer, router.now()),
+            WorkerReport::NewerMap(peer) => self.agent().ask_for_map(peer),
             WorkerReport::OtherHistory(peer) => self.agent().show_history_to(peer, router.now()),
             WorkerReport::Lost(group, replica) => {
                 router.tell_workers(SupervisorCommand::Stopped(group));

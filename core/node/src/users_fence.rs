@@ -62,6 +62,7 @@ impl UsersFence {
             Message::Placement(message) => matches!(
                 **message,
                 placement::Message::Decommission { .. }
+                    | placement::Message::Split { .. }
                     | placement::Message::Configure { .. }
                     | placement::Message::Inspect { .. }
                     | placement::Message::Recover(_)

@@ -106,6 +106,7 @@ impl Worker {
             ctx: WorkerContext {
                 router,
                 coordinator_host,
+                division: Default::default(),
                 metrics_sampler: MetricsSampler::default(),
                 step_limiter: Default::default(),
                 tuning,
@@ -489,7 +490,8 @@ impl Worker {
             ctx.router.counters.dropped += 1;
             return;
         }
-        let Envelope { from, to, clock, wall, pressure, message, relay, .. } = envelope;
+        let Envelope { from, to, clock, wall, pressure, message, relay, shards, .. } = envelope;
+        ctx.hear_of_shards(shards, from.node);
         ctx.router.clock.observe(clock);
         if from.node != ctx.router.node {
             ctx.router.clock.hear_wall(Timestamp(wall.saturating_mul(1_000_000)));
@@ -524,8 +526,8 @@ impl Worker {
                 self.status_reporter.note_change();
                 ctx.metrics_sampler.note_request();
                 match self.replica_set.touch(shard) {
-                    Some(replica) => replica.serve(from, message, ctx),
-                    None => replica::redirect(shard, None, from, message, &mut ctx.router),
+                    Some(replica) => replica.serve(from, shards, message, ctx),
+                    None => replica::redirect(shard, None, from, shards, message, &mut ctx.router),
                 }
             }
             // A shard's messages are routed by the coordinator beside it, which must hear of misses.
@@ -670,7 +672,7 @@ impl Worker {
             SupervisorCommand::Adopt(view) => {
                 self.fence.adopt(&view.map, &mut self.ctx.router);
                 self.client_routes.set_map(&view.map, self.ctx.router.now());
-                self.ctx.coordinator_host.set_map(&view.map);
+                self.ctx.set_map(&view.map);
                 self.scale_admission(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);

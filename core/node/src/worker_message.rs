@@ -62,6 +62,8 @@ pub(crate) enum WorkerReport {
     /// A key waits for other nodes' clocks to show that its time has come. The question must carry this
     /// reading of the worker's hybrid clock, so that the answer is stamped later.
     NeedsTime(tallyport_model::Timestamp),
+    /// This node knows of a shard that the map lacks.
+    NewerMap(NodeId),
 }
 
 /// All that the supervisor needs to know of one worker.

@@ -176,6 +176,14 @@ impl Agent {
         }
     }
 
+    /// This node knows of a split that the map lacks, so it is asked for its own.
+    pub fn ask_for_map(&mut self, node: NodeId) {
+        if let Some(map) = &self.local_map_store.record().map {
+            let holds = Some((map.cluster, map.version));
+            self.out.send(node, Message::Hello { profile: self.out.me.clone(), holds });
+        }
+    }
+
     /// This node has been heard from another history. It is sent the map, member or not, since this
     /// history may descend from its own.
     pub fn show_history_to(&mut self, node: NodeId, now: Instant) {

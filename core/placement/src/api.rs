@@ -194,6 +194,10 @@ pub struct Tuning {
     pub prefer_availability: bool,
     /// A separate cluster begins with this disk, so it is trusted however old it is.
     pub is_separating: bool,
+    /// Whether the planner splits shards that are too few, too large or too busy. Its value counts.
+    pub splits_automatically: bool,
+    /// A shard that takes more space than this is too large.
+    pub max_shard_bytes: u64,
 }
 
 impl Default for Tuning {
@@ -220,6 +224,8 @@ impl Default for Tuning {
             bandwidth_test_bytes: 512 << 10,
             shards_per_worker: 2,
             min_shards: 12,
+            splits_automatically: true,
+            max_shard_bytes: 16 << 30,
             prefer_availability: false,
             is_separating: false,
         }

@@ -97,9 +97,9 @@ impl Heartbeater {
         let led = |replicas: &[ReplicaReport]| -> Vec<_> {
             let leaders = replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
             let summary =
-                |(group, LeaderStatus { membership, caught_up, .. }): (_, &LeaderStatus)| {
+                |(group, LeaderStatus { membership, caught_up, split, .. }): (_, &LeaderStatus)| {
                     let filled = membership.learners.iter().filter(|it| caught_up.contains(it));
-                    (group, membership.clone(), filled.count())
+                    (group, membership.clone(), filled.count(), split.shards)
                 };
             leaders.map(summary).collect()
         };

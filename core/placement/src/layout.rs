@@ -10,7 +10,8 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
 use tallyport_model::{
     ClusterId, Endpoint, GroupId, HashMap, NodeId, ReplicaId,
     placement::{
-        Assignment, Cells, DEFAULT_REPLICAS, Formed, Member, Profile, Property, Role, ShardMap,
+        Assignment, Cells, DEFAULT_REPLICAS, Formed, Member, Profile, Properties, Property, Role,
+        ShardMap,
     },
 };
 
@@ -73,19 +74,12 @@ pub(crate) fn first_map(
             ..cells.partition_point(|&it| it <= cells[node])
     };
     let failure_domains = FailureDomain::of_each(nodes.iter(), &[]);
+    let mut properties = Properties::default();
+    if shards.is_some() {
+        properties.set(Property::ShardsChosenFor(nodes.len() as u16));
+    }
     let shards = shards.unwrap_or_else(|| default_shards(&nodes, tuning));
-    let assign = |target: Vec<ReplicaId>| {
-        Arc::new(Assignment {
-            initial_voters: target.clone(),
-            target,
-            leaving: Vec::new(),
-            generation: 0,
-            rebuild: None,
-            replicas_before_loss: 0,
-            defers_promotion: false,
-            cuts: Vec::new(),
-        })
-    };
+    let assign = |target: Vec<ReplicaId>| Arc::new(Assignment::founded_by(target));
 
     let mut follows = vec![0; nodes.len()];
     let mut target = |group, leader| -> Vec<ReplicaId> {
@@ -109,7 +103,7 @@ pub(crate) fn first_map(
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
-    let (users, lineage, properties) = Default::default();
+    let (users, lineage) = Default::default();
     let mut map = ShardMap {
         cluster,
         version: ShardMap::FIRST_VERSION,

@@ -38,6 +38,7 @@ mod quorum_recovery;
 mod settings;
 mod sharing;
 pub mod slow_nodes;
+mod split;
 mod startup;
 mod status;
 mod successors;

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `liveness`, `quiescence` | the failure detector, and fewer reports while nothing changes |
 //! | `cluster_load` | what each node holds, as one round of planning sees it |
+//! | `splits` | which shards split, and where |
 //! | `repair`, `rebalance`, `exchange`, `moves` | which replicas move, and where to |
 //! | `cell_balance` | which cell each node and each shard belongs in |
 //! | `leader_balance`, `weights` | which replica of each group should lead |
@@ -25,6 +26,7 @@ mod quiescence;
 mod rebalance;
 mod repair;
 mod run_records;
+mod splits;
 mod weights;
 
 use std::{sync::Arc, time::Duration};
@@ -71,6 +73,7 @@ pub(crate) struct Planner {
     save_sync_seqs_at: Instant,
     /// The group at which the next round of rebalancing begins.
     cursor: GroupId,
+    split_watch: splits::SplitWatch,
     /// No setting has changed since this version of the map.
     configured_in: u64,
 }
@@ -96,6 +99,7 @@ impl Planner {
             configured_in: map_store.draft().version,
             map_store,
             quiescence: Quiescence::new(now),
+            split_watch: Default::default(),
             leader_balance: LeaderBalance::default(),
             planned: now,
             plan_at: now + tuning.plan_interval,
@@ -133,6 +137,7 @@ impl Planner {
             {
                 self.map_store.set_users(users);
             }
+            Message::Split { cluster, at } if cluster == map.cluster => self.split_at(at, now, out),
             Message::Recover(plan) => self.recover(&plan, now),
             Message::Fence { nodes, .. } => self.fence(&nodes, now),
             _ => {}
@@ -243,6 +248,7 @@ impl Planner {
                     }
                 }
                 self.update_profile(&report.profile);
+                self.finish_splits(now);
                 self.finish_moves(&report, now, out);
                 let nodes = self.map_store.draft().members.len();
                 let quiet_period =
@@ -425,6 +431,7 @@ impl Planner {
         for group in changed {
             self.liveness.note_group_change(group, now);
         }
+        self.plan_splits(now, out);
         let groups = self.map_store.draft().groups.len();
         (self.planned, self.plan_at) =
             (now, now + self.quiescence.next_round_delay(searched, groups, &self.tuning));

@@ -14,8 +14,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tallyport_model::{
-    GroupId, HashMap, HashSet, NodeId, ReplicaId,
+    GroupId, HashMap, HashSet, NodeId, ReplicaId, Split,
     health::Slowness,
+    placement::SplittingShard,
     placement::{
         AdminAnswer, AdminRequest, Assignment, Condition, DiskDoubt, IntentStatus, NodeReport,
         NodeStatus, Overview, Participation, Redundancy, ReplicaReport, Role, ShardDetail,
@@ -139,8 +140,34 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     let replicas_needed = |assignment: &Assignment| assignment.replicas_needed().max(possible);
 
     // The shards, and how many more failures the weakest of them tolerates.
+    let split_of =
+        |shard| summary.leader(shard).map(|(_, leading)| leading.split).unwrap_or_default();
+    let known = map.pending_splits().flat_map(|(child, it)| [child, it.split.parent]);
+    let slots = map.slots_with(known.map(|shard| split_of(shard).shards).max().unwrap_or(0));
+    for (child, pending) in map.pending_splits().filter(|(child, _)| child.0 >= slots.shard_count())
+    {
+        // No key depends on its group yet, but one that loses its majority holds up every later split.
+        let assignment = &map.groups[&child];
+        let is_whole = summary.leader(child).is_some_and(|(_, it)| {
+            assignment.is_met_by(&it.membership)
+                && assignment.leaving.is_empty()
+                && assignment.target.iter().all(|replica| {
+                    it.caught_up.contains(replica)
+                        && map.members[&replica.node()].role == Role::Active
+                })
+        });
+        if !is_whole {
+            status.shards.moving += 1;
+        }
+        let Split { parent, at } = pending.split;
+        status.splitting.push(SplittingShard {
+            shard: parent.0,
+            at: at.0,
+            stage: split_of(parent).stage,
+        });
+    }
     let mut shards = Vec::new();
-    for (&group, assignment) in map.groups.range(..GroupId::MAP) {
+    for (&group, assignment) in map.groups.range(..GroupId(slots.shard_count())) {
         let index_of = |node: &NodeId| indexes.get(node).copied();
         let mut shard = ShardDetail {
             condition: Condition::Unavailable,
@@ -148,6 +175,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
             replicas: map.nodes_of(group).iter().filter_map(index_of).collect(),
             requests: 0,
             intents: IntentStatus::default(),
+            load_median: split_of(group).load_median,
         };
         let mut spare = 0;
         if let Some((leader, leading)) = summary.leader(group) {
@@ -212,7 +240,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
             &format!("; the shard map's group commits nothing ({})", cause.describe());
     }
     note_disks(map, responses, &mut status);
-    Overview { status, console_metrics, shards }
+    Overview { status, console_metrics, shards, slots }
 }
 
 fn can_take_replicas(node: &NodeStatus) -> bool {

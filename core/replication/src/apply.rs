@@ -81,6 +81,10 @@ impl Applier {
         self.stored
     }
 
+    pub fn is_storing(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     pub fn flushed(&self) -> u64 {
         self.flushed
     }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, ScriptPace, Slot,
+    Address, GroupId, ScriptPace, Slot,
     event::Event,
     protocol::{Refusal, ToCoordinator, ToShard},
     rows::Query,
+    split::SplitReport,
     step::Evaluator,
 };
 
@@ -62,6 +63,15 @@ pub enum Effect {
     Event(Event),
     /// Read other nodes' wall clocks soon, since a key waits for them to show that its time has come.
     ReadClocks,
+    /// Send a message to the leader of another group, which has just been heard from.
+    TellLeader {
+        /// That leader.
+        to: Address,
+        /// It may be lost.
+        message: ToShard,
+    },
+    /// Send [`Ask`](tallyport_model::split::Message::Ask) to every replica of this group.
+    AskChild(GroupId),
 }
 
 /// A leader's timers and limits. None bears on safety, unless its comment says so.
@@ -122,6 +132,8 @@ pub struct Tuning {
     pub hot: u32,
     /// The most Resolves, and the most Pushes, that one sweep sends again.
     pub cleanup_budget: usize,
+    /// How many bytes of rows a split reads in a second.
+    pub split_rate: usize,
     /// What runs scripts. Without one, they are all left to their sessions.
     pub evaluator: Option<Evaluator>,
     /// The pace of the worker that the shard is on.
@@ -157,6 +169,7 @@ impl Default for Tuning {
             max_sharers: 32_768,
             hot: 30,
             cleanup_budget: 1024,
+            split_rate: 48 << 20,
             evaluator: None,
             long_scripts: ScriptPace::default(),
         }
@@ -186,6 +199,8 @@ pub struct Report {
     pub counters: Counters,
     /// The IDs of the latest backups, each with the time of its latest checkpoint.
     pub backups: Vec<(u64, tallyport_model::step::UnixMillis)>,
+    /// How far the shard has split, and where it could.
+    pub split: SplitReport,
 }
 
 /// Totals since the election.

@@ -37,7 +37,10 @@ fn describe_change(change: Change, line: Lines) -> Result<(), Malformed> {
         Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
         Change::Delete { row } | Change::DeleteAll { prefix: row } => (row, None),
     };
-    if row.starts_with(row_keys::EXPIRIES) || row_keys::is_history(row) {
+    if row.starts_with(row_keys::EXPIRIES)
+        || row_keys::is_history(row)
+        || crate::split::rows::deletes_slots(change)
+    {
         return Ok(());
     }
     if row.starts_with(row_keys::TXN_RECORDS) {
@@ -95,7 +98,10 @@ fn describe_record(row: &[u8], value: &[u8], line: Lines) -> Result<(), Malforme
             }
             id.into_iter().for_each(|id| line(format_args!("PREPARED {attempt:?} ID {id:?}")));
         }
-        RecordRow::ExpiredThrough => {}
+        RecordRow::ExpiredThrough
+        | RecordRow::Ownership
+        | RecordRow::Handover
+        | RecordRow::SplitProgress => {}
         RecordRow::Page(_) => decisions_in(row, value)
             .for_each(|(attempt, _)| line(format_args!("COMMITTED {attempt:?}"))),
         RecordRow::Retention | RecordRow::Restoration | RecordRow::History => {

@@ -25,6 +25,7 @@ mod queries;
 mod record;
 mod scan;
 mod seek;
+mod split;
 
 use std::time::Duration;
 
@@ -112,6 +113,8 @@ pub struct History {
     pub pages: Pages,
     pub epochs: Epochs,
     pub backups: Backups,
+    /// If a split made this shard, the timestamp of its cut. The parent has the earlier records.
+    pub born_at: Option<Timestamp>,
     queries: Queries,
     shortcuts: Shortcuts,
     gc: Gc,
@@ -134,6 +137,7 @@ impl History {
             shortcuts,
             gc,
             wall_reached: 0,
+            born_at: None,
             next_redate,
         }
     }

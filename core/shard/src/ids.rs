@@ -54,6 +54,7 @@ pub enum LoadFor {
     /// The query about history at this index.
     HistoryQuery(u32),
     HistoryGc,
+    Split(crate::split::SplitLoad),
 }
 
 /// The index of a load among those that one cache has in flight.

@@ -39,6 +39,7 @@ use crate::{
     },
     outbox::Outbox,
     row_keys::{self, RecordRow},
+    split::Splitter,
     txn::{
         context::txn_context,
         delegation::{self, DelegatedSums},
@@ -59,8 +60,10 @@ use crate::{
 pub struct Leader {
     /// The node that it runs on, if it has been told.
     pub(crate) node: Option<NodeId>,
-    /// The slots that the shard owns.
+    /// The slots that the shard began with. It may since have given the upper ones away.
     pub(crate) range: SlotRange,
+    pub(crate) splitter: Splitter,
+
     pub(crate) tuning: Tuning,
     pub(crate) cache: Cache,
     pub(crate) txn_records: TxnRecords,
@@ -134,6 +137,7 @@ impl Leader {
         let mut leader = Leader {
             node: None,
             range: SlotRange::ALL,
+            splitter: Splitter::default(),
             delegated_sums: DelegatedSums::new(highest_commit),
             locks: LockTable::new(&tuning),
             reservations: Reservations::default(),
@@ -175,6 +179,9 @@ impl Leader {
                 }
                 RecordRow::History => leader.history.recover(row, clock),
                 RecordRow::Epochs => leader.history.epochs.recover(row, clock),
+                RecordRow::Ownership => leader.splitter.recover_ownership(row),
+                RecordRow::Handover => leader.splitter.recover_handover(row),
+                RecordRow::SplitProgress => Ok(()),
                 RecordRow::Backups => leader.history.backups.recover(row),
                 RecordRow::Emptied(attempt) => leader.intents.recover_emptied(attempt, row),
                 _ => unreachable!("the standby has read the other rows"),
@@ -184,6 +191,7 @@ impl Leader {
         for intent in leader.intents.values().filter(|intent| intent.spans_shard()) {
             leader.gate.close(intent.holder.owner, None);
         }
+        leader.inherit_ownership(clock);
         leader.cache.records_history = leader.history.is_recording();
         if followed > BatchId::NONE {
             // Once its first batch is stored, so is all that it inherited. The first reads would
@@ -195,7 +203,7 @@ impl Leader {
         Ok(leader)
     }
 
-    /// Says which slots the shard owns. It takes no message that names a key or an ID outside them.
+    /// Says which slots the shard began with. It takes no message that names a key or an ID outside them.
     pub fn set_range(&mut self, range: SlotRange) {
         self.range = range;
     }
@@ -247,9 +255,13 @@ impl Leader {
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
             // During a restore there is no answer.
             ToShard::KeyScan { .. } if self.restoration.shuts_shard(now) => {}
-            ToShard::KeyScan { request_id, scope } => {
-                self.scans.scan(Caller { from, request_id }, scope, clock, context!(self))
-            }
+            ToShard::KeyScan { request_id, scope } => self.scans.scan(
+                Caller { from, request_id },
+                scope,
+                self.splitter.ownership.end(),
+                clock,
+                context!(self),
+            ),
             ToShard::Control { request_id, control } => {
                 self.handle_control(Caller { from, request_id }, *control, clock)
             }
@@ -258,6 +270,7 @@ impl Leader {
             ToShard::CheckReceipt { attempt, asker, id } => {
                 self.check_receipt(attempt, asker, &id, clock)
             }
+            ToShard::Split(message) => self.receive_split(from, *message, clock),
             ToShard::AppliedWanted { attempt } => self.repeat_applied(attempt, from),
             ToShard::LeaderPing => {
                 let message = ToCoordinator::LeaderPong;
@@ -307,6 +320,7 @@ impl Leader {
         self.expirer.poll_index(parked_jobs, batch_is_full, &self.pins, clock, context!(self));
         self.receipt_gc.tick(clock, &mut self.outbox);
         self.history.tick(clock, context!(self));
+        self.tick_split(clock);
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
@@ -355,6 +369,7 @@ impl Leader {
             self.reservations.deadline(),
             self.receipt_gc.deadline(),
             self.history.deadline(),
+            self.split_deadline(),
             self.batch_due,
             self.locks.next_wound_due(),
             self.jobs.deadline(),
@@ -376,9 +391,11 @@ impl Leader {
         if self.outbox.is_urgent() {
             self.batch_due = None;
             self.history.pages.close(&mut self.outbox);
+            self.close_split_batch();
             self.txn_records.note_key_count(self.cache.key_count);
             self.txn_records.close_page(now, &self.tuning, &mut self.outbox);
             let (id, batch) = (self.outbox.open_batch(), self.outbox.take_batch());
+            self.follow_split_batch(&batch);
             self.log_queue.note_proposed(id, batch.len(), &self.outbox, now);
             assert!(batch.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes", batch.len());
             return Some(batch);
@@ -468,6 +485,7 @@ impl Leader {
             cached_bytes: self.cache.bytes(),
             counters: self.counters,
             backups: self.history.backups.list(),
+            split: self.split_report(now),
         }
     }
 

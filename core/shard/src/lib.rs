@@ -15,6 +15,7 @@
 //! | `keyspace` | listing and counting keys, and expiring them |
 //! | `backup` | pinned snapshots, export and restore |
 //! | `history` | the change log, from which come the change feed and each key's history |
+//! | `split` | giving some of the slots to a new shard |
 //! | `cost`, `limits` | why no log entry is too large, and no turn too long |
 //! | `transferee_warm_up` | the target of a leader transfer, which follows the log |
 //! | `loss_scan` | finding the transactions that a loss-of-quorum recovery affects |
@@ -40,6 +41,7 @@ mod loss_scan;
 mod mvcc;
 mod outbox;
 mod row_keys;
+mod split;
 #[cfg(test)]
 mod stored_rows;
 mod transferee_warm_up;
@@ -53,5 +55,6 @@ pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
 pub use loss_scan::{Barrier, LogScan};
 pub use mvcc::cache::prefetch::Prefetch;
+pub use split::{SplitOrder, child::Child, cut_in};
 pub use transferee_warm_up::Standby;
 pub use txn::records::{commits_in, drops_in};

@@ -39,6 +39,7 @@ use crate::{
     Leader,
     ids::BatchId,
     row_keys::{self, RecordRow, Space},
+    split::Ownership,
     txn::{
         intents::IntentRow,
         records::{Marks, Record},
@@ -229,12 +230,15 @@ impl LogScan {
                 _ => {}
             }
         }
+        // A handover comes from a committed entry of the parent, whether or not this one is known to be.
+        let born_at = self.ownership()?.born.map(|(_, at)| at).unwrap_or_default();
         Ok(TxnSummary {
-            gc_threshold,
+            gc_threshold: gc_threshold.max(born_at),
             last_commit,
             last_sure_commit: highest_commit,
             attempts,
             unsure_commits,
+            shards: self.ownership()?.shards(),
         })
     }
 
@@ -246,6 +250,8 @@ impl LogScan {
         let (mut began, mut ended) = (None, 0);
         // How many there were when each intent was last seen to stand. Those are not its own.
         let mut stood = HashMap::default();
+        // Whether the next intent to be deleted goes to a child, and so has not ended.
+        let mut is_carried = false;
         for change in Changes::decode(entry) {
             let change = change?;
             let (row, value) = match change {
@@ -264,6 +270,12 @@ impl LogScan {
             }
             match (RecordRow::parse(row)?, value) {
                 (_, None) if row == row_keys::RESOLUTION => began = Some(written.len()),
+                (_, None) if row == row_keys::CARRIED => is_carried = true,
+                (RecordRow::Intent(attempt), None) if is_carried => {
+                    is_carried = false;
+                    let carried = self.logged_intents.remove(&attempt);
+                    carried.iter().for_each(|intent| self.later_writes.unwatch(&intent.steps));
+                }
                 (RecordRow::Marks, Some(value)) if self.covers_from.is_none() => {
                     self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
                 }
@@ -374,9 +386,17 @@ impl LogScan {
         request: &AuditRequest,
     ) -> Result<Audit, Malformed> {
         let marks = self.marks()?;
-        if !is_whole_log {
+        // The log of a shard that a split made shows no transaction from before the cut.
+        if !is_whole_log || self.ownership()?.born.is_some() {
             self.audit.covers_from = self.covers_from.unwrap_or(marks.highest_commit);
         }
+        let is_party = |&&child: &&GroupId| {
+            child == self.shard
+                || self.slots.origin(child).is_some_and(|it| it.parent == self.shard)
+        };
+        let mut unfinished = request.rebuilt.keys().filter(|&&it| self.lacks_handover(it, request));
+        let is_cut_short = unfinished.any(|it| is_party(&it));
+        self.audit.is_cut_short |= is_cut_short;
         // The open intents come last, since a page may have the record of a retry.
         let mut open = Vec::new();
         for (name, value) in std::mem::take(&mut self.txn_records) {
@@ -395,6 +415,12 @@ impl LogScan {
         for (attempt, row) in open {
             self.follow_intent(attempt, self.decode_intent(&row)?, false);
             let intent = self.logged_intents.remove(&attempt).expect("it is followed");
+            // This survivor lacks a cut, and the intent may have ended either way before that.
+            if self.slots.owner(intent.participant) != self.shard {
+                let finding = intent.describe(attempt, vec![self.shard], PartState::SplitAway);
+                self.report(Finding { fate: Some(TxnOutcome::InDoubt), ..finding });
+                continue;
+            }
             self.examine_open(attempt, &intent, request);
             // One that its rebuilt anchor has refused will write nothing.
             let anchor = request.rebuilt.get(&intent.anchor).and_then(Option::as_ref);
@@ -410,6 +436,21 @@ impl LogScan {
         }
         self.doubt_denials(&writers);
         self.find_forgotten(marks.gc_threshold, request);
+        // A child may have the part that its parent's survivor lacks, along with the cut.
+        let lacks_cut = |shard: &GroupId| {
+            let known =
+                request.rebuilt.get(shard).and_then(Option::as_ref).map_or(0, |it| it.shards);
+            let mut later = self.slots.shards().skip(known.max(self.slots.formed_with()).into());
+            later.any(|child| self.slots.origin(child).is_some_and(|it| it.parent == *shard))
+        };
+        let behind: BTreeSet<_> = request.rebuilt.keys().copied().filter(lacks_cut).collect();
+        for finding in self.findings.values_mut() {
+            if finding.fate == Some(TxnOutcome::HalfApplied)
+                && finding.rebuilt.iter().any(|it| behind.contains(it))
+            {
+                finding.fate = Some(TxnOutcome::InDoubt);
+            }
+        }
         self.audit.findings = self.findings.into_values().collect();
         Ok(self.audit)
     }
@@ -570,6 +611,18 @@ impl LogScan {
                 let shard = self.slots.owner(participant);
                 let Some(summary) = request.rebuilt.get(&shard) else { continue };
                 let here = match summary.as_ref().map(|it| (it.attempts.get(&attempt), it)) {
+                    // Its part is there only if the parent still has the handover, or the copy had come so far.
+                    _ if self.lacks_handover(shard, request) => {
+                        let parent = self
+                            .slots
+                            .origin(shard)
+                            .and_then(|it| request.rebuilt.get(&it.parent)?.as_ref());
+                        if parent.is_some_and(|parent| attempt.start_ts < parent.gc_threshold) {
+                            continue;
+                        }
+                        is_dropped = true;
+                        TxnOutcome::InDoubt
+                    }
                     Some((Some(AttemptState::Prepared { .. }), _)) => {
                         let commit = record.commit_for(participant).expect("it committed");
                         self.audit.commits.push((shard, attempt, commit));
@@ -670,6 +723,20 @@ impl LogScan {
         } else {
             self.audit.omitted += 1;
         }
+    }
+
+    fn ownership(&self) -> Result<Ownership, Malformed> {
+        self.txn_records
+            .get(row_keys::OWNERSHIP)
+            .map_or(Ok(Ownership::default()), |row| codec::decode(row))
+    }
+
+    /// Whether this shard is known to have been cut from its parent, and its survivor lacks the handover.
+    fn lacks_handover(&self, shard: GroupId, request: &AuditRequest) -> bool {
+        let summary = request.rebuilt.get(&shard).and_then(Option::as_ref);
+        summary.is_some_and(|it| it.shards == 0)
+            && shard.0 < self.slots.shard_count()
+            && self.slots.origin(shard).is_some()
     }
 
     fn marks(&self) -> Result<Marks, Malformed> {

@@ -90,6 +90,11 @@ impl Outbox {
         self.changes.size()
     }
 
+    /// The changes of the open batch.
+    pub fn open_changes(&self) -> &[u8] {
+        self.changes.encoded()
+    }
+
     pub fn is_urgent(&self) -> bool {
         self.urgent
     }

@@ -12,6 +12,10 @@
 //! 0 11                         the latest epoch
 //! 0 12                         how far the latest backups have got
 //! 0 20                         the latest time with which a key has expired
+//! 0 30                         the splits that the shard has had a part in
+//! 0 31                         the handover of its last split, until the child has it
+//! 0 32                         how many keys a split's half has gained, while they are counted
+//! 0 33                         how much of its rows a child has, until it is a shard
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
@@ -58,6 +62,12 @@ pub const ENDED_EPOCHS: &[u8] = &[LEDGER, 10];
 pub const LATEST_EPOCH: &[u8] = &[LEDGER, 11];
 pub const BACKUPS: &[u8] = &[LEDGER, 12];
 pub const EXPIRED_THROUGH: &[u8] = &[LEDGER, 20];
+pub const OWNERSHIP: &[u8] = &[LEDGER, 30];
+pub const HANDOVER: &[u8] = &[LEDGER, 31];
+pub const TALLY: &[u8] = &[LEDGER, 32];
+pub const RECEIVED: &[u8] = &[LEDGER, 33];
+/// No shard has this row. Its deletion says that the next intent to be deleted has gone to a child.
+pub const CARRIED: &[u8] = &[LEDGER, 34];
 /// This row never exists. Its deletion marks the place in the log where an intent's resolution begins.
 /// It is a name for the attempt zero, so every other reader of the log passes over it.
 pub const RESOLUTION: &[u8] = &[LEDGER, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -97,6 +107,10 @@ pub enum RecordRow {
     Intent(Attempt),
     Emptied(Attempt),
     Page(u64),
+    Ownership,
+    Handover,
+    /// A row that only a split which is under way reads.
+    SplitProgress,
 }
 
 impl RecordRow {
@@ -119,6 +133,9 @@ impl RecordRow {
             HISTORY => Ok(RecordRow::History),
             ENDED_EPOCHS | LATEST_EPOCH => Ok(RecordRow::Epochs),
             BACKUPS => Ok(RecordRow::Backups),
+            OWNERSHIP => Ok(RecordRow::Ownership),
+            HANDOVER => Ok(RecordRow::Handover),
+            TALLY | RECEIVED | CARRIED => Ok(RecordRow::SplitProgress),
             [LEDGER, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
             [LEDGER, INTENT, rest @ .., 0] if rest.len() == 16 => {
                 attempt(rest).map(RecordRow::Emptied)
@@ -205,6 +222,11 @@ fn split_name(name: &[u8]) -> Option<(Cursor, &[u8], &[u8])> {
     };
     let (cursor, key, rest) = names::split_key(name.get(before_cursor..)?)?;
     Some((Cursor(cursor), key, rest))
+}
+
+/// The slot in the name of any of a key's rows, or of a receipt.
+pub fn slot_in(name: &[u8]) -> Option<Slot> {
+    split_name(name).map(|(cursor, ..)| cursor.slot())
 }
 
 pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {

@@ -29,6 +29,11 @@ fn the_names_of_rows_match_their_golden_bytes() {
         ("an expiry", row_keys::expiry(1 << 41, &key)),
         ("a page of history", row_keys::history_page(TimeBucket(3), 1 << 41, 5)),
         ("an index row of history", row_keys::history_index(&key, TimeBucket(3))),
+        ("the slots given away", row_keys::OWNERSHIP.into()),
+        ("a handover", row_keys::HANDOVER.into()),
+        ("the chunks received", row_keys::RECEIVED.into()),
+        ("a split's tally", row_keys::TALLY.into()),
+        ("the mark of a carried intent", row_keys::CARRIED.into()),
     ];
     tallyport_golden::check_bytes("shard::row_keys", samples);
 }

@@ -100,6 +100,9 @@ impl Standby {
             | RecordRow::History
             | RecordRow::Epochs
             | RecordRow::Backups
+            | RecordRow::Ownership
+            | RecordRow::Handover
+            | RecordRow::SplitProgress
             | RecordRow::Intent(_)
             | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);

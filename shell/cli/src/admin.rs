@@ -8,7 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
 use tallyport_client::{Client, Error, redis};
-use tallyport_model::placement::{AdminAnswer, Overview, RecoverRequest, Status};
+use tallyport_model::{
+    Slot,
+    placement::{AdminAnswer, Overview, RecoverRequest, Status},
+};
 
 use crate::options::Shards;
 
@@ -70,6 +73,10 @@ impl Admin {
 
     pub fn decommission(&mut self, node: &str) -> Result<AdminAnswer> {
         self.ask(&["DECOMMISSION", node])
+    }
+
+    pub fn split(&mut self, at: Slot) -> Result<AdminAnswer> {
+        self.ask(&["SPLIT", &at.0.to_string()])
     }
 
     pub fn trust_disk(&mut self, key: Option<&str>) -> Result<AdminAnswer> {

@@ -17,6 +17,7 @@ mod recover;
 mod salvage;
 mod settings;
 mod shards;
+mod split;
 mod status;
 mod trust_disk;
 mod values;
@@ -49,6 +50,8 @@ enum Command {
     LeaderZones(placement::LeaderZonesArgs),
     /// Move everything off a node, and remove it from the cluster
     Decommission(decommission::Args),
+    /// Divide the shard that holds a key in two, while it goes on serving
+    Split(split::Args),
     /// List the shards that lost nodes took the majority of, and rebuild them if told to
     Recover(recover::Args),
     /// Let the node at --host serve without evidence that its disk is current. If the disk is
@@ -109,6 +112,7 @@ fn run(command: Command) -> Result<()> {
         Command::Replicas(args) => placement::replicas(args),
         Command::LeaderZones(args) => placement::leader_zones(args),
         Command::Decommission(args) => decommission::run(args),
+        Command::Split(args) => split::run(args),
         Command::Recover(args) => recover::run(args),
         Command::TrustDisk(args) => trust_disk::run(args),
         Command::Salvage(args) => salvage::run(args),

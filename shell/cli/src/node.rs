@@ -98,6 +98,9 @@ pub struct Args {
     /// fences the absent nodes. If the disk was restored or copied, acknowledged writes can be lost
     #[arg(long)]
     prefer_availability: bool,
+    /// Split shards only when `tallyport split` asks. Give this to every node
+    #[arg(long)]
+    no_auto_split: bool,
     /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster
     /// of their own. Give each the same NAME
     #[arg(long, value_name = "NAME", value_parser = values::optional_name)]
@@ -168,6 +171,7 @@ pub fn run(args: Args) -> Result<()> {
         packet_rate: args.packet_rate,
         run_dir: args.run_dir,
         prefer_availability: args.prefer_availability,
+        splits_automatically: !args.no_auto_split,
         accepts_partial_transactions: args.accept_partial_transactions,
         new_cluster: args.new_cluster.filter(|name| !name.is_empty()),
         security,

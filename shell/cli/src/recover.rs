@@ -134,7 +134,7 @@ fn ensure_unreachable(lost: &[LostNode], cluster: &Option<String>, host: &Host) 
 }
 
 fn describe(report: &RecoveryReport, out: &mut impl Write) -> io::Result<()> {
-    let (count, total) = (report.shards.len(), report.total_shards);
+    let (count, total) = (report.shards.len(), report.slots.shard_count());
     match count {
         0 => writeln!(out, "No shard has lost its majority.")?,
         _ => writeln!(out, "{count} of {total} shards have lost their majority.")?,
@@ -172,7 +172,7 @@ fn describe_shard(
     report: &RecoveryReport,
     out: &mut impl Write,
 ) -> io::Result<()> {
-    writeln!(out, "\n{}", shards::name(loss.shard, report.total_shards))?;
+    writeln!(out, "\n{}", shards::name(loss.shard, &report.slots))?;
     for node in &loss.damaged {
         writeln!(out, "  the damaged replica on {node} is deleted; copy its directory to keep it")?;
     }
@@ -254,6 +254,7 @@ fn describe_transaction(transaction: &AffectedTxn, out: &mut impl Write) -> io::
             PartState::Aborted => "not applied",
             PartState::MaybeRepeated => "applied only if it was retried or resent",
             PartState::MaybeSentBefore => "applied only if it was also sent earlier",
+            PartState::SplitAway => "perhaps applied before a split",
         };
         let writes = if part.writes.is_empty() { "-".into() } else { part.writes.join("; ") };
         writeln!(out, "      {state} on shard {}: {writes}", part.shard)?;
@@ -276,7 +277,7 @@ mod tests {
         let loss =
             ShardLoss { shard: 0, survivor, damaged, last_entry: 1, last_commit_ms, unaudited };
         let report = RecoveryReport {
-            total_shards: 1,
+            slots: Default::default(),
             shards: vec![loss],
             clock_lead_ms: 86_400_000,
             ..RecoveryReport::default()

@@ -78,6 +78,10 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "stalled  shard {shard}, led by {leader}: {why}")?;
     }
     writeln!(out, "intents  {} open, the oldest {} ms", intents.open, intents.oldest_ms)?;
+    for split in status.splitting.iter().take(LIST_ALL_UP_TO) {
+        let stage = split.stage.map_or("waiting for a leader", |stage| stage.describe());
+        writeln!(out, "split    shard {} at slot {} is {stage}", split.shard, split.at)?;
+    }
     for [one, other] in status.broken_links.iter().take(LIST_ALL_UP_TO) {
         writeln!(out, "link     {one} - {other} is BROKEN, and relayed through another node")?;
     }

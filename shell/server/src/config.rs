@@ -51,6 +51,8 @@ pub struct Config {
     /// Whether replicas take part after a short wait, even without evidence that the disk is
     /// current.
     pub prefer_availability: bool,
+    /// Whether the planner, while it runs here, splits shards that are too few, too large or too busy.
+    pub splits_automatically: bool,
     /// The name under which nodes that have moved become a cluster without waiting for the rest.
     pub new_cluster: Option<String>,
     /// Whether copies that may be from different moments may begin a cluster.

@@ -350,6 +350,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
     fit_requests(&mut tuning, config.memory, config.threads);
     tuning.placement.dead_timeout = config.dead_after;
     tuning.placement.prefer_availability = config.prefer_availability;
+    tuning.placement.splits_automatically = config.splits_automatically;
     tuning.placement.is_separating = is_separating;
     node::Config {
         node: shared.address_book.node,

@@ -18,7 +18,7 @@ use tallyport_model::{
 use super::{Call, Coordinator};
 use crate::{
     Effect, Tuning,
-    admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource},
+    admission::{LimiterId, Limiters, Permit, QueuedRequest, Resource},
     context::TaskContext,
     progress::Progress,
     routes::Routes,
@@ -277,7 +277,7 @@ impl Coordinator {
         let (&index, tuning) = (self.current.get(&request_id)?, &self.context.tuning);
         let Call { admission: call, locked_on, task, .. } = &mut self.calls[index];
         let was_locked = locked_on.take_if(|it| *it == shard).is_some();
-        let id = Admission::shard(shard, call.is_hot);
+        let id = self.admission.shard(shard, call.is_hot);
         call.workers = pressure;
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
@@ -322,7 +322,7 @@ impl Coordinator {
     /// A shard has a new leader. That is the end of a fault if the shard had been silent or slow.
     /// Neither is enough alone, since a surge makes replies slow, and leaders also move for balance.
     pub(super) fn note_new_leader(&mut self, shard: GroupId, node: NodeId, now: Instant) {
-        let latency = |is_hot| self.admission.usual_latency(Admission::shard(shard, is_hot));
+        let latency = |is_hot| self.admission.usual_latency(self.admission.shard(shard, is_hot));
         let delay = self.context.routes.silence(shard, now).max(latency(false)).max(latency(true));
         if delay >= TOLERABLE_WAIT && self.context.routes.is_replacement(shard, node) {
             self.admission.note_fault(&self.context.tuning, now);

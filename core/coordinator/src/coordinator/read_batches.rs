@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     Effect,
-    admission::{Admission, Permit},
+    admission::Permit,
     deadline::Deadline,
     routes::Sent,
     tasks::{
@@ -399,7 +399,7 @@ impl Coordinator {
         if is_confirmed {
             self.context.routes.note_majority(shard, now);
         }
-        let limiter = Admission::shard(shard, false);
+        let limiter = self.admission.shard(shard, false);
         let load = reply_pressure(pressure, latency, &self.context.tuning);
         if pressure.ratio() > 1.0 {
             self.context.check_budget.pause(now);

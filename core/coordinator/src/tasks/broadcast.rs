@@ -48,6 +48,10 @@ pub struct Broadcast {
     has_room: bool,
     /// When it first asked a shard.
     asked_at: Option<Instant>,
+    /// How many shards there were when it was last polled.
+    shards: u16,
+    /// Whether it relays a request to every shard, and so to any that a split makes meanwhile.
+    is_for_all: bool,
 }
 
 enum Purpose {
@@ -70,25 +74,32 @@ enum Purpose {
 
 impl Broadcast {
     pub fn pin(slots: &SlotMap) -> Broadcast {
-        Broadcast::new(Purpose::Open, slots.shards())
+        Broadcast::new(Purpose::Open, slots.shards(), slots)
     }
 
     pub fn read(pin: Pin, steps: Vec<Step>, slots: &SlotMap) -> Broadcast {
-        let shard_batches = ShardBatches::divide(steps, slots);
+        let shard_batches = ShardBatches::divide(steps, &slots.as_of(pin.shards));
         let asked: Vec<_> = shard_batches.batches.iter().map(|batch| batch.shard).collect();
-        Broadcast::new(Purpose::Read { pin, shard_batches, large_bytes: None }, asked.into_iter())
+        Broadcast::new(
+            Purpose::Read { pin, shard_batches, large_bytes: None },
+            asked.into_iter(),
+            slots,
+        )
     }
 
     pub fn relay(control: ControlRequest, only: Option<GroupId>, slots: &SlotMap) -> Broadcast {
         let asked = slots.shards().filter(|&shard| only.is_none_or(|only| only == shard));
-        Broadcast::new(Purpose::Relay(control), asked)
+        Broadcast {
+            is_for_all: only.is_none(),
+            ..Broadcast::new(Purpose::Relay(control), asked, slots)
+        }
     }
 
     pub fn history(request: HistoryRequest, slots: &SlotMap) -> Broadcast {
         let fetch = Box::new(Fetch::new(request.clone()));
         let (task, queries) = HistoryTask::start(request, slots);
         let asked: Vec<_> = queries.keys().copied().collect();
-        Broadcast::new(Purpose::History(task, queries, fetch), asked.into_iter())
+        Broadcast::new(Purpose::History(task, queries, fetch), asked.into_iter(), slots)
     }
 
     /// A partial backup took its timestamp from the shards that it includes, and the others are down.
@@ -98,13 +109,59 @@ impl Broadcast {
             None => BTreeSet::new(),
         };
         let purpose = Purpose::Vouch(control, self.awaited.keys().copied().collect());
-        Broadcast::new(purpose, slots.shards().filter(|shard| !excluded.contains(shard)))
+        Broadcast::new(purpose, slots.shards().filter(|shard| !excluded.contains(shard)), slots)
     }
 
-    fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
+    fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>, slots: &SlotMap) -> Broadcast {
         let awaited = shards.map(|shard| (shard, None)).collect();
         let (request_id, responses, record_bytes, has_room, asked_at) = Default::default();
-        Broadcast { purpose, request_id, awaited, responses, record_bytes, has_room, asked_at }
+        Broadcast {
+            purpose,
+            request_id,
+            awaited,
+            responses,
+            record_bytes,
+            has_room,
+            asked_at,
+            shards: slots.shard_count(),
+            is_for_all: false,
+        }
+    }
+
+    /// A shard drops what was sent to it by a division from before its split. A request that needs every
+    /// shard begins again, and any other is sent again.
+    fn follow_splits(&mut self, context: &mut TaskContext, now: Instant) {
+        let slots = context.routes.slots.clone();
+        let known = std::mem::replace(&mut self.shards, slots.shard_count());
+        // Another coordinator may have made the pin, after a split that this one had yet to hear of.
+        if let Purpose::Read { pin, shard_batches, .. } = &mut self.purpose
+            && shard_batches.follow_splits(&slots.as_of(pin.shards))
+        {
+            self.awaited = shard_batches.batches.iter().map(|batch| (batch.shard, None)).collect();
+            (self.request_id, self.responses) = Default::default();
+        }
+        match &self.purpose {
+            Purpose::Open | Purpose::Fix(_) => {
+                self.release_unfinished_pin(context, now);
+                *self = Broadcast::pin(&slots);
+            }
+            Purpose::History(task, ..) => {
+                let may_have_effect = task.may_have_effect;
+                *self = Broadcast::history(task.request.clone(), &slots);
+                if let Purpose::History(task, ..) = &mut self.purpose {
+                    task.may_have_effect = may_have_effect;
+                }
+            }
+            Purpose::Read { .. } | Purpose::Relay(_) | Purpose::Vouch(..) => {
+                let split = self
+                    .awaited
+                    .iter_mut()
+                    .filter(|(shard, _)| slots.has_split_since(**shard, known));
+                split.for_each(|(_, sent)| *sent = None);
+                let new = slots.shards().skip(known.into()).filter(|_| self.is_for_all);
+                self.awaited.extend(new.map(|shard| (shard, None)));
+            }
+        }
     }
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
@@ -168,6 +225,9 @@ impl Broadcast {
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
+        if self.shards != context.routes.shards() {
+            self.follow_splits(context, now);
+        }
         if self.awaited.is_empty()
             && let Purpose::History(_, _, fetch) = &mut self.purpose
         {
@@ -379,7 +439,11 @@ impl Broadcast {
                     let refusals = vec![ControlResponse::Lost; shards.len()];
                     return Progress::Done(Answer::Control(refusals));
                 }
-                *self = Broadcast::new(Purpose::Relay(control.clone()), shards.iter().copied());
+                *self = Broadcast::new(
+                    Purpose::Relay(control.clone()),
+                    shards.iter().copied(),
+                    &context.routes.slots,
+                );
                 return self.poll(deadline, has_permit, context, clock);
             }
             Purpose::History(task, queries, fetch) => {
@@ -424,12 +488,13 @@ impl Broadcast {
             }
             Purpose::Open => {
                 let id = PinId(self.request_id.expect("the shards have answered a request"));
-                let least = Pin { id, at: id.0.issued_at, expired_through: None };
+                let least =
+                    Pin { id, at: id.0.issued_at, expired_through: None, shards: self.shards };
                 let highest = responses.try_fold(least, |pin, (_, response)| match response {
                     ControlResponse::Clock(clock, time) => Ok(Pin {
                         at: pin.at.max(clock),
                         expired_through: pin.expired_through.max(Some(time)),
-                        id,
+                        ..pin
                     }),
                     ControlResponse::Full => Err(Answer::Overloaded),
                     _ => Err(Answer::Unavailable),
@@ -454,7 +519,7 @@ impl Broadcast {
                 Purpose::Open
             }
         };
-        *self = Broadcast::new(next, context.routes.slots.shards());
+        *self = Broadcast::new(next, context.routes.slots.shards(), &context.routes.slots);
         self.poll(deadline, false, context, clock)
     }
 

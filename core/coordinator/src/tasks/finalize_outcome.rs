@@ -54,6 +54,11 @@ impl FinalizeOutcome {
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
+        // After a split, only the shard that was asked to store a receipt can say that it has not.
+        let owner = context.routes.slots.owner_of_key(&self.request.id);
+        if owner != self.request.shard && !self.may_be_stored {
+            (self.request.shard, self.request_id, self.sent) = (owner, None, None);
+        }
         let reached = context.reach(self.request.shard, now);
         let due = context.is_due(self.request.shard, self.sent, now);
         // The check for a receipt is optional, so it gets one try.

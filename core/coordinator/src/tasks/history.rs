@@ -6,6 +6,8 @@
 //! | `Changes` | Find the start, unless a cursor gives it. Then scan every shard, and merge. |
 //! | `Key` | Walk the key's records. Then follow their peers to the rest of each transaction, and ask every shard for its epochs. |
 
+mod lineage;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
@@ -37,6 +39,7 @@ pub enum Next {
 }
 
 pub struct HistoryTask {
+    pub request: HistoryRequest,
     slots: SlotMap,
     round: Round,
     /// Whether it may have changed a shard's settings.
@@ -53,7 +56,8 @@ enum Round {
     Status,
     Seek(Start, Partition),
     Scan(Cursor, Partition, Start),
-    Walk(KeyQuery),
+    /// This shard walks its records of the key, after those that have held the key since.
+    Walk(KeyQuery, GroupId, lineage::Walks),
     Gather(Box<Gather>),
     /// A page of a key's history is ready, but for the fingerprints in its cursors.
     Epochs(Vec<Transaction>, Option<KeyCursor>, ClusterId),
@@ -73,6 +77,7 @@ struct Gather {
 impl HistoryTask {
     pub fn start(request: HistoryRequest, slots: &SlotMap) -> (HistoryTask, Queries) {
         let mut task = HistoryTask {
+            request: request.clone(),
             slots: slots.clone(),
             round: Round::Status,
             may_have_effect: false,
@@ -84,7 +89,7 @@ impl HistoryTask {
             HistoryRequest::Changes(start, partition) => task.seek(start, partition),
             HistoryRequest::Key(query) => {
                 let shard = slots.owner_of_key(&query.key);
-                task.round = Round::Walk(query.clone());
+                task.round = Round::Walk(query.clone(), shard, Default::default());
                 Queries::from([(shard, ShardQuery::Key(query))])
             }
         };
@@ -176,7 +181,7 @@ impl HistoryTask {
         clock.observe(status.clock);
         let head = reports.iter().map(|report| report.head).max().unwrap_or_default();
         let pasts = Fingerprints::new(reports.iter().map(|it| &it.epochs[..]));
-        let results = reports.into_iter().map(|report| report.result);
+        let mut results = reports.into_iter().map(|report| report.result);
         match std::mem::replace(&mut self.round, Round::Status) {
             Round::Clocks(seconds) => {
                 self.may_have_effect = true;
@@ -225,8 +230,13 @@ impl HistoryTask {
             Round::Scan(_, _, Start::After(_)) => Next::Answer(HistoryAnswer::TooOld),
             // The oldest records were deleted between the rounds.
             Round::Scan(_, partition, start) => Next::Ask(self.seek(start, partition)),
-            Round::Walk(query) => {
-                let gather = Gather::new(&query, results, &self.slots);
+            Round::Walk(query, shard, mut walks) => {
+                let earlier = walks.add(&query, results.next().unwrap_or(QueryResult::None));
+                if let Some((earlier, split)) = earlier.zip(self.slots.origin(shard)) {
+                    self.round = Round::Walk(query, split.parent, walks);
+                    return Next::Ask(Queries::from([(split.parent, ShardQuery::Key(earlier))]));
+                }
+                let gather = Gather::new(&query, walks, &self.slots);
                 self.gather(Box::new(gather), cluster)
             }
             Round::Gather(mut gather) => {
@@ -396,20 +406,14 @@ fn records_of(result: QueryResult) -> (Vec<ChangeRecord>, Position) {
 }
 
 impl Gather {
-    fn new(
-        query: &KeyQuery,
-        mut results: impl Iterator<Item = QueryResult>,
-        slots: &SlotMap,
-    ) -> Gather {
-        let (found, resume) = match results.next() {
-            Some(QueryResult::Key(found)) => (found, None),
-            Some(QueryResult::KeyCutShort(found, resume)) => (found, Some(resume)),
-            _ => Default::default(),
-        };
+    fn new(query: &KeyQuery, walks: lineage::Walks, slots: &SlotMap) -> Gather {
+        let (found, resume) = walks.finish(query.count.into());
         let mut sources = BTreeMap::new();
         for (cursor, peers) in &found {
             let named = peers.iter().copied().chain([Slot::of(&query.key)]);
-            sources.extend(named.map(|slot| ((slots.owner(slot), cursor.before), false)));
+            // A record stays with the shard that made it, which may since have split.
+            let shards = named.flat_map(|slot| slots.lineage(slots.owner(slot)));
+            sources.extend(shards.map(|shard| ((shard, cursor.before), false)));
         }
         let cursors: Vec<_> = found.into_iter().map(|(cursor, _)| cursor).collect();
         let next =
@@ -452,7 +456,8 @@ impl Gather {
                 is_cut_short |= !*was_asked;
             }
             for ChangeRecord { part, peers: named, .. } in records {
-                peers.extend(named.into_iter().map(|slot| (slots.owner(slot), part.position)));
+                let shards = named.into_iter().flat_map(|slot| slots.lineage(slots.owner(slot)));
+                peers.extend(shards.map(|shard| (shard, part.position)));
                 self.parts.push(part);
             }
         }

@@ -26,20 +26,36 @@ pub struct KeyScanTask {
     found: KeyScan,
     /// The memory that the names in `found` take.
     found_bytes: usize,
+    /// The division by which it goes. A pin keeps the one under which it was made.
+    slots: SlotMap,
+    /// How many shards there were when it began.
+    shards: u16,
 }
 
 impl KeyScanTask {
     pub fn new(scope: Scope, pin: Option<Pin>, slots: &SlotMap) -> KeyScanTask {
         let mut found = KeyScan::default();
+        let shards = slots.shard_count();
+        let slots = &slots.as_of(pin.map_or(shards, |pin| pin.shards));
         let awaited = match scope {
             Scope::Names { from, .. } => vec![(from.shard(slots), None)],
             Scope::Count if pin.is_some() => slots.shards().map(|shard| (shard, None)).collect(),
             Scope::Count => {
-                found.shards.extend(slots.ranges().map(|(_, range)| (range.first, Timestamp(0))));
+                found.shards.extend(slots.ranges().map(|(_, range)| (range.last, Timestamp(0))));
                 Vec::new()
             }
         };
-        KeyScanTask { asked: scope, scope, pin, request_id: None, awaited, found, found_bytes: 0 }
+        KeyScanTask {
+            asked: scope,
+            scope,
+            pin,
+            request_id: None,
+            awaited,
+            found,
+            found_bytes: 0,
+            slots: slots.clone(),
+            shards,
+        }
     }
 
     /// The shards that have yet to answer.
@@ -58,6 +74,9 @@ impl KeyScanTask {
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
+        if self.shards != context.routes.shards() {
+            *self = KeyScanTask::new(self.asked, self.pin, &context.routes.slots);
+        }
         if self.awaited.is_empty() {
             return Progress::Done(Answer::KeyScan(std::mem::take(&mut self.found)));
         }
@@ -116,7 +135,7 @@ impl KeyScanTask {
         };
         self.awaited.swap_remove(self.awaited.iter().position(|(asked, _)| *asked == shard)?);
         if let Scope::Names { from, count } = &mut self.scope {
-            let slots = &context.routes.slots;
+            let slots = &self.slots;
             // A shard's first page has its earliest timestamp.
             if self.found.shards.last().is_none_or(|&(slot, _)| slots.owner(slot) != shard) {
                 self.found.shards.extend(key_scan.shards.first());

@@ -91,6 +91,15 @@ impl Read {
     ) -> Progress {
         let now = clock.now();
 
+        if self.shard_batches.follow_splits(&context.routes.slots) {
+            coverage::reached("split: a read is divided anew");
+            self.sizes.clear();
+            self.begin(ReadPass::First);
+        }
+        if self.shard_batches.is_outdated {
+            return Progress::Done(Answer::Outdated);
+        }
+
         // Use the replies that followers have confirmed, and ask again where they have not.
         while let Some((index, reading)) = self.follower_checks.take_confirmed() {
             if let Some(progress) = self.accept(index, reading, context, clock) {

@@ -241,6 +241,16 @@ impl Write {
             if self.shard_batches.batches.is_empty() {
                 return self.committed(Vec::new());
             }
+            let slots = &context.routes.slots;
+            if self.shard_batches.follow_splits(slots) {
+                coverage::reached("split: a write is divided anew");
+                let slot = self.id().map(Slot::of);
+                self.receipt = slot.map(|slot| self.shard_batches.find_or_add(slot, slots));
+                self.guard_check = None;
+            }
+            if self.shard_batches.is_outdated {
+                return self.give_up(Answer::Outdated, context);
+            }
             if self.cost.keys > context.tuning.max_write_keys {
                 return self.abort(StepError { reason: Reason::TooLarge, position: 0 }, context);
             }
@@ -342,8 +352,9 @@ impl Write {
             return Progress::Done(Answer::Unknown);
         }
         let batch = &mut self.shard_batches.batches[receipt];
-        if context.reach(batch.shard, now) && context.is_due(batch.shard, batch.sent, now) {
-            batch.sent = context.send(batch.shard, ToShard::ReceiptWanted { attempt }, now);
+        let shard = context.routes.slots.owner(batch.slot);
+        if context.reach(shard, now) && context.is_due(shard, batch.sent, now) {
+            batch.sent = context.send(shard, ToShard::ReceiptWanted { attempt }, now);
         }
         Progress::Waiting
     }
@@ -566,6 +577,8 @@ impl Write {
             let progress = read.receive(shard, reply, context, clock)?;
             return Some(self.resolve_unproven_failure(progress, context));
         }
+        // A split may have carried this attempt's intent to a shard that it was not sent to.
+        let shard = context.routes.slots.ancestor(shard, self.shard_batches.shards);
         if let Some(batch) = &mut self.batch {
             if let ToCoordinator::Applied { .. } = reply {
                 batch.note_applied(shard);

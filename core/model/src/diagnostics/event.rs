@@ -168,6 +168,26 @@ pub enum Event {
         /// How many were left out since the last such event.
         count: u64,
     },
+    /// The planner has told a shard to split.
+    SplitBegan {
+        /// The shard.
+        parent: GroupId,
+        /// The first slot of the new shard.
+        at: u16,
+        /// Why it is to split.
+        reason: SplitReason,
+    },
+    /// A shard's leader has committed the cut that ends a split.
+    ShardSplit {
+        /// The shard.
+        parent: GroupId,
+        /// The new shard.
+        child: GroupId,
+        /// The new shard's first slot.
+        at: u16,
+        /// How many keys went to it.
+        keys: u64,
+    },
 }
 
 /// Events are filtered and limited by kind, so that a flood of one kind cannot hide another.
@@ -242,7 +262,10 @@ impl Event {
                 Kind::Election
             }
             Event::LeaderTransfer { .. } | Event::PreferredLeaderChanged { .. } => Kind::Transfer,
-            Event::ReplicaMoveBegan { .. } | Event::ReplicaMoveEnded { .. } => Kind::Move,
+            Event::ReplicaMoveBegan { .. }
+            | Event::ReplicaMoveEnded { .. }
+            | Event::SplitBegan { .. }
+            | Event::ShardSplit { .. } => Kind::Move,
             Event::SheddingBegan { .. } | Event::SheddingEnded { .. } => Kind::Shedding,
             Event::HotKey { .. } => Kind::HotKey,
             Event::ReplicaWaiting { .. }
@@ -326,6 +349,18 @@ impl Event {
                 let (group, reason) = (group_name(*group), reason.describe());
                 format!("adding a replica of {group} on {}: {reason}", name(*to))
             }
+            Event::SplitBegan { parent, at, reason } => {
+                format!(
+                    "splitting {} at slot {at}, because {}",
+                    group_name(*parent),
+                    reason.describe()
+                )
+            }
+            Event::ShardSplit { parent, child, at, keys } => format!(
+                "{} gave {keys} keys, from slot {at} on, to the new {}",
+                group_name(*parent),
+                group_name(*child)
+            ),
             Event::ReplicaMoveEnded { group } => {
                 format!("finished moving a replica of {}", group_name(*group))
             }
@@ -416,5 +451,29 @@ fn group_name(group: GroupId) -> String {
     match group {
         GroupId::MAP => "the shard map".into(),
         GroupId(number) => format!("shard {number}"),
+    }
+}
+
+/// Why a shard is split.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SplitReason {
+    /// `tallyport split` asked for it.
+    Operator,
+    /// The cluster has outgrown its number of shards.
+    TooFew,
+    /// The shard holds too much.
+    TooLarge,
+    /// The shard serves far more than its share.
+    TooBusy,
+}
+
+impl SplitReason {
+    fn describe(self) -> &'static str {
+        match self {
+            SplitReason::Operator => "an operator asked for it",
+            SplitReason::TooFew => "there are too few shards for the nodes",
+            SplitReason::TooLarge => "it is too large",
+            SplitReason::TooBusy => "it is too busy",
+        }
     }
 }

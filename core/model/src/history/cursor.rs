@@ -153,7 +153,7 @@ impl KeyCursor {
 
     /// Reads a cursor, unless it is damaged or is something else.
     pub fn parse(text: &[u8]) -> Option<KeyCursor> {
-        let (before, buckets) = parse(text.strip_prefix(b"k").filter(|it| it.len() < 1024)?)?;
+        let (before, buckets) = parse(text.strip_prefix(b"k").filter(|it| it.len() < 16 << 10)?)?;
         Some(KeyCursor { before, buckets: buckets.into_iter().map(TimeBucket).collect() })
     }
 }

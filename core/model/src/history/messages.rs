@@ -198,4 +198,7 @@ pub enum QueryResult {
     },
     /// A part of `Records` or `Abridged`, for a coordinator that asked for one.
     Piece(Box<Piece>),
+    /// A `Key` or a `KeyCutShort` that has reached the time before this shard was split from another.
+    /// That one has the key's earlier records, to which these buckets lead.
+    KeyInherited(Box<QueryResult>, Vec<super::TimeBucket>),
 }

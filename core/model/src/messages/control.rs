@@ -49,6 +49,8 @@ pub struct Pin {
     /// The snapshot has no key whose time is this or earlier, even if it was deleted above `at`. Every
     /// other key that had expired by then would be half of something, so a shard that has one fails.
     pub expired_through: Option<UnixMillis>,
+    /// How many shards there were. Each serves the slots that it had then, even after it has split.
+    pub shards: u16,
 }
 
 /// A request to a shard's leader. A pin is made in two rounds, `OpenPin` and then `FixPin`.

@@ -79,6 +79,8 @@ pub struct Envelope {
     pub users_edition: u64,
     /// The history that the sending worker is in.
     pub history: placement::HistoryId,
+    /// How many shards the sending worker routes by, which names one division of the slots.
+    pub shards: u16,
 }
 
 impl Envelope {
@@ -97,6 +99,7 @@ impl Envelope {
             relay: None,
             users_edition,
             history,
+            shards: 0,
         }
     }
 

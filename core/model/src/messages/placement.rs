@@ -7,13 +7,15 @@ mod history;
 mod map;
 mod properties;
 mod settings;
+mod splits;
 mod topology;
 
 use std::{sync::Arc, time::Duration};
 
 pub use admin::{
     AdminAnswer, AdminRequest, Condition, Formed, IntentStatus, MapStatus, NodeStatus, Overview,
-    Readiness, RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status, ZoneStatus,
+    Readiness, RecoverRequest, ShardDetail, ShardStatus, SplittingShard, StalledShard, Status,
+    ZoneStatus,
 };
 use bytes::Bytes;
 pub use cells::Cells;
@@ -22,15 +24,17 @@ pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 pub use properties::{Properties, Property};
 use serde::{Deserialize, Serialize};
 pub use settings::{DEFAULT_REPLICAS, Setting};
+pub use splits::{PendingSplit, Splits};
 pub use topology::Topology;
 
 use crate::{
-    ClusterId, GroupId, NodeId, ReplicaId,
+    ClusterId, GroupId, NodeId, ReplicaId, Slot,
     disk::{DiskUsage, Membership},
     health::Slowness,
     last_run::Provenance,
     protocol::{Attempt, Commit},
     quorum_recovery::{Doubt, Inspection, InspectionResult, RecoveryPlan, RevivedIntent},
+    split::SplitReport,
     users::Users,
 };
 
@@ -312,6 +316,13 @@ pub enum Message {
         /// Copied from the request.
         nodes: Vec<NodeId>,
     },
+    /// Asks the planner to split the shard that owns a slot.
+    Split {
+        /// The cluster that the sender belongs to.
+        cluster: ClusterId,
+        /// The new shard's first slot.
+        at: Slot,
+    },
 }
 
 /// Between a node that reboots and the peer that holds its ticket. Each `run` is the former's.
@@ -488,6 +499,8 @@ pub struct LeaderStatus {
     pub oldest_intent: Duration,
     /// Set while the group is asked to commit and does not.
     pub stall: Option<StallCause>,
+    /// How far the shard has split, and where it could.
+    pub split: SplitReport,
 }
 
 /// The likeliest reason why a group that has a leader commits nothing.

@@ -15,8 +15,7 @@
 //! commit too. It keeps a copy of the record, and the other participants ask it too. So whichever shard is the
 //! anchor, the ID's shard alone can settle every attempt of a transaction that has its final answer.
 //!
-//! Any of them may be lost, late or repeated. Shards are named by slot, so that they can one day
-//! split.
+//! Any of them may be lost, late or repeated. Shards are named by slot, so that they can split.
 
 use std::collections::BTreeSet;
 
@@ -183,6 +182,8 @@ pub enum ToShard {
         /// The attempt that the message is about.
         attempt: Attempt,
     },
+    /// Between a shard and the one that is being split from it.
+    Split(Box<crate::split::Message>),
 }
 
 /// A reader's question about an intent that it has met. Unlike a `Push`, it aborts nothing.
@@ -481,7 +482,7 @@ impl ToShard {
             ToShard::Control { request_id, control } => {
                 request_id.issued_at.max(control.raises_clock_to())
             }
-            ToShard::LeaderPing => Timestamp(0),
+            ToShard::LeaderPing | ToShard::Split(_) => Timestamp(0),
         }
     }
 }

@@ -71,6 +71,8 @@ pub struct TxnSummary {
     pub attempts: BTreeMap<Attempt, AttemptState>,
     /// The commits among those that its group may never have committed.
     pub unsure_commits: BTreeSet<Attempt>,
+    /// How many shards there were after the last split that the log shows, or zero if it shows none.
+    pub shards: u16,
 }
 
 /// How far an attempt has come on one shard.
@@ -179,6 +181,8 @@ pub enum PartState {
     MaybeRepeated,
     /// Neither this attempt nor a later one applies them, but an earlier send may have. Only a report says this.
     MaybeSentBefore,
+    /// A split has given their keys to another shard, which has them or not as the lost entries decided.
+    SplitAway,
 }
 
 /// What a recovery does to a transaction. Where shards differ, the later variant is the truth.
@@ -268,8 +272,8 @@ pub struct RecoveryReport {
     pub lost: Vec<LostNode>,
     /// The shard map's own group has lost its majority.
     pub rebuilds_map: bool,
-    /// How many shards the cluster has.
-    pub total_shards: u16,
+    /// The cluster's shards, with those that splits are making.
+    pub slots: crate::SlotMap,
     /// The shards that have lost their majorities.
     pub shards: Vec<ShardLoss>,
     /// Oldest first.

@@ -5,18 +5,21 @@
 //! together with the loads that it was waiting for, so that nothing from one leadership can reach the
 //! next. Before a planned leadership, the replica runs a [`Standby`] instead.
 
+mod child;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Endpoint, GroupId, HashMap, Instant, Message, ReplicaId,
+    Address, Endpoint, GroupId, HashMap, Instant, Message, ReplicaId,
     codec::Malformed,
     consistency::Consistency,
     coverage,
     disk::{DiskOp, DiskRequest},
     leader_transfer::Cached,
+    protocol::ToShard,
     rows::{Query, Row},
-    verify,
+    split, verify,
 };
 use tallyport_placement as placement;
 use tallyport_replication::Followed;
@@ -41,6 +44,10 @@ pub(crate) struct LeaderState {
     views: BTreeMap<u64, u64>,
     /// The leader's loads, between being asked for and being tried.
     wanted: Vec<(shard::LoadId, Query)>,
+    /// The Raft term of this leadership.
+    term: u64,
+    /// How many of its entries were a child's. A leader that follows one counts its own from 1.
+    earlier_batches: u64,
 }
 
 /// What the replica is running.
@@ -51,6 +58,8 @@ enum Machine {
     /// The replica has been elected, and [waits](Standby::wait_to_succeed) until this instant.
     Elected(Box<Standby>, Instant),
     Shard(Box<Leader>),
+    /// The group is not yet a shard, and a split is filling it.
+    Child(Box<shard::Child>),
     /// The planner itself lives in the agent.
     Planner,
 }
@@ -75,12 +84,14 @@ impl LeaderState {
             last_load: 0,
             views: BTreeMap::new(),
             wanted: Vec::new(),
+            term: 0,
+            earlier_batches: 0,
         }
     }
 
     /// Whether the replica leads, and has loaded what it needs in order to serve.
     pub fn is_serving(&self) -> bool {
-        matches!(self.machine, Machine::Shard(_) | Machine::Planner)
+        matches!(self.machine, Machine::Shard(_) | Machine::Child(_) | Machine::Planner)
     }
 
     /// Whether the replica has been elected, and only waits for its clock.
@@ -113,7 +124,7 @@ impl LeaderState {
         match &mut self.machine {
             Machine::Shard(leader) => leader.set_memory(bytes),
             Machine::Standby(standby) | Machine::Elected(standby, _) => standby.set_memory(bytes),
-            Machine::None | Machine::Planner => {}
+            Machine::None | Machine::Child(_) | Machine::Planner => {}
         }
     }
 
@@ -177,9 +188,12 @@ impl LeaderState {
         self.machine = if wait.is_zero() {
             let mut leader = Leader::succeed(*standby, ctx.seeds.u64(..), &mut ctx.router.clock)?;
             leader.set_node(ctx.router.node);
-            if let Some(range) = ctx.coordinator_host.slots().and_then(|it| it.range(self.group)) {
+            if let Some(range) = ctx.division.first_range(self.group) {
                 leader.set_range(range);
             }
+            leader.begin_splits(self.group, ctx.division.orders_for(self.group));
+            leader.set_term(self.term);
+            ctx.hear_of_shards(leader.shards(), ctx.router.node);
             ctx.leader_states_changed = true;
             Machine::Shard(Box::new(leader))
         } else {
@@ -223,8 +237,9 @@ impl LeaderState {
             Machine::Standby(standby) | Machine::Elected(standby, _) => {
                 ctx.router.emit(Effect::Dispose(standby))
             }
-            Machine::None => {}
+            Machine::None | Machine::Child(_) => {}
         }
+        self.earlier_batches = 0;
         self.loads.clear();
         for snapshot in std::mem::take(&mut self.views).into_values() {
             self.submit_to_disk(DiskOp::CloseSnapshot { snapshot }, ctx);
@@ -236,15 +251,33 @@ impl LeaderState {
     pub fn committed(&mut self, count: u64, ctx: &mut WorkerContext) {
         let now = ctx.router.now();
         match &mut self.machine {
-            Machine::Shard(leader) => leader.committed(count),
+            Machine::Shard(leader) => {
+                leader.committed(count.saturating_sub(self.earlier_batches));
+                ctx.hear_of_shards(leader.shards(), ctx.router.node);
+            }
+            Machine::Child(_) => {}
             Machine::Planner => ctx.agent().committed(count, now),
             Machine::None | Machine::Standby(_) | Machine::Elected(..) => {}
         }
     }
 
+    pub fn stored(&mut self, count: u64) {
+        match &mut self.machine {
+            Machine::Shard(leader) => leader.stored(count.saturating_sub(self.earlier_batches)),
+            Machine::Child(child) => child.stored(count),
+            _ => {}
+        }
+    }
+
+    pub fn set_term(&mut self, term: u64) {
+        self.term = term;
+        self.leader_mut().into_iter().for_each(|leader| leader.set_term(term));
+    }
+
     pub fn take_batch(&mut self, ctx: &mut WorkerContext) -> Option<Bytes> {
         match &mut self.machine {
             Machine::Shard(leader) => leader.take_batch(ctx.router.now()),
+            Machine::Child(child) => child.take_batch(),
             Machine::Planner => ctx.supervisor().0.take_batch(),
             Machine::None | Machine::Standby(_) | Machine::Elected(..) => None,
         }
@@ -253,6 +286,7 @@ impl LeaderState {
     pub fn deadline(&self) -> Option<Instant> {
         match self.machine {
             Machine::Elected(_, due) => Some(due),
+            Machine::Child(ref child) => child.deadline(),
             _ => self.leader()?.deadline(),
         }
     }
@@ -299,6 +333,16 @@ impl LeaderState {
                         routine,
                         &mut ctx.router,
                     );
+                }
+                shard::Effect::TellLeader { to, message } => {
+                    ctx.router.send(Endpoint::Group(self.group), to, Message::Shard(message));
+                }
+                shard::Effect::AskChild(child) => {
+                    for node in ctx.division.nodes_of(child) {
+                        let to = Address { node, endpoint: Endpoint::Group(child) };
+                        let ask = Message::Shard(ToShard::Split(Box::new(split::Message::Ask)));
+                        ctx.router.send(Endpoint::Group(self.group), to, ask);
+                    }
                 }
                 shard::Effect::Load { load, query } => self.wanted.push((load, query)),
                 shard::Effect::Event(event) => ctx.router.record(event),
@@ -352,6 +396,8 @@ impl LeaderState {
     fn finish_load(&mut self, purpose: LoadPurpose, rows: Vec<Row>, ctx: &mut WorkerContext) {
         let accepted = match purpose {
             LoadPurpose::Election => self.start_serving(rows, ctx),
+            // A standby could not follow the rest of a split's copy, so this transferee starts cold.
+            LoadPurpose::WarmUp if self.unfilled(&rows, ctx).is_some() => Ok(()),
             LoadPurpose::WarmUp => {
                 ctx.leader_states_changed = true;
                 Standby::new(rows, ctx.tuning.shard.clone())
@@ -362,7 +408,9 @@ impl LeaderState {
                 Machine::Standby(standby) | Machine::Elected(standby, _) => {
                     standby.loaded(load, rows)
                 }
-                Machine::None | Machine::Planner => unreachable!("loads end with their leader"),
+                Machine::None | Machine::Child(_) | Machine::Planner => {
+                    unreachable!("loads end with their leader")
+                }
             },
         };
         self.stop_if_malformed(accepted, ctx);
@@ -384,8 +432,18 @@ impl LeaderState {
         }
     }
 
+    /// If these rows are those of a group that a split has yet to make a shard, a slot of its parent.
+    fn unfilled(&self, rows: &[Row], ctx: &WorkerContext) -> Option<tallyport_model::Slot> {
+        ctx.division.parent_slot(self.group).filter(|_| !shard::Child::is_shard(rows))
+    }
+
     fn start_serving(&mut self, rows: Vec<Row>, ctx: &mut WorkerContext) -> Result<(), Malformed> {
         ctx.leader_states_changed = true;
+        if let Some(parent_slot) = self.unfilled(&rows, ctx) {
+            self.machine =
+                Machine::Child(Box::new(shard::Child::new(self.group, parent_slot, &rows)?));
+            return Ok(());
+        }
         if self.group != GroupId::MAP {
             return self.succeed(Box::new(Standby::new(rows, ctx.tuning.shard.clone())?), ctx);
         }

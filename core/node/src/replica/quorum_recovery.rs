@@ -164,12 +164,13 @@ impl Replica {
             return;
         }
         let HeldInspection { asker, run, inspection, .. } = *held;
+        let slots = ctx.division.slots_for(&inspection, ctx.router.shards);
         let tag = ctx.seeds.u64(..);
         self.inspector = Some(Box::new(Inspector {
             asker,
             run,
             inspection,
-            slots: ctx.coordinator_host.slots().cloned().unwrap_or_default(),
+            slots,
             tag,
             stored: None,
             scan: None,

@@ -103,7 +103,7 @@ impl Agent {
         let (me, record) = (self.out.me.id, self.local_map_store.record());
         match &record.map {
             Some(held) if held.cluster != map.cluster || held.version >= map.version => {}
-            Some(held) if held.shards != map.shards => {}
+            Some(held) if !map.has_groups_of(held) => {}
             Some(held) if !map.lineage.includes(held.lineage.current()) => {}
             _ if !map.is_sound() => {}
             Some(_) => self.adopt(map, now),

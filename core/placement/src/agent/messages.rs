@@ -200,6 +200,7 @@ impl Agent {
             Message::NodeReport(_)
             | Message::ForwardJoin { .. }
             | Message::Decommission { .. }
+            | Message::Split { .. }
             | Message::ProposeUsers { .. } => {
                 if let Some(planner) = &mut self.planner {
                     planner.receive(message, now, &mut self.out);

@@ -55,6 +55,13 @@ impl Agent {
                 };
                 self.out.answer(ticket, answer);
             }
+            AdminRequest::Split(at) => {
+                let answer = match self.local_map_store.published() {
+                    Some(map) => crate::split::serve(at, map, &self.heartbeater, &mut self.out),
+                    None => AdminAnswer::Refused(status::unformed().status.verdict),
+                };
+                self.out.answer(ticket, answer);
+            }
             AdminRequest::Recover(request) => {
                 let answer = match self.local_map_store.published() {
                     Some(map) => self.recoveries.serve(&request, map, now, &mut self.out),

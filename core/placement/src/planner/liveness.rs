@@ -65,6 +65,8 @@ pub(super) struct NodeState {
     listed_in: u64,
     sync_seq: SyncSeq,
     is_sync_seq_new: bool,
+    /// Names the evidence under which it runs.
+    pub evidence: u64,
     pub draining: bool,
     /// Since when its disk has been full.
     pub full_since: Option<Instant>,
@@ -192,6 +194,7 @@ impl Liveness {
             (now, report.incarnation, report.sequence);
         (node.version, node.draining) = (report.version, report.draining);
         node.disk_damaged = report.disk_damaged;
+        node.evidence = report.evidence;
         if node.lost != report.lost {
             (node.lost, node.lost_changed) = (report.lost.clone(), now);
         }
@@ -362,6 +365,10 @@ impl NodeState {
 }
 
 impl GroupState {
+    pub fn rate(&self) -> u64 {
+        self.traffic.rate()
+    }
+
     pub fn unchanged_for(&self, now: Instant) -> Duration {
         now - self.changed_at
     }

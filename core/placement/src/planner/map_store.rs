@@ -109,6 +109,7 @@ impl MapStore {
                 Name::Unused => {}
             }
         }
+        map.count_shards();
         if !map.is_sound() {
             return Err(Malformed::new("the replicated shard map is incomplete"));
         }
@@ -187,10 +188,18 @@ impl MapStore {
         self.edits.users = Some(users);
     }
 
+    /// Adds the group of a new shard. The same edit must record its split.
+    pub fn add_group(&mut self, group: GroupId, assignment: Assignment) {
+        let assignment = Arc::new(assignment);
+        self.draft.groups.insert(group, assignment.clone());
+        self.edits.groups.insert(group, assignment);
+    }
+
     pub fn set_property(&mut self, property: Property) {
         let property = Arc::new(property);
         self.draft.properties.set(property.clone());
         self.edits.properties.set(property);
+        self.draft.count_shards();
     }
 
     /// Sync sequence numbers are no part of the map, so they make no new version.

@@ -48,6 +48,10 @@ impl Traffic {
         }
     }
 
+    pub fn rate(&self) -> u64 {
+        self.rate as u64
+    }
+
     pub fn weight(&self) -> u32 {
         self.weight
     }

@@ -47,7 +47,7 @@ pub(super) fn write(
     RecoveryReport {
         lost: plan.lost.iter().filter_map(lost_node).collect(),
         rebuilds_map: plan::map_founder(plan).is_some(),
-        total_shards: map.shards,
+        slots: map.slots_with(u16::MAX),
         shards: shards.collect(),
         transactions: merge_findings(audits, &planned.collect()),
         omitted: audits.values().map(|audit| audit.omitted).sum(),
@@ -123,7 +123,9 @@ fn describe_attempt(
 /// A write is called not applied only if its shard has proved that nothing else has made it.
 fn describe_part(GroupId(shard): GroupId, finding: &Finding, is_committed: bool) -> Vec<TxnPart> {
     let Finding { state, writes, maybe_repeated, may_be_resend, .. } = finding;
-    if *state == PartState::Applied || *state == PartState::Pending && is_committed {
+    if matches!(state, PartState::Applied | PartState::SplitAway)
+        || *state == PartState::Pending && is_committed
+    {
         return vec![TxnPart { shard, state: *state, writes: writes.clone() }];
     }
     let unrepeated = if *may_be_resend { PartState::MaybeSentBefore } else { PartState::Aborted };

@@ -218,7 +218,8 @@ impl Relocation {
 
     /// A map that has forgotten this node or declared it lost is left for a running member to bring.
     fn is_newer(&self, map: &ShardMap) -> bool {
-        (map.cluster, map.shards) == (self.map.cluster, self.map.shards)
+        map.cluster == self.map.cluster
+            && map.has_groups_of(&self.map)
             && map.version > self.map.version
             && map.lineage.includes(self.map.lineage.current())
             && map.is_sound()

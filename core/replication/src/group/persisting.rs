@@ -131,6 +131,13 @@ impl Group {
         leadership.proposals.report_stored(&mut self.ctx, stored);
     }
 
+    /// Sends the engine what has been applied without waiting for more, unless it is busy with the last.
+    pub fn checkpoint_now(&mut self) {
+        if !self.applier.is_storing() {
+            self.applier.checkpoint(&mut self.ctx);
+        }
+    }
+
     /// The last entry that is readable in the engine.
     pub fn last_stored(&self) -> u64 {
         self.applier.stored()

@@ -18,7 +18,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Blob, Clock, HashSet, Instant, Slot, Timestamp, codec,
+    Address, Blob, Clock, HashSet, Instant, Slot, Timestamp, codec,
     control::{ControlResponse, Pin, PinId},
     coverage,
     protocol::Attempt,
@@ -289,6 +289,19 @@ impl Pins {
             ctx.outbox.send_eventually(self.loads_await, Effect::CloseView { view });
         }
         self.hold_versions(ctx.cache);
+    }
+
+    /// Releases all but the clients' pins that are ready, and returns who was waiting for one.
+    pub fn release_unfinished(&mut self, ctx: &mut Context) -> Vec<Address> {
+        let (mut released, mut callers) = (Vec::new(), Vec::new());
+        for (&id, held) in &self.held {
+            if id.is_backup() || !matches!(held.state, PinState::Ready(_)) {
+                released.push(id);
+                callers.extend(held.opener.or(held.fixed.map(|it| it.1)).map(|caller| caller.from));
+            }
+        }
+        released.into_iter().for_each(|id| self.release(id, ctx));
+        callers
     }
 
     pub fn release_all(&mut self, ctx: &mut Context) {

@@ -215,6 +215,7 @@ impl PinnedReads {
         &mut self,
         index: u32,
         rows: Vec<Row>,
+        ownership: &crate::split::Ownership,
         pins: &mut Pins,
         ctx: &mut Context,
     ) -> Result<(), Malformed> {
@@ -223,8 +224,12 @@ impl PinnedReads {
         else {
             unreachable!("only an export asks for a page")
         };
-        let page =
+        let mut page =
             pins.frozen(pin).map(|frozen| frozen.page(pin.at, seal, &range, rows)).transpose()?;
+        // A split leaves some of the child's receipts behind for a while.
+        if let Some(page) = page.as_mut().filter(|_| ownership.end().is_some()) {
+            page.entries.retain(|entry| !ownership.has_given_away(entry.slot()));
+        }
         let is_last = page.as_ref().is_some_and(|page| page.next.is_none());
         let response = match (page, piece) {
             (Some(page), Some(piece)) => piece.cut_page(page),

@@ -37,6 +37,10 @@ impl Backups {
         outbox.put(row_keys::BACKUPS, self);
     }
 
+    pub fn has(&self, backup: u64) -> bool {
+        self.0.contains_key(&backup)
+    }
+
     pub fn list(&self) -> Vec<(u64, UnixMillis)> {
         self.0.iter().map(|(&backup, &time)| (backup, time)).collect()
     }

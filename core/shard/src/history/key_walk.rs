@@ -44,6 +44,10 @@ pub struct KeyWalk {
     fruitless: usize,
     /// Where the walk is to go on, if it has ended before it found enough.
     resume: Option<KeyCursor>,
+    /// The bucket in which a split made this shard, if records are kept from before that.
+    born_in: Option<TimeBucket>,
+    /// The buckets up to that one to which the walk has been led.
+    inherited: BTreeSet<TimeBucket>,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +65,7 @@ impl KeyWalk {
         cached: Option<Timestamp>,
         kept_after: Timestamp,
         newest: Option<Timestamp>,
+        born_at: Option<Timestamp>,
     ) -> (KeyWalk, Option<Range>) {
         let needs_head = cursor.is_none() && cached.is_none();
         let KeyCursor { before, buckets } = cursor.unwrap_or(KeyCursor {
@@ -82,6 +87,8 @@ impl KeyWalk {
             found: Vec::new(),
             fruitless: 0,
             resume: None,
+            born_in: born_at.filter(|&at| at > kept_after).map(TimeBucket::of),
+            inherited: BTreeSet::new(),
         };
         let head = Blob::new(&walk.head);
         let range = match needs_head {
@@ -123,10 +130,15 @@ impl KeyWalk {
 
     pub fn finish(mut self) -> QueryResult {
         self.found.truncate(self.count);
-        match self.resume {
+        let full = self.found.last().filter(|_| self.found.len() == self.count).map(|it| &it.0);
+        let ended_in = self.resume.as_ref().or(full).map(|it| TimeBucket::of(it.before.at));
+        let own = match self.resume {
             Some(resume) => QueryResult::KeyCutShort(self.found, resume),
             None => QueryResult::Key(self.found),
-        }
+        };
+        let Some(born_in) = self.born_in.filter(|&it| ended_in <= Some(it)) else { return own };
+        self.inherited.extend(self.chained.range(..=born_in));
+        QueryResult::KeyInherited(Box::new(own), self.inherited.into_iter().collect())
     }
 
     fn examine(&mut self, bucket: TimeBucket, record: &[u8]) -> Result<(), Malformed> {
@@ -173,6 +185,7 @@ impl KeyWalk {
             return Some(pages::index_rows_from(&self.head, unloaded, ROWS.get()));
         }
         let bucket = newest.filter(|&it| it >= TimeBucket::of(self.kept_after))?;
+        self.inherited.extend(Some(bucket).filter(|&it| Some(it) <= self.born_in));
         self.chained.remove(&bucket);
         self.indexed.remove(&bucket);
         self.loading = Loading::Bucket(bucket);

@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Clock, Instant, Timestamp,
+    Clock, GroupId, Instant, Slot, Timestamp,
     backup::{ExcludedShards, Lease, LeaseGrant},
     control::ControlResponse,
     coverage,
@@ -65,6 +65,10 @@ impl Leases {
         (!self.is_empty()).then_some(self.due)
     }
 
+    pub fn backups(&self) -> impl Iterator<Item = u64> {
+        self.held.keys().copied()
+    }
+
     /// Whether a backup needs records at or below this timestamp.
     pub fn need(&self, at: Timestamp) -> bool {
         self.held.values().any(|held| held.keep_after < at)
@@ -78,10 +82,11 @@ impl History {
         caller: Caller,
         lease: Lease,
         retention_cutoff: UnixMillis,
+        children: Vec<(GroupId, Slot)>,
         clock: &mut Clock,
         ctx: &mut Context,
     ) {
-        let Lease { backup, keep_after, epochs_from, seconds, restorable_to } = lease;
+        let Lease { backup, keep_after, epochs_from, seconds, restorable_to, .. } = lease;
         if seconds > 0 && !self.can_record(ctx.intents) {
             return;
         }
@@ -104,7 +109,15 @@ impl History {
         let (wall, latest_wall) = (clock.wall_reached(), clock.wall_limit());
         // The next grant can then vouch for this moment.
         ctx.outbox.send(crate::Effect::ReadClocks);
-        let grant = LeaseGrant { status, wall, latest_wall, retention_cutoff, epochs, late_commit };
+        let grant = LeaseGrant {
+            status,
+            wall,
+            latest_wall,
+            retention_cutoff,
+            epochs,
+            late_commit,
+            children,
+        };
         self.reply_once_confirmed(caller, ControlResponse::Leased(Box::new(grant)), clock, ctx);
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tallyport_model::{
-    Blob, Clock, Instant, Threshold, Timestamp,
+    Address, Blob, Clock, Instant, Threshold, Timestamp,
     codec::Malformed,
     control::ControlResponse,
     coverage,
@@ -164,6 +164,11 @@ impl History {
         }
     }
 
+    /// Leaves the queries that have yet to start unanswered, and returns who asked.
+    pub fn drop_waiting_queries(&mut self) -> Vec<Address> {
+        self.queries.waiting.drain(..).map(|waiting| waiting.caller.from).collect()
+    }
+
     pub(super) fn resume_queries(&mut self, clock: &Clock, ctx: &mut Context) {
         for waiting in std::mem::take(&mut self.queries.waiting) {
             if clock.now() < waiting.arrived + MAX_WAIT {
@@ -218,7 +223,8 @@ impl History {
             }
             ShardQuery::Key(query) => {
                 let version = ctx.cache.version_of(&query.key);
-                let (walk, range) = KeyWalk::start(query, version, kept_after, waiting.newest);
+                let (walk, range) =
+                    KeyWalk::start(query, version, kept_after, waiting.newest, self.born_at);
                 (Reader::Key(Box::new(walk)), range)
             }
             ShardQuery::Configure(_) | ShardQuery::Status | ShardQuery::Epochs(..) => {

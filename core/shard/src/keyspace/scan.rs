@@ -9,7 +9,7 @@
 
 use slab::Slab;
 use tallyport_model::{
-    Blob, Clock, Threshold, Timestamp,
+    Address, Blob, Clock, Slot, Threshold, Timestamp,
     codec::Malformed,
     control::{ControlResponse, Pin},
     coverage,
@@ -53,6 +53,10 @@ struct Scan {
     /// How many more rows each load asks for, among keys that share a cursor.
     extra_rows: usize,
     found: Vec<(Cursor, Blob)>,
+    /// Keys from this slot on are a child's, though the engine may still have them.
+    end: Option<Slot>,
+    /// Whether the shard has split since it began, so that the engine may have lost some of its keys.
+    is_outdated: bool,
 }
 
 impl Scans {
@@ -63,7 +67,14 @@ impl Scans {
     /// Lists the shard's keys as they are now. An intent may create or delete a key that it writes, and
     /// may have been acknowledged already. No other commit can come at or below the clock's reading, once
     /// the batch that covers that has committed.
-    pub fn scan(&mut self, caller: Caller, scope: Scope, clock: &Clock, ctx: &mut Context) {
+    pub fn scan(
+        &mut self,
+        caller: Caller,
+        scope: Scope,
+        end: Option<Slot>,
+        clock: &Clock,
+        ctx: &mut Context,
+    ) {
         let Scope::Names { from, count } = scope else { return };
         let since =
             (clock.reading(), ctx.txn_records.cover(clock.reading(), ctx.tuning, ctx.outbox));
@@ -76,8 +87,19 @@ impl Scans {
             (Cursor::of(cache[id].slot, &cache[id].name), cache[id].name.clone())
         });
         let found = unstored.filter(|(cursor, _)| *cursor >= from).collect();
-        let scan = Scan { since: Some(since), ..Scan::new(caller, None, from, count, found) };
+        let scan = Scan { since: Some(since), end, ..Scan::new(caller, None, from, count, found) };
         self.start(scan, None, ctx.outbox);
+    }
+
+    /// Leaves every scan of the present keys unanswered, and returns who asked.
+    pub fn drop_unpinned(&mut self) -> Vec<Address> {
+        let unpinned = self.waiting.iter_mut().filter(|(_, scan)| scan.pin.is_none());
+        unpinned
+            .map(|(_, scan)| {
+                scan.is_outdated = true;
+                scan.caller.from
+            })
+            .collect()
     }
 
     /// Takes a hash that has vanished under an intent, and so may leave the engine without having ended.
@@ -142,6 +164,9 @@ impl Scans {
         outbox: &mut Outbox,
     ) -> Result<(), Malformed> {
         let mut scan = self.waiting.remove(index as usize);
+        if scan.is_outdated {
+            return Ok(());
+        }
         for row in &rows {
             let (cursor, key) = row_keys::parse_head(&row.name)?;
             scan.found.push((cursor, key.into()));
@@ -188,7 +213,18 @@ impl Scan {
     ) -> Scan {
         let room = count.clamp(FEW_NAMES, CROWDED_COUNT) as usize * MAX_NAME_BYTES;
         let count = (count as usize).clamp(1, MAX_NAMES.get());
-        Scan { caller, pin, since: None, start, count, room, extra_rows: 0, found }
+        Scan {
+            caller,
+            pin,
+            since: None,
+            start,
+            count,
+            room,
+            extra_rows: 0,
+            found,
+            end: None,
+            is_outdated: false,
+        }
     }
 
     /// One more than is wanted, to learn where to go on.
@@ -197,6 +233,9 @@ impl Scan {
     }
 
     fn finish(mut self, whole_below: Option<Cursor>) -> KeyScan {
+        let is_owned = |cursor: &Cursor| self.end.is_none_or(|end| cursor.slot() < end);
+        let whole_below = whole_below.filter(is_owned);
+        self.found.retain(|(cursor, _)| is_owned(cursor));
         self.found.sort_unstable();
         self.found.dedup();
         let surplus = self.found.iter().skip(self.count).map(|(cursor, _)| *cursor);

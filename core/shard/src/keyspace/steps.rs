@@ -32,7 +32,9 @@ impl Keyspace<'_> {
         let KeyspaceOp::Created { since, .. } = op else {
             let (count, work) = self.count()?;
             let output = match op {
-                KeyspaceOp::Flush { .. } if count > 0 => Err(Reason::Outdated),
+                KeyspaceOp::Flush { since } if count > 0 || since < self.cache.census.split_at => {
+                    Err(Reason::Outdated)
+                }
                 _ => Ok(Output::Integer(count)),
             };
             return Some((output, work));

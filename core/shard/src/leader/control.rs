@@ -66,7 +66,12 @@ impl Leader {
                 self.export(caller, export, Some(piece), clock)
             }
             ControlRequest::Lease(lease) => {
-                self.history.lease(caller, lease, self.receipt_gc.retention_cutoff(), clock, ctx)
+                if lease.begins {
+                    self.pins.release(PinId::of_backup(lease.backup), ctx);
+                }
+                let (cutoff, children) =
+                    (self.receipt_gc.retention_cutoff(), &self.splitter.ownership.children);
+                self.history.lease(caller, lease, cutoff, children.clone(), clock, ctx)
             }
             ControlRequest::Restore(backup, phase) => {
                 let target =
@@ -99,8 +104,12 @@ impl Leader {
     ) {
         let Export { backup, bookmark, excluded } = export;
         let id = PinId::of_backup(backup);
-        let pin =
-            self.pins.find(id).unwrap_or(Pin { id, at: clock.reading(), expired_through: None });
+        let pin = self.pins.find(id).unwrap_or(Pin {
+            id,
+            at: clock.reading(),
+            expired_through: None,
+            shards: 0,
+        });
         if self.pins.frozen(pin).is_some() {
             self.pins.renew(id, clock.now());
             let seal = self.history.seal_epoch(clock, &mut self.outbox);
@@ -166,6 +175,7 @@ impl Leader {
 
     /// The answer to an [`Effect::OpenView`](crate::Effect::OpenView).
     pub fn view_opened(&mut self, view: u64) {
+        self.split_view_opened(view);
         self.pins.view_opened(view, self.receipt_gc.retention_cutoff(), context!(self));
     }
 
@@ -190,12 +200,19 @@ impl Leader {
                 self.run_pinned_read(ready, clock.now());
                 Ok(())
             }
-            LoadFor::Export(index) => {
-                self.pinned_reads.export_loaded(index, rows, &mut self.pins, context!(self))
-            }
+            LoadFor::Export(index) => self.pinned_reads.export_loaded(
+                index,
+                rows,
+                &self.splitter.ownership,
+                &mut self.pins,
+                context!(self),
+            ),
             LoadFor::ExpiryIndex => {
+                self.delete_given_away(&rows);
                 for key in self.expirer.index_loaded(&rows, &self.pins, clock, context!(self))? {
-                    self.start_expiry(key, clock);
+                    if !self.splitter.ownership.has_given_away(Slot::of(&key)) {
+                        self.start_expiry(key, clock);
+                    }
                 }
                 self.answer_open_pins(clock);
                 Ok(())
@@ -206,6 +223,7 @@ impl Leader {
             LoadFor::HistoryQuery(index) => {
                 self.history.query_loaded(index, rows, clock, context!(self))
             }
+            LoadFor::Split(load) => self.split_loaded(load, &rows, clock),
             LoadFor::HistoryGc => self.history.gc_loaded(rows, clock, context!(self)),
             LoadFor::RestoreCheck => {
                 let batch_is_full = self.batch_is_full();

@@ -105,6 +105,8 @@ pub struct Cache {
     /// How many keys exist, and those that were created in a batch that is not yet stored.
     pub key_count: u64,
     created: VecDeque<(BatchId, KeyId)>,
+    /// While a split is under way, how the count has changed in the half that is to go.
+    pub tally: Option<crate::split::Tally>,
     pub expiry_index: ExpiryIndex,
     /// While a pin is being made: nothing written from this moment and batch on is forgotten.
     pub held_since: Option<(Instant, BatchId)>,
@@ -140,6 +142,7 @@ impl Cache {
             clock_hand: 0,
             key_count,
             created: VecDeque::new(),
+            tally: None,
             expiry_index: ExpiryIndex::unknown(),
             held_since: None,
             records_history: false,
@@ -395,9 +398,13 @@ impl Cache {
             (Space::Receipts, ..) | (_, Value::Missing, Value::Missing) => {}
             (_, Value::Missing, _) => {
                 self.key_count += 1;
+                self.tally.iter_mut().for_each(|tally| tally.note(key.slot, 1));
                 self.created.push_back((batch, id));
             }
-            (_, _, Value::Missing) => self.key_count = self.key_count.saturating_sub(1),
+            (_, _, Value::Missing) => {
+                self.key_count = self.key_count.saturating_sub(1);
+                self.tally.iter_mut().for_each(|tally| tally.note(key.slot, -1));
+            }
             _ => {}
         }
     }

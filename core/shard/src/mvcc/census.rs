@@ -82,6 +82,8 @@ pub struct Census {
     forgotten_through: Option<UnixMillis>,
     /// The last [`ExpiredThrough`] that was logged.
     logged_through: Option<UnixMillis>,
+    /// When the shard last gave slots away. A scan from before then covered more than the shard does.
+    pub split_at: Timestamp,
 }
 
 impl Census {
@@ -129,6 +131,14 @@ impl Census {
         self.expired_through = self.expired_through.max(Some(expiry.time));
         let earlier = self.expiries.insert(id, expiry);
         self.forgotten_through = self.forgotten_through.max(earlier.map(|it| it.time));
+    }
+
+    /// Keys have left the shard at this timestamp, which is above every entry's, by no commit.
+    pub fn note_split(&mut self, at: Timestamp) {
+        for mark in [&mut self.highest, &mut self.forgotten, &mut self.forgotten_creation] {
+            *mark = at.max(*mark);
+        }
+        self.split_at = at;
     }
 
     pub fn forget_oldest(&mut self) {

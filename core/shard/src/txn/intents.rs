@@ -2,6 +2,7 @@
 //!
 //! [`resolve`](super::resolve) says how an intent ends, and [`pushes`] how its anchor is asked.
 
+mod carry;
 mod loose;
 mod pushes;
 

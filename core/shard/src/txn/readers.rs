@@ -213,6 +213,19 @@ impl Readers {
         reader.is_ready().then(|| self.parked.remove(&request_id))?
     }
 
+    /// Leaves every parked read unanswered, and returns who asked.
+    pub fn drop_all(&mut self, ctx: &mut TxnContext) -> Vec<Address> {
+        let mut callers = Vec::new();
+        for (request_id, reader) in self.parked.drain() {
+            for id in &reader.locks {
+                ctx.locks.remove_reader(id, reader.position.unwrap_or_default(), request_id);
+            }
+            callers.push(reader.request.from);
+            reader.plan.finish(ctx.cache);
+        }
+        callers
+    }
+
     /// Refuses the readers that have run out of time, or that wait for a stuck intent.
     pub fn sweep(&mut self, now: Instant, ctx: &mut TxnContext) {
         let is_hopeless =

@@ -480,6 +480,51 @@ impl TxnRecords {
     }
 }
 
+// Splits.
+impl TxnRecords {
+    /// Writes the marks of a child that takes the slots from `at` on. It also takes the copies of records
+    /// that those slots keep, since it will be asked about their receipts.
+    pub fn write_child_ledger(
+        &self,
+        at: Slot,
+        cut_at: Timestamp,
+        key_count: u64,
+        ledger: &mut Outbox,
+    ) {
+        let mut lines = Vec::new();
+        for attempt in self.copies_from(at) {
+            codec::encode_into(&(attempt, self.record(attempt).map(|it| it.0)), &mut lines);
+        }
+        if !lines.is_empty() {
+            coverage::reached("split: a copy of a record is carried");
+            ledger.log(Change::Put { row: &row_keys::page(0), value: &lines });
+        }
+        let (gc_threshold, max_read_ts, highest_commit) =
+            (cut_at, cut_at, self.marks.highest_commit);
+        let marks =
+            Marks { gc_threshold, max_read_ts, highest_commit, key_count, first_unresolved: 0 };
+        ledger.put(row_keys::MARKS, &marks);
+    }
+
+    /// Lets those copies be collected here, since their participants now answer to the child.
+    pub fn disown_copies(&mut self, at: Slot, outbox: &mut Outbox) {
+        for attempt in self.copies_from(at) {
+            let unresolved = self.record(attempt).map(|it| it.0.unresolved.clone());
+            unresolved.into_iter().flatten().for_each(|it| self.acknowledge(attempt, it, outbox));
+        }
+    }
+
+    fn copies_from(&self, at: Slot) -> Vec<Attempt> {
+        let owing = self.pages.values().filter(|page| page.unresolved_records > 0);
+        let is_kept =
+            |it: &&StoredRecord| it.record.keeper >= Some(at) && !it.record.unresolved.is_empty();
+        let mut attempts: Vec<_> =
+            owing.flat_map(|page| &page.decided).filter(is_kept).map(|it| it.attempt).collect();
+        attempts.sort_unstable();
+        attempts
+    }
+}
+
 // Consistency.
 impl TxnRecords {
     /// Checks the indexes and the counts against the pages.

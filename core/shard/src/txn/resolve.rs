@@ -123,6 +123,7 @@ impl Leader {
             self.wake_waiters(clock);
         } else if let Some(anchor) = commit.relay.as_ref().map(|relay| relay.keeper)
             && !self.jobs.contains(&attempt)
+            && !self.splitter.ownership.has_given_away(anchor)
         {
             clock.observe(commit.at);
             self.txn_records.overrule_refusal(attempt);

@@ -26,13 +26,13 @@ use signal_hook::{
 };
 use tallyport_client::Members;
 use tallyport_model::{
-    Blob, GroupId, SlotMap, Timestamp,
+    Blob, GroupId, Timestamp,
     backup::{
         ExcludedShards, Export, Lease, LeaseGrant, LogGap, PageFetch, ShardCopy, changes_request,
     },
     codec,
     control::{ControlRequest, ControlResponse, Page},
-    history::{Fingerprints, Position, Seals},
+    history::{Fingerprints, Position},
     placement::{Condition, Overview},
     step::UnixMillis,
 };
@@ -104,8 +104,7 @@ struct Backup {
     jobs: u8,
     id: u64,
     writer: u32,
-    /// The shards that are copied, and those that are not.
-    shards: Vec<usize>,
+
     excluded: ExcludedShards,
     /// The manifest, and when it was last written. Its checkpoints are always durable.
     manifest: Mutex<(Manifest, Instant)>,
@@ -115,8 +114,24 @@ struct Backup {
     paged_at: Mutex<Instant>,
 }
 
+/// A shard has split before its pages were copied. That happens only while the backup has no lease on
+/// it: just as it begins, or after it has been stopped for minutes.
+#[derive(Debug, thiserror::Error)]
+#[error("a shard has split before it was copied")]
+struct Overtaken;
+
 pub fn backup(args: BackupArgs) -> Result<()> {
-    let backup = Backup::open(&args)?;
+    let mut result = try_backup(&args, false);
+    while result.as_ref().is_err_and(|error| error.is::<Overtaken>()) {
+        println!("... {Overtaken}, so the snapshot begins again");
+        sleep(POLL_INTERVAL);
+        result = try_backup(&args, true);
+    }
+    result
+}
+
+fn try_backup(args: &BackupArgs, starts_over: bool) -> Result<()> {
+    let backup = Backup::open(args, starts_over)?;
     let mut signals = catch_first_signal()?;
     let (signals_handle, (running, ended)) = (signals.handle(), mpsc::channel::<()>());
     let result = thread::scope(|scope| {
@@ -138,12 +153,12 @@ pub fn backup(args: BackupArgs) -> Result<()> {
 
 impl Backup {
     /// Begins a new backup, or finds the one to resume.
-    fn open(args: &BackupArgs) -> Result<Backup> {
+    fn open(args: &BackupArgs, starts_over: bool) -> Result<Backup> {
         let patience = Patience::new(args.follow);
         let store = Store::open(args.to.clone())?.with_patience(patience.clone());
         let (existing, stored) = find_backup_to_resume(&store, args.follow)?.unzip();
         store.check_conditions()?;
-        let is_new = !existing.as_ref().is_some_and(Manifest::has_begun);
+        let is_new = starts_over || !existing.as_ref().is_some_and(Manifest::has_begun);
         let members = args.cluster.host.follow()?;
         let (overview, down) = find_down_shards(&members, is_new)?;
         ensure!(
@@ -152,21 +167,17 @@ impl Backup {
         );
         let cluster = Cluster::new(members, &overview.status, patience);
         let (writer, id) = (random() as u32, existing.as_ref().map_or_else(random, |it| it.id));
-        let manifest = existing.filter(Manifest::has_begun).unwrap_or_else(|| {
+        let manifest = existing.filter(|_| !is_new).unwrap_or_else(|| {
             let files = ShardFiles { copy: ShardCopy::default(), pages: Series::default() };
             let shards =
                 (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
             let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
-            let (shards, seals) = (shards.collect(), vec![Seals::default(); overview.shards.len()]);
-            Manifest {
-                id,
-                cluster,
-                shards,
-                changes,
-                checkpoints: None,
-                seals,
-                pasts: Fingerprints::default(),
-            }
+            let (shards, (checkpoints, seals, pasts, splits)) =
+                (shards.collect(), Default::default());
+            let mut manifest =
+                Manifest { id, cluster, shards, changes, checkpoints, seals, pasts, splits };
+            manifest.set_slots(overview.slots.clone());
+            manifest
         });
         let missing = manifest.missing_shards();
         ensure!(
@@ -174,17 +185,17 @@ impl Backup {
             "a continuous backup needs every shard, and this one would lack {}",
             crate::shards::list(&missing)
         );
-        let total = manifest.shards.len();
+
         let backup = Backup {
             cluster,
             store,
             jobs: args.cluster.jobs,
             id: manifest.id,
             writer,
-            shards: (0..total).filter(|&shard| manifest.shards[shard].is_some()).collect(),
+
             excluded: ExcludedShards::new(
                 missing.into_iter().map(GroupId).collect(),
-                &SlotMap::even(total as u16),
+                &manifest.slots(),
             ),
             manifest: Mutex::new((manifest, Instant::now())),
             stored: Mutex::new(stored),
@@ -290,7 +301,8 @@ impl Backup {
         let manifest = &self.manifest().0;
         let [_, latest] = manifest.checkpoints.expect("one has been made");
         let partial = if self.excluded.shards.is_empty() { "" } else { " (PARTIAL)" };
-        let (bytes, shards) = (ByteSize(manifest.bytes()), self.shards.len());
+        let (bytes, shards) =
+            (ByteSize(manifest.bytes()), manifest.seals.len() - self.excluded.shards.len());
         format!("{bytes} of {shards} shards{partial} as of {}", format_time(latest.time))
     }
 
@@ -362,10 +374,28 @@ impl Backup {
         let (checkpoint, latest_wall) = self.read_clocks(stage)?;
         let open = OpenSegment { series: self.manifest().0.changes.clone(), ..Default::default() };
         let open = Mutex::new(open);
-        self.for_each_shard(stage, |shard| self.copy_changes(shard, checkpoint, &open, stage))?;
-        self.write_segment(&open, 1, checkpoint)?;
-        // The nodes may have been put back to older disks between one shard's answer and the next.
-        let grants = self.for_each_shard(stage, |shard| self.take_lease(shard))?;
+        let mut copied = 0;
+        let grants = loop {
+            // A key's changes must be stored in order, so a shard's follow those of the one that it came from.
+            let (shards, slots) = (self.shards(), self.manifest().0.slots());
+            let age = |shard: &usize| slots.lineage(GroupId(*shard as u16)).count();
+            let mut rest = shards[copied..].to_vec();
+            rest.sort_by_key(age);
+            for peers in rest.chunk_by(|one, other| age(one) == age(other)) {
+                stage.run(peers.len(), "shards", |it| {
+                    self.copy_changes(peers[it], checkpoint, &open, stage)
+                })?;
+            }
+            copied = shards.len();
+            self.write_segment(&open, 1, checkpoint)?;
+
+            // The nodes may have been put back to older disks between one shard's answer and the next. And
+            // a shard that has split may have given away an intent that commits before the checkpoint.
+            let grants = self.for_each_shard(stage, |shard| self.take_lease(shard))?;
+            if grants.iter().all(|grant| grant.is_within(&slots)) {
+                break grants;
+            }
+        };
         let pasts = match self.excluded.shards.is_empty() {
             true => Fingerprints::new(grants.iter().map(|grant| &grant.epochs[..])),
             false => Fingerprints::default(),
@@ -383,14 +413,23 @@ impl Backup {
     /// With it comes the latest that the wall time can have been.
     fn read_clocks(&self, stage: &Stage) -> Result<(Checkpoint, UnixMillis)> {
         let of_shard = |shard| {
-            let LeaseGrant { status, wall, latest_wall, retention_cutoff, .. } =
+            let grant @ LeaseGrant { status, wall, latest_wall, retention_cutoff, .. } =
                 self.take_lease(shard)?;
             let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
             let at = status.clock.max(copy.newest()).max(after);
-            Ok((Checkpoint { at, time: wall, retention_cutoff }, latest_wall))
+            Ok((grant, (Checkpoint { at, time: wall, retention_cutoff }, latest_wall)))
         };
-        let all = self.for_each_shard(stage, of_shard)?;
-        Ok(all.into_iter().reduce(Checkpoint::combine).expect("a backup has a shard"))
+        loop {
+            let slots = self.manifest().0.slots();
+            let all = self.for_each_shard(stage, of_shard)?;
+            if all.iter().all(|(grant, _)| grant.is_within(&slots)) {
+                return Ok(all
+                    .into_iter()
+                    .map(|it| it.1)
+                    .reduce(Checkpoint::combine)
+                    .expect("a backup has a shard"));
+            }
+        }
     }
 
     fn copy_changes(
@@ -470,6 +509,7 @@ impl Backup {
             other => return Err(unexpected(shard, other)),
         };
         let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
+        self.note_splits(shard, &grant)?;
         if copy != ShardCopy::default() {
             copy.check(grant.status, Position::end_of(after)).map_err(|gap| explain(shard, gap))?;
             ensure!(
@@ -483,11 +523,30 @@ impl Backup {
         Ok(grant)
     }
 
+    /// Follows the shards that have been split from this one too, from the latest checkpoint on.
+    fn note_splits(&self, shard: usize, grant: &LeaseGrant) -> Result<()> {
+        let manifest = &mut self.manifest().0;
+        if !grant.children.is_empty() && !grant.is_within(&manifest.slots()) {
+            ensure!(manifest.checkpoints.is_some(), Overtaken);
+            manifest.set_slots(grant.extend(GroupId(shard as u16), manifest.slots()));
+        }
+        Ok(())
+    }
+
+    /// The shards that are not left out, in order.
+    fn shards(&self) -> Vec<usize> {
+        let manifest = &self.manifest().0;
+        (0..manifest.seals.len())
+            .filter(|&it| manifest.shards[manifest.copied_as(it)].is_some())
+            .collect()
+    }
+
     /// Keeps every lease alive while pages are copied, and while one shard holds a checkpoint up.
     fn renew_leases(&self, ended: mpsc::Receiver<()>) {
         let is_running_after = |pause| ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
         while is_running_after(RENEWAL_INTERVAL) {
-            for &shard in self.shards.iter().take_while(|_| is_running_after(Duration::ZERO)) {
+            for shard in self.shards().into_iter().take_while(|_| is_running_after(Duration::ZERO))
+            {
                 self.cluster.notify(shard, ControlRequest::Lease(self.lease(shard)));
             }
         }
@@ -497,7 +556,8 @@ impl Backup {
         let (_, keep_after) = self.progress_of(shard);
         let epochs_from = self.manifest().0.seals[shard].earliest().min(keep_after);
         let restorable_to = self.restorable_to();
-        Lease { backup: self.id, keep_after, epochs_from, seconds: LEASE_SECONDS, restorable_to }
+        let (seconds, begins) = (LEASE_SECONDS, !self.manifest().0.has_begun());
+        Lease { backup: self.id, keep_after, epochs_from, seconds, restorable_to, begins }
     }
 
     /// What the shards report as the backup's age. A partial backup must not silence an alert.
@@ -509,7 +569,11 @@ impl Backup {
     /// A shard's pages so far, and the timestamp after which the backup lacks its changes.
     fn progress_of(&self, shard: usize) -> (ShardFiles, Timestamp) {
         let manifest = &self.manifest().0;
-        let files = manifest.shards[shard].clone().expect("the shard is not left out");
+        let ancestor = manifest.copied_as(shard);
+        let mut files = manifest.shards[ancestor].clone().expect("the shard is not left out");
+        if shard != ancestor {
+            files.copy = files.copy.for_child();
+        }
         let after = manifest.checkpoints.map_or(files.copy.start, |[_, latest]| latest.at);
         (files, after)
     }
@@ -527,7 +591,8 @@ impl Backup {
         stage: &Stage,
         job: impl Fn(usize) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
-        stage.run(self.shards.len(), "shards", |place| job(self.shards[place]))
+        let shards = self.shards();
+        stage.run(shards.len(), "shards", |place| job(shards[place]))
     }
 }
 

@@ -15,7 +15,7 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyport_model::{
-    Timestamp,
+    GroupId, SlotMap, Timestamp,
     backup::ShardCopy,
     codec,
     control::Entry,
@@ -60,6 +60,10 @@ pub struct Manifest {
     pub seals: Vec<Seals>,
     /// What a cursor of the feed needs besides its position, up to the latest checkpoint.
     pub pasts: Fingerprints,
+    /// The division of the slots, once any shard has split. The shards that were made after the backup
+    /// began have changes and seals, and their pages are an ancestor's. It is stored after the rest.
+    #[serde(skip)]
+    pub splits: Option<SlotMap>,
 }
 
 #[cfg(test)]
@@ -125,17 +129,30 @@ struct ManifestFile<T> {
     version: u64,
     checksum: u64,
     backup: T,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    splits: Option<SlotMap>,
 }
 
-fn encode_manifest(version: u64, backup: &impl Serialize) -> Vec<u8> {
-    let contents = ManifestFile { version, checksum: xxh3_64(&codec::encode(backup)), backup };
+fn encode_manifest(version: u64, backup: &impl Serialize, splits: &Option<SlotMap>) -> Vec<u8> {
+    let mut encoded = codec::encode(backup);
+    splits.iter().for_each(|slots| codec::encode_into(slots, &mut encoded));
+    let contents =
+        ManifestFile { version, checksum: xxh3_64(&encoded), backup, splits: splits.clone() };
     serde_json::to_vec(&contents).expect("it has only numbers, text and lists")
 }
 
 /// Reads a manifest of format 2 or later, unless any byte of it has changed.
 pub fn decode_manifest<T: Serialize + DeserializeOwned>(version: u64, text: &[u8]) -> Result<T> {
-    let backup = serde_json::from_slice::<ManifestFile<T>>(text).ok().map(|file| file.backup);
-    backup.filter(|it| encode_manifest(version, it) == text).with_context(damaged_manifest)
+    decode_manifest_file(version, text).map(|file| file.backup)
+}
+
+fn decode_manifest_file<T: Serialize + DeserializeOwned>(
+    version: u64,
+    text: &[u8],
+) -> Result<ManifestFile<T>> {
+    let file = serde_json::from_slice::<ManifestFile<T>>(text).ok();
+    file.filter(|it| encode_manifest(version, &it.backup, &it.splits) == text)
+        .with_context(damaged_manifest)
 }
 
 /// The name of the series of a shard's pages.
@@ -172,13 +189,31 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode_manifest(VERSION, self)
+        encode_manifest(VERSION, self, &self.splits)
     }
 
     pub fn decode(text: &[u8]) -> Result<Manifest> {
         let version = version_of(text)?;
         ensure!(version == VERSION, "its format is {version}, and this release writes {VERSION}");
-        decode_manifest(VERSION, text)
+        let ManifestFile { backup, splits, .. } = decode_manifest_file(VERSION, text)?;
+        Ok(Manifest { splits, ..backup })
+    }
+
+    /// Which shard owned which slots, when the backup last asked.
+    pub fn slots(&self) -> SlotMap {
+        let even = || SlotMap::after(self.shards.len() as u16, Vec::new());
+        self.splits.clone().or_else(even).unwrap_or_default()
+    }
+
+    pub fn set_slots(&mut self, slots: SlotMap) {
+        self.seals.resize(slots.shard_count().into(), Seals::default());
+        self.splits = Some(slots).filter(|it| it.formed_with() < it.shard_count());
+    }
+
+    /// The shard whose pages this one's changes apply to.
+    pub fn copied_as(&self, shard: usize) -> usize {
+        let ancestor = |it: &SlotMap| it.ancestor(GroupId(shard as u16), self.shards.len() as u16);
+        self.splits.as_ref().map_or(shard, |slots| ancestor(slots).0.into())
     }
 
     pub fn bytes(&self) -> u64 {
@@ -192,7 +227,8 @@ impl Manifest {
     /// What must be said wherever a partial backup is written or used.
     pub fn warning(&self) -> Option<String> {
         let total = self.shards.len() as u16;
-        let missing = self.missing_shards().into_iter().map(|shard| shards::name(shard, total));
+        let slots = self.slots().as_of(total);
+        let missing = self.missing_shards().into_iter().map(|shard| shards::name(shard, &slots));
         let missing: Vec<_> = missing.collect();
         (!missing.is_empty()).then(|| {
             format!(

@@ -98,7 +98,7 @@ pub fn upgrade_manifest(text: &[u8]) -> Result<Manifest> {
         _ => return Manifest::decode(text),
     };
     let pasts = Fingerprints::unknown_through(checkpoints.map_or(Timestamp(0), |[_, it]| it.at));
-    Ok(Manifest { id, cluster, shards, changes, checkpoints, seals, pasts })
+    Ok(Manifest { id, cluster, shards, changes, checkpoints, seals, pasts, splits: None })
 }
 
 impl LegacyBackup {
@@ -124,6 +124,7 @@ impl LegacyBackup {
         Ok(Manifest {
             seals: Vec::new(),
             pasts: Fingerprints::default(),
+            splits: None,
             id: *id,
             cluster: None,
             shards: (0..).zip(files).map(shard).collect(),

@@ -128,6 +128,7 @@ impl Reader {
             stage.run(names.len(), "segments", |it| self.read_segment(&names[it], stage))?;
         let mut by_shard: BTreeMap<usize, Vec<Transaction>> = BTreeMap::new();
         let changes = segments.into_iter().flat_map(|(segment, _)| segment.changes);
+        let changes = changes.map(|(shard, parts)| (self.manifest.copied_as(shard), parts));
         for (shard, parts) in changes.filter(|(shard, _)| pass.contains_key(shard)) {
             by_shard.entry(shard).or_default().extend(parts);
         }

@@ -99,9 +99,10 @@ fn restore_moment(
     reader: &Reader,
     moment: &Moment,
 ) -> Result<()> {
-    let status = Admin::with_retries(members.client()).status()?;
+    let mut admin = Admin::with_retries(members.client());
+    let status = admin.status()?;
     let cluster = Cluster::new(members, &status, Patience::new(false));
-    let (target, is_filled) = Target::claim(cluster, restore_id(reader, moment))?;
+    let (target, is_filled) = Target::claim(cluster, restore_id(reader, moment), &mut admin)?;
     let unfinished = || {
         let until = args.until.map(|_| "").unwrap_or(" (if the backup has not grown meanwhile)");
         format!(
@@ -153,7 +154,7 @@ struct Target {
 
 impl Target {
     /// Claims every shard, unless an earlier run of this command has filled them all. Says which.
-    fn claim(cluster: Cluster, id: u64) -> Result<(Target, bool)> {
+    fn claim(cluster: Cluster, id: u64, admin: &mut Admin) -> Result<(Target, bool)> {
         let send_to_all = |phase| cluster.send_to_all(ControlRequest::Restore(id, phase));
         let mut responses = send_to_all(RestorePhase::Inspect)?;
         let is_restored = |response: &ControlResponse| *response == ControlResponse::Restored;
@@ -170,7 +171,13 @@ impl Target {
             send_to_all(RestorePhase::Cancel)?;
             bail!(NOT_EMPTY);
         }
-        Ok((Target { cluster, id, slots: SlotMap::even(responses.len() as u16) }, is_filled))
+        // A shard that has been claimed does not split until it has been restored.
+        let slots = admin.overview()?.slots.as_of(responses.len() as u16);
+        ensure!(
+            usize::from(slots.shard_count()) == responses.len(),
+            "a shard has just split; run the same command again"
+        );
+        Ok((Target { cluster, id, slots }, is_filled))
     }
 
     fn send(&self, shard: usize, phase: RestorePhase) -> Result<()> {

@@ -83,7 +83,7 @@ pub fn overview(node_handle: &NodeHandle, cache: &OverviewCache) -> Result<Reply
     Ok(Reply::found(JSON, page))
 }
 
-fn describe(Overview { status, console_metrics, shards }: &Overview, ttl: Duration) -> Value {
+fn describe(Overview { status, console_metrics, shards, .. }: &Overview, ttl: Duration) -> Value {
     let mut total = Rates::default();
     let mut events = Vec::new();
     let console_metrics: Vec<_> = (console_metrics.iter().zip(&status.nodes))

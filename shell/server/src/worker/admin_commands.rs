@@ -1,6 +1,7 @@
 //! Parses an operator's `TALLYPORT verb ...` command, and renders its answer as JSON.
 
 use tallyport_model::{
+    Slot,
     placement::{AdminAnswer, AdminRequest, RecoverRequest, Setting},
     users::DEFAULT_USER,
 };
@@ -64,6 +65,9 @@ pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRe
             parse(&verb.to_lowercase(), arguments, Sender { is_beyond_doubt: true, ..sender })?
         }
         ("trust-disk", []) => sender.sends(AdminRequest::TrustDisk { user: sender.user.into() }),
+        ("split", [slot]) => {
+            AdminRequest::Split(Slot(slot.parse().map_err(|_| "give the number of a slot")?))
+        }
         ("overview", []) => AdminRequest::Overview,
         ("recover", [run, mode, lost @ ..]) if mode == "report" || mode == "accept-data-loss" => {
             sender.sends(AdminRequest::Recover(RecoverRequest {

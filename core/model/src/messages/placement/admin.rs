@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Role, Setting, StallCause};
-use crate::{quorum_recovery::RecoveryReport, users::Users};
+use crate::{GroupId, Slot, SlotMap, quorum_recovery::RecoveryReport, split::Stage, users::Users};
 
 /// A request from the `tallyport` command or the console.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,9 @@ pub enum AdminRequest {
     },
     /// Says whether the node that is asked has caught up since it started.
     Readiness,
+    /// Makes this slot the first of a shard, by a split. It must be asked again until the answer is not
+    /// to wait.
+    Split(Slot),
 }
 
 /// The arguments of `tallyport recover`.
@@ -105,6 +108,10 @@ pub enum AdminAnswer {
     UsersConfirmed,
     /// The answer to [`AdminRequest::Readiness`].
     Readiness(Readiness),
+    /// The split has begun, and will end by itself.
+    Splitting,
+    /// This shard begins at the slot that was asked for, and serves.
+    Split(GroupId),
 }
 
 /// Whether a node has caught up, so that another may be stopped.
@@ -123,7 +130,7 @@ pub enum Readiness {
 pub struct Formed {
     /// How many nodes it has.
     pub nodes: usize,
-    /// How many shards it has, which never changes.
+    /// How many shards it has.
     pub shards: u16,
     /// How many replicas each shard has.
     pub replicas: usize,
@@ -138,7 +145,7 @@ impl fmt::Display for Formed {
             f,
             "formed a cluster of {nodes} nodes with {shards} shards, {replicas} replicas each; \
              that keeps every thread busy on up to {room_for_nodes} such nodes \
-             (shards do not split, so choose --shards at init to grow further)"
+             (shards split as the cluster grows)"
         )
     }
 }
@@ -182,6 +189,9 @@ pub struct Status {
     /// Pairs of nodes, by client address, that are both up but reach each other only through a relay.
     #[serde(default)]
     pub broken_links: Vec<[String; 2]>,
+    /// The shards that are being split, in the order in which they will finish.
+    #[serde(default)]
+    pub splitting: Vec<SplittingShard>,
 }
 
 impl Status {
@@ -288,6 +298,17 @@ pub struct StalledShard {
     pub why: String,
 }
 
+/// A shard that is being split.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SplittingShard {
+    /// The shard's number.
+    pub shard: u16,
+    /// The first slot of the new shard.
+    pub at: u16,
+    /// What the split is doing, unless the shard has no leader or has just finished.
+    pub stage: Option<Stage>,
+}
+
 /// A count of unresolved intents. An old one means that a transaction is stuck.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IntentStatus {
@@ -317,6 +338,8 @@ pub struct Overview {
     pub console_metrics: Vec<Bytes>,
     /// Every shard, in order.
     pub shards: Vec<ShardDetail>,
+    /// Which of those shards owns which slots.
+    pub slots: SlotMap,
 }
 
 /// One shard. Nodes are named by their indexes in [`Status::nodes`].
@@ -332,6 +355,8 @@ pub struct ShardDetail {
     pub requests: u64,
     /// The transactions that are prepared and not yet resolved.
     pub intents: IntentStatus,
+    /// See [`SplitReport::load_median`](crate::split::SplitReport::load_median).
+    pub load_median: Option<Slot>,
 }
 
 /// The worst that can be said of a shard.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Lineage, Properties};
 use crate::{
-    ClusterId, GroupId, NodeId, ReplicaId, Slot, SlotMap, codec,
+    ClusterId, GroupId, NodeId, ReplicaId, codec,
     disk::{Cut, Membership},
     quorum_recovery::Rebuild,
     replication::TERMS_PER_GENERATION,
@@ -103,6 +103,20 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// The assignment of a new group, which these voters start from nothing.
+    pub fn founded_by(voters: Vec<ReplicaId>) -> Assignment {
+        Assignment {
+            initial_voters: voters.clone(),
+            target: voters,
+            leaving: Vec::new(),
+            generation: 0,
+            rebuild: None,
+            replicas_before_loss: 0,
+            defers_promotion: false,
+            cuts: Vec::new(),
+        }
+    }
+
     /// With fewer sound replicas than this, the group is under-replicated.
     pub fn replicas_needed(&self) -> usize {
         self.target.len().max(self.replicas_before_loss.into())
@@ -184,7 +198,7 @@ pub struct ShardMap {
     /// The [stamp](Delta::stamp) of the last delta, or zero if there has been none. A delta applies only
     /// to the map that has its base for a stamp.
     pub stamp: u64,
-    /// How many shards there are, which is fixed at `init`.
+    /// How many shards own slots. Those that [pending splits](super::Splits) are making come after.
     pub shards: u16,
     /// Every node, including those that are remembered only to be turned away.
     pub members: BTreeMap<NodeId, Arc<Member>>,
@@ -245,11 +259,6 @@ impl Delta {
 }
 
 impl ShardMap {
-    /// Which shard owns which slots. This builds a table, so keep it for as long as the map.
-    pub fn slots(&self) -> SlotMap {
-        SlotMap::even(self.shards)
-    }
-
     /// The version that `init` writes. Every later one was committed by the map's own group.
     pub const FIRST_VERSION: u64 = 1;
     /// No group for the map commits this many versions.
@@ -315,14 +324,13 @@ impl ShardMap {
 
     /// Whether it has every group, each on nodes that it knows. No other map is ever adopted.
     pub fn is_sound(&self) -> bool {
-        let expected = (0..self.shards).map(GroupId).chain([GroupId::MAP]);
+        let Some(slots) = self.try_slots_with(u16::MAX) else { return false };
+        let expected = slots.shards().chain([GroupId::MAP]);
         let is_placed = |group: &Arc<Assignment>| {
             !group.target.is_empty()
                 && group.replicas().all(|replica| self.members.contains_key(&replica.node()))
         };
-        (1..=Slot::COUNT).contains(&self.shards)
-            && self.groups.keys().copied().eq(expected)
-            && self.groups.values().all(is_placed)
+        self.groups.keys().copied().eq(expected) && self.groups.values().all(is_placed)
     }
 
     /// Advances the map to the delta's version. It panics if that is not a later one, or if the delta
@@ -344,5 +352,6 @@ impl ShardMap {
             self.lineage.clone_from(lineage);
         }
         self.properties.update(&delta.properties);
+        self.count_shards();
     }
 }

@@ -16,6 +16,10 @@ pub enum Property {
     LeaderZones(Vec<String>),
     /// Which nodes share shards.
     Cells(super::Cells),
+    /// The splits that have begun.
+    Splits(super::Splits),
+    /// An operator chose the number of shards, for a cluster of so many nodes.
+    ShardsChosenFor(u16),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.

@@ -65,7 +65,7 @@ impl Cache {
             Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
             Change::Delete { row } | Change::DeleteAll { prefix: row } => (row, None),
         };
-        if row_keys::is_history(row) {
+        if row_keys::is_history(row) || crate::split::rows::deletes_slots(change) {
             return Ok(None);
         }
         if row.starts_with(row_keys::EXPIRIES) {

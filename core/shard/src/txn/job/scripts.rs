@@ -131,7 +131,7 @@ impl Leader {
         evaluator: Evaluator,
     ) -> Result<Expanded, Refusal> {
         let (mut trial, mut work_left) = (Trial::new(), most_work);
-        let (cache, range) = (&mut self.cache, self.range);
+        let (range, cache) = (self.owned_range(), &mut self.cache);
         let (mut steps, mut is_complete, mut is_out_of_work) = (Vec::new(), true, false);
         let (mut is_elsewhere, mut is_costly) = (false, false);
         let work_of = |cost: &Cost| cost.units() as u64 * WORK_OF_COST;

@@ -1,0 +1,121 @@
+//! Which division of the slots a worker routes by, and which splits its shards are to make.
+//!
+//! A cut takes effect in its parent's log, and the shard map hears of it only later. So that no key
+//! waits for the map, every envelope says how many shards its sender knows of. A worker that hears of
+//! more takes the next of its map's pending splits to have been cut.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tallyport_model::{
+    GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, coverage, placement::ShardMap,
+    quorum_recovery::Inspection, replication::TERMS_PER_GENERATION,
+};
+use tallyport_shard::SplitOrder;
+
+use crate::{context::WorkerContext, worker_message::WorkerReport};
+
+/// A whole map is large, so a worker asks for one no more often than this.
+const ASK_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub(crate) struct Division {
+    map: Option<Arc<ShardMap>>,
+    /// The division once every pending split has been cut.
+    planned: SlotMap,
+    /// Each shard's splits, whether or not they are done.
+    orders: BTreeMap<GroupId, Vec<SplitOrder>>,
+    /// The most shards that this worker has heard of.
+    heard: u16,
+    next_ask: Instant,
+}
+
+impl Division {
+    fn set_map(&mut self, map: &Arc<ShardMap>) {
+        self.planned = map.slots_with(u16::MAX);
+        self.orders.clear();
+        for child in self.planned.shards().skip(self.planned.formed_with().into()) {
+            let split = self.planned.origin(child).expect("a split made it");
+            let pending =
+                child.0.checked_sub(map.shards).map(|it| &map.splits().pending[usize::from(it)]);
+            let rebuilt_in =
+                map.groups[&split.parent].cuts.last().map(|it| it.term / TERMS_PER_GENERATION);
+            self.orders.entry(split.parent).or_default().push(SplitOrder {
+                child,
+                at: split.at,
+                may_cut: child.0 <= map.shards,
+                is_done: pending.is_none(),
+                was_rebuilt: pending.is_some_and(|it| rebuilt_in > Some(it.generation.into())),
+            });
+        }
+        self.map = Some(map.clone());
+    }
+
+    pub fn orders_for(&self, shard: GroupId) -> &[SplitOrder] {
+        self.orders.get(&shard).map_or(&[], Vec::as_slice)
+    }
+
+    /// The slots that a shard had, or will have, before any split of its own.
+    pub fn first_range(&self, shard: GroupId) -> Option<SlotRange> {
+        let highest = self.orders_for(shard).first().map_or(shard, |order| order.child);
+        Some(SlotRange {
+            first: self.planned.range(shard)?.first,
+            last: self.planned.range(highest)?.last,
+        })
+    }
+
+    /// If a split makes this shard, a slot that its parent always keeps.
+    pub fn parent_slot(&self, shard: GroupId) -> Option<Slot> {
+        Some(self.planned.range(self.planned.origin(shard)?.parent)?.first)
+    }
+
+    /// The division by which to audit. A survivor may have a cut that no running leader has spoken of.
+    pub fn slots_for(&self, inspection: &Inspection, known: u16) -> SlotMap {
+        let Inspection::Audit(request) = inspection else { return self.planned.as_of(known) };
+        self.planned
+            .as_of(request.rebuilt.values().flatten().map(|it| it.shards).fold(known, u16::max))
+    }
+
+    pub fn nodes_of(&self, group: GroupId) -> Vec<NodeId> {
+        self.map.as_ref().map_or_else(Vec::new, |map| map.nodes_of(group))
+    }
+}
+
+impl WorkerContext {
+    /// Routes by a new map.
+    pub fn set_map(&mut self, map: &Arc<ShardMap>) {
+        self.division.set_map(map);
+        self.route_by(map);
+    }
+
+    /// A worker on this node, or one of this worker's own leaders, knows of so many shards.
+    #[inline]
+    pub fn hear_of_shards(&mut self, shards: u16, node: NodeId) {
+        if shards > self.router.shards {
+            self.catch_up_with(shards, node);
+        }
+    }
+
+    #[cold]
+    fn catch_up_with(&mut self, shards: u16, node: NodeId) {
+        let (division, now) = (&mut self.division, self.router.now());
+        let Some(map) = division.map.clone() else { return };
+        division.heard = division.heard.max(shards);
+        let planned = division.planned.shard_count();
+        if shards > planned && node != self.router.node && division.next_ask <= now {
+            coverage::reached("split: a node hears of a shard that its map lacks");
+            division.next_ask = now + ASK_INTERVAL;
+            self.router.tell_supervisor(WorkerReport::NewerMap(node));
+        }
+        if self.router.shards < planned {
+            self.route_by(&map);
+        }
+    }
+
+    fn route_by(&mut self, map: &Arc<ShardMap>) {
+        // What the coordinator has already sent was addressed by the earlier division.
+        self.coordinator_host.route_effects(&mut self.router);
+        let slots = self.division.planned.as_of(self.division.heard.max(map.shards));
+        self.router.shards = slots.shard_count();
+        self.coordinator_host.set_map(map, slots);
+    }
+}

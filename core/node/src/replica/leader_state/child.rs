@@ -1,0 +1,52 @@
+//! The first part of a leadership in a group that a [split](tallyport_model::split) is filling.
+
+use tallyport_model::{Address, Endpoint, Message, split};
+use tallyport_shard::{Effect, Leader};
+
+use super::{LeaderState, LoadPurpose, Machine};
+use crate::context::WorkerContext;
+
+impl LeaderState {
+    pub fn is_child(&self) -> bool {
+        matches!(self.machine, Machine::Child(_))
+    }
+
+    /// Gives a child a message from its parent.
+    pub fn fill(
+        &mut self,
+        from: Address,
+        message: split::Message,
+        has_room: bool,
+        ctx: &mut WorkerContext,
+    ) {
+        if let Machine::Child(child) = &mut self.machine {
+            child.receive(from, message, has_room, &mut ctx.router.clock);
+        }
+    }
+
+    /// Lets a child report to its parent. Once the engine holds a whole shard, a leader is built from
+    /// those rows as it is after an election.
+    pub fn tick_child(&mut self, is_replicated: impl FnOnce() -> bool, ctx: &mut WorkerContext) {
+        let Machine::Child(child) = &mut self.machine else { return };
+        let now = ctx.router.now();
+        if child.deadline().is_some_and(|due| due <= now) {
+            child.report(is_replicated(), now);
+        }
+        for effect in child.effects() {
+            match effect {
+                Effect::TellLeader { to, message } => {
+                    ctx.router.send(Endpoint::Group(self.group), to, Message::Shard(message))
+                }
+                Effect::Tell { to, message, routine } => {
+                    let (host, router) = (&mut ctx.coordinator_host, &mut ctx.router);
+                    host.send_between_shards(self.group, to, message, routine, router)
+                }
+                other => unreachable!("a child asked for {other:?}"),
+            }
+        }
+        if let Some(batches) = child.finished_after().filter(|_| !self.is_loading()) {
+            self.earlier_batches = batches;
+            self.load_from_disk(LoadPurpose::Election, Leader::txn_records_query(), ctx);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! A shard's part in a [split](tallyport_model::split).
+//!
+//! The parent keeps its first slot, and so remains the anchor of every attempt that named it. Its
+//! transaction records stay where they are, and so do its pages of history and its pins. The child is
+//! given keys, receipts, expiries, settings and open intents, and starts from those rows exactly as a
+//! new leader does after a failover.
+//!
+//! | module | subject |
+//! |---|---|
+//! | [`rows`] | which rows go to the child |
+//! | [`count`], [`copy`] | counting the child's keys, and sending it its rows and their changes |
+//! | [`parent`] | when to begin and when to cut, and the cut itself |
+//! | [`screen`] | the messages that still come to the parent for the child's slots |
+//! | [`child`] | the leader of a group that is not yet a shard |
+//! | [`load_sample`] | where a shard's requests fall |
+
+pub mod child;
+mod copy;
+mod count;
+mod load_sample;
+mod parent;
+pub mod rows;
+mod screen;
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    Address, Blob, GroupId, HashMap, Instant, Slot, Timestamp,
+    codec::{self, Malformed},
+    protocol::{Attempt, ToShard},
+    split::{Handover, Message},
+};
+
+pub use self::count::Tally;
+use self::{copy::Transfer, load_sample::LoadSample};
+use crate::{Effect, ids::BatchId};
+
+/// The shard map's instruction to make one split.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SplitOrder {
+    /// The new shard.
+    pub child: GroupId,
+    /// Its first slot.
+    pub at: Slot,
+    /// Whether every earlier split in the cluster has ended.
+    pub may_cut: bool,
+    /// Whether the child is known to have served.
+    pub is_done: bool,
+    /// Whether a recovery has rebuilt the parent since the split began.
+    pub was_rebuilt: bool,
+}
+
+/// The splits that a shard's own log has made. A shard that has had no part in any has no such row.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// If a split made this shard: its own number, and the parent's clock at the cut.
+    pub born: Option<(GroupId, Timestamp)>,
+    /// The shards that it has given slots to, in order, each with its first slot.
+    pub children: Vec<(GroupId, Slot)>,
+    /// Its clock at the last of those cuts.
+    pub cut_at: Timestamp,
+    /// Where the search goes on for the children's rows that the cuts could not delete by slot.
+    sweep_from: Option<Blob>,
+}
+
+#[cfg(test)]
+tallyport_golden::stored_types!(Ownership);
+
+impl Ownership {
+    /// The slot from which on all have been given away.
+    pub fn end(&self) -> Option<Slot> {
+        self.children.last().map(|&(_, at)| at)
+    }
+
+    pub fn has_given_away(&self, slot: Slot) -> bool {
+        self.end().is_some_and(|end| slot >= end)
+    }
+
+    /// See [`SplitReport::shards`](tallyport_model::split::SplitReport::shards).
+    pub fn shards(&self) -> u16 {
+        let newest = self.children.last().map(|it| it.0).or(self.born.map(|it| it.0));
+        newest.map_or(0, |shard| shard.0.saturating_add(1))
+    }
+}
+
+/// The new shard and the timestamp of the last cut that a logged row records, for tools that follow a
+/// shard's log.
+pub fn cut_in(row: &[u8], value: &[u8]) -> Option<(GroupId, Timestamp)> {
+    let is_ownership = row == crate::row_keys::OWNERSHIP;
+    let ownership: Ownership = is_ownership.then(|| codec::decode(value).ok())??;
+    ownership.children.last().map(|&(child, _)| (child, ownership.cut_at)).or(ownership.born)
+}
+
+/// What a load is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum SplitLoad {
+    /// The session with this count.
+    Transfer(u64),
+    /// The sweep after the cut that made so many shards.
+    Sweep(u16),
+}
+
+/// A leader's state for splits.
+#[derive(Default)]
+pub struct Splitter {
+    pub ownership: Ownership,
+    /// This shard, and its leader's term.
+    group: Option<GroupId>,
+    term: u64,
+    /// The splits that are yet to be cut, in order.
+    orders: Vec<SplitOrder>,
+    /// The children to which this shard may have given their slots, by a cut that it has lost.
+    doubted: Vec<GroupId>,
+    sessions: u64,
+    transfer: Option<Transfer>,
+    closing: Closing,
+    /// The batch that holds this leader's last cut.
+    cut_in: BatchId,
+    /// [`Ownership::shards`] until that batch has committed.
+    shards_before_cut: u16,
+    owed: Option<Owed>,
+    /// When a child is next asked whether it serves.
+    next_question: Instant,
+    /// The intents that went with that cut, each with the slot by which it is known.
+    carried: HashMap<Attempt, Slot>,
+    /// When the sweep next reads a page, unless one is being read.
+    next_sweep: Instant,
+    is_sweeping: bool,
+    load_sample: LoadSample,
+}
+
+/// A handover that the child has not acknowledged.
+struct Owed {
+    handover: Handover,
+    sent: Option<(Address, Instant)>,
+}
+
+/// An intent on both halves cannot be carried, so new ones are refused for a while before a cut.
+#[derive(Default)]
+struct Closing {
+    until: Instant,
+    /// When the next try may begin, and how many have been made.
+    next_try: Instant,
+    tries: u32,
+}
+
+impl Splitter {
+    pub fn recover_ownership(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        codec::decode(row).map(|ownership| self.ownership = ownership)
+    }
+
+    pub fn recover_handover(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        codec::decode(row).map(|handover| self.owed = Some(Owed { handover, sent: None }))
+    }
+}
+
+fn send(to: Address, message: Message) -> Effect {
+    Effect::TellLeader { to, message: ToShard::Split(Box::new(message)) }
+}

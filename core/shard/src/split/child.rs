@@ -1,0 +1,215 @@
+//! The leader of a group that is being filled by a split. It logs what the parent sends, and keeps
+//! nothing in memory that a successor would need.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    Address, Clock, Endpoint, GroupId, Instant, Slot,
+    codec::{self, Malformed},
+    coverage,
+    protocol::ToShard,
+    rows::{Change, Changes, MAX_ENTRY_BYTES, Row, names::Prefix},
+    split::{Chunk, Handover, Message, Progress, Session},
+};
+
+use super::{Ownership, copy::WINDOW, send};
+use crate::{Effect, ids::BatchId, outbox::Outbox, row_keys, txn::records::TxnRecords};
+
+/// How often it reports to a parent that says nothing. A parent's new leader finds it in no other way.
+const REPORT_INTERVAL: Duration = Duration::from_millis(150);
+
+/// How much of the copy the group's log has.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Received {
+    session: Session,
+    chunks: u64,
+    /// See [`Chunk::keys`].
+    keys: Option<u64>,
+}
+
+#[cfg(test)]
+tallyport_golden::stored_types!(Received);
+
+/// What a new shard's replica runs while it leads, until a [`Leader`](crate::Leader) can take over.
+pub struct Child {
+    group: GroupId,
+    /// A slot that the parent keeps, and the parent's leader as it last spoke.
+    parent_slot: Slot,
+    parent: Option<Address>,
+    received: Received,
+    /// The chunks of the present session that have overtaken an earlier one.
+    early: BTreeMap<u64, Chunk>,
+    /// What each batch brings the copy to, until the engine has it.
+    unstored: VecDeque<(BatchId, Received)>,
+    stored: Received,
+    /// The batch that makes the group a shard, and whether the engine has it.
+    last_batch: Option<BatchId>,
+    is_finished: bool,
+    has_news: bool,
+    next_report: Instant,
+    outbox: Outbox,
+}
+
+impl Child {
+    /// Whether the answer to [`Leader::txn_records_query`](crate::Leader::txn_records_query) is that
+    /// of a group which a split has made a shard.
+    pub fn is_shard(rows: &[Row]) -> bool {
+        rows.iter().any(|row| *row.name == *row_keys::OWNERSHIP)
+    }
+
+    /// Takes over a group that is not yet a shard, from the answer to that query.
+    pub fn new(group: GroupId, parent_slot: Slot, rows: &[Row]) -> Result<Child, Malformed> {
+        let row = rows.iter().find(|row| *row.name == *row_keys::RECEIVED);
+        let received = row.map_or(Ok(Received::default()), |row| codec::decode(&row.value))?;
+        Ok(Child {
+            group,
+            parent_slot,
+            parent: None,
+            received,
+            early: BTreeMap::new(),
+            unstored: VecDeque::new(),
+            stored: received,
+            last_batch: None,
+            is_finished: false,
+            has_news: false,
+            next_report: Instant(0),
+            outbox: Outbox::default(),
+        })
+    }
+
+    /// Takes a message from the parent. Without room on its disks it takes only the handover.
+    pub fn receive(&mut self, from: Address, message: Message, has_room: bool, clock: &mut Clock) {
+        if self.last_batch.is_some() || self.outbox.size() > MAX_ENTRY_BYTES / 4 {
+            return;
+        }
+        match message {
+            Message::Chunk(session, chunk) if has_room && session >= self.received.session => {
+                if session > self.received.session {
+                    self.begin(session);
+                }
+                self.has_news |= chunk.number < self.received.chunks;
+                if (self.received.chunks..=self.received.chunks + WINDOW as u64)
+                    .contains(&chunk.number)
+                {
+                    self.early.insert(chunk.number, chunk);
+                }
+                while let Some(chunk) = self.early.remove(&self.received.chunks) {
+                    self.log(chunk);
+                }
+            }
+            Message::Handover(Handover { session, chunks }) if session >= self.received.session => {
+                let next = self.received.chunks;
+                if session == self.received.session && chunks.iter().any(|it| it.number == next) {
+                    chunks.into_iter().filter(|it| it.number >= next).for_each(|it| self.log(it));
+                    self.last_batch = Some(self.outbox.open_batch());
+                } else {
+                    self.finish_alone(clock);
+                }
+            }
+            Message::NothingLeft(term) if term >= self.received.session.term => {
+                self.finish_alone(clock)
+            }
+            // A parent in doubt answers no ping, so it cannot be found by its slot.
+            Message::Ask if from.endpoint != Endpoint::Group(self.group) => self.has_news = true,
+            _ => return,
+        }
+        self.parent = Some(from);
+    }
+
+    fn begin(&mut self, session: Session) {
+        if self.received.chunks > 0 {
+            coverage::reached("split: a child drops an unfinished copy");
+            for prefix in Prefix::ALL {
+                self.outbox.log(Change::DeleteAll { prefix: &[prefix as u8] });
+            }
+        }
+        self.received = Received { session, chunks: 0, keys: None };
+        self.early.clear();
+    }
+
+    fn log(&mut self, chunk: Chunk) {
+        Changes::decode(&chunk.changes).flatten().for_each(|change| self.outbox.log(change));
+        (self.received.chunks, self.received.keys) = (chunk.number + 1, chunk.keys);
+    }
+
+    /// Becomes a shard without the handover, which only a recovery that has lost writes can bring about.
+    /// It keeps its copy if that is a state which the parent once had.
+    fn finish_alone(&mut self, clock: &mut Clock) {
+        coverage::reached("split: a child has lost what its handover builds on");
+        if self.received.keys.is_none() {
+            self.begin(self.received.session);
+        }
+        let (keys, at) = (self.received.keys.unwrap_or(0), clock.issue());
+        let mut records = TxnRecords::default();
+        records.note_commit(at);
+        records.write_child_ledger(Slot(0), at, keys, &mut self.outbox);
+        let ownership = Ownership { born: Some((self.group, at)), ..Ownership::default() };
+        self.outbox.put(row_keys::OWNERSHIP, &ownership);
+        self.last_batch = Some(self.outbox.open_batch());
+    }
+
+    /// The next log entry, if there is anything new. Entries are counted from 1.
+    pub fn take_batch(&mut self) -> Option<Bytes> {
+        let (batch, logged) = (self.outbox.open_batch(), self.unstored.back());
+        if self.last_batch == Some(batch) {
+            self.outbox.log(Change::Delete { row: row_keys::RECEIVED });
+        } else if logged.map_or(self.stored, |it| it.1) != self.received {
+            self.outbox.put(row_keys::RECEIVED, &self.received);
+        } else {
+            return None;
+        }
+        self.unstored.push_back((batch, self.received));
+        Some(self.outbox.take_batch())
+    }
+
+    /// Every entry up to this one has committed, and can be read from the engine. Only those are
+    /// acknowledged, so the copy goes no faster than the engine, which is up to date at the cut.
+    pub fn stored(&mut self, batch: u64) {
+        while let Some((_, received)) = self.unstored.pop_front_if(|it| it.0 <= BatchId(batch)) {
+            (self.stored, self.has_news) = (received, true);
+        }
+        if self.last_batch.is_some_and(|last| last <= BatchId(batch)) && !self.is_finished {
+            self.is_finished = true;
+            self.outbox.ready.extend(self.parent.map(|to| send(to, Message::Serving)));
+        }
+    }
+
+    /// Once the engine holds a whole shard, how many entries this leader has made.
+    pub fn finished_after(&self) -> Option<u64> {
+        self.last_batch.filter(|_| self.is_finished).map(|batch| batch.0)
+    }
+
+    /// When [`Child::report`] is next needed.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.last_batch.is_none().then_some(if self.has_news {
+            Instant(0)
+        } else {
+            self.next_report
+        })
+    }
+
+    /// Tells the parent how far it has come, and whether all of its replicas are up to date.
+    pub fn report(&mut self, is_replicated: bool, now: Instant) {
+        let Received { session, chunks, .. } = self.stored;
+        let progress = Message::Progress(Progress { session, chunks, is_replicated });
+        self.next_report = now + REPORT_INTERVAL;
+        let has_news = std::mem::take(&mut self.has_news);
+        self.outbox.send(match self.parent.filter(|_| has_news) {
+            Some(parent) => send(parent, progress),
+            None => {
+                let message = ToShard::Split(Box::new(progress));
+                Effect::Tell { to: self.parent_slot, message, routine: false }
+            }
+        });
+    }
+
+    /// Takes the messages that are to be sent.
+    pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
+        self.outbox.ready.drain(..)
+    }
+}

@@ -1,0 +1,160 @@
+//! What a shard does with messages that were addressed by an older division of the slots.
+//!
+//! Most messages name their keys, and are judged by those. The rest are about the whole shard, and are
+//! judged by how many shards their sender knew of. Any reply tells the sender that there are more.
+
+use tallyport_model::{
+    Address, Blob, Endpoint, Instant, Slot, coverage,
+    protocol::{Attempt, Refusal, ToCoordinator, ToShard, WriteResult},
+    step::{Lifetimes, Step},
+};
+
+use crate::{Effect, Leader, keyspace::steps::keyspace_ops, txn::records::Record};
+
+impl Leader {
+    /// Whether to [receive](Leader::receive) a message from a sender that knows of so many shards. If
+    /// not, it has been dealt with.
+    pub fn is_addressee(
+        &mut self,
+        from: Address,
+        shards: u16,
+        message: &ToShard,
+        now: Instant,
+    ) -> bool {
+        let splitter = &mut self.splitter;
+        splitter.load_sample.note(message);
+        if splitter.ownership.children.is_empty() && splitter.orders.is_empty() {
+            return true;
+        }
+        if self.entry_size().is_at_limit() || self.is_held_by_doubt(message) {
+            return false;
+        }
+        let ownership = &self.splitter.ownership;
+        let has_moved = |steps: &[Step], id: Option<&Blob>| {
+            ownership.end().is_some_and(|end| slots_of(steps, id).any(|slot| slot >= end))
+        };
+        match message {
+            ToShard::Prepare { txn_meta, steps, id, .. } => {
+                let refusal = match has_moved(steps, id.as_ref()) {
+                    true => Refusal::Wounded,
+                    false if self.would_delay_cut(steps, id.as_ref(), now) => Refusal::Busy,
+                    false => return true,
+                };
+                self.refuse_prepare(from, txn_meta.attempt, refusal);
+            }
+            ToShard::Decide(decide) => {
+                let key = decide.idempotency_key.as_ref().filter(|_| decide.receipt_at.is_none());
+                if !has_moved(&decide.steps, key.map(|it| &it.id)) {
+                    return true;
+                }
+                let attempt = decide.txn_meta.attempt;
+                let result = self.result_of_moved(attempt);
+                self.reply_after_cut(from, ToCoordinator::Decided { attempt, result });
+            }
+            ToShard::FinalizeOutcome { request_id, id, .. } if has_moved(&[], Some(id)) => {
+                let result = match self.result_of_moved(request_id.to_attempt()) {
+                    Err(Refusal::Settled(receipt)) => Ok(Some(*receipt)),
+                    Err(refusal) => Err(refusal),
+                    Ok(_) => return false,
+                };
+                let request_id = *request_id;
+                self.reply_after_cut(from, ToCoordinator::OutcomeFinalized { request_id, result });
+            }
+            ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. }
+                if has_moved(steps, None) =>
+            {
+                self.tell_of_split(from)
+            }
+            ToShard::CheckReceipt { id, .. } if has_moved(&[], Some(id)) => {
+                self.tell_of_split(from)
+            }
+            ToShard::KeyScan { .. }
+            | ToShard::Control { .. }
+            | ToShard::Status { .. }
+            | ToShard::ReceiptWanted { .. }
+                if ownership.end().is_some() && shards < ownership.shards() =>
+            {
+                self.tell_of_split(from)
+            }
+            ToShard::Resolve { participant, .. } if ownership.has_given_away(*participant) => {
+                self.pass_on(from, *participant, message)
+            }
+            ToShard::Release { attempt } => {
+                if let Some(slot) = self.splitter.carried.remove(attempt) {
+                    self.pass_on(from, slot, message);
+                }
+                return true;
+            }
+            _ => return true,
+        }
+        false
+    }
+
+    /// A shard that may have lost a cut serves nobody, and speaks for none of the slots in question.
+    fn is_held_by_doubt(&self, message: &ToShard) -> bool {
+        let orders = &self.splitter.orders;
+        !self.splitter.doubted.is_empty()
+            && match message {
+                ToShard::Resolve { participant, .. } => {
+                    orders.iter().any(|it| *participant >= it.at)
+                }
+                ToShard::LeaderPing
+                | ToShard::CheckReceipt { .. }
+                | ToShard::ReceiptWanted { .. } => true,
+                _ => message.needs_rights(),
+            }
+    }
+
+    fn would_delay_cut(&self, steps: &[Step], id: Option<&Blob>, now: Instant) -> bool {
+        let order = self.splitter.orders.first().filter(|_| now < self.splitter.closing.until);
+        order.is_some_and(|order| {
+            let has = |is_upper| slots_of(steps, id).any(|slot| (slot >= order.at) == is_upper);
+            has(true) && has(false) || keyspace_ops(steps).next().is_some()
+        })
+    }
+
+    /// A second copy of a `Prepare` that has been granted must not be refused.
+    fn refuse_prepare(&mut self, from: Address, attempt: Attempt, refusal: Refusal) {
+        if !self.intents.contains(&attempt)
+            && !self.jobs.contains(&attempt)
+            && !self.splitter.carried.contains_key(&attempt)
+        {
+            let (result, lifetimes) = (Err(refusal), Lifetimes::default());
+            let message = ToCoordinator::Prepared { attempt, result, edited_bytes: 0, lifetimes };
+            self.outbox.send_after(self.splitter.cut_in, Effect::Reply { to: from, message });
+        }
+    }
+
+    /// How an attempt has ended that can no longer run here. A copy from before the cut may have run.
+    fn result_of_moved(&mut self, attempt: Attempt) -> Result<WriteResult, Refusal> {
+        coverage::reached("split: a write comes for slots that have gone");
+        if self.txn_records.record(attempt).is_none() && !self.txn_records.is_forgotten(attempt) {
+            self.txn_records.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
+        }
+        self.txn_records
+            .record(attempt)
+            .map_or(Err(Refusal::TooOld), |(record, _)| record.result.clone())
+    }
+
+    fn reply_after_cut(&mut self, to: Address, message: ToCoordinator) {
+        self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to, message });
+    }
+
+    pub(super) fn tell_of_split(&mut self, to: Address) {
+        let message = ToCoordinator::LeaderPong;
+        self.outbox.send_confirmed(self.splitter.cut_in, Effect::Reply { to, message });
+    }
+
+    /// A worker that lacks the map of the split would route the message back here.
+    fn pass_on(&mut self, from: Address, to: Slot, message: &ToShard) {
+        if Some(from.endpoint) != self.splitter.group.map(Endpoint::Group) {
+            coverage::reached("split: the end of an intent is passed on to the child");
+            let tell = Effect::Tell { to, message: message.clone(), routine: true };
+            self.outbox.send_after(self.splitter.cut_in, tell);
+        }
+    }
+}
+
+fn slots_of(steps: &[Step], id: Option<&Blob>) -> impl Iterator<Item = Slot> {
+    steps.iter().map(|step| Slot::of(&step.key)).chain(id.map(|id| Slot::of(id)))
+}

@@ -1,0 +1,57 @@
+//! The intents that a [split](crate::split) gives to the child, which inherits them as a new leader does.
+
+use tallyport_model::{HashMap, Slot, coverage, protocol::Attempt, rows::Change};
+
+use super::{Intent, Intents};
+use crate::{mvcc::cache::Cache, outbox::Outbox, row_keys, txn::context::TxnContext};
+
+impl Intents {
+    /// Whether each intent lies wholly on one side of this slot, and none that would go is half resolved.
+    pub fn can_divide_at(&self, at: Slot, cache: &Cache) -> bool {
+        self.values().all(|intent| {
+            let goes = intent.participant >= at;
+            let mut keys = intent.plan.keys().chain(intent.plan.receipt);
+            let is_held = intent.spans_shard() || goes && intent.commit.is_some();
+            !is_held && keys.all(|id| (cache[id].slot >= at) == goes)
+        })
+    }
+
+    /// Writes the rows of the intents from this slot on, until `ledger` is larger than `max_bytes`.
+    pub fn copy_from(&self, at: Slot, cache: &Cache, ledger: &mut Outbox, max_bytes: usize) {
+        for attempt in self.starting_at(at) {
+            let intent = &self.open[&attempt];
+            let id = intent.plan.receipt.map(|id| &cache[id].name);
+            ledger.put(&row_keys::intent(attempt), &intent.row(id));
+            intent.emptied.iter().for_each(|at| ledger.put(&row_keys::emptied(attempt), at));
+            if ledger.size() > max_bytes {
+                return;
+            }
+        }
+    }
+
+    /// Lets those intents go, and returns each one's slot. They are not resolved, so this shard must not
+    /// remember them as it does the others.
+    pub fn release_from(&mut self, at: Slot, ctx: &mut TxnContext) -> HashMap<Attempt, Slot> {
+        let mut carried = HashMap::default();
+        for attempt in self.starting_at(at) {
+            coverage::reached("split: an intent is carried");
+            let Intent { participant, holder, requests, plan, emptied, .. } =
+                self.open.remove(&attempt).expect("it was just found");
+            ctx.outbox.log(Change::Delete { row: row_keys::CARRIED });
+            ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
+            if emptied.is_some() {
+                ctx.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
+            }
+            ctx.locks.release(&holder, &requests);
+            plan.finish(ctx.cache);
+            carried.insert(attempt, participant);
+        }
+        carried
+    }
+
+    fn starting_at(&self, at: Slot) -> Vec<Attempt> {
+        let mut attempts = self.matching(|_, intent| intent.participant >= at);
+        attempts.sort_unstable();
+        attempts
+    }
+}

@@ -1,0 +1,47 @@
+# Shards split by a copy through the new shard's log
+
+**Conclusion.** The new shard (the child) is an ordinary, empty Raft group on its parent's nodes. The parent's leader streams rows and changes into the child's log while it serves. One entry of the parent's log, the cut, then gives the slots away and holds all that the child still lacks.
+The child builds its leader from its rows, as after an election. Replication, the engine's format and the rules for old disks are unchanged.
+
+**The problem.** The number of shards was fixed at `init`, so a cluster could not grow past it or divide a busy range.
+
+| option | why not |
+|---|---|
+| A trigger in the parent's log that makes each replica found the child from shared rows, as in CockroachDB | The engine's keys begin with the group, and receipts and expiries are ordered by time, so rows cannot be shared. A group that is born with data would also reopen every rule for old disks. |
+| A long-lived view of the engine, and a buffer of the changes since | The buffer grows for the whole copy. Live pages among the changes need none. |
+| Drain every intent before the cut | One slow anchor would pause the whole shard. Only intents on both halves hold up a cut, and the rest are carried. |
+| Restart the parent's leader at the cut | It would lose its cache and its pins. |
+| Copy history to the child | A page of history mixes all slots. A key's history follows the shard's ancestors instead. |
+| Let the shard map grant the new routes | The pause would include a commit of the map, and would last while the map had no leader. |
+
+These options were argued, and only the chosen one was built and measured.
+
+## How it works
+
+1. The planner adds the child's group and a pending split to the map. No split is withdrawn, and they end in order. So the number of shards names one division of the slots, and every envelope carries its sender's number.
+2. The parent counts the keys that will go, and sends numbered chunks in a session that is named by its term. A new leader begins a new session, and the child then drops its copy.
+3. The cut holds the unacknowledged chunks and the child's ledger: its marks, the settings of history, backups' leases, and the carried intents. The parent sends that until the child says that it serves.
+4. The parent keeps its first slot, so it stays the anchor of its transactions. It also keeps its history and its pins. It refuses what was addressed by the older division, and the refusal's envelope tells the sender of the newer.
+
+A parent that `recover` has rebuilt may have lost its cut, so it serves nobody until it has heard from its child. A rebuilt child that lacks what the handover builds on keeps its last whole copy.
+
+## How it is tested
+
+`core/shard/tests/split_model.rs` searches every order of events in a model of the copy and the handover, and finds each of seven rules when it is taken out. It was written after the code and not before, and it leaves out intents and routing.
+The simulator splits shards during storms and disasters in about half of its seeds, and aims faults at chunks and handovers. `scripts/mutants.d/splits.toml` has the planted bugs.
+
+## What is left
+
+- The pause has not been measured, at 5 GB or at any size. Nor has the cost of the cut's range deletes, of which there can be several hundred.
+- The planted bugs are known to apply, and have not been run.
+- A split cannot be cancelled, and one that cannot end holds up all later ones.
+- Only the simulator has made automatic splits.
+
+## What went wrong
+
+- A parent ran scripts on keys that it had given away, because a script names its keys as it runs. About one seed in thirty found that.
+- Admission supposed that every shard's limiter was made before any key's.
+- A parent in doubt answers no ping, so its child could not find it. The child answers the parent's question directly.
+- `status` left out the groups of pending splits, so an operator could take a second node from one that had not been repaired. Such a group counts as moving.
+- A backup that began again met the pin of its first try, which was older than its new lease.
+- The audit of a recovery called transactions half applied when a child's survivor lacked the handover, and called writes not applied that a child had. Both are listed as in doubt.
