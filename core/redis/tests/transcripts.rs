@@ -179,6 +179,7 @@ impl Node {
                 ..KeyScan::default()
             }),
             ["pinned"] => Answer::Pinned(Pin {
+                shards: 0,
                 id: Default::default(),
                 at: Timestamp(50),
                 expired_through: None,

@@ -1,13 +1,13 @@
 //! A continuous backup, taken as `tallyport backup --follow` takes it, while the storms last.
 //!
-//! It must never have to start again. What it would restore at several moments is given to the
+//! It starts again only if a shard splits before it has the lease. What it would restore at several moments is given to the
 //! [checker](crate::check), which compares that with the true history.
 
 use std::mem;
 
 use tallyport_model::{
-    GroupId, Timestamp,
-    backup::{ExcludedShards, Export, Lease, RollForward, ShardCopy, changes_request},
+    GroupId, SlotMap, Timestamp,
+    backup::{ExcludedShards, Export, Lease, LeaseGrant, RollForward, ShardCopy, changes_request},
     codec::Malformed,
     control::{ControlRequest, ControlResponse, Entry, Page, PinId},
     coverage,
@@ -27,6 +27,11 @@ use crate::{
 pub struct Backup {
     id: u64,
     shards: Vec<ShardBackup>,
+    /// The shards that are followed. So many of them have pages, and the rest have been split from those.
+    slots: SlotMap,
+    copied: u16,
+    /// A shard has split before the first checkpoint, so the backup must begin again.
+    is_overtaken: bool,
     /// The checkpoint to which changes are being copied, once every shard has given its clock.
     target: Option<Timestamp>,
     /// The latest checkpoint that has been reached.
@@ -58,6 +63,47 @@ pub struct RestoredState {
 }
 
 impl Backup {
+    fn new(id: u64, slots: SlotMap) -> Backup {
+        let (shards, copied) =
+            (slots.shards().map(|_| ShardBackup::default()).collect(), slots.shard_count());
+        Backup {
+            id,
+            shards,
+            slots,
+            copied,
+            is_overtaken: false,
+            target: None,
+            checkpoint: None,
+            retention_cutoff: 0,
+        }
+    }
+
+    /// Takes a grant that names a new shard, whose changes are needed from the latest checkpoint on.
+    fn follow_split(&mut self, shard: usize, grant: &LeaseGrant) {
+        let slots = grant.extend(GroupId(shard as u16), self.slots.clone());
+        // The grant may name a split that comes after one of another shard, so all are asked again.
+        for shard in &mut self.shards {
+            shard.has_confirmed = false;
+            shard.clock = shard.clock.filter(|_| self.target.is_some());
+        }
+        let Some(checkpoint) = self.checkpoint else {
+            coverage::reached("backup: a split overtakes the first leases");
+            self.is_overtaken = true;
+            return;
+        };
+        for child in slots.shards().skip(self.shards.len()) {
+            coverage::reached("backup: a new shard is followed");
+            let ancestor = &self.shards[usize::from(slots.ancestor(child, self.copied).0)];
+            let copy = ancestor.copy.as_ref().map(ShardCopy::for_child);
+            self.shards.push(ShardBackup {
+                copy,
+                after: Position::end_of(checkpoint),
+                ..ShardBackup::default()
+            });
+        }
+        self.slots = slots;
+    }
+
     fn has_all_pages(&self) -> bool {
         let has_all = |it: &ShardBackup| it.copy.as_ref().is_some_and(|it| it.bookmark().is_none());
         self.shards.iter().all(has_all)
@@ -70,13 +116,28 @@ impl Backup {
 
     fn lease(&self, seconds: u32) -> ControlRequest {
         let keep_after = self.checkpoint.unwrap_or_default();
-        ControlRequest::Lease(Lease { backup: self.id, keep_after, seconds, ..Lease::default() })
+        let restorable_to = self.checkpoint.map(|at| (at.0 / 1_000_000) as UnixMillis);
+        ControlRequest::Lease(Lease {
+            backup: self.id,
+            keep_after,
+            seconds,
+            restorable_to,
+            ..Lease::default()
+        })
     }
 
     /// What to ask a shard next, unless it must wait for the others.
     fn next_request(&self, shard: usize) -> Option<ControlRequest> {
         let ShardBackup { copy, after, clock, has_confirmed, .. } = &self.shards[shard];
-        let Some(copy) = copy else { return Some(self.lease(LONG_RETENTION)) };
+        let Some(copy) = copy else {
+            let first = Lease {
+                backup: self.id,
+                seconds: LONG_RETENTION,
+                begins: true,
+                ..Lease::default()
+            };
+            return Some(ControlRequest::Lease(first));
+        };
         let excluded = ExcludedShards::default();
         match (copy.bookmark(), self.target) {
             (Some(bookmark), _) => {
@@ -104,6 +165,9 @@ impl Backup {
             _ => {}
         }
         match (response, &mut own.copy) {
+            (ControlResponse::Leased(grant), _) if !grant.is_within(&self.slots) => {
+                self.follow_split(shard, &grant)
+            }
             (ControlResponse::Leased(grant), None) => {
                 own.after = Position::end_of(grant.status.clock);
                 own.copy = Some(ShardCopy::new(*grant));
@@ -151,7 +215,11 @@ impl Backup {
     }
 
     fn restore(&self, at: Timestamp) -> Result<RestoredState, Violation> {
-        let restored = self.shards.iter().map(|shard| shard.restore(at));
+        let restored = (0..self.copied).map(GroupId).zip(&self.shards).map(|(copied, pages)| {
+            let family =
+                self.slots.shards().filter(|&it| self.slots.ancestor(it, self.copied) == copied);
+            pages.restore(family.flat_map(|it| &self.shards[usize::from(it.0)].changes), at)
+        });
         let entries = restored.collect::<Result<Vec<_>, _>>();
         let entries = entries.map_err(|error| Promise::WholeBackup.broken(error.to_string()))?;
         Ok(RestoredState { at, entries: entries.concat(), retention_cutoff: self.retention_cutoff })
@@ -159,14 +227,18 @@ impl Backup {
 }
 
 impl ShardBackup {
-    fn restore(&self, at: Timestamp) -> Result<Vec<Entry>, Malformed> {
+    fn restore<'a>(
+        &self,
+        changes: impl Iterator<Item = &'a Transaction>,
+        at: Timestamp,
+    ) -> Result<Vec<Entry>, Malformed> {
         let copied_at =
             self.copy.iter().flat_map(|copy| copy.copied_at.clone()).collect::<Vec<_>>();
         if copied_at.len() > 1 {
             coverage::reached("backup: a shard is copied at several timestamps");
         }
         let mut roll_forward = RollForward::new(copied_at);
-        let changes = self.changes.iter().filter(|part| part.position.at <= at);
+        let changes = changes.filter(|part| part.position.at <= at);
         let mut entries: Vec<_> =
             changes.filter_map(|part| roll_forward.add_change(part.clone())).collect();
         for page in &self.pages {
@@ -181,8 +253,7 @@ impl ShardBackup {
 
 impl Run {
     pub fn new_backup(&mut self) -> Backup {
-        let shards = (0..self.cluster.setup.shards).map(|_| ShardBackup::default()).collect();
-        Backup { id: self.rng.bits(), shards, target: None, checkpoint: None, retention_cutoff: 0 }
+        Backup::new(self.rng.bits(), self.cluster.slots())
     }
 
     /// Lets time pass until `end`, while the backup goes on.
@@ -190,6 +261,9 @@ impl Run {
         while self.cluster.now < end {
             for shard in 0..backup.shards.len() {
                 self.poll_backup(backup, shard)?;
+            }
+            if backup.is_overtaken {
+                *backup = Backup::new(backup.id, self.cluster.slots());
             }
             self.pass(millis(10).min(end - self.cluster.now))?;
         }

@@ -349,7 +349,10 @@ impl<'a> Replay<'a> {
             always.extend(seen.all(|value| *value != Value::Missing).then_some(key));
         }
         let is_right = match scope {
-            Scope::Count => key_scan.shards.len() == self.history.shards.into(),
+            Scope::Count => {
+                let slots = self.history.owners.planned.as_of(key_scan.shards.len() as u16);
+                key_scan.shards.iter().map(|it| slots.owner(it.0)).eq(slots.ranges().map(|it| it.0))
+            }
             Scope::Names { from, .. } => {
                 let page = from..key_scan.next.unwrap_or(Cursor(Cursor::LIMIT));
                 let is_on_page = |key: &Blob| page.contains(&Cursor::of(Slot::of(key), key));
@@ -524,10 +527,12 @@ impl<'a> Replay<'a> {
     }
 
     /// A missing key keeps no tombstone. Its shard must assume the worst if, since the watch began,
-    /// it has deleted some other key, or has committed anything and then changed leaders.
+    /// it has deleted some other key, or has committed anything and then changed leaders. A split gives a key
+    /// a new leader too.
     fn may_have_lost_track(&self, key: &Blob, since: Timestamp, heard: Time) -> bool {
-        let shard_of = |key: &Blob| Slot::of(key).shard(self.history.shards);
-        let shard = shard_of(key);
+        let owners = &self.history.owners;
+        let shard_of = |key: &Blob| owners.at(key, since);
+        let (shard, has_moved) = (shard_of(key), shard_of(key) != owners.now(key));
         let neighbours = self.keys.iter().filter(|(key, _)| shard_of(key) == shard);
         let mut versions = neighbours.flat_map(|(_, timeline)| timeline.later_than(since));
         if versions.any(|version| version.value == Value::Missing && version.sent <= heard) {
@@ -538,7 +543,7 @@ impl<'a> Replay<'a> {
             let mut keys = call.steps().iter().map(|step| &step.key).chain(call.id());
             let mut elections = self.history.elections.range((shard, 0)..=(shard, u64::MAX));
             keys.any(|key| shard_of(key) == shard)
-                && elections.any(|(_, at)| (call.sent..=heard).contains(at))
+                && (has_moved || elections.any(|(_, at)| (call.sent..=heard).contains(at)))
         })
     }
 }

@@ -809,6 +809,8 @@ impl Cluster {
                 );
             }
             say!(self, "{map:?}");
+            (self.setup.shards, self.history.owners.planned) =
+                (map.shards, map.slots_with(u16::MAX));
             self.map = Some(map);
         }
         Ok(())
@@ -908,6 +910,7 @@ fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, 
             for (attempt, at) in commits.into_iter().filter(|_| is_fact) {
                 history.saw_commit(attempt, at, now);
             }
+            history.owners.cuts.extend(tallyport_shard::cut_in(row, value).filter(|_| is_fact));
             for attempt in tallyport_shard::drops_in(row, value).into_iter().filter(|_| is_fact) {
                 history.saw_drop(attempt, group);
             }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, Slot, coverage,
+    Blob, GroupId, SlotMap, coverage,
     placement::{AdminAnswer, AdminRequest, RecoverRequest, Role},
     quorum_recovery::{AffectedTxn, PartState, RecoveryReport, TxnOutcome},
     request::{Answer, IdempotencyKey, Outcome, Request},
@@ -184,9 +184,9 @@ impl Disaster<'_> {
     /// since must be there afterwards.
     fn crash_survivors(&mut self) -> Verdict {
         for round in 0..self.run.rng.pick(&[0, 1, 1, 3]) {
-            let total = self.run.cluster.setup.shards;
+            let slots = self.run.cluster.slots();
             let stem = format!("after-{}-{round}", self.run.rng.bits());
-            let keys: Vec<_> = (0..total).map(|it| name_on(&stem, GroupId(it), total)).collect();
+            let keys: Vec<_> = slots.shards().map(|it| name_on(&stem, it, &slots)).collect();
             let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
             self.run.retry_until_final(Request::Write { steps, idempotency_key: None })?;
             let longest = millis(self.run.rng.pick(&[1, 100, 2000]));
@@ -427,13 +427,16 @@ impl Disaster<'_> {
         // The key is fresh and nothing is resent, so only a retry can repeat its write. That must be shown.
         let is_promised = !states.iter().copied().all(is_unapplied);
         let is_needless_doubt = !is_present && states.contains(&PartState::MaybeRepeated);
-        let is_true = states.is_empty() || is_promised == is_present && !is_needless_doubt;
+        let is_true = states.is_empty()
+            || states.contains(&PartState::SplitAway)
+                && self.run.cluster.history.owners.ever(key).count() > 1
+            || is_promised == is_present && !is_needless_doubt;
         ensure!(is_true, TrueReasons, "{key:?} is listed as {states:?}, and present: {is_present}");
 
-        let shard = Slot::of(key).shard(self.run.cluster.setup.shards).0;
+        let owners = &self.run.cluster.history.owners;
         let losses = self.reports.iter().flat_map(|report| &report.shards);
         let may_be_lost = losses
-            .filter(|loss| loss.shard == shard)
+            .filter(|loss| owners.ever(key).any(|it| it.0 == loss.shard))
             .any(|loss| loss.survivor.is_none() || !was_replicated);
         let answer = self.run.cluster.history.calls[call].answer();
         let is_acknowledged = matches!(answer, Some(Answer::Final(Outcome::Committed { .. })));
@@ -447,8 +450,9 @@ impl Disaster<'_> {
     }
 
     fn judge_trade(&self, trade: &Trade, present: usize, was_replicated: bool) -> Verdict {
-        let shard_of = |key: &Blob| Slot::of(key).shard(self.run.cluster.setup.shards).0;
-        let shards: BTreeSet<_> = trade.keys.iter().chain([&trade.id]).map(shard_of).collect();
+        let shard_of =
+            |key: &Blob| Vec::from_iter(self.run.cluster.history.owners.ever(key).map(|it| it.0));
+        let shards: BTreeSet<_> = trade.keys.iter().chain([&trade.id]).flat_map(shard_of).collect();
         let losses = self.reports.iter().flat_map(|report| &report.shards);
         let losses: Vec<_> = losses.filter(|loss| shards.contains(&loss.shard)).collect();
         if losses.iter().any(|loss| loss.survivor.is_none()) {
@@ -516,6 +520,9 @@ impl Disaster<'_> {
             if self.run.cluster.setup.features.pipelines && self.run.rng.chance(0.5) {
                 self.send_batch();
             }
+            if self.run.cluster.setup.features.splits && self.run.rng.chance(0.04) {
+                self.run.ask_for_split();
+            }
             self.trade();
             let gap = self.run.rng.up_to(length / 25);
             self.run.pass(gap)?;
@@ -526,22 +533,23 @@ impl Disaster<'_> {
     /// Each shard gets a fresh key, and perhaps an add to a counter that other trades share.
     fn trade(&mut self) {
         let (number, total) = (self.trades.len(), self.run.cluster.setup.shards);
+        let slots = &self.run.cluster.slots();
         let mut shards: Vec<_> = (0..total).map(GroupId).collect();
         self.run.rng.shuffle(&mut shards);
         shards.truncate(self.run.rng.pick(&[1, 2, 2, 3, 3]));
         let (mut steps, mut keys) = (Vec::new(), Vec::new());
         for (place, &shard) in shards.iter().enumerate() {
-            keys.push(name_on(&format!("key-{number}"), shard, total));
+            keys.push(name_on(&format!("key-{number}"), shard, slots));
             // A large value draws the anchor away from the ID's shard.
             let length = if place == 1 && self.run.rng.chance(0.5) { 400 } else { 1 };
             steps.push(set(&keys[place], None, "x".repeat(length).as_str().into()));
             if self.run.rng.chance(0.3) {
-                steps.push(add(&name_on("counter", shard, total), None, 1));
+                steps.push(add(&name_on("counter", shard, slots), None, 1));
             }
         }
         let anywhere = GroupId(self.run.rng.below(total.into()) as u16);
         let home = self.run.rng.pick(&[shards[0], shards[0], anywhere]);
-        let id = name_on(&format!("id-{number}"), home, total);
+        let id = name_on(&format!("id-{number}"), home, slots);
         let idempotency_key =
             Some(IdempotencyKey { id: id.clone(), fingerprint: 1, memo: Blob::default() });
         let machine = self.run.rng.pick(&self.run.cluster.running());
@@ -552,11 +560,12 @@ impl Disaster<'_> {
     /// Each of a few shards gets two fresh keys, of which the first may be tied.
     fn send_batch(&mut self) {
         let (number, total) = (self.batches.len(), self.run.cluster.setup.shards);
+        let slots = &self.run.cluster.slots();
         let mut shards: Vec<_> = (0..total).map(GroupId).collect();
         self.run.rng.shuffle(&mut shards);
         shards.truncate(3);
         let keys_of =
-            |kind| shards.iter().map(move |&it| name_on(&format!("{kind}-{number}"), it, total));
+            |kind| shards.iter().map(move |&it| name_on(&format!("{kind}-{number}"), it, slots));
         let keys: Vec<_> = keys_of("first").chain(keys_of("second")).collect();
         let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
         let tied = keys_of("first").take(self.run.rng.pick(&[0, 2])).collect();
@@ -603,7 +612,7 @@ fn names(listed: &AffectedTxn, trade: &Trade) -> bool {
     words.any(|word| trade.keys.iter().chain([&trade.id]).any(|it| **it == *word.as_bytes()))
 }
 
-fn name_on(stem: &str, shard: GroupId, shards: u16) -> Blob {
+fn name_on(stem: &str, shard: GroupId, slots: &SlotMap) -> Blob {
     let mut names = (0..).map(|tag| Blob::from(format!("{{{tag}}}{stem}").as_str()));
-    names.find(|name| Slot::of(name).shard(shards) == shard).expect("some tag is on every shard")
+    names.find(|name| slots.owner_of_key(name) == shard).expect("some tag is on every shard")
 }

@@ -40,6 +40,8 @@ pub struct Features {
     pub history_changes: bool,
     /// A continuous backup is taken during the storms.
     pub backup: bool,
+    /// Shards split during the storms. That is not a fault.
+    pub splits: bool,
     /// Which [thresholds](tallyport_model::Threshold) are small.
     pub small_thresholds: u64,
 }
@@ -65,6 +67,7 @@ impl Features {
             history,
             history_changes: history && some.is_multiple_of(3),
             backup: some % 7 < 4,
+            splits: some % 13 < 7,
             scripts: some % 17 < 8,
             keyspace: some % 11 < 4,
             small_thresholds: if large_values { 0 } else { rng.pick(&[0, some, some, u64::MAX]) },
@@ -103,6 +106,7 @@ impl Features {
             (self.history, "feature: history"),
             (self.history_changes, "feature: history changes"),
             (self.backup, "feature: backup"),
+            (self.splits, "feature: splits"),
             (self.small_thresholds != 0, "feature: small thresholds"),
         ];
         features

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, GroupId, HashMap, Slot, Timestamp,
+    Blob, GroupId, HashMap, Timestamp,
     protocol::{Attempt, ToShard},
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Op, ScriptOp, Step, UnixMillis},
@@ -20,6 +20,7 @@ use crate::{
     backup::RestoredState,
     rng::Time,
     setup::Setup,
+    splits::Owners,
     statement::{Reply, Statement},
     steps::step,
 };
@@ -158,7 +159,7 @@ pub struct History {
     fastest_at_answers: Vec<(Time, Timestamp)>,
     /// A tighter limit than usual on each call's steps, which leaves positions for more calls.
     pub steps_per_call: Option<u32>,
-    pub shards: u16,
+    pub owners: Owners,
     /// A write with more steps than this may be refused as too large. It is missing if none may.
     pub max_write_steps: Option<usize>,
     /// The most that any wall clock is ahead.
@@ -189,10 +190,9 @@ impl History {
     }
 
     pub fn of(setup: &Setup) -> History {
-        let (shards, skew) = (setup.shards, setup.skew);
         History {
-            shards,
-            skew,
+            owners: Owners::even(setup.shards),
+            skew: setup.skew,
             has_steady_clocks: !setup.features.faults && setup.drift == 0,
             max_write_steps: setup.max_write_steps(),
             ..History::default()
@@ -205,7 +205,8 @@ impl History {
         self.elections.clear();
         (self.has_steady_clocks, self.has_lost_time) = (false, true);
         self.restored_states.clear();
-        (self.judged, self.shards, self.skew) = (self.calls.len(), shards, self.skew.max(skew));
+        (self.judged, self.owners, self.skew) =
+            (self.calls.len(), Owners::even(shards), self.skew.max(skew));
     }
 
     pub fn fastest_clock(&self) -> Timestamp {
@@ -395,8 +396,7 @@ impl History {
         let Some(call) = self.attempts.get(&attempt).map(|&call| &self.calls[call]) else { return };
         let Some(tied) = &call.tied else { return };
         let keys = call.steps().iter().map(|step| &step.key);
-        let loose =
-            keys.filter(|&it| Slot::of(it).shard(self.shards) == shard && !tied.contains(it));
+        let loose = keys.filter(|&it| self.owners.now(it) == shard && !tied.contains(it));
         self.dropped.entry(attempt).or_default().extend(loose.cloned());
     }
 

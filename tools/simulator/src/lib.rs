@@ -45,6 +45,7 @@ mod scenarios;
 mod scripts;
 mod sessions;
 mod setup;
+mod splits;
 mod statement;
 mod steps;
 mod trace;

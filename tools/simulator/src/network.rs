@@ -9,6 +9,7 @@ use std::{
 use tallyport_model::{
     Envelope, Message,
     protocol::{ToCoordinator, ToShard},
+    split,
     transport::MAX_DEFERRAL,
     wall_time,
 };
@@ -38,6 +39,8 @@ pub enum Kind {
     Reading,
     LeaderAckRequest,
     LeaderAck,
+    SplitCopy,
+    Handover,
     Routing,
     Replication,
     Placement,
@@ -71,6 +74,10 @@ impl Kind {
             }
             Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
             Message::Coordinator(ToCoordinator::LeaderAck { .. }) => Kind::LeaderAck,
+            Message::Shard(ToShard::Split(message)) => match **message {
+                split::Message::Handover(_) | split::Message::Serving => Kind::Handover,
+                _ => Kind::SplitCopy,
+            },
             Message::Shard(_)
             | Message::Coordinator(_)
             | Message::LeaderTransfer(_)

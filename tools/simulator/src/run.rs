@@ -55,6 +55,8 @@ pub enum Action {
     Unpin(usize),
     /// A fault from the storm's mix.
     InjectFault,
+    /// An operator asks for a split.
+    Split,
     /// Damage to this machine's disk, perhaps only to its replica of this group.
     Damage(usize, GroupId),
     Repair(Repair),
@@ -80,6 +82,8 @@ pub struct Run {
     pub may_lose_disk: bool,
     /// Whether one has been lost in this storm. Damage that passes can cost a disk too.
     pub has_lost_disk: bool,
+    /// Whether a backup that is left alone during the calm keeps splits from ending.
+    splits_may_wait: bool,
     /// Copies of disks as they once were.
     pub images: BTreeMap<usize, (NodeId, Contents)>,
     pub duplicate: Option<Duplicate>,
@@ -122,6 +126,7 @@ impl Run {
             triggered_fault: None,
             may_lose_disk: false,
             has_lost_disk: false,
+            splits_may_wait: false,
             images: BTreeMap::new(),
             duplicate: None,
             old_disks: Vec::new(),
@@ -221,6 +226,9 @@ impl Run {
         let mut backup = self.cluster.setup.features.backup.then(|| self.new_backup());
         for _ in 0..self.rng.pick(&[1, 1, 2]) {
             self.begin_storm();
+            if self.cluster.setup.features.splits {
+                self.schedule(Duration::ZERO, Action::Split);
+            }
             match &mut backup {
                 Some(backup) => {
                     self.pass(millis(300))?;
@@ -228,10 +236,14 @@ impl Run {
                 }
                 None => self.pass(self.storm_until - self.cluster.now)?,
             }
+            self.splits_may_wait = backup.is_some();
             self.recover()?;
         }
         if let Some(backup) = backup {
             self.cluster.history.restored_states = self.finish_backup(backup)?.into();
+        }
+        if std::mem::take(&mut self.splits_may_wait) && self.cluster.is_splitting() {
+            self.recover()?;
         }
         Ok(())
     }
@@ -317,8 +329,11 @@ impl Run {
         let whole = is_current && machines.iter().all(has_joined);
         let is_tidy =
             |&machine: &usize| self.cluster.machines[machine].disk.contents.quarantined.is_empty();
-        let well =
-            whole && machines.iter().all(is_tidy) && status.healthy && status.shards.moving == 0;
+        let well = whole
+            && machines.iter().all(is_tidy)
+            && status.healthy
+            && status.shards.moving == 0
+            && (self.splits_may_wait || !self.cluster.is_splitting());
         Ok((!well).then(|| format!("{status:?}")))
     }
 
@@ -570,6 +585,13 @@ impl Run {
                 self.inject_somewhere();
                 let delay = self.rng.around(fault_interval);
                 self.schedule(delay, Action::InjectFault);
+            }
+            Action::Split => {
+                if self.cluster.now < self.storm_until {
+                    self.ask_for_split();
+                    let delay = self.rng.up_to(millis(600));
+                    self.schedule(delay, Action::Split);
+                }
             }
             Action::Unpin(call) => self.cluster.unpin(call),
             Action::Damage(machine, group) => self.damage(machine, group),

@@ -14,6 +14,7 @@ mod recoveries;
 mod restarts;
 mod slow_nodes;
 mod sole_voters;
+mod splits;
 mod staggered_disks;
 mod stalls;
 mod trial_reads;

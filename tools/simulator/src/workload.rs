@@ -80,6 +80,11 @@ pub struct Workload {
 }
 
 impl Workload {
+    /// The slots of the keys that it has named.
+    pub fn slots(&self) -> impl Iterator<Item = tallyport_model::Slot> {
+        self.keys.iter().map(|key| tallyport_model::Slot::of(key))
+    }
+
     pub fn new(mut rng: SeededRng, shards: u16, features: Features) -> Workload {
         let (is_large, mut transaction_kinds) =
             (features.large_values, rng.mix(&TRANSACTION_KINDS));

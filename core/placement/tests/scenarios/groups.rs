@@ -103,6 +103,7 @@ impl Group {
             open_intents: self.open_intents,
             oldest_intent: Duration::from_millis(self.open_intents),
             stall: None,
+            split: Default::default(),
         }
     }
 }

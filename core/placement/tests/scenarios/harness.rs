@@ -121,7 +121,11 @@ impl Harness {
         Harness {
             now: Instant(0),
             rng: Rng::with_seed(seed),
-            tuning: Tuning { dead_timeout: seconds(20), ..Tuning::default() },
+            tuning: Tuning {
+                dead_timeout: seconds(20),
+                splits_automatically: false,
+                ..Tuning::default()
+            },
             loss_percent: 0,
             comparisons: Vec::new(),
             cut_links: Vec::new(),

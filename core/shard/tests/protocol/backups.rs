@@ -425,7 +425,7 @@ fn a_late_request_for_a_lease_does_not_keep_its_backup_from_resuming() {
     let mut renew = |harness: &mut Harness| {
         let at = seals.earliest();
         let lease =
-            Lease { backup: 1, keep_after: at, epochs_from: at, seconds: 1, restorable_to: None };
+            Lease { backup: 1, keep_after: at, epochs_from: at, seconds: 1, ..Lease::default() };
         confirms_with(harness, lease, &mut seals)
     };
     (0..3).for_each(|_| assert!(renew(&mut harness)));
@@ -483,7 +483,10 @@ fn an_order_cannot_raise_a_clock_to_a_timestamp_that_no_shard_has_reached() {
         assert_eq!(ask(&mut harness, scan), ControlResponse::Lost);
         harness.submit(request(ControlRequest::OpenPin(id)));
         assert_eq!(
-            ask(&mut harness, ControlRequest::FixPin(Pin { id, at, expired_through: None })),
+            ask(
+                &mut harness,
+                ControlRequest::FixPin(Pin { shards: 0, id, at, expired_through: None })
+            ),
             ControlResponse::Lost
         );
         assert!(harness.shard('b').clock.reading() < at);

@@ -31,6 +31,7 @@ mod settings;
 mod slow_nodes;
 mod slowlog;
 mod sorted_sets;
+mod splits;
 mod tls;
 mod upgrades;
 mod users;

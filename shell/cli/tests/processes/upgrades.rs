@@ -19,7 +19,7 @@ use tallyport_model::{
 
 use self::fixture::{Fixture, NODES, answers, ask, expect_replies, unpack};
 use crate::{
-    harness::{Cluster, eventually, tallyport},
+    harness::{Cluster, Process, eventually, tallyport},
     session::Session,
 };
 
@@ -39,6 +39,28 @@ fn a_cluster_that_was_killed_amid_transactions_opens_whole_in_place() {
 fn a_cluster_that_was_stopped_opens_whole_in_place() {
     for release in RELEASES.into_iter().chain([PARALLEL]) {
         expect_whole_in_place(Fixture::unpack(release, "stopped"));
+    }
+}
+
+#[test]
+fn a_cluster_that_an_earlier_release_formed_splits_and_stays_whole() {
+    for release in RELEASES {
+        let mut fixture = Fixture::unpack(release, "killed");
+        let shards = fixture.start()["shards"]["total"].as_u64().unwrap();
+        // An earlier release noted no checkpoints, so its backup's lease holds a cut up until that resumes.
+        let follow = format!("backup --to {} --follow", fixture.path("backups/followed").display());
+        let _follower = Process::start(fixture.as_admin(&follow), &fixture.path("backup.log"));
+        for wallet in 0..6 {
+            let output =
+                fixture.as_admin(&format!("split --key wallet:{wallet}")).output().unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
+        expect_data(&fixture);
+        expect_history(&fixture);
+        fixture.kill();
+        assert_eq!(fixture.start()["shards"]["total"], shards + 6);
+        expect_data(&fixture);
+        expect_history(&fixture);
     }
 }
 

@@ -105,7 +105,9 @@ impl Replay<'_> {
     /// first to the last, then together they must hold each entry once, with fields after their key.
     fn check_keys(&self, number: usize, shard: GroupId, from: &Blob, page: &Page) -> Verdict {
         let at = page.at;
-        let own = self.state_at(Moment::at(at)).filter(|(key, _)| self.shard_of(key) == shard);
+        let own = self
+            .state_at(Moment::at(at))
+            .filter(|(key, _)| self.history.owners.at(key, at) == shard);
         let mut unseen: HashMap<_, _> = own
             .flat_map(|(key, value)| entries(key, value, None))
             .map(|it| (place(&it), it))
@@ -194,7 +196,9 @@ impl Replay<'_> {
     /// A backup has a commit's receipt if and only if it has the commit, or else retires its ID.
     /// Each must be on the page whose bookmarks enclose it.
     fn check_receipts(&self, number: usize, shard: GroupId, from: &Blob, page: &Page) -> Verdict {
-        for (&id, owner) in self.committed_ids.iter().filter(|(id, _)| self.shard_of(id) == shard) {
+        for (&id, owner) in
+            self.committed_ids.iter().filter(|(id, _)| self.history.owners.at(id, page.at) == shard)
+        {
             let (at, expected) = &self.committed[owner];
             let found = page.entries.iter().find(|entry| entry.name == *id);
             let row = [&from[..1], &place_among_receipts(id)].concat();
@@ -242,10 +246,6 @@ impl Replay<'_> {
         let later = later.filter(|&&other| self.calls[other].sent > heard);
         ensure!(later.is_none(), OneOutcome, "call {number} expired, and then {later:?} committed");
         Ok(())
-    }
-
-    fn shard_of(&self, key: &Blob) -> GroupId {
-        Slot::of(key).shard(self.history.shards)
     }
 }
 

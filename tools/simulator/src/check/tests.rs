@@ -151,7 +151,7 @@ fn a_dropped_part_that_was_read_or_acknowledged() {
         (committed(None), 1, Some(Promise::Durable)),
     ] {
         let mut story = Story::new();
-        story.history.shards = 1;
+        story.history.owners = crate::splits::Owners::even(1);
         let steps = vec![step(&"stock".into(), add(1))];
         story.tell(Request::MergedWrite { steps, tied: Default::default() }, Some(20), answer);
         story.history.saw_drop(Attempt { start_ts: Timestamp(20), incarnation: 1 }, GroupId(0));
@@ -217,7 +217,7 @@ fn a_watch_on_a_missing_key_may_fail_only_if_some_key_really_went() {
             Request::Write { steps: vec![step], idempotency_key: None }
         };
         let mut story = Story::new();
-        story.history.shards = 1;
+        story.history.owners = crate::splits::Owners::even(1);
         for (field, at) in [("sword", 11), ("shield", 12)] {
             let set = Op::Set { field: Some(field.into()), value: "1".into() };
             story.tell(on("bag", set), Some(at), committed(None));

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, Slot, Timestamp, coverage,
+    Blob, GroupId, Timestamp, coverage,
     placement::LeaderStatus,
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, Step, Test, UnixMillis, WriteOp},
@@ -312,8 +312,8 @@ impl Run {
         serving: &[GroupId],
         machines: &[usize],
     ) -> Verdict {
-        let shards = self.cluster.setup.shards;
-        for key in keys.into_iter().filter(|it| serving.contains(&Slot::of(it).shard(shards))) {
+        let slots = self.cluster.slots();
+        for key in keys.into_iter().filter(|it| serving.contains(&slots.owner_of_key(it))) {
             let ties = |call: &Call| match &call.tied {
                 Some(tied) => tied.contains(&key),
                 None => {
@@ -331,7 +331,7 @@ impl Run {
     /// Whether somebody who can be reached knows how all of a write's attempts have ended. That is its
     /// coordinator, if that has given any answer but `Unknown`, or its ID's shard, if the answer is final.
     fn is_known(&self, write: &Call, serving: &[GroupId], machines: &[usize]) -> bool {
-        let serves = |id: &Blob| serving.contains(&Slot::of(id).shard(self.cluster.setup.shards));
+        let serves = |id: &Blob| serving.contains(&self.cluster.owner(id));
         match write.answer() {
             None | Some(Answer::Unknown) => false,
             Some(Answer::Final(_)) if write.id().is_some_and(serves) => true,
@@ -364,10 +364,10 @@ impl Run {
         serving: &[GroupId],
         machines: &[usize],
     ) -> Verdict {
-        let shards = self.cluster.setup.shards;
+        let slots = self.cluster.slots();
         for (call, keys) in transactions {
             self.await_answer(call)?;
-            for key in keys.into_iter().filter(|it| serving.contains(&Slot::of(it).shard(shards))) {
+            for key in keys.into_iter().filter(|it| serving.contains(&slots.owner_of_key(it))) {
                 let mut writes = self.cluster.history.calls[call..].iter().filter(|other| {
                     let is_write = matches!(other.request, Request::Write { .. });
                     is_write && other.steps().iter().any(|step| step.key == key)
@@ -395,8 +395,8 @@ impl Run {
         if self.are_all_keys_in_doubt(began, serving, machines) {
             return Ok(());
         }
-        let (calls, shards) = (&self.cluster.history.calls, self.cluster.setup.shards);
-        let serves = |key: &Blob| serving.contains(&Slot::of(key).shard(shards));
+        let calls = &self.cluster.history.calls;
+        let serves = |key: &Blob| serving.contains(&self.cluster.owner(key));
         let keys_of = |call: &Call| Vec::from_iter(call.steps().iter().map(|it| it.key.clone()));
         let may_block = |call: &&Call| {
             let is_known = self.is_known(call, serving, machines);
@@ -419,7 +419,7 @@ impl Run {
             let edit = WriteOp::Expire { lifetime: Lifetime::Unchanged, only: Default::default() };
             let steps = vec![step(&key, Op::WriteOp { field: None, edit: Box::new(edit) })];
             // Without an ID, it could not be tried again if a shrunken `gc_delay` made it too old.
-            let id = self.unused_key(Slot::of(&key).shard(shards));
+            let id = self.unused_key(self.cluster.owner(&key));
             let id = IdempotencyKey { id, fingerprint: 1, memo: Blob::default() };
             let mut requests = [look, Request::Write { steps, idempotency_key: Some(id) }];
             self.rng.shuffle(&mut requests);
@@ -435,7 +435,7 @@ impl Run {
     }
 
     fn expect_served(&mut self, key: &Blob, requests: [Request; 2], machines: &[usize]) -> Verdict {
-        let shard = Slot::of(key).shard(self.cluster.setup.shards);
+        let shard = self.cluster.owner(key);
         let is_hasty = self.cluster.setup.tuning.shard.gc_delay < Tuning::default().shard.gc_delay;
         for mut request in requests {
             let machine = self.rng.pick(machines);
@@ -471,9 +471,9 @@ impl Run {
     /// Whether the clocks that the key's leader reads do not agree, and the clocks of these machines
     /// really lie on both sides of a time at which the key was to expire.
     fn is_expiry_disputed(&self, key: &Blob, machines: &[usize]) -> bool {
-        let Cluster { now, history, setup, .. } = &self.cluster;
+        let Cluster { now, history, .. } = &self.cluster;
         let process = |machine: usize| self.cluster.machines[machine].process.as_ref();
-        let leader = self.cluster.leaders().remove(&Slot::of(key).shard(setup.shards));
+        let leader = self.cluster.leaders().remove(&self.cluster.owner(key));
         let Some(leader) = leader.and_then(|(machine, _)| process(machine)) else { return false };
         if leader.threads[0].worker.agreed_wall(leader.clock.read(*now)).is_narrow() {
             return false;
@@ -574,7 +574,7 @@ impl Run {
             && self.rng.chance(0.5)
         {
             let key = &steps[self.rng.below(steps.len())].key;
-            let id = self.unused_key(Slot::of(key).shard(self.cluster.setup.shards));
+            let id = self.unused_key(self.cluster.owner(key));
             *idempotency_key = Some(IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
         }
         request
@@ -583,7 +583,7 @@ impl Run {
     pub fn unused_key(&mut self, shard: GroupId) -> Blob {
         loop {
             let key = Blob::from(format!("drill:{:x}", self.rng.bits()).as_str());
-            if Slot::of(&key).shard(self.cluster.setup.shards) == shard {
+            if self.cluster.owner(&key) == shard {
                 return key;
             }
         }

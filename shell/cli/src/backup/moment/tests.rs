@@ -38,6 +38,7 @@ fn moment_in(segments: &[&[(u64, UnixMillis)]], until: Until) -> Result<Moment> 
         changes: Default::default(),
         checkpoints: Some(checkpoints),
         seals: Vec::new(),
+        splits: None,
         pasts: Default::default(),
     };
     for (shard, parts) in segments.iter().enumerate() {

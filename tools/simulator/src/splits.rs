@@ -1,0 +1,85 @@
+//! An operator who splits shards while the storms last, and what the checks must know of that.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{GroupId, Slot, SlotMap, Timestamp, placement::AdminRequest};
+
+use crate::{cluster::Cluster, network::Kind, run::Run};
+
+/// Each further shard makes a run slower.
+const MAX_SPLITS: usize = 6;
+
+/// Which shard has held each key, and when.
+#[derive(Debug, Default)]
+pub struct Owners {
+    /// The division once every split that has begun is cut.
+    pub planned: SlotMap,
+    /// For each new shard, the timestamp of its cut in a committed log.
+    pub cuts: BTreeMap<GroupId, Timestamp>,
+}
+
+impl Owners {
+    pub fn even(shards: u16) -> Owners {
+        Owners { planned: SlotMap::even(shards), cuts: BTreeMap::new() }
+    }
+
+    /// Every shard that has held the key or is to, the latest first.
+    pub fn ever(&self, key: &[u8]) -> impl Iterator<Item = GroupId> {
+        self.planned.lineage(self.planned.owner_of_key(key))
+    }
+
+    /// The shard that held the key when its leader's clock showed this.
+    pub fn at(&self, key: &[u8], at: Timestamp) -> GroupId {
+        let has_begun = |shard: &GroupId| {
+            self.planned.origin(*shard).is_none()
+                || self.cuts.get(shard).is_some_and(|&cut| cut <= at)
+        };
+        self.ever(key).find(has_begun).expect("the first owner was made by no split")
+    }
+
+    pub fn now(&self, key: &[u8]) -> GroupId {
+        self.at(key, Timestamp(u64::MAX))
+    }
+}
+
+impl Cluster {
+    /// Which shard owns which slots, by the newest map.
+    pub fn slots(&self) -> SlotMap {
+        self.history.owners.planned.as_of(self.setup.shards)
+    }
+
+    pub fn is_splitting(&self) -> bool {
+        self.map.as_ref().is_some_and(|map| !map.splits().pending.is_empty())
+    }
+
+    pub fn owner(&self, key: &[u8]) -> GroupId {
+        self.slots().owner_of_key(key)
+    }
+}
+
+impl Run {
+    /// Asks some node once for a split, which a storm may well keep from beginning. A fault may then
+    /// lie in wait for its copy or its handover.
+    pub fn ask_for_split(&mut self) {
+        let (running, planned) = (self.cluster.running(), &self.cluster.history.owners.planned);
+        // Some checks write one key on every shard, in a single transaction.
+        let most = self.cluster.setup.max_write_steps().unwrap_or(usize::MAX);
+        if running.is_empty()
+            || usize::from(planned.shard_count()) + MAX_SPLITS / 2 >= most
+            || usize::from(planned.shard_count() - planned.formed_with()) >= MAX_SPLITS
+        {
+            return;
+        }
+        let ranges: Vec<_> = planned.ranges().map(|(_, range)| range).collect();
+        let middle = self.rng.pick(&ranges).middle().unwrap_or(Slot(1));
+        let edges = self.workload.slots().flat_map(|slot| [slot, Slot(slot.0 + 1)]);
+        let edge = self.rng.pick(&edges.chain([middle]).collect::<Vec<_>>());
+        let at = self.rng.pick(&[middle, edge]);
+        self.cluster.admin(self.rng.pick(&running), AdminRequest::Split(at));
+        if self.cluster.now < self.storm_until && !self.faults.is_empty() && self.rng.chance(0.5) {
+            self.triggered_fault = Some(self.rng.pick(&self.faults));
+            self.cluster.trigger =
+                Some(self.rng.pick(&[Kind::SplitCopy, Kind::Handover, Kind::Handover]));
+        }
+    }
+}
