@@ -35,7 +35,7 @@ The simulator splits shards during storms and disasters in about half of its see
 - The pause has not been measured, at 5 GB or at any size. Nor has the cost of the cut's range deletes, of which there can be several hundred.
 - The planted bugs are known to apply, and have not been run.
 - A split cannot be cancelled, and one that cannot end holds up all later ones.
-- No automatic split has been seen to work. The three scenarios in `scenarios/splits.rs` compile, and have not been run to their end.
+- In `scenarios/splits.rs`, the scenario for a busy shard passes. Those for too few shards and for a large one fail, and have not been traced, so neither rule has been seen to work.
 - The process test under trades has not passed. It stopped at a wrong count of its own, which has been corrected, so its checks of a key's history and of the restore have never run.
 - The upgrade test passed, but waited ten minutes for an old backup's leases. It has since been made to resume that backup, and has not been run in that form.
 - The last full run of 2,000 seeds came before batched reads. Sixteen failed. Nine of those had no split, and six more gave the same messages as those. In the last, seed 826, a new leader did not serve for over a second, for a reason that is not known.
