@@ -532,7 +532,7 @@ impl<'a> Replay<'a> {
     fn may_have_lost_track(&self, key: &Blob, since: Timestamp, heard: Time) -> bool {
         let owners = &self.history.owners;
         let shard_of = |key: &Blob| owners.at(key, since);
-        let (shard, has_moved) = (shard_of(key), shard_of(key) != owners.now(key));
+        let shard = shard_of(key);
         let neighbours = self.keys.iter().filter(|(key, _)| shard_of(key) == shard);
         let mut versions = neighbours.flat_map(|(_, timeline)| timeline.later_than(since));
         if versions.any(|version| version.value == Value::Missing && version.sent <= heard) {
@@ -541,9 +541,10 @@ impl<'a> Replay<'a> {
         let later = self.history.commits().filter(|commit| commit.at > since);
         later.map(|commit| &self.calls[commit.call]).any(|call| {
             let mut keys = call.steps().iter().map(|step| &step.key).chain(call.id());
-            let mut elections = self.history.elections.range((shard, 0)..=(shard, u64::MAX));
+            let elections = self.history.elections.range((shard, 0)..=(shard, u64::MAX));
+            let mut changes = elections.map(|it| *it.1).chain(owners.moves(key).map(|it| it.1));
             keys.any(|key| shard_of(key) == shard)
-                && (has_moved || elections.any(|(_, at)| (call.sent..=heard).contains(at)))
+                && changes.any(|at| (call.sent..=heard).contains(&at))
         })
     }
 }

@@ -138,7 +138,7 @@ impl Cluster {
                 id: 0,
             }
         };
-        let machines: Vec<_> = (0..setup.nodes + Setup::SPARES).map(blank).collect();
+        let machines: Vec<_> = (0..setup.nodes + setup.spares).map(blank).collect();
         Cluster {
             now: Time::default(),
             network: Network::new(rng.fork(), machines.len()),
@@ -910,7 +910,9 @@ fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, 
             for (attempt, at) in commits.into_iter().filter(|_| is_fact) {
                 history.saw_commit(attempt, at, now);
             }
-            history.owners.cuts.extend(tallyport_shard::cut_in(row, value).filter(|_| is_fact));
+            if let Some(cut) = tallyport_shard::cut_in(row, value) {
+                history.owners.saw_cut(cut, is_fact, now);
+            }
             for attempt in tallyport_shard::drops_in(row, value).into_iter().filter(|_| is_fact) {
                 history.saw_drop(attempt, group);
             }

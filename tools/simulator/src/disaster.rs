@@ -427,16 +427,16 @@ impl Disaster<'_> {
         // The key is fresh and nothing is resent, so only a retry can repeat its write. That must be shown.
         let is_promised = !states.iter().copied().all(is_unapplied);
         let is_needless_doubt = !is_present && states.contains(&PartState::MaybeRepeated);
+        let history = &self.run.cluster.history;
+        let owners = history.owners.since(key, history.calls[call].sent);
         let is_true = states.is_empty()
-            || states.contains(&PartState::SplitAway)
-                && self.run.cluster.history.owners.ever(key).count() > 1
+            || states.contains(&PartState::SplitAway) && owners.len() > 1
             || is_promised == is_present && !is_needless_doubt;
         ensure!(is_true, TrueReasons, "{key:?} is listed as {states:?}, and present: {is_present}");
 
-        let owners = &self.run.cluster.history.owners;
         let losses = self.reports.iter().flat_map(|report| &report.shards);
         let may_be_lost = losses
-            .filter(|loss| owners.ever(key).any(|it| it.0 == loss.shard))
+            .filter(|loss| owners.contains(&GroupId(loss.shard)))
             .any(|loss| loss.survivor.is_none() || !was_replicated);
         let answer = self.run.cluster.history.calls[call].answer();
         let is_acknowledged = matches!(answer, Some(Answer::Final(Outcome::Committed { .. })));
@@ -450,9 +450,10 @@ impl Disaster<'_> {
     }
 
     fn judge_trade(&self, trade: &Trade, present: usize, was_replicated: bool) -> Verdict {
-        let shard_of =
-            |key: &Blob| Vec::from_iter(self.run.cluster.history.owners.ever(key).map(|it| it.0));
-        let shards: BTreeSet<_> = trade.keys.iter().chain([&trade.id]).flat_map(shard_of).collect();
+        let history = &self.run.cluster.history;
+        let parts = trade.keys.iter().chain([&trade.id]);
+        let owners = parts.flat_map(|it| history.owners.since(it, history.calls[trade.call].sent));
+        let shards: BTreeSet<_> = owners.map(|it| it.0).collect();
         let losses = self.reports.iter().flat_map(|report| &report.shards);
         let losses: Vec<_> = losses.filter(|loss| shards.contains(&loss.shard)).collect();
         if losses.iter().any(|loss| loss.survivor.is_none()) {

@@ -16,6 +16,8 @@ use crate::{
 #[derive(Debug, Clone)]
 pub struct Setup {
     pub nodes: usize,
+    /// Machines that may join later.
+    pub spares: usize,
     pub shards: u16,
     pub replicas: Option<u8>,
     /// Each start of a node takes one of these as its number of workers.
@@ -39,8 +41,6 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// Machines that may join later.
-    pub const SPARES: usize = 2;
     /// The least that the limit on a write's keys is shrunk to. The writes of single-fault scenarios name fewer.
     pub const FEW_WRITE_KEYS: usize = 12;
 
@@ -48,6 +48,7 @@ impl Setup {
         let (max_arrivals, arrival_interval) = rng.pick(&[(2, 30), (8, 70), (30, 250)]);
         Setup {
             nodes: rng.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 7]),
+            spares: 2,
             shards: rng.pick(&[1, 2, 2, 3, 3, 4, 5, 8]),
             replicas: None,
             workers: [rng.pick(&[1, 2]), rng.pick(&[1, 2, 3])],

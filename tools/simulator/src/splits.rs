@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{GroupId, Slot, SlotMap, Timestamp, placement::AdminRequest};
 
-use crate::{cluster::Cluster, network::Kind, run::Run};
+use crate::{cluster::Cluster, network::Kind, rng::Time, run::Run};
 
 /// Each further shard makes a run slower.
 const MAX_SPLITS: usize = 6;
@@ -15,16 +15,35 @@ pub struct Owners {
     /// The division once every split that has begun is cut.
     pub planned: SlotMap,
     /// For each new shard, the timestamp of its cut in a committed log.
-    pub cuts: BTreeMap<GroupId, Timestamp>,
+    cuts: BTreeMap<GroupId, Timestamp>,
+    /// When each cut first reached any log.
+    logged: BTreeMap<(GroupId, Timestamp), Time>,
 }
 
 impl Owners {
     pub fn even(shards: u16) -> Owners {
-        Owners { planned: SlotMap::even(shards), cuts: BTreeMap::new() }
+        Owners { planned: SlotMap::even(shards), ..Owners::default() }
+    }
+
+    pub fn saw_cut(&mut self, cut: (GroupId, Timestamp), is_committed: bool, now: Time) {
+        self.logged.entry(cut).or_insert(now);
+        self.cuts.extend(is_committed.then_some(cut));
+    }
+
+    /// Each shard that a committed cut has given the key to, the latest first, and when that was logged.
+    pub fn moves(&self, key: &[u8]) -> impl Iterator<Item = (GroupId, Time)> {
+        self.ever(key).filter_map(|it| Some((it, self.logged[&(it, *self.cuts.get(&it)?)])))
+    }
+
+    /// The shard that holds the key, and each that has given it away since then.
+    pub fn since(&self, key: &[u8], then: Time) -> Vec<GroupId> {
+        let later = self.moves(key).filter(|&(_, at)| at >= then);
+        let parents = later.filter_map(|(child, _)| Some(self.planned.origin(child)?.parent));
+        parents.chain([self.now(key)]).collect()
     }
 
     /// Every shard that has held the key or is to, the latest first.
-    pub fn ever(&self, key: &[u8]) -> impl Iterator<Item = GroupId> {
+    fn ever(&self, key: &[u8]) -> impl Iterator<Item = GroupId> {
         self.planned.lineage(self.planned.owner_of_key(key))
     }
 
