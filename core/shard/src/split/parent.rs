@@ -354,10 +354,11 @@ impl Leader {
 
     /// Whatever waits here was sent by the old division of the slots. Its coordinator tries again.
     fn end_parked_requests(&mut self, clock: &mut Clock) {
+        let mut callers: Vec<_> = self.reservations.drop_all().collect();
         let mut jobs: Vec<_> = self.jobs.iter().map(|(attempt, _)| *attempt).collect();
         jobs.sort_unstable();
         jobs.into_iter().for_each(|attempt| self.cancel(attempt, clock));
-        let mut callers = self.readers.drop_all(txn_context!(self));
+        callers.extend(self.readers.drop_all(txn_context!(self)));
         callers.extend(self.scans.drop_unpinned());
         callers.extend(self.history.drop_waiting_queries());
         callers.extend(self.pins.release_unfinished(context!(self)));

@@ -14,7 +14,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Blob, Clock, Instant, coverage,
+    Address, Blob, Clock, Instant, coverage,
     protocol::{Attempt, ToCoordinator},
     step::{Claimant, Op, Reservation, Step},
 };
@@ -129,6 +129,11 @@ impl Reservations {
         let Some(queue) = self.queues.iter_mut().find(is_in_the_way) else { return false };
         queue.writers.push((attempt, now + (deadline - now - PATIENT)));
         true
+    }
+
+    /// Ends every reservation, leaves the reads that wait unanswered, and returns who asked for those.
+    pub fn drop_all(&mut self) -> impl Iterator<Item = Address> {
+        std::mem::take(self).reads.into_values().map(|(request, _)| request.from)
     }
 
     fn queues_of(&mut self, claimant: Claimant) -> impl Iterator<Item = &mut Queue> {

@@ -1,25 +1,127 @@
-//! The splits that the planner makes by itself.
+//! The splits that the planner makes by itself, and what a cut does with rows and with waiting requests.
 
-use tallyport_model::{Blob, GroupId, Slot, request::Request, step::Op};
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyport_model::{
+    Blob, GroupId, Slot,
+    disk::DiskUsage,
+    placement::AdminRequest,
+    request::{Answer, IdempotencyKey, Request},
+    rows::names::Prefix,
+    step::{Claimant, Lifetime, Op, Output, Reservation, Step, WriteOp},
+};
+use tallyport_node::Input;
 
 use super::{SHARDS, cluster, cluster_with};
 use crate::{
     fault_kinds::Fault,
-    rng::{millis, seconds},
-    steps::{answered, set},
+    rng::{millis, millis_of, seconds, wall_time},
+    run::Run,
+    steps::{answered, set, step},
 };
+
+/// Where the scenarios divide shard 0.
+const MIDDLE: Slot = Slot(2048);
+
+/// Names in the upper half of shard 0.
+fn upper_names(suffix: &str) -> impl Iterator<Item = Blob> {
+    let names = (0..).map(move |tag| Blob::from(format!("{{{tag}}}{suffix}").as_str()));
+    names.filter(|name| (MIDDLE..Slot(2 * MIDDLE.0)).contains(&Slot::of(name)))
+}
+
+impl Run {
+    fn write_steps(&mut self, steps: Vec<Step>, id: Option<Blob>) {
+        let idempotency_key =
+            id.map(|id| IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
+        self.retry_until_final(Request::Write { steps, idempotency_key }).unwrap();
+    }
+
+    /// Tells each node how large its shards are, which a simulated disk does not do by itself.
+    fn report_sizes(&mut self) {
+        for machine in self.cluster.running() {
+            let disk = &self.cluster.machines[machine].disk;
+            let size = |shard| {
+                let rows = disk.rows(shard)?.rows.iter();
+                Some((shard, rows.map(|(name, value)| (name.len() + value.len()) as u64).sum()))
+            };
+            let sizes = self.cluster.slots().shards().filter_map(size).collect();
+            let usage = Arc::new(DiskUsage { room: 1 << 40, sizes, ..DiskUsage::default() });
+            (0..2).for_each(|it| self.cluster.post(machine, it, Input::DiskUsage(usage.clone())));
+        }
+    }
+}
+
+#[test]
+fn a_child_has_every_row_of_its_slots_and_the_parent_keeps_none() {
+    const LATEST_EXPIRY: &[u8] = &[Prefix::Ledger as u8, 20];
+    let mut run = cluster_with(3, |setup| setup.skew = millis(0));
+    let mut keys = upper_names("key");
+    let ids = ["id", "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"].map(|it| upper_names(it).next());
+    for (id, life) in ids.into_iter().zip([3, 1_000_000]) {
+        let [string, hash] = [(); 2].map(|()| keys.next().unwrap());
+        let lifetime = Lifetime::Until(millis_of(wall_time(run.cluster.now) + seconds(life)));
+        let edit = WriteOp::Expire { lifetime, only: Default::default() };
+        let steps = vec![
+            set(&string, None, Blob::new(&[b'x'; 10_000])),
+            step(&string, Op::WriteOp { field: None, edit: Box::new(edit) }),
+            set(&hash, Some("field".into()), Blob::new(&[b'x'; 10_000])),
+        ];
+        run.write_steps(steps, id);
+    }
+    run.pass(seconds(20)).unwrap();
+    let rows = |run: &Run, shard| {
+        let mut rows = run.cluster.machines[0].disk.rows(GroupId(shard)).unwrap().rows.clone();
+        let latest_expiry = rows.get(&Blob::new(LATEST_EXPIRY)).cloned();
+        rows.retain(|name, _| Prefix::of(name) != Some(Prefix::Ledger));
+        (rows, latest_expiry)
+    };
+    let (before, latest_expiry) = rows(&run, 0);
+    run.cluster.admin(0, AdminRequest::Split(MIDDLE));
+    run.pass(seconds(20)).unwrap();
+
+    let ((kept, _), (given, inherited_expiry)) = (rows(&run, 0), rows(&run, SHARDS));
+    assert!(latest_expiry.is_some() && inherited_expiry == latest_expiry);
+    assert!(given.len() >= 8 && given.len() + kept.len() == before.len());
+    assert!(BTreeMap::from_iter(kept.into_iter().chain(given)) == before);
+    run.conclude().unwrap();
+}
+
+#[test]
+fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child() {
+    let mut run = cluster(3);
+    let [busy, cold] = ["busy", "cold"].map(|name| upper_names(name).next().unwrap());
+    run.write_steps(vec![set(&cold, None, "kept".into())], None);
+    (0..3).for_each(|machine| run.cluster.crash(machine));
+    (0..3).for_each(|machine| run.cluster.start(machine));
+    run.recover().unwrap();
+    run.commit_on_every_shard().unwrap();
+    // Each of these commands falls silent, and so holds up the next for the whole of its lease.
+    let [.., last] = [(1, &busy), (2, &busy), (3, &busy), (4, &cold)].map(|(began, key)| {
+        let claimant = Claimant { began, serial: 0 };
+        let reserve =
+            Op::Reserve(Box::new(Reservation { field: None, claimant, lease_millis: 500 }));
+        let steps = vec![step(&busy, reserve), answered(key, Op::Get { field: None })];
+        run.cluster.request_of(0, 0, Request::Read(steps))
+    });
+    run.cluster.admin(0, AdminRequest::Split(MIDDLE));
+    let answer = run.await_answer(last).unwrap();
+    let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
+    assert_eq!(outputs, [Output::String("kept".into())]);
+    assert_eq!(run.cluster.history.owners.now(&cold), GroupId(SHARDS));
+    run.conclude().unwrap();
+}
 
 #[test]
 fn a_cluster_that_has_more_than_doubled_gets_a_shard_for_each_worker() {
-    let mut run = cluster(1);
-    for (nodes, shards) in [(2, SHARDS), (3, SHARDS), (4, 8)] {
+    let mut run = cluster_with(3, |setup| setup.spares = 4);
+    for (nodes, shards) in [(4, SHARDS), (5, SHARDS), (6, SHARDS), (7, 14)] {
         run.inject(Fault::Join, 0);
         run.pass(seconds(60)).unwrap();
         run.recover().unwrap();
         let status = run.status();
         assert_eq!((status.nodes.len(), status.shards.total), (nodes, shards.into()));
     }
-    assert!(run.status().nodes.iter().all(|node| node.leaders == 2));
+    assert_eq!(Vec::from_iter(run.status().nodes.iter().map(|node| node.leaders)), [2; 7]);
     run.conclude().unwrap();
 }
 
@@ -28,9 +130,12 @@ fn a_shard_that_is_too_large_is_halved_once() {
     let mut run = cluster_with(3, |setup| setup.tuning.placement.max_shard_bytes = 300_000);
     for _ in 0..40 {
         let steps = vec![set(&run.unused_key(GroupId(1)), None, Blob::new(&[b'x'; 10_000]))];
-        run.retry_until_final(Request::Write { steps, idempotency_key: None }).unwrap();
+        run.write_steps(steps, None);
     }
-    run.pass(seconds(120)).unwrap();
+    for _ in 0..120 {
+        run.report_sizes();
+        run.pass(seconds(1)).unwrap();
+    }
     let slots = run.cluster.slots();
     assert_eq!(slots.shard_count(), SHARDS + 1);
     assert_eq!(slots.origin(GroupId(SHARDS)).unwrap().parent, GroupId(1));
