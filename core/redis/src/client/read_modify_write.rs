@@ -9,7 +9,7 @@
 use tallyport_model::{
     coverage,
     request::{Answer, Request},
-    step::{Op, Output, Reason, Step, StepError},
+    step::{Op, Output, Reason, ScriptOp, Step, StepError},
 };
 
 use crate::{
@@ -265,6 +265,10 @@ impl ReadModifyWrite {
             }
             self.read_phase().next_command();
             self.done += 1;
+            // The block will fail, and without the script's writes the rest might fail for no true reason.
+            if let Some(ScriptOp::Stop(_)) = self.plan.steps.last().and_then(Step::script_op) {
+                (self.done, self.copied) = (self.block.deferred.len(), self.block.plan.steps.len());
+            }
         }
         let mut steps = std::mem::take(&mut self.plan.steps);
         steps.extend_from_slice(&self.block.plan.steps[self.copied..]);

@@ -1,0 +1,35 @@
+//! A block whose script has failed in its session.
+
+use tallyport_model::{
+    Instant, Timestamp,
+    request::{Answer, Request},
+    step::{ScriptOp, Step},
+};
+use tallyport_redis::{Call, Moment, Response, Session};
+
+fn steps_of(request: Request) -> Vec<Step> {
+    match request {
+        Request::Continuation { request, .. } => steps_of(*request),
+        Request::Write { steps, .. } => steps,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Any step may be blamed for an abort, and a later one would run without the script's writes.
+#[test]
+fn no_command_after_a_failed_script_is_sent() {
+    let (mut session, now) = (Session::new(1), Instant(0));
+    session.receive(b"MULTI\r\nINCR a\r\nEVAL error(1) 1 b\r\nINCR c\r\nEXEC\r\n", now);
+    let steps = loop {
+        let (id, call) = session.poll(now).unwrap();
+        let response = match call {
+            Call::Request(request) => match steps_of(request) {
+                steps if steps.iter().all(|step| step.script().is_none()) => break steps,
+                _ => Response::Answer(Answer::Outdated),
+            },
+            _ => Response::Moment(Moment { now, wall: Timestamp(0), agreed: None, serial: 0 }),
+        };
+        session.respond(id, response);
+    };
+    assert!(matches!(&steps[..], [_, last] if matches!(last.script_op(), Some(ScriptOp::Stop(_)))));
+}
