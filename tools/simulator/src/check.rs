@@ -491,11 +491,8 @@ impl<'a> Replay<'a> {
             return fault == asked;
         }
         // What a script does is known only to the model of its statement, which judges the reply.
-        if call
-            .steps()
-            .iter()
-            .any(|step| step.script().is_some() && step.position <= fault.position)
-        {
+        let mut so_far = call.steps().iter().rev().skip_while(|it| it.position != fault.position);
+        if so_far.any(|step| step.script().is_some()) {
             return true;
         }
         let mut blamed = (0..call.steps().len()).filter(|&it| {
