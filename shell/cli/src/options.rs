@@ -64,7 +64,7 @@ impl RecoveryKey {
 
 #[derive(clap::Args)]
 pub struct Shards {
-    /// How many shards a new cluster has, for good [default: two for each worker thread, or more in a small cluster]
+    /// How many shards a new cluster begins with [default: two for each worker thread, or more in a small cluster]
     #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(Slot::COUNT)))]
     pub shards: Option<u16>,
     /// How many replicas each shard of a new cluster has [default: 3, or one on each node]

@@ -655,7 +655,7 @@ fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<(Manifest
     };
     let manifest = legacy::upgrade_manifest(&stored.contents).with_context(not_empty)?;
     // A backup of format 2 has no seals, so nothing could show that the cluster still continues it.
-    ensure!(manifest.seals.len() == manifest.shards.len(), not_empty());
+    ensure!(manifest.seals.len() >= manifest.shards.len(), not_empty());
     ensure!(follow || manifest.checkpoints.is_none(), not_empty());
     Ok(Some((manifest, stored)))
 }

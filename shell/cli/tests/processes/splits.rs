@@ -34,7 +34,8 @@ fn shards_split_under_trades_and_a_crash_while_the_feed_a_scan_and_a_backup_go_o
     let dir = source.path("backup").display().to_string();
     run(&source, &format!("backup --to {dir}"));
     let follow = format!("backup --host {} --to {dir} --follow --interval 200ms", source.host(0));
-    let _follower = Process::start(tallyport(&follow), &source.path("backup.log"));
+    let log = source.path("backup.log");
+    let mut follower = Process::start(tallyport(&follow), &log);
 
     let (mut client, mut session) = (Client::new(source.hosts()), Session::open(source.host(0)));
     let mut mark =
@@ -57,9 +58,14 @@ fn shards_split_under_trades_and_a_crash_while_the_feed_a_scan_and_a_backup_go_o
         traffic.await_second(number as u32 + 1);
         place = scan(&mut session, place);
         run(&source, &format!("split --key {key}"));
-        if number == 3 {
-            source.kill(&[2]);
-            source.restart(2);
+        match number {
+            2 => follower.stop(),
+            3 => {
+                source.kill(&[2]);
+                source.restart(2);
+            }
+            4 => follower = Process::start(tallyport(&follow), &log),
+            _ => {}
         }
         mark(&format!("mark-{number}"));
     }

@@ -14,12 +14,15 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 use tallyport_model::{
     GroupId,
+    backup::Lease,
+    codec,
+    control::ControlRequest,
     rows::{Change, Changes},
 };
 
 use self::fixture::{Fixture, NODES, answers, ask, expect_replies, unpack};
 use crate::{
-    harness::{Cluster, Process, eventually, tallyport},
+    harness::{Cluster, eventually, tallyport},
     session::Session,
 };
 
@@ -47,9 +50,15 @@ fn a_cluster_that_an_earlier_release_formed_splits_and_stays_whole() {
     for release in RELEASES {
         let mut fixture = Fixture::unpack(release, "killed");
         let shards = fixture.start()["shards"]["total"].as_u64().unwrap();
-        // An earlier release noted no checkpoints, so its backup's lease holds a cut up until that resumes.
-        let follow = format!("backup --to {} --follow", fixture.path("backups/followed").display());
-        let _follower = Process::start(fixture.as_admin(&follow), &fixture.path("backup.log"));
+        // The lease of the release's last backup would hold the cuts up for five minutes.
+        let manifest = std::fs::read(fixture.path("backups/followed/manifest.json")).unwrap();
+        let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+        let lapsed =
+            Lease { backup: manifest["backup"]["id"].as_u64().unwrap(), ..Lease::default() };
+        let control = codec::encode(&(None::<GroupId>, ControlRequest::Lease(lapsed)));
+        eventually("the lease to end", || {
+            redis::cmd("ARCHIVE").arg(&control).exec(&mut fixture.admin(1).0).ok()
+        });
         for wallet in 0..6 {
             let output =
                 fixture.as_admin(&format!("split --key wallet:{wallet}")).output().unwrap();

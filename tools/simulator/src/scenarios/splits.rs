@@ -94,7 +94,7 @@ fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child()
     (0..3).for_each(|machine| run.cluster.crash(machine));
     (0..3).for_each(|machine| run.cluster.start(machine));
     run.recover().unwrap();
-    run.commit_on_every_shard().unwrap();
+    run.pass(seconds(20)).unwrap();
     // Each of these commands falls silent, and so holds up the next for the whole of its lease.
     let [.., last] = [(1, &busy), (2, &busy), (3, &busy), (4, &cold)].map(|(began, key)| {
         let claimant = Claimant { began, serial: 0 };
@@ -104,10 +104,11 @@ fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child()
         run.cluster.request_of(0, 0, Request::Read(steps))
     });
     run.cluster.admin(0, AdminRequest::Split(MIDDLE));
+    run.pass(millis(1200)).unwrap();
+    assert_eq!(run.cluster.history.owners.now(&cold), GroupId(SHARDS));
     let answer = run.await_answer(last).unwrap();
     let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
     assert_eq!(outputs, [Output::String("kept".into())]);
-    assert_eq!(run.cluster.history.owners.now(&cold), GroupId(SHARDS));
     run.conclude().unwrap();
 }
 
