@@ -18,12 +18,19 @@ fn steps_of(request: Request) -> Vec<Step> {
 /// Any step may be blamed for an abort, and a later one would run without the script's writes.
 #[test]
 fn no_command_after_a_failed_script_is_sent() {
+    expect_two_steps("MULTI\r\nINCR a\r\nEVAL error(1) 1 b\r\nINCR c\r\nEXEC\r\n");
+    expect_two_steps("TXN id ADD a 1 EVAL error(1) 1 b 0 ADD c 1\r\n");
+}
+
+fn expect_two_steps(input: &str) {
     let (mut session, now) = (Session::new(1), Instant(0));
-    session.receive(b"MULTI\r\nINCR a\r\nEVAL error(1) 1 b\r\nINCR c\r\nEXEC\r\n", now);
+    session.receive(input.as_bytes(), now);
     let steps = loop {
         let (id, call) = session.poll(now).unwrap();
         let response = match call {
             Call::Request(request) => match steps_of(request) {
+                // It is storing the script's text.
+                steps if steps.len() == 1 => Response::Answer(Answer::Unavailable),
                 steps if steps.iter().all(|step| step.script().is_none()) => break steps,
                 _ => Response::Answer(Answer::Outdated),
             },

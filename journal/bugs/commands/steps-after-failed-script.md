@@ -6,6 +6,6 @@ A block's request ends with the first script that has failed in its session.
 
 **The cause.** After a failed script the session left out later scripts, and still sent the other commands. Any step at fault may be blamed, and those steps ran without the scripts' writes.
 
-**The fix.** [Compiling](../../../core/redis/src/client/read_modify_write.rs) stops at the failed script, as a shard's leader already did. The special case for later scripts is gone.
+**The fix.** [Compiling](../../../core/redis/src/client/read_modify_write.rs) stops at the failed script, as a shard's leader already did. A first fix missed the clauses of a `TXN`, which are one command, and the next 2,000 seeds found that.
 
 **The test.** `no_command_after_a_failed_script_is_sent`.

@@ -266,7 +266,9 @@ impl ReadModifyWrite {
             self.read_phase().next_command();
             self.done += 1;
             // The block will fail, and without the script's writes the rest might fail for no true reason.
-            if let Some(ScriptOp::Stop(_)) = self.plan.steps.last().and_then(Step::script_op) {
+            let stops = |step: &Step| matches!(step.script_op(), Some(ScriptOp::Stop(_)));
+            if let Some(place) = self.plan.steps[before..].iter().position(stops) {
+                self.plan.steps.truncate(before + place + 1);
                 (self.done, self.copied) = (self.block.deferred.len(), self.block.plan.steps.len());
             }
         }

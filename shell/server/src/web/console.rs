@@ -9,7 +9,7 @@ use std::{
 
 use serde_json::{Value, json};
 use tallyport_model::{
-    Blob, NodeId, Slot, codec,
+    Blob, NodeId, codec,
     history::{Cursor, HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery, Position, Transaction},
     placement::{AdminAnswer, AdminRequest, NodeStatus, Overview},
     request::{Answer, Outcome, Request},
@@ -101,7 +101,7 @@ fn describe(Overview { status, console_metrics, shards, .. }: &Overview, ttl: Du
         })
         .collect();
     let hot_key = |(key, heat): &(Blob, u32)| {
-        let shard = Slot::of(key).shard(shards.len() as u16).0;
+        let shard = slots.owner_of_key(key).0;
         json!({"key": text(key), "heat": heat, "shard": shard})
     };
     json!({

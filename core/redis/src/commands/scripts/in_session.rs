@@ -19,6 +19,10 @@ use crate::{
 };
 
 pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
+    // The block will fail, and without the failed script's writes this one might fail for no true reason.
+    if plan.steps.iter().any(|step| matches!(step.script_op(), Some(ScriptOp::Stop(_)))) {
+        return end_with(ScriptOp::Reply("_\r\n".into()), script, plan);
+    }
     let position = plan.position;
     let scripts = plan.scripts()?;
     if scripts.allowance > SHORT_SCRIPT_WORK && !scripts.has_time {
