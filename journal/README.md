@@ -37,6 +37,9 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [shared-connection-overload](decisions/shared-connection-overload.md) | How a session tells too many callers from a bulk load, and refuses only the first. |
 | [overload-detection](decisions/overload-detection.md) | Where the time of failing overload seeds went, a quicker test of overload, and a delay target that suits real machines. |
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
+| [congestion window](decisions/congestion-window.md) | One limiter that sees a full network, and why it is a window and not a rate. |
+| [packet rate](decisions/packet-rate.md) | A packet rate that rises while the network and the workers have room. |
+| [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
 | [lateness](decisions/lateness.md) | Seeing a full network, stretching timeouts by it, and a pacer that was not safe enough. |
 | [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
 | [unfinished-designs](decisions/unfinished-designs.md) | Splits, the leader's queue, the congestion window and lists, and what each still lacks. |
@@ -125,6 +128,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [security](decisions/security.md) | TLS and users that cost nothing when unused. |
 | [slow-log](decisions/slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [stalled-shards](decisions/stalled-shards.md) | Making `status` measure progress, and not only leaders. |
+| [packaging](decisions/packaging.md) | One binary as a package, a tarball and a chart, and flags that survive `cargo install`. |
 | [console](decisions/console.md) | The whole cluster on one page, from any node. |
 
 | knowing that it works | |

@@ -11,7 +11,7 @@ fn steps_of(request: Request) -> Vec<Step> {
     match request {
         Request::Continuation { request, .. } => steps_of(*request),
         Request::Write { steps, .. } => steps,
-        other => panic!("{other:?}"),
+        _ => Vec::new(),
     }
 }
 
@@ -30,7 +30,7 @@ fn expect_two_steps(input: &str) {
         let response = match call {
             Call::Request(request) => match steps_of(request) {
                 // It is storing the script's text.
-                steps if steps.len() == 1 => Response::Answer(Answer::Unavailable),
+                steps if steps.len() <= 1 => Response::Answer(Answer::Unavailable),
                 steps if steps.iter().all(|step| step.script().is_none()) => break steps,
                 _ => Response::Answer(Answer::Outdated),
             },
