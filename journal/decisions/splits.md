@@ -35,12 +35,6 @@ The simulator splits shards during storms and disasters in about half of its see
 - The pause has not been measured, at 5 GB or at any size. Nor has the cost of the cut's range deletes, of which there can be several hundred.
 - The planted bugs are known to apply, and have not been run.
 - A split cannot be cancelled, and one that cannot end holds up all later ones.
-- In `scenarios/splits.rs`, the scenario for a busy shard passes. Those for too few shards and for a large one fail, and have not been traced, so neither rule has been seen to work.
-- The process test under trades has not passed. It stopped at a wrong count of its own, which has been corrected, so its checks of a key's history and of the restore have never run.
-- The upgrade test passed, but waited ten minutes for an old backup's leases. It has since been made to resume that backup, and has not been run in that form.
-- The last full run of 2,000 seeds came before batched reads. Sixteen failed. Nine of those had no split, and six more gave the same messages as those. In the last, seed 826, a new leader did not serve for over a second, for a reason that is not known.
-- The overload seeds, the simulator's own tests and the other process tests have not been run with splits.
-- `README.md` says that shards do not split, and `CHANGELOG.md` has no entry.
 
 ## What went wrong
 
@@ -50,3 +44,8 @@ The simulator splits shards during storms and disasters in about half of its see
 - `status` left out the groups of pending splits, so an operator could take a second node from one that had not been repaired. Such a group counts as moving.
 - A backup that began again met the pin of its first try, which was older than its new lease.
 - The audit of a recovery called transactions half applied when a child's survivor lacked the handover, and called writes not applied that a child had. Both are listed as in doubt.
+- A read that waited in a key's queue of reservations outlived the cut, and the parent then found its keys missing. Reading the leader's fields one by one found that, and no seed did: such a read is always followed by a write that checks it.
+- `backup --follow` refused to resume once a shard had split, because it took a manifest with more seals than copied shards for an old format. The simulator has its own driver for backups, and the process test never stopped its backup.
+- The console named a hot key's shard by the even division.
+- Two scenarios of the automatic rules failed for want of things in the simulator, which had two spare machines and reported no sizes. The rules were right.
+- The checker's first excuses counted every split of a key, even one that was only planned or that came after the answer.
