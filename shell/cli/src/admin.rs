@@ -11,6 +11,7 @@ use tallyport_client::{Client, Error, redis};
 use tallyport_model::{
     Slot,
     placement::{AdminAnswer, Overview, RecoverRequest, Status},
+    version::Version,
 };
 
 use crate::options::Shards;
@@ -65,6 +66,10 @@ impl Admin {
 
     pub fn set_replicas(&mut self, count: u8) -> Result<AdminAnswer> {
         self.ask(&["REPLICAS", &count.to_string()])
+    }
+
+    pub fn finalize(&mut self, to: Version) -> Result<AdminAnswer> {
+        self.ask(&["FINALIZE", &to.to_string()])
     }
 
     pub fn set_leader_zones(&mut self, zones: &[String]) -> Result<AdminAnswer> {

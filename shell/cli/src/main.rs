@@ -20,6 +20,7 @@ mod shards;
 mod split;
 mod status;
 mod trust_disk;
+mod upgrade;
 mod values;
 
 use std::{
@@ -53,6 +54,9 @@ enum Command {
     Decommission(decommission::Args),
     /// Divide the shard that holds a key in two, while it goes on serving
     Split(split::Args),
+    /// Show which releases the nodes run, or end an upgrade once all run the new one
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// List the shards that lost nodes took the majority of, and rebuild them if told to
     Recover(recover::Args),
     /// Let the node at --host serve without evidence that its disk is current. If the disk is
@@ -116,6 +120,7 @@ fn run(command: Command) -> Result<()> {
         Command::LeaderZones(args) => placement::leader_zones(args),
         Command::Decommission(args) => decommission::run(args),
         Command::Split(args) => split::run(args),
+        Command::Upgrade(command) => upgrade::run(command),
         Command::Recover(args) => recover::run(args),
         Command::TrustDisk(args) => trust_disk::run(args),
         Command::Salvage(args) => salvage::run(args),

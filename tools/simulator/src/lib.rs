@@ -50,6 +50,7 @@ mod splits;
 mod statement;
 mod steps;
 mod trace;
+mod upgrade;
 mod workload;
 
 use std::{

@@ -83,6 +83,9 @@ pub struct Envelope {
     pub shards: u16,
 }
 
+#[cfg(test)]
+tallyport_golden::sent_types!(Envelope);
+
 impl Envelope {
     /// An envelope that takes the direct link.
     pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {

@@ -437,6 +437,7 @@ impl Host for Dispatcher {
             }
             Call::Topology => Response::Topology(worker.topology(now).map(Box::new)),
             Call::SlowLog(call) => Response::SlowLog(self.node.slow_log.serve(call)),
+            Call::Clients(_) => unreachable!("the table of connections answers it"),
             Call::InfoFields => Response::InfoFields(web::info_fields(&self.node)),
         })
     }
@@ -492,6 +493,7 @@ impl Dispatcher {
             Effect::Map(map) => {
                 self.supersede_other_directories(map.cluster);
                 self.node.events.set_map(map.clone());
+                self.node.address_book.set_version(map.cluster_version());
                 self.node.disk.sync_counts().track(&map, self.node.address_book.node);
                 self.update_addresses(map);
             }
