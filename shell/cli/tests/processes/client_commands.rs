@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// All that a node sends in return for these lines, with a space for each line break.
-fn converse(host: &str, lines: &str) -> String {
+pub fn converse(host: &str, lines: &str) -> String {
     let (mut stream, mut output) = (TcpStream::connect(host).unwrap(), String::new());
     stream.write_all(format!("{lines}; QUIT; ").replace("; ", "\r\n").as_bytes()).unwrap();
     stream.read_to_string(&mut output).unwrap();

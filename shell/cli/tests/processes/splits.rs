@@ -1,11 +1,13 @@
 //! Shards that split in service, as an operator and a client meet them.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, thread};
 
 use serde_json::Value;
 use tallyport_client::{Client, Transaction};
+use tallyport_model::Slot;
 
 use crate::{
+    client_commands::converse,
     harness::{Cluster, Process, Traffic, eventually, succeeds, tallyport},
     session::Session,
 };
@@ -105,4 +107,50 @@ fn shards_split_under_trades_and_a_crash_while_the_feed_a_scan_and_a_backup_go_o
         (0..200)
             .for_each(|it| session.expect(&format!("PEXPIRETIME lasting:{it}"), ":9000000000000"));
     }
+}
+
+#[test]
+fn lists_sorted_sets_waiting_pops_and_tracking_go_on_across_splits() {
+    let cluster = Cluster::start(3);
+    cluster.await_calm();
+    let mut session = Session::open(cluster.host(0));
+    // Every split of its shard gives the last slot to the child.
+    let mut tags = (0..).map(|number| format!("{{{number}}}"));
+    let tag = tags.find(|tag| Slot::of(tag.as_bytes()) == Slot(16383)).unwrap();
+    let [list, ranks, jobs, bids] =
+        ["list", "ranks", "jobs", "bids"].map(|it| format!("{tag}{it}"));
+    let numbers = |from| Vec::from_iter((from..2000).map(|it: u32| it.to_string())).join(" ");
+    let scored: String = (0..2000).map(|it| format!("{it} {it} ")).collect();
+    let fill =
+        format!("MULTI; TXID fill; RPUSH {list} {}; ZADD {ranks} {scored}; EXEC", numbers(0));
+    session.expect(&fill, "[:2000 :2000]");
+
+    thread::scope(|scope| {
+        for (pop, reply) in [
+            (format!("BLPOP {jobs} 0"), format!("[{jobs} first]")),
+            (format!("BZPOPMIN {bids} 0"), format!("[{bids} first 1]")),
+        ] {
+            let mut waiter = Session::open(cluster.host(0));
+            scope.spawn(move || waiter.expect(&pop, &reply));
+        }
+        eventually("both pops to wait", || {
+            session.ask("INFO clients").contains("blocked_clients:2").then_some(())
+        });
+        for round in 0..2 {
+            run(&cluster, &format!("split --key {tag}"));
+            let pops = format!("MULTI; TXID pop-{round}; LPOP {list}; ZPOPMIN {ranks}; EXEC");
+            session.expect(&pops, &format!("[{round} [{round} {round}]]"));
+        }
+        let wake = format!("MULTI; TXID wake; RPUSH {jobs} first; ZADD {bids} 1 first; EXEC");
+        session.expect(&wake, "[:1 :1]");
+    });
+    session.expect(&format!("LRANGE {list} 0 -1"), &format!("[{}]", numbers(2)));
+    session.expect(&format!("ZRANGE {ranks} 0 -1"), &format!("[{}]", numbers(2)));
+    session.expect(&format!("ZRANK {ranks} 1500"), ":1498");
+    session.expect("DBSIZE", ":2");
+    let tracked = format!("HELLO 3; CLIENT TRACKING ON; LLEN {list}");
+    let output = eventually("no refusal", || {
+        Some(converse(cluster.host(1), &tracked)).filter(|output| !output.contains("no effect"))
+    });
+    assert!(output.contains(":1998 >2 $10 invalidate"), "{output}");
 }
