@@ -123,7 +123,7 @@ fn lists_sorted_sets_waiting_pops_and_tracking_go_on_across_splits() {
     let scored: String = (0..2000).map(|it| format!("{it} {it} ")).collect();
     let fill =
         format!("MULTI; TXID fill; RPUSH {list} {}; ZADD {ranks} {scored}; EXEC", numbers(0));
-    session.expect(&fill, "[:2000 :2000]");
+    session.expect(&fill, "[OK :2000 :2000]");
 
     thread::scope(|scope| {
         for (pop, reply) in [
@@ -139,10 +139,10 @@ fn lists_sorted_sets_waiting_pops_and_tracking_go_on_across_splits() {
         for round in 0..2 {
             run(&cluster, &format!("split --key {tag}"));
             let pops = format!("MULTI; TXID pop-{round}; LPOP {list}; ZPOPMIN {ranks}; EXEC");
-            session.expect(&pops, &format!("[{round} [{round} {round}]]"));
+            session.expect(&pops, &format!("[OK {round} [{round} {round}]]"));
         }
         let wake = format!("MULTI; TXID wake; RPUSH {jobs} first; ZADD {bids} 1 first; EXEC");
-        session.expect(&wake, "[:1 :1]");
+        session.expect(&wake, "[OK :1 :1]");
     });
     session.expect(&format!("LRANGE {list} 0 -1"), &format!("[{}]", numbers(2)));
     session.expect(&format!("ZRANGE {ranks} 0 -1"), &format!("[{}]", numbers(2)));

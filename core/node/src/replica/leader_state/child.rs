@@ -1,4 +1,4 @@
-//! The first part of a leadership in a group that a [split](tallyport_model::split) is filling.
+//! The first part of a leadership in a group that a [split] is filling.
 
 use tallyport_model::{Address, Endpoint, Message, split};
 use tallyport_shard::{Effect, Leader};
