@@ -46,6 +46,7 @@ mod scenarios;
 mod scripts;
 mod sessions;
 mod setup;
+mod splits;
 mod statement;
 mod steps;
 mod trace;

@@ -14,6 +14,9 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 use tallyport_model::{
     GroupId,
+    backup::Lease,
+    codec,
+    control::ControlRequest,
     rows::{Change, Changes},
 };
 
@@ -39,6 +42,34 @@ fn a_cluster_that_was_killed_amid_transactions_opens_whole_in_place() {
 fn a_cluster_that_was_stopped_opens_whole_in_place() {
     for release in RELEASES.into_iter().chain([PARALLEL]) {
         expect_whole_in_place(Fixture::unpack(release, "stopped"));
+    }
+}
+
+#[test]
+fn a_cluster_that_an_earlier_release_formed_splits_and_stays_whole() {
+    for release in RELEASES {
+        let mut fixture = Fixture::unpack(release, "killed");
+        let shards = fixture.start()["shards"]["total"].as_u64().unwrap();
+        // The lease of the release's last backup would hold the cuts up for five minutes.
+        let manifest = std::fs::read(fixture.path("backups/followed/manifest.json")).unwrap();
+        let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+        let lapsed =
+            Lease { backup: manifest["backup"]["id"].as_u64().unwrap(), ..Lease::default() };
+        let control = codec::encode(&(None::<GroupId>, ControlRequest::Lease(lapsed)));
+        eventually("the lease to end", || {
+            redis::cmd("ARCHIVE").arg(&control).exec(&mut fixture.admin(1).0).ok()
+        });
+        for wallet in 0..6 {
+            let output =
+                fixture.as_admin(&format!("split --key wallet:{wallet}")).output().unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
+        expect_data(&fixture);
+        expect_history(&fixture);
+        fixture.kill();
+        assert_eq!(fixture.start()["shards"]["total"], shards + 6);
+        expect_data(&fixture);
+        expect_history(&fixture);
     }
 }
 
