@@ -3,8 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Instant,
+    Instant, Slot,
+    request::Request,
     request_stage::{RequestStage, StageTimes},
+    step::{KeyspaceOp, Op, Step},
     users::{DEFAULT_USER, KeyPattern},
 };
 use tallyport_redis::{
@@ -71,6 +73,14 @@ fn an_entry_has_the_six_items_of_redis_and_no_values() {
 fn many_keys_and_long_keys_are_cut_short() {
     let reply = get(&mut Session::new(1), summary_of(&format!("MGET {} b c d e", "k".repeat(200))));
     assert!(reply.contains("k... (72 more bytes) $1 b $1 c $1 d $15 ... (more keys) "), "{reply}");
+}
+
+#[test]
+fn a_count_of_all_keys_names_no_key() {
+    let (key, op) = (Slot(7).some_key(), Op::Keyspace(KeyspaceOp::Count));
+    let request = Request::Read(vec![Step { key, op, position: 1, answered: true }]);
+    let summary = Session::new(1).summarize(&request, None);
+    assert!(summary.names.iter().all(Option::is_none) && !summary.has_more_keys);
 }
 
 #[test]

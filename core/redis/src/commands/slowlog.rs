@@ -6,7 +6,7 @@
 
 use std::{fmt::Write, net::SocketAddr};
 
-use tallyport_model::{Blob, request::Request, request_stage::RequestStage};
+use tallyport_model::{Blob, request::Request, request_stage::RequestStage, step::Op};
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
@@ -58,7 +58,9 @@ impl RequestSummary {
             _ => (None, &[][..]),
         };
         let mut names = [id.cloned(), None, None, None];
-        let has_more_keys = steps.iter().any(|step| {
+        // A step on a shard's whole keyspace has a made-up key, which only routes it.
+        let mut keyed = steps.iter().filter(|step| !matches!(step.op, Op::Keyspace(_)));
+        let has_more_keys = keyed.any(|step| {
             let mut places = names.iter_mut();
             let place = places.find(|name| name.as_ref().is_none_or(|name| *name == step.key));
             place.map(|place| place.get_or_insert_with(|| step.key.clone())).is_none()
