@@ -48,9 +48,8 @@ impl KeyCount {
             (Some(now), Some(read), Some((info, now + PATIENCE)));
         let count =
             |key| Step { key, op: Op::Keyspace(KeyspaceOp::Count), position: 1, answered: true };
-        Some(Request::Read(
-            slots.ranges().map(|(_, range)| count(range.first.some_key())).collect(),
-        ))
+        // A shard that has split no longer has its last slot, so it cannot count for its child.
+        Some(Request::Read(slots.ranges().map(|(_, range)| count(range.last.some_key())).collect()))
     }
 
     /// Takes a response for which no session is waiting.
