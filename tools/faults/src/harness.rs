@@ -265,7 +265,9 @@ impl Cluster {
 
     /// One line of a node's `INFO`.
     pub fn fact(&self, node: usize, name: &str) -> Result<String> {
-        let info: String = self.client(node).call(&redis::cmd("INFO"))?;
+        // The keyspace section reads every shard, and so would change the counters that are asked for.
+        let sections = ["server", "shards", "stats"];
+        let info: String = self.client(node).call(redis::cmd("INFO").arg(&sections))?;
         let value = info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
         Ok(value.with_context(|| format!("INFO has no {name}"))?.into())
     }
