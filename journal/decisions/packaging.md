@@ -18,6 +18,9 @@ In RocksDB's sources those flags matter to `util/crc32c.cc`, and to a population
 | **Compile that one file again in the storage crate's build script.** | Chosen. It relies on the linker taking no member of an archive whose symbols it already has. |
 
 The flags are gone from `.cargo/config.toml`, so every build takes this one route, and a test reads RocksDB's own report that the fast CRC is linked.
+On 2 KiB values, the library that one real `cargo install --git` compiled checksums 1.8 GB/s by itself, and 33 GB/s behind the build script's object, with the same results.
+That binary made 11,407, 11,486 and 12,460 trades a second, in turn with 10,647, 10,260 and 11,412 for a release build from a checkout a few commits older. Three nodes and the load shared two busy cores, so this shows only that it is no slower.
+
 Cargo cannot be made to optimise for a profile, so `make build` and `make dist` stay about a sixth faster than any `cargo install`.
 
 ## The package

@@ -12,6 +12,7 @@
 //! | `repair`, `rebalance`, `exchange`, `moves` | which replicas move, and where to |
 //! | `cell_balance` | which cell each node and each shard belongs in |
 //! | `leader_balance`, `weights` | which replica of each group should lead |
+//! | `maintenance` | the mode in which no node counts as dead |
 //! | `map_store` | the map as replicated rows |
 //! | `run_records` | each node's latest run, by which an old disk is known |
 
@@ -20,6 +21,7 @@ mod cluster_load;
 mod exchange;
 mod leader_balance;
 mod liveness;
+mod maintenance;
 mod map_store;
 mod moves;
 mod quiescence;
@@ -76,6 +78,8 @@ pub(crate) struct Planner {
     split_watch: splits::SplitWatch,
     /// No setting has changed since this version of the map.
     configured_in: u64,
+    /// When maintenance was last asked for, or this planner began.
+    maintenance_since: Instant,
 }
 
 impl Planner {
@@ -101,6 +105,7 @@ impl Planner {
             quiescence: Quiescence::new(now),
             split_watch: Default::default(),
             leader_balance: LeaderBalance::default(),
+            maintenance_since: now,
             planned: now,
             plan_at: now + tuning.plan_interval,
             invite_at: now,
@@ -155,15 +160,21 @@ impl Planner {
     ) {
         let map = self.map_store.draft();
         if setting.is_in(map) {
+            self.renew_maintenance(&setting, now);
             if self.map_store.committed_map().version >= self.configured_in {
                 out.send(node, Message::Configured(setting));
             }
         } else if version >= self.configured_in && settings::objection(&setting, map).is_none() {
             coverage::reached("placement: a setting changes");
-            self.configured_in = map.version + 1;
-            self.map_store.set_property(setting.into());
-            self.plan_soon(now);
+            self.change_setting(setting, now);
         }
+    }
+
+    fn change_setting(&mut self, setting: Setting, now: Instant) {
+        self.renew_maintenance(&setting, now);
+        self.configured_in = self.map_store.draft().version + 1;
+        self.map_store.set_property(setting.into());
+        self.plan_soon(now);
     }
 
     fn fence(&mut self, nodes: &[NodeId], now: Instant) {
@@ -399,6 +410,7 @@ impl Planner {
         }
 
         // Bring the membership and the estimates up to date.
+        self.end_maintenance_if_due(now);
         self.update_quiescence(now, out);
         self.detect_replaced_disks(now);
         self.retire_empty_nodes();
@@ -408,14 +420,17 @@ impl Planner {
 
         // Plan moves, the most urgent first, since each uses up some of the copies that may run at
         // once.
+        let repair_tuning = self.repair_tuning();
+        let in_maintenance = self.map_store.draft().maintenance().is_some();
         let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
-        cell_balance::arrange(&cluster_load, &mut self.map_store, &self.tuning);
+        cell_balance::arrange(&cluster_load, &mut self.map_store, &repair_tuning);
         repair::keep_mended_voters(&mut cluster_load, &mut self.map_store);
-        let repairs = repair::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
+        let repairs = repair::repair(&mut cluster_load, &mut self.map_store, &repair_tuning);
         repair::promote_second_replicas(&mut cluster_load, &mut self.map_store);
         repair::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
         repair::drop_surplus_replicas(&mut cluster_load, &mut self.map_store);
-        let may_copy = !repairs.is_restoring_voters || self.tuning.balances_during_repair;
+        let may_copy =
+            !in_maintenance && (!repairs.is_restoring_voters || self.tuning.balances_during_repair);
         if may_copy {
             self.cursor = rebalance::balance(
                 &mut cluster_load,

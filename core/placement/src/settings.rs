@@ -50,7 +50,7 @@ impl SettingChanges {
         let shards = map.groups.range(..GroupId::MAP).map(|(_, shard)| shard.target.len());
         let unchanged = match setting {
             Setting::Replicas(count) => shards.filter(|&len| len != usize::from(count)).count(),
-            Setting::LeaderZones(_) => 0,
+            Setting::LeaderZones(_) | Setting::Maintenance(_) => 0,
         };
         if is_confirmed && unchanged == 0 {
             return AdminAnswer::Configured;
@@ -76,6 +76,7 @@ pub(crate) fn objection(setting: &Setting, map: &ShardMap) -> Option<String> {
         Setting::Replicas(count) => {
             objection_to_replicas(*count, active().map(|it| &it.peer).collect::<HashSet<_>>().len())
         }
+        Setting::Maintenance(_) => None,
         Setting::LeaderZones(zones)
             if zones.len() > MAX_LEADER_ZONES
                 || zones.iter().any(|it| it.len() > MAX_ZONE_BYTES) =>

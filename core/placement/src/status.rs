@@ -4,6 +4,7 @@
 //! [`requests`] collects the answers, and [`summary`] decides which replicas count. A shard is
 //! healthy if all of its replicas count and its leader says that it is not stalled.
 
+mod can_stop;
 pub(crate) mod readiness;
 pub(crate) mod requests;
 mod summary;
@@ -30,11 +31,12 @@ use self::{
 };
 use crate::layout::{REPLICAS, WITNESSED_FROM, replicas_promised};
 
-/// Answers a request for a status or an overview. A node's readiness does not follow from those.
+/// Answers a request for a status or an overview. Nothing else follows from those.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
     match request {
         AdminRequest::Overview => AdminAnswer::Overview(Box::new(overview.clone())),
         AdminRequest::Readiness => AdminAnswer::Waiting(overview.status.verdict.clone()),
+        AdminRequest::CanStop(_) => AdminAnswer::CannotStop(overview.status.verdict.clone()),
         _ => AdminAnswer::Status(Box::new(overview.status.clone())),
     }
 }
@@ -236,6 +238,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     note_broken_links(map, responses, &mut status);
     status.replication_factor = map.replication_factor();
     status.leader_zones = map.leader_zones().to_vec();
+    status.maintenance = map.maintenance().is_some();
     zones::note_zones(map, &summary, &mut status);
     status.verdict = verdict(&status, map_is_whole);
     if let Some(cause) = map_stall {

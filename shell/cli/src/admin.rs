@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tallyport_client::{Client, Error, redis};
 use tallyport_model::{
     Slot,
-    placement::{AdminAnswer, Overview, RecoverRequest, Status},
+    placement::{AdminAnswer, NodeSelector, Overview, RecoverRequest, Status},
 };
 
 use crate::options::Shards;
@@ -69,6 +69,17 @@ impl Admin {
 
     pub fn set_leader_zones(&mut self, zones: &[String]) -> Result<AdminAnswer> {
         self.ask(&[&["LEADER-ZONES".into()], zones].concat())
+    }
+
+    pub fn set_maintenance(&mut self, seconds: u32) -> Result<AdminAnswer> {
+        self.ask(&["MAINTENANCE", &seconds.to_string()])
+    }
+
+    pub fn can_stop(&mut self, chosen: &NodeSelector) -> Result<AdminAnswer> {
+        match chosen {
+            NodeSelector::Named(nodes) => self.ask(&[&["CAN-STOP".into()], &nodes[..]].concat()),
+            NodeSelector::Zone(zone) => self.ask(&["CAN-STOP-ZONE", zone]),
+        }
     }
 
     pub fn decommission(&mut self, node: &str) -> Result<AdminAnswer> {

@@ -9,6 +9,7 @@ mod dev;
 mod history;
 mod init;
 mod log_queue;
+mod maintenance;
 mod node;
 mod options;
 mod placement;
@@ -49,6 +50,11 @@ enum Command {
     Replicas(placement::ReplicasArgs),
     /// Keep every shard's leader in these zones, for as long as they are up
     LeaderZones(placement::LeaderZonesArgs),
+    /// Exit with 0 only if every shard would keep a caught-up majority without these nodes
+    CanStop(maintenance::CanStopArgs),
+    /// Suspend --dead-after and rebalancing, while machines are stopped on purpose
+    #[command(subcommand)]
+    Maintenance(maintenance::MaintenanceCommand),
     /// Move everything off a node, and remove it from the cluster
     Decommission(decommission::Args),
     /// Divide the shard that holds a key in two, while it goes on serving
@@ -114,6 +120,8 @@ fn run(command: Command) -> Result<()> {
         Command::Status(args) => status::run(args),
         Command::Replicas(args) => placement::replicas(args),
         Command::LeaderZones(args) => placement::leader_zones(args),
+        Command::CanStop(args) => maintenance::can_stop(args),
+        Command::Maintenance(command) => maintenance::maintenance(command),
         Command::Decommission(args) => decommission::run(args),
         Command::Split(args) => split::run(args),
         Command::Recover(args) => recover::run(args),

@@ -67,7 +67,7 @@ pub fn leader_zones(LeaderZonesArgs { zones, host, .. }: LeaderZonesArgs) -> Res
 }
 
 /// Asks until the setting is in force.
-fn configure(
+pub fn configure(
     admin: &mut Admin,
     progress: &mut Progress,
     ask: impl Fn(&mut Admin) -> Result<AdminAnswer>,

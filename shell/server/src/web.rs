@@ -6,10 +6,12 @@
 //! |---|---|
 //! | [`node_handle`] | how a page's thread reads the node, and sends it a request |
 //! | [`probes`] | whether the node is alive, can serve clients, and has caught up |
+//! | [`can_stop`] | whether the cluster can spare some nodes |
 //! | [`node_metrics`] | the node's metrics, for `INFO` and Prometheus |
 //! | [`console_metrics`] | the metrics that a node sends to other nodes' consoles |
 //! | [`console`] | the cluster's overview, the lookup of an ID, and a key's history |
 
+mod can_stop;
 mod console;
 mod console_metrics;
 mod node_handle;
@@ -55,7 +57,7 @@ pub fn serve(listener: TcpListener, config: &Config) -> io::Result<Arc<NodeHandl
     let begin_tls = move || security.as_ref().map(accept).transpose();
     http::serve(listener, begin_tls, move |request| {
         let page = authorize(request, &config, &node)
-            .and_then(|()| page(request.url, &node, &cache, &room));
+            .and_then(|()| page(request.url, &config, &node, &cache, &room));
         page.unwrap_or_else(|refusal| refusal)
     })?;
     probes::watch_readiness(node_handle.clone())?;
@@ -66,7 +68,8 @@ pub fn serve(listener: TcpListener, config: &Config) -> io::Result<Arc<NodeHandl
 fn authorize(request: &Request, config: &Config, node_handle: &NodeHandle) -> Result<(), Reply> {
     let required = match request.url {
         "/health" | "/serving" | "/ready" => return Ok(()),
-        "/metrics" => Privilege::User,
+        "/metrics" | "/can-stop" => Privilege::User,
+        url if url.starts_with("/can-stop?") => Privilege::User,
         _ => Privilege::Admin,
     };
     match &config.security {
@@ -100,9 +103,10 @@ fn is_own_host(header: &[u8], config: &Config) -> bool {
     host.parse::<IpAddr>().is_ok() || names.any(|name| name.eq_ignore_ascii_case(host))
 }
 
-/// The pages under `/api` may take a few seconds.
+/// `/can-stop` and the pages under `/api` may take a few seconds.
 fn page(
     url: &str,
+    config: &Config,
     node_handle: &NodeHandle,
     cache: &OverviewCache,
     room: &PageRoom,
@@ -117,6 +121,7 @@ fn page(
         "/health" => Ok(probes::health(node_handle)),
         "/serving" => probes::serving(node_handle),
         "/ready" => probes::ready(node_handle),
+        "/can-stop" => can_stop::can_stop(node_handle, query, &config.advertise),
         "/metrics" => {
             node_handle.with_node(|node| Reply::found(PROMETHEUS, node_metrics::prometheus(node)))
         }

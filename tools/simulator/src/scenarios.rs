@@ -8,6 +8,7 @@ mod fenced_nodes;
 mod full_disks;
 mod links;
 mod loose_keys;
+mod maintenance;
 mod memory;
 mod moves;
 mod recoveries;

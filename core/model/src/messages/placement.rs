@@ -13,9 +13,9 @@ mod topology;
 use std::{sync::Arc, time::Duration};
 
 pub use admin::{
-    AdminAnswer, AdminRequest, Condition, Formed, IntentStatus, MapStatus, NodeStatus, Overview,
-    Readiness, RecoverRequest, ShardDetail, ShardStatus, SplittingShard, StalledShard, Status,
-    ZoneStatus,
+    AdminAnswer, AdminRequest, Condition, Formed, IntentStatus, MapStatus, NodeSelector,
+    NodeStatus, Overview, Readiness, RecoverRequest, ShardDetail, ShardStatus, SplittingShard,
+    StalledShard, Status, ZoneStatus,
 };
 use bytes::Bytes;
 pub use cells::Cells;

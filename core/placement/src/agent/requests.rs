@@ -14,7 +14,7 @@ impl Agent {
     pub fn admin(&mut self, ticket: Ticket, request: AdminRequest, now: Instant) {
         if let Some(reason) = self.reason_to_wait() {
             let answer = match request {
-                AdminRequest::Status | AdminRequest::Overview => {
+                AdminRequest::Status | AdminRequest::Overview | AdminRequest::CanStop(_) => {
                     status::answer(&request, &status::only_verdict(reason))
                 }
                 _ => AdminAnswer::Refused(reason.into()),
@@ -38,12 +38,18 @@ impl Agent {
                 };
                 self.out.answer(ticket, answer);
             }
-            AdminRequest::Status | AdminRequest::Overview | AdminRequest::Readiness
+            AdminRequest::Status
+            | AdminRequest::Overview
+            | AdminRequest::Readiness
+            | AdminRequest::CanStop(_)
                 if self.local_map_store.published().is_some() =>
             {
                 self.status_requests.request(ticket, request, &mut self.out);
             }
-            AdminRequest::Status | AdminRequest::Overview | AdminRequest::Readiness => {
+            AdminRequest::Status
+            | AdminRequest::Overview
+            | AdminRequest::Readiness
+            | AdminRequest::CanStop(_) => {
                 self.out.answer(ticket, status::answer(&request, &status::unformed()));
             }
             AdminRequest::Decommission { node } => {

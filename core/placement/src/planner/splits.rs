@@ -64,7 +64,7 @@ impl Planner {
 
     /// Splits the shards that are too busy or too large, and then the widest if there are too few.
     pub(super) fn plan_splits(&mut self, now: Instant, out: &mut Outbox) {
-        if !self.tuning.splits_automatically {
+        if !self.tuning.splits_automatically || self.map_store.draft().maintenance().is_some() {
             return;
         }
         let slots = self.map_store.draft().slots();

@@ -14,7 +14,7 @@ use tallyport_model::{
 
 use crate::{
     outbox::Outbox,
-    status::{self, readiness::ReadinessCheck, summary::Responses},
+    status::{self, can_stop, readiness::ReadinessCheck, summary::Responses},
 };
 
 /// Further requests are refused.
@@ -84,6 +84,9 @@ impl Round {
                     let is_healthy = self.asks_all.then(|| overview.status.healthy);
                     let found = readiness.judge(map, reports, is_healthy, now);
                     out.answer(*ticket, AdminAnswer::Readiness(found));
+                }
+                Requester::Admin(ticket, AdminRequest::CanStop(chosen)) => {
+                    out.answer(*ticket, can_stop::answer(chosen, map, reports));
                 }
                 Requester::Admin(ticket, request) => {
                     out.answer(*ticket, status::answer(request, &overview));

@@ -60,6 +60,9 @@ pub(super) fn verdict(status: &Status, map_is_whole: bool) -> String {
     if shards.moving > 0 {
         parts.push(format!("{} moving", shards.moving));
     }
+    if status.maintenance {
+        parts.push("MAINTENANCE is on, so no dead node is replaced".into());
+    }
     parts.extend(describe_weakest_zone(status));
     parts.join("; ")
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     Instant, NodeId, ReplicaId,
     disk::Membership,
-    placement::{Assignment, LeaderStatus},
+    placement::{Assignment, LeaderStatus, StallCause},
 };
 
 const ELECTION: Duration = Duration::from_millis(800);
@@ -25,6 +25,9 @@ pub struct Group {
     pub copy_time: Option<Duration>,
     /// A node whose replica runs, but has not caught up.
     pub lagging: Option<NodeId>,
+    /// What its leader reports of a joint change, and of a stall. Neither affects the sketch.
+    pub outgoing: Vec<ReplicaId>,
+    pub stall: Option<StallCause>,
     generation: u16,
     requests: u64,
     last_led: Instant,
@@ -34,7 +37,7 @@ impl Group {
     fn membership(&self) -> Membership {
         let learners = self.learners.keys().copied().collect();
         let (voters, generation) = (self.voters.clone(), self.generation);
-        Membership { voters, outgoing: Vec::new(), learners, generation }
+        Membership { voters, outgoing: self.outgoing.clone(), learners, generation }
     }
 
     pub fn elect(
@@ -102,7 +105,7 @@ impl Group {
             requests: self.requests,
             open_intents: self.open_intents,
             oldest_intent: Duration::from_millis(self.open_intents),
-            stall: None,
+            stall: self.stall,
             split: Default::default(),
         }
     }

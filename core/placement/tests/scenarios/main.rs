@@ -10,6 +10,7 @@ mod harness;
 mod healing;
 mod large;
 mod load;
+mod maintenance;
 mod readiness;
 mod runs;
 mod settings;

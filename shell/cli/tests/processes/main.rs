@@ -17,6 +17,7 @@ mod history;
 mod keyspace;
 mod large_values;
 mod lists;
+mod maintenance;
 mod mix;
 mod nodes;
 mod old_disks;

@@ -15,7 +15,7 @@ use serde_json::Value;
 use crate::harness::{Cluster, eventually};
 
 /// The status line of the page, and its body.
-fn get(cluster: &Cluster, node: usize, path: &str) -> Option<(String, String)> {
+pub fn get(cluster: &Cluster, node: usize, path: &str) -> Option<(String, String)> {
     let mut stream = TcpStream::connect(cluster.http_address(node)).ok()?;
     stream
         .write_all(format!("GET {path} HTTP/1.1\r\nConnection: close\r\n\r\n").as_bytes())

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Slot,
-    placement::{AdminAnswer, AdminRequest, RecoverRequest, Setting},
+    placement::{AdminAnswer, AdminRequest, NodeSelector, RecoverRequest, Setting},
     users::DEFAULT_USER,
 };
 
@@ -57,6 +57,11 @@ pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRe
         }
         ("replicas", [count]) => AdminRequest::Configure(Setting::Replicas(replica_count(count)?)),
         ("leader-zones", zones) => AdminRequest::Configure(Setting::LeaderZones(zones.to_vec())),
+        ("maintenance", [seconds]) => AdminRequest::Configure(Setting::Maintenance(
+            seconds.parse().map_err(|_| "give a number of seconds, or 0 to end it")?,
+        )),
+        ("can-stop", nodes @ [_, ..]) => AdminRequest::CanStop(NodeSelector::Named(nodes.to_vec())),
+        ("can-stop-zone", [zone]) => AdminRequest::CanStop(NodeSelector::Zone(zone.clone())),
         ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
         ("with-key", [key, verb, arguments @ ..]) if !verb.eq_ignore_ascii_case("with-key") => {
             if !sender.key.matches(key) {

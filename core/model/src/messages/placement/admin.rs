@@ -59,6 +59,17 @@ pub enum AdminRequest {
     /// Makes this slot the first of a shard, by a split. It must be asked again until the answer is not
     /// to wait.
     Split(Slot),
+    /// Polls every node, and says whether every group would keep a caught-up majority without these.
+    CanStop(NodeSelector),
+}
+
+/// Some of the cluster's nodes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeSelector {
+    /// Those with these client addresses.
+    Named(Vec<String>),
+    /// Those of this zone.
+    Zone(String),
 }
 
 /// The arguments of `tallyport recover`.
@@ -112,6 +123,10 @@ pub enum AdminAnswer {
     Splitting,
     /// This shard begins at the slot that was asked for, and serves.
     Split(GroupId),
+    /// The cluster can spare the nodes that were asked about.
+    CanStop,
+    /// It cannot, for this reason.
+    CannotStop(String),
 }
 
 /// Whether a node has caught up, so that another may be stopped.
@@ -192,6 +207,9 @@ pub struct Status {
     /// The shards that are being split, in the order in which they will finish.
     #[serde(default)]
     pub splitting: Vec<SplittingShard>,
+    /// Maintenance mode is on, so no node counts as dead.
+    #[serde(default)]
+    pub maintenance: bool,
 }
 
 impl Status {

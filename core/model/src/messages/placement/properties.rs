@@ -20,6 +20,8 @@ pub enum Property {
     Splits(super::Splits),
     /// An operator chose the number of shards, for a cluster of so many nodes.
     ShardsChosenFor(u16),
+    /// Maintenance mode lasts for this many seconds. With zero, it is off.
+    Maintenance(u32),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.

@@ -1,5 +1,7 @@
 //! What an operator decides about the placement of a whole cluster.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Property, ShardMap};
@@ -14,6 +16,8 @@ pub enum Setting {
     Replicas(u8),
     /// See [`Property::LeaderZones`].
     LeaderZones(Vec<String>),
+    /// See [`Property::Maintenance`].
+    Maintenance(u32),
 }
 
 impl Setting {
@@ -22,6 +26,9 @@ impl Setting {
         match self {
             Setting::Replicas(count) => map.replication_factor() == usize::from(*count),
             Setting::LeaderZones(zones) => map.leader_zones() == zones,
+            Setting::Maintenance(seconds) => {
+                map.maintenance().unwrap_or_default().as_secs() == u64::from(*seconds)
+            }
         }
     }
 }
@@ -31,6 +38,7 @@ impl From<Setting> for Property {
         match setting {
             Setting::Replicas(count) => Property::Replicas(count),
             Setting::LeaderZones(zones) => Property::LeaderZones(zones),
+            Setting::Maintenance(seconds) => Property::Maintenance(seconds),
         }
     }
 }
@@ -52,5 +60,13 @@ impl ShardMap {
             _ => None,
         });
         zones.unwrap_or_default()
+    }
+
+    /// How long maintenance mode is to last, if it is on.
+    pub fn maintenance(&self) -> Option<Duration> {
+        self.properties.find(|property| match *property {
+            Property::Maintenance(seconds @ 1..) => Some(Duration::from_secs(seconds.into())),
+            _ => None,
+        })
     }
 }
