@@ -1,4 +1,4 @@
-//! An operator who changes the number of replicas, and the zones that lead, whatever else is going on.
+//! An operator who changes the number of replicas, the zones that lead and maintenance mode, whatever else is going on.
 
 use tallyport_model::placement::{AdminRequest, Setting};
 
@@ -12,6 +12,7 @@ impl Run {
         let other_count = if self.replication_factor() == 3 { 5 } else { 3 };
         let setting = match self.rng.chance(0.6) {
             true => Setting::Replicas(other_count),
+            false if self.rng.chance(0.4) => Setting::Maintenance(self.rng.pick(&[0, 2, 8])),
             false => Setting::LeaderZones(zones),
         };
         self.configure(setting);
