@@ -10,7 +10,7 @@ import tempfile
 import threading
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -72,13 +72,16 @@ def test_adding_nodes_changes_no_pod():
 class Pods(ExitStack):
     """Each start of a pod is on a new machine: it has another IP address and machine ID, and an empty /dev/shm."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, nodes=3, replicas=3):
+        if not os.path.exists("/etc/machine-id") or subprocess.run([*UNSHARE, "true"], check=False).returncode:
+            pytest.skip("NOT RUN: it needs /etc/machine-id, and mounts of its own")
         super().__init__()
+        self.zones = {f"db-{number}": f"rack{number % 3}" for number in range(nodes)}
         self.folder, self.addresses, self.processes, self.starts = folder, {}, {}, itertools.count(1)
         first = claim_ports(self)
         self.ports = {port: first + index for index, port in enumerate((6379, 6380, 7379, 8379))}
         self.memory = self.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
-        chart = render(f"{SECURE},settings.threads=2,settings.memory=256MiB,settings.require-ids=true")
+        chart = render(f"{SECURE},nodes={nodes},init.replicas={replicas},init.shards=12,settings.threads=2,settings.memory=256MiB,settings.require-ids=true")
         (self.node,), (self.job,) = (chart[it]["template"]["spec"]["containers"] for it in (("StatefulSet", "db"), ("Job", "db-init")))
         (folder / "nsswitch.conf").write_text("hosts: files\n")
         subprocess.run([BINARY, "certs", "--node", f"db.games.svc,*.{DOMAIN}"], cwd=folder, check=True)
@@ -103,7 +106,7 @@ class Pods(ExitStack):
         self.addresses[pod] = f"127.0.1.{machine}"
         (self.folder / "hosts").write_text("".join(f"{address} {name}.{DOMAIN}\n" for name, address in self.addresses.items()))
         places = {"0.0.0.0": self.addresses[pod], "/data": pod, "/dev/shm": f"{self.memory}/{machine}", "/certs": "certs/nodes/db.games.svc"}
-        fields = {"metadata.name": pod, "metadata.labels['topology.kubernetes.io/zone']": f"zone-of-{pod}"}
+        fields = {"metadata.name": pod, "metadata.labels['topology.kubernetes.io/zone']": self.zones[pod]}
         self.processes[pod] = self.run(self.node, ["tallyport", *self.node["args"]], places, fields)
 
     def as_admin(self, words):
@@ -123,22 +126,21 @@ class Pods(ExitStack):
     def await_ready(self):
         eventually(lambda: all(self.passes(pod, probe) for pod in self.processes for probe in ("livenessProbe", "readinessProbe")))
 
+    def form(self):
+        for pod in self.zones:
+            self.start(pod)
+        eventually(lambda: all(self.passes(pod, "startupProbe") for pod in self.zones))
+        assert not self.passes("db-0", "readinessProbe")
+        assert self.as_admin(self.job["command"]).startswith(f"formed a cluster of {len(self.zones)} nodes")
+        self.await_ready()
 
-def test_pods_form_a_cluster_and_lose_no_trade_as_each_is_rescheduled(tmp_path):
-    if not os.path.exists("/etc/machine-id") or subprocess.run([*UNSHARE, "true"], check=False).returncode:
-        pytest.skip("NOT RUN: it needs /etc/machine-id, and mounts of its own")
-    names, stop, made = ["db-0", "db-1", "db-2"], threading.Event(), [0] * 4
-    with Pods(tmp_path) as pods:
-        for pod in names:
-            pods.start(pod)
-        eventually(lambda: all(pods.passes(pod, "startupProbe") for pod in names))
-        assert not pods.passes("db-0", "readinessProbe")
-        assert pods.as_admin(pods.job["command"]).startswith("formed a cluster of 3 nodes")
-        pods.await_ready()
-
-        login = {"username": "admin", "password": (tmp_path / "certs/admin.password").read_text().strip()}
-        hosts = [f"127.0.1.{machine}:{pods.ports[6379]}" for machine in range(1, 8)]
-        client = pods.enter_context(Client(hosts, patience=PATIENCE, ssl=True, ssl_ca_certs=tmp_path / "certs/ca.crt", ssl_check_hostname=False, **login))
+    @contextmanager
+    def trading(self):
+        """Yields a function that waits for further trades. On leaving, it checks every wallet."""
+        stop, made = threading.Event(), [0] * 4
+        login = {"username": "admin", "password": (self.folder / "certs/admin.password").read_text().strip()}
+        hosts = [f"127.0.1.{machine}:{self.ports[6379]}" for machine in range(1, 2 * len(self.zones) + 2)]
+        client = self.enter_context(Client(hosts, patience=PATIENCE, ssl=True, ssl_ca_certs=self.folder / "certs/ca.crt", ssl_check_hostname=False, **login))
 
         def trade(caller):
             while not stop.is_set():
@@ -146,24 +148,63 @@ def test_pods_form_a_cluster_and_lose_no_trade_as_each_is_rescheduled(tmp_path):
                 assert reply[0] in ("committed", b"committed")
                 made[caller] += 1
 
-        threads = pods.enter_context(ThreadPoolExecutor(len(made)))
-        pods.callback(stop.set)
-        traders = threads.map(trade, range(len(made)))
-        # The last is a machine that dies.
-        for pod, end in [*((pod, "terminate") for pod in reversed(names)), ("db-1", "kill")]:
-            getattr(pods.processes[pod], end)()
-            pods.processes[pod].wait()
-            goals = [count + 10 for count in made]
-            eventually(lambda goals=goals: all(count >= goal for count, goal in zip(made, goals, strict=True)))
-            pods.start(pod)
-            pods.await_ready()
-        stop.set()
-        list(traders)
+        def await_trades():
+            goals = [count + 20 for count in made]
+            eventually(lambda: all(count >= goal for count, goal in zip(made, goals, strict=True)))
+
+        with ThreadPoolExecutor(len(made)) as threads:
+            traders = threads.map(trade, range(len(made)))
+            try:
+                yield await_trades
+            finally:
+                stop.set()
+                list(traders)
         for caller, count in enumerate(made):
             assert list(map(int, client.insist("MGET", f"payer:{caller}", f"payee:{caller}"))) == [-count, count]
 
-        def status():
-            return json.loads(pods.as_admin(["tallyport", "status", "--json"]))
+    def await_members(self):
+        """The nodes' IDs, once the cluster is healthy."""
 
-        eventually(lambda: status()["healthy"])
-        assert [node["zone"] for node in status()["nodes"]] == [f"zone-of-{pod}" for pod in names]
+        def healthy():
+            status = json.loads(self.as_admin(["tallyport", "status", "--json"]))
+            return status["healthy"] and status["nodes"]
+
+        nodes = eventually(healthy)
+        assert [node["zone"] for node in nodes] == list(self.zones.values())
+        return [node["id"] for node in nodes]
+
+
+def test_pods_form_a_cluster_and_lose_no_trade_as_each_is_rescheduled(tmp_path):
+    with Pods(tmp_path) as pods:
+        pods.form()
+        members = pods.await_members()
+        with pods.trading() as await_trades:
+            # The last is a machine that dies.
+            for pod, end in [*((pod, "terminate") for pod in reversed(pods.zones)), ("db-1", "kill")]:
+                getattr(pods.processes[pod], end)()
+                pods.processes[pod].wait()
+                await_trades()
+                pods.start(pod)
+                pods.await_ready()
+        assert pods.await_members() == members
+
+
+@pytest.mark.parametrize("replicas", [3, 5])
+def test_the_guides_script_moves_each_zone_to_new_machines_and_loses_no_trade(tmp_path, replicas):
+    guide = (CHART.parents[2] / "docs/operate/maintenance.md").read_text()
+    before_patching = re.search(r"; do\n(.*)  patch_zone", guide, re.DOTALL)[1].replace("30m", f"{PATIENCE}s")
+    with Pods(tmp_path, nodes=6, replicas=replicas) as pods:
+        pods.form()
+        members = pods.await_members()
+        with pods.trading() as await_trades:
+            for zone in sorted(set(pods.zones.values())):
+                assert "can stop" in pods.as_admin(["sh", "-ec", f"zone={zone}\n{before_patching}"])
+                moving = [pod for pod in pods.zones if pods.zones[pod] == zone]
+                for pod in moving:
+                    pods.processes[pod].terminate()
+                assert [pods.processes[pod].wait() for pod in moving] == [0, 0]
+                await_trades()
+                for pod in moving:
+                    pods.start(pod)
+                eventually(lambda: pods.passes("db-0", "startupProbe"))
+        assert pods.await_members() == members
