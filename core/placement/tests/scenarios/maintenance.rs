@@ -134,8 +134,13 @@ fn no_node_can_stop_while_a_leader_has_yet_to_hear_of_its_target() {
     harness.grow_to(5, 3, 2);
     harness.run(seconds(5));
     harness.cut_links.push([planner, (planner + 1) % 3]);
-    harness.insist(planner, AdminRequest::Configure(Setting::Replicas(5)));
-    assert!(matches!(harness.insist(3, named(&harness, &[4])), AdminAnswer::CannotStop(_)));
+    harness.submit(planner, AdminRequest::Configure(Setting::Replicas(5)));
+    harness.run(seconds(1) / 3);
+    assert!(harness.map().groups.iter().any(|(group, assignment)| {
+        harness.groups[group].leading(|_| true).membership.generation < assignment.generation
+    }));
+    let ticket = harness.submit(3, named(&harness, &[4]));
+    assert!(matches!(harness.answer(ticket), AdminAnswer::CannotStop(_)));
     harness.cut_links.clear();
     harness.run(seconds(5));
     assert!(can_stop(&mut harness, &[4]));
