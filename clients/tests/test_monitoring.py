@@ -1,13 +1,17 @@
 """Metrics as Prometheus's own parser reads them, probes, and logs."""
 
 import json
+import os
 import re
 import subprocess
+import time
+from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from rig import eventually, is_open
+from rig import BINARY, claim_ports, eventually, is_open
 
 
 def scrape(cluster):
@@ -72,3 +76,27 @@ def test_a_node_that_is_in_no_cluster_is_healthy_but_not_ready(own_cluster):
     eventually(lambda: is_open(own_cluster.ports[0] + 5))
     eventually(lambda: own_cluster.get("ready") == (503, "not in a cluster yet\n"))
     assert own_cluster.get("health") == (200, "ok\n")
+
+
+def test_status_says_when_a_filling_disk_will_be_full(tmp_path):
+    size, rate = 8000 << 20, 5 << 20
+    mount = ["unshare", "--mount", "--map-root-user", "sh", "-ec", f'mount -t tmpfs -o size={size} tmpfs {tmp_path}; exec "$@"', "sh"]
+    if subprocess.run([*mount, "true"]).returncode:
+        pytest.skip("NOT RUN: it needs a volume of its own")
+    with ExitStack() as stack:
+        port = claim_ports(stack)
+        command = f"dev --nodes 1 --dir {tmp_path}/dev --port {port} --threads 1 --memory 256MiB".split()
+        dev = stack.enter_context(subprocess.Popen([*mount, BINARY, *command], stdout=subprocess.PIPE))
+        stack.callback(dev.terminate)
+        assert any(line.startswith(b"ready") for line in dev.stdout)
+        filler, began = stack.enter_context(open(f"/proc/{dev.pid}/root{tmp_path}/filler", "wb")), time.monotonic()
+
+        def is_forecast_near():
+            os.posix_fallocate(filler.fileno(), 0, 1 + int((time.monotonic() - began) * rate))
+            volume = os.fstatvfs(filler.fileno())
+            minutes_left = (volume.f_bavail * volume.f_frsize - size / 10) / rate / 60
+            status = subprocess.run([BINARY, "status", "--host", f"127.0.0.1:{port}"], capture_output=True, text=True).stdout
+            forecast = re.search(rf"127.0.0.1:{port} fills first, in about (\d+) minutes", status)
+            return forecast and 0.7 < int(forecast[1]) / minutes_left < 1.1
+
+        eventually(is_forecast_near)

@@ -120,3 +120,9 @@ and the follower began again, for ever. What matters is not how far behind a fol
 ## What is left
 
 Under a fast load the log takes two or three times its budget, because trimming waits for flushes. That space is counted, so it makes a disk full sooner, but it is not given back at once.
+
+## Saying when a disk will fill
+
+`status` showed a disk only once it was full. Each node now fits a least-squares line to an hour of its free space, sampled every five seconds.
+The room that nodes already report would have needed no new field, but it is rounded to 3%, which hides an hour's growth on any disk that has more than a day left. The log's size is added back, since a new log grows fast and then stops at its budget.
+In a test, a sawtooth of compactions as tall as a quarter of an hour's growth moves the forecast by under 5%. A day's window would average the peak and the night, but would have to outlive restarts, and would notice a runaway late.

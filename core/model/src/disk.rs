@@ -502,6 +502,8 @@ pub struct DiskUsage {
     pub set_aside_files: usize,
     /// Some of those are known to hold such writes.
     pub holds_lost_writes: bool,
+    /// How long the room will last, if the disk has lately been filling.
+    pub full_in: Option<std::time::Duration>,
 }
 
 impl DiskUsage {

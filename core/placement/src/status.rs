@@ -132,6 +132,9 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
                 .map_or(0, |usage| usage.set_aside_files),
             slow: slow.contains_key(&member.profile.id),
             slow_reason: slow.get(&member.profile.id).map(Slowness::to_string),
+            disk_full_in_seconds: response
+                .as_ref()
+                .and_then(|(report, _)| Some(report.disk_usage.as_ref()?.full_in?.as_secs())),
         });
     }
 

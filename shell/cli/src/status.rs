@@ -82,6 +82,11 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         let stage = split.stage.map_or("waiting for a leader", |stage| stage.describe());
         writeln!(out, "split    shard {} at slot {} is {stage}", split.shard, split.at)?;
     }
+    let filling = nodes.iter().filter(|node| !node.disk_full);
+    let filling = filling.filter_map(|node| Some((node.disk_full_in_seconds?, &node.addr)));
+    if let Some((seconds, addr)) = filling.min() {
+        writeln!(out, "disks    {addr} fills first, in about {} at this rate", roughly(seconds))?;
+    }
     for [one, other] in status.broken_links.iter().take(LIST_ALL_UP_TO) {
         writeln!(out, "link     {one} - {other} is BROKEN, and relayed through another node")?;
     }
@@ -111,6 +116,15 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "and {} that are up; --json lists them", nodes.len() - listed.len())?;
     }
     Ok(())
+}
+
+fn roughly(seconds: u64) -> String {
+    match seconds / 60 {
+        ..2 => "a minute".into(),
+        minutes @ 2..120 => format!("{minutes} minutes"),
+        minutes @ 120..2880 => format!("{} hours", minutes / 60),
+        minutes => format!("{} days", minutes / 1440),
+    }
 }
 
 fn state(node: &NodeStatus) -> &'static str {

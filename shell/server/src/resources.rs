@@ -1,6 +1,7 @@
 //! How a node shares out the machine's memory and cores.
 
 pub mod activity;
+pub mod disk_forecast;
 pub mod disposer;
 pub mod memory;
 pub mod meter;

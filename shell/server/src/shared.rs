@@ -23,6 +23,7 @@ use crate::{
     peers::{AddressBook, CopyBudget},
     resources::{
         activity::WorkerActivity,
+        disk_forecast::DiskForecast,
         disposer::Disposer,
         memory::{self, Shares},
     },
@@ -119,8 +120,16 @@ impl Shared {
 
     /// Tells the workers how the disk's space is used, unless that is as they were `last` told.
     #[expect(clippy::disallowed_methods, reason = "only the meter may call this")]
-    pub fn publish_disk_usage(&self, last: &mut Option<Arc<DiskUsage>>) {
-        let usage = Arc::new(self.disk.space_usage());
+    pub fn publish_disk_usage(
+        &self,
+        last: &mut Option<Arc<DiskUsage>>,
+        forecast: &mut DiskForecast,
+    ) {
+        let (usage, disk) = (self.disk.space_usage(), self.readings().disk);
+        // The log grows only to its budget, which the room already allows for.
+        let free = disk.free_bytes + disk.log_bytes;
+        let full_in = forecast.update(self.started_at.elapsed(), free, usage.room);
+        let usage = Arc::new(DiskUsage { full_in, ..usage });
         self.spool_space.set_room(usage.room);
         if last.replace(usage.clone()).as_ref() != Some(&usage) {
             self.broadcast(|| Mail::Input(Input::DiskUsage(usage.clone())));

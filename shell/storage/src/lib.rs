@@ -375,6 +375,7 @@ impl Disk {
             sizes: sizes.collect(),
             set_aside_files,
             holds_lost_writes,
+            full_in: None,
         }
     }
 

@@ -39,6 +39,7 @@ impl Disks {
                         sizes,
                         set_aside_files: 0,
                         holds_lost_writes: false,
+                        full_in: None,
                     }));
                 });
             }

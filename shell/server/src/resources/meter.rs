@@ -16,6 +16,7 @@ use std::{
 
 use tallyport_storage::Disk;
 
+use super::disk_forecast::DiskForecast;
 use crate::{
     config::Config,
     mail::Mail,
@@ -45,6 +46,7 @@ pub fn first_readings(disk: &Disk, config: &Config) -> Readings {
 /// Measures until `stop` is disconnected.
 pub fn run(node: &Shared, stop: &Receiver<()>) {
     let (limit, mut space_usage) = (system::file_limit(), None);
+    let mut forecast = DiskForecast::default();
     let readings = || node.readings.lock().expect("a panic stops the node");
     for round in 0_usize.. {
         let clients = node.clients.total_connections();
@@ -64,7 +66,7 @@ pub fn run(node: &Shared, stop: &Receiver<()>) {
         let disk = node.disk.usage();
         readings().disk = disk;
         if round.is_multiple_of(2) {
-            node.publish_disk_usage(&mut space_usage);
+            node.publish_disk_usage(&mut space_usage, &mut forecast);
         }
         if stop.recv_timeout(INTERVAL) != Err(RecvTimeoutError::Timeout) {
             return;

@@ -286,6 +286,9 @@ pub struct NodeStatus {
     pub slow: bool,
     /// Why it is `slow`, for a person.
     pub slow_reason: Option<String>,
+    /// In how many seconds its disk will be full, if it goes on filling as it has lately.
+    #[serde(default)]
+    pub disk_full_in_seconds: Option<u64>,
 }
 
 /// How many shards are in each condition.
