@@ -4,6 +4,7 @@ use tallyport_model::{
     Slot,
     placement::{AdminAnswer, AdminRequest, RecoverRequest, Setting},
     users::DEFAULT_USER,
+    version::Version,
 };
 
 use crate::{auth::RecoveryKey, shared::Shared};
@@ -56,6 +57,9 @@ pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRe
             init(nodes, shards, Some(replica_count(replicas)?))?
         }
         ("replicas", [count]) => AdminRequest::Configure(Setting::Replicas(replica_count(count)?)),
+        ("finalize", [version]) => {
+            AdminRequest::Finalize(Version(version.parse().map_err(|_| "give a cluster version")?))
+        }
         ("leader-zones", zones) => AdminRequest::Configure(Setting::LeaderZones(zones.to_vec())),
         ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
         ("with-key", [key, verb, arguments @ ..]) if !verb.eq_ignore_ascii_case("with-key") => {

@@ -16,6 +16,8 @@ pub enum Property {
     LeaderZones(Vec<String>),
     /// Which nodes share shards.
     Cells(super::Cells),
+    /// Which forms of messages and stored data may be used.
+    ClusterVersion(crate::version::ClusterVersion),
     /// The splits that have begun.
     Splits(super::Splits),
     /// An operator chose the number of shards, for a cluster of so many nodes.
