@@ -16,4 +16,5 @@ mod runs;
 mod settings;
 mod slow_nodes;
 mod status;
+mod upgrades;
 mod users;

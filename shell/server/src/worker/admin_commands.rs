@@ -4,6 +4,7 @@ use tallyport_model::{
     Slot,
     placement::{AdminAnswer, AdminRequest, NodeSelector, RecoverRequest, Setting},
     users::DEFAULT_USER,
+    version::Version,
 };
 
 use crate::{auth::RecoveryKey, shared::Shared};
@@ -56,6 +57,9 @@ pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRe
             init(nodes, shards, Some(replica_count(replicas)?))?
         }
         ("replicas", [count]) => AdminRequest::Configure(Setting::Replicas(replica_count(count)?)),
+        ("finalize", [version]) => {
+            AdminRequest::Finalize(Version(version.parse().map_err(|_| "give a cluster version")?))
+        }
         ("leader-zones", zones) => AdminRequest::Configure(Setting::LeaderZones(zones.to_vec())),
         ("maintenance", [seconds]) => AdminRequest::Configure(Setting::Maintenance(
             seconds.parse().map_err(|_| "give a number of seconds, or 0 to end it")?,
