@@ -44,6 +44,11 @@ impl Admin {
         Admin(client.with_timeout(TIMEOUT))
     }
 
+    /// The same, but for `patience` if that is longer.
+    pub fn with_patience(client: Client, patience: Duration) -> Admin {
+        Admin(client.with_timeout(patience.max(TIMEOUT)))
+    }
+
     pub fn status(&mut self) -> Result<Status> {
         self.ask(&["STATUS"])
     }

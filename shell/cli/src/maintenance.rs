@@ -58,7 +58,8 @@ pub fn can_stop(CanStopArgs { nodes, zone, wait, host }: CanStopArgs) -> Result<
     let subject = zone.as_ref().map_or_else(|| nodes.join(", "), |zone| format!("zone {zone}"));
     let chosen = zone.map_or(NodeSelector::Named(nodes), NodeSelector::Zone);
     let (wait, began) = (wait.unwrap_or_default(), Instant::now());
-    let mut admin = Admin::with_retries(host.client()?);
+    // The node that is asked may be one of those that are still starting.
+    let mut admin = Admin::with_patience(host.client()?, wait);
     let mut progress = Progress::new();
     loop {
         let (reason, patience) = match admin.can_stop(&chosen)? {
