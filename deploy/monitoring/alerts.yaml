@@ -88,3 +88,11 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} will be full tomorrow.
           runbook: docs/runbook/full-disk.md
+
+      - alert: TallyportCertificateExpiring
+        expr: tallyport_certificate_expiry_timestamp_seconds - time() < 28 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of {{ $labels.instance }} must be renewed.
+          runbook: docs/operate/security.md
