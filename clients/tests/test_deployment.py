@@ -11,7 +11,7 @@ def stand_ins_for_systemd():
     """Shell functions that start and stop node number $1, with the command line of the shipped unit."""
     unit = (DOCS.parent / "deploy/tallyport.service").read_text()
     command = re.search(r"^ExecStart=/usr/local/bin/(.*)", unit, re.MULTILINE)[1]
-    for theirs, ours in {"/etc/tallyport/node.toml": "127.0.0.$1.toml", "%S": "state$1", "%t": "$run/$1", "${CREDENTIALS_DIRECTORY}": "certs/nodes/127.0.0.$1"}.items():
+    for theirs, ours in {"/etc/tallyport/node.toml": "127.0.0.$1.toml", "%S": "state$1", "%t": "$run/$1", "/etc/tallyport/certs": "certs/nodes/127.0.0.$1"}.items():
         command = command.replace(theirs, ours)
     return f"""
         run=$(mktemp -d /dev/shm/tallyport-test.XXXXXX)

@@ -3,6 +3,7 @@
 import gzip
 import os
 import re
+import ssl
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -94,17 +95,27 @@ def test_the_debian_package_installs_makes_a_trade_and_leaves_the_data_when_purg
             cd {tmp_path}
             /usr/bin/tallyport certs
             printf 'listen = "127.0.0.1:{port}"\\npeer-listen = "127.0.0.1:{port + 1}"\\nthreads = 2\\n' > /etc/tallyport/node.toml
-            install -d -o tallyport -m 700 /var/lib/tallyport /run/tallyport /run/credentials
-            install -o tallyport -m 400 certs/nodes/localhost/* /run/credentials""")
+            install -d -o tallyport -m 700 /var/lib/tallyport /run/tallyport
+            umask 077; cp -r certs/nodes/localhost /etc/tallyport/certs""")
         assert output(*enter, "dpkg --verify tallyport") == ""
 
         unit = output(*enter, "cat /lib/systemd/system/tallyport.service")
         command = re.search(r"^ExecStart=(.*)", unit, re.MULTILINE)[1].replace("%S", "/var/lib").replace("%t", "/run")
         user = re.search(r"^User=(.*)", unit, re.MULTILINE)[1]
-        node = start(stack, *enter, f"CREDENTIALS_DIRECTORY=/run/credentials; exec setpriv --reuid {user} --regid {user} --clear-groups {command}")
+        as_root = dict(re.findall(r"^(Exec\w+)=-?\+(.*)", unit.replace("$$", "$"), re.MULTILINE))
+        output(*enter, as_root["ExecStartPre"])
+        node = start(stack, *enter, f"exec setpriv --reuid {user} --regid {user} --clear-groups {command}")
         authority, password = tmp_path / "certs/ca.crt", tmp_path / "certs/admin.password"
         output(*enter, f"/usr/bin/tallyport init --nodes 1 --shards 4 --host 127.0.0.1:{port} --tls-ca {authority} --password-file {password}")
         trade(port, ssl=True, ssl_ca_certs=authority, username="admin", password=password.read_text().strip())
+
+        output(*enter, f"""
+            cd {tmp_path}
+            /usr/bin/tallyport certs
+            umask 077; cp --remove-destination certs/nodes/localhost/* /etc/tallyport/certs
+            {as_root["ExecReload"]}""")
+        renewed = (tmp_path / "certs/nodes/localhost/node.crt").read_text()
+        eventually(lambda: ssl.get_server_certificate(("127.0.0.1", port)) == renewed)
         node.terminate()
         assert node.wait() == 0
 

@@ -14,4 +14,4 @@ Open connections are left alone, since closing them would make every renewal a s
 
 The expiry is the earliest in the node's own chain, but the latest among the authorities. Otherwise the old authority would keep the warning on throughout its replacement.
 
-The systemd unit passes the files by `LoadCredential`, which copies them once, so a node under that unit still needs a restart. The unit was left alone, since no systemd was at hand to test a change on.
+The systemd unit used to pass the files by `LoadCredential`, which copies them once. It now [lets the node read them in place](packaging.md#the-package).

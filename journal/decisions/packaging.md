@@ -28,7 +28,7 @@ Cargo cannot be made to optimise for a profile, so `make build` and `make dist` 
 - **A script over `dpkg-deb`, and not `cargo-deb` or debhelper.** Those want to own the build, and the release build is already the longest stage of the tests. Packing a finished binary takes about 13 s on two busy cores.
 - **It never starts or restarts the node.** Debian's habit is to restart on upgrade, and unattended upgrades would then stop a majority at once.
 - **The commit is stamped by the last crate's build script,** which watches the reflog. A commit therefore rebuilds only `tallyport-cli`. That is also why `INFO` has the version and not the commit.
-- **The unit says `${CREDENTIALS_DIRECTORY}` and not `%d`.** The first needs systemd 247 and the second 251, which Ubuntu 22.04 lacks.
+- **The unit reads `/etc/tallyport/certs` in place.** `LoadCredential` copies the files once, so a renewal needed a restart. The guide has always left the key readable by root alone, so the unit itself gives the node's group the right to read it, at each start and reload. This came after the run below.
 
 In a virtual machine with Debian 12 and systemd 252, the package installed with `apt-get`, and its unit served a trade over TLS. An upgrade left the same process running, a restart served at once, and a purge stopped the node and kept its files. No older systemd was run.
 
