@@ -29,6 +29,9 @@ const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max n
 const STATEFUL: [&str; 9] =
     ["ASYNC", "AUTH", "CLIENT", "HELLO", "MULTI", "QUIT", "RESET", "SNAPSHOT", "WATCH"];
 
+/// Sends something on a connection, and takes every reply to it.
+type Request<'a> = &'a dyn Fn(&mut Connection) -> RedisResult<Value>;
+
 /// A blocking client for one cluster. It connects when it is first used.
 pub struct Client {
     hosts: Vec<Host>,
@@ -188,9 +191,13 @@ impl Client {
     /// Like [`Client::insist`], it refuses a command that would change its connection, such as `WATCH`.
     pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
         refuse_if_stateful(command)?;
+        self.send(&|connection| command.query(connection))
+    }
+
+    fn send<T: FromRedisValue>(&mut self, request: Request) -> Result<T, Error> {
         self.connect()?;
         let connection = self.hosts[self.current].connection.as_mut().expect("just connected");
-        let reply = command.query::<Value>(connection);
+        let reply = request(connection);
         let overloaded = reply.as_ref().is_err_and(|cause| cause.code() == Some("OVERLOADED"));
         self.refusals = if overloaded { self.refusals + 1 } else { 0 };
         match reply {
@@ -209,12 +216,19 @@ impl Client {
     /// command may go to another node.
     pub fn insist<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
         refuse_if_stateful(command)?;
+        self.route(command);
+        self.send_until_final(&|connection| command.query(connection))
+    }
+
+    pub(crate) fn send_until_final<T: FromRedisValue>(
+        &mut self,
+        request: Request,
+    ) -> Result<T, Error> {
         let deadline = Instant::now() + self.timeout;
         let mut backoff = Backoff::new();
-        self.route(command);
         let (mut unsettled, mut was_resent) = (None, false);
         loop {
-            let unreachable = match self.call(command) {
+            let unreachable = match self.send(request) {
                 Err(error @ Error::Unreachable { .. }) => Some(error),
                 Err(error @ Error::Unsettled { .. }) => {
                     unsettled = Some(error);
@@ -364,7 +378,7 @@ impl Client {
 }
 
 /// Any call may use another connection than the last, so none may depend on an earlier one.
-fn refuse_if_stateful(command: &Cmd) -> Result<(), Error> {
+pub(crate) fn refuse_if_stateful(command: &Cmd) -> Result<(), Error> {
     if let Some(Arg::Simple(name)) = command.args_iter().next()
         && let Some(name) = STATEFUL.iter().find(|it| it.as_bytes().eq_ignore_ascii_case(name))
     {
@@ -374,7 +388,7 @@ fn refuse_if_stateful(command: &Cmd) -> Result<(), Error> {
 }
 
 /// The error, if it is final, so that resending would not help.
-fn refusal(cause: &RedisError) -> Option<Error> {
+pub(crate) fn refusal(cause: &RedisError) -> Option<Error> {
     let line = format!("{} {}", cause.code()?, cause.detail().unwrap_or(""));
     (!NOT_FINAL.iter().any(|start| line.starts_with(start))).then_some(Error::Refused(line))
 }

@@ -27,6 +27,7 @@
 mod client;
 mod credentials;
 mod members;
+mod pipelines;
 mod retry;
 mod slot_map;
 mod transaction;
@@ -36,6 +37,7 @@ pub use client::{Client, Error, Location};
 pub use credentials::CredentialOptions;
 pub use credentials::Credentials;
 pub use members::Members;
+pub use pipelines::exchange;
 pub use redis;
 pub use retry::RetryBudget;
 pub use slot_map::SlotRange;

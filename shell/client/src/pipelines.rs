@@ -1,0 +1,66 @@
+//! Many commands in one round trip.
+
+use redis::{Connection, Pipeline, RedisError, RedisResult, Value};
+
+use crate::{
+    Client, Error,
+    client::{refusal, refuse_if_stateful},
+};
+
+/// Sends a pipeline's commands, and returns the reply or the error of each. Unlike
+/// [`Pipeline::query`], it gives up at the first timeout, after which the connection must be dropped.
+pub fn exchange(connection: &mut Connection, commands: &Pipeline) -> RedisResult<Vec<Value>> {
+    exchange_packed(connection, &packed(commands.cmd_iter()), commands.len())
+}
+
+fn exchange_packed(
+    connection: &mut Connection,
+    bytes: &[u8],
+    count: usize,
+) -> RedisResult<Vec<Value>> {
+    if count > 0 {
+        connection.send_packed_command(bytes)?;
+    }
+    (0..count).map(|_| connection.recv_response()).collect()
+}
+
+fn packed<'a>(commands: impl Iterator<Item = &'a redis::Cmd>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    commands.for_each(|command| command.write_packed_command(&mut bytes));
+    bytes
+}
+
+impl Client {
+    /// Sends commands that are harmless to repeat, until every answer is final. A command's own
+    /// error takes its place among the replies, unless the user or its rights are at fault.
+    pub fn insist_on_all(&mut self, commands: &Pipeline) -> Result<Vec<Value>, Error> {
+        commands.cmd_iter().try_for_each(refuse_if_stateful)?;
+        self.send_until_final(&|connection| {
+            let replies = exchange(connection, commands)?;
+            let failure = errors(&replies).find(|it| refusal(it).is_none_or(|it| it.is_lockout()));
+            failure.map_or(Ok(Value::Array(replies)), Err)
+        })
+    }
+
+    /// Runs commands as one `MULTI` block under an ID, and so exactly once. Returns their replies.
+    pub fn run_block(&mut self, id: &str, commands: &Pipeline) -> Result<Vec<Value>, Error> {
+        commands.cmd_iter().try_for_each(refuse_if_stateful)?;
+        let (multi, mut txid, exec) = (redis::cmd("MULTI"), redis::cmd("TXID"), redis::cmd("EXEC"));
+        txid.arg(id);
+        let bytes = packed([&multi, &txid].into_iter().chain(commands.cmd_iter()).chain([&exec]));
+        let replies: Vec<Value> = self.send_until_final(&|connection| {
+            let mut replies = exchange_packed(connection, &bytes, commands.len() + 3)?;
+            // If a command was refused as it was queued, `EXEC` does not say why.
+            let failure = errors(&replies).next();
+            failure.map_or_else(|| Ok(replies.pop().expect("EXEC has a reply")), Err)
+        })?;
+        Ok(replies.into_iter().skip(1).collect())
+    }
+}
+
+fn errors(replies: &[Value]) -> impl Iterator<Item = RedisError> {
+    replies.iter().filter_map(|reply| match reply {
+        Value::ServerError(error) => Some(error.clone().into()),
+        _ => None,
+    })
+}
