@@ -7,6 +7,7 @@ mod certs;
 mod decommission;
 mod dev;
 mod history;
+mod import;
 mod init;
 mod log_queue;
 mod maintenance;
@@ -74,6 +75,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Put a backup into an empty cluster of any size
     Restore(backup::RestoreArgs),
+    /// Copy the keys of a running Redis or Redis Cluster, and verify the copy
+    Import(import::Args),
     /// Turn the record of committed transactions on or off, or list those that changed a key
     #[command(subcommand)]
     History(history::HistoryCommand),
@@ -103,7 +106,7 @@ fn main() -> ExitCode {
     result.map_or_else(
         |error| {
             eprintln!("error: {error:#}");
-            match error.is::<backup::Partial>() {
+            match error.is::<backup::Partial>() || error.is::<import::Partial>() {
                 true => ExitCode::from(backup::Partial::EXIT_CODE),
                 false => ExitCode::FAILURE,
             }
@@ -135,6 +138,7 @@ fn run(command: Command) -> Result<()> {
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
         Command::History(command) => history::history(command),
+        Command::Import(args) => import::run(args),
         Command::Changes(args) => history::changes(args),
         Command::Workload(args) => tallyport_workload::run(*args),
         Command::Certs(args) => certs::run(args),

@@ -18,6 +18,11 @@ impl Progress {
         Progress { spinner, last_line: (Instant::now(), String::new()) }
     }
 
+    /// Hides the spinner while `print` writes a line that is to stay.
+    pub fn suspend(&self, print: impl FnOnce()) {
+        self.spinner.suspend(print);
+    }
+
     pub fn show(&mut self, what: String) {
         if !self.spinner.is_hidden() {
             self.spinner.set_message(what);

@@ -1,0 +1,120 @@
+//! Reading from the cluster, and writing to it.
+//!
+//! Every write is in a block with an ID. So a resend pushes no element twice, a stray copy cannot undo
+//! a later round, and nodes with `--require-ids` accept it.
+
+use anyhow::{Result, anyhow, ensure};
+use tallyport_client::{
+    Client, Error, Transaction,
+    redis::{Cmd, Pipeline, Value},
+};
+use tallyport_model::Slot;
+
+use super::{
+    contents::{Expiry, Item, Kind, MAX_CLOCK_SKEW, Side, command},
+    source::Reader,
+};
+
+/// A block is sent once it weighs this much.
+pub const BLOCK_WEIGHT: usize = 256 << 10;
+/// What each key, field or member weighs beside its bytes.
+const STEP_WEIGHT: usize = 256;
+
+/// The cluster's limits count a key once for each of its fields.
+pub fn weight(key: &[u8], (first, second): &Item) -> usize {
+    STEP_WEIGHT + key.len() + first.len() + second.len()
+}
+
+pub struct Target {
+    client: Client,
+    /// The writes that have not been sent, and the slot of the first.
+    block: Pipeline,
+    slot: Option<Slot>,
+    weight: usize,
+}
+
+impl Target {
+    pub fn new(client: Client) -> Target {
+        Target { client, block: Pipeline::new(), slot: None, weight: 0 }
+    }
+
+    /// Expiries are copied as times, so a cluster whose clock was ahead would delete keys early.
+    pub fn check_clock(&mut self, source: &mut Reader) -> Result<()> {
+        let (before, own, after) = (source.time()?, self.time()?, source.time()?);
+        let skew = (before - own).max(own - after);
+        ensure!(
+            skew <= MAX_CLOCK_SKEW,
+            "the clocks of Redis and the cluster differ by {} s; set them by NTP",
+            skew / 1000
+        );
+        Ok(())
+    }
+
+    pub fn write(&mut self, key: &[u8], write: Cmd) {
+        self.slot.get_or_insert_with(|| Slot::of(key));
+        self.weight += STEP_WEIGHT + key.len();
+        self.block.add_command(write);
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.write(key, command(("DEL", key)));
+    }
+
+    pub fn add(&mut self, key: &[u8], kind: Kind, items: &[Item]) {
+        if items.is_empty() {
+            return;
+        }
+        let name = match kind {
+            Kind::String => "SET",
+            Kind::Hash => "HSET",
+            Kind::Set => "SADD",
+            Kind::SortedSet => "ZADD",
+            Kind::List => "RPUSH",
+        };
+        self.slot.get_or_insert_with(|| Slot::of(key));
+        self.block.add_command(command((name, key)));
+        for item @ (first, second) in items {
+            self.weight += weight(key, item);
+            match kind {
+                Kind::Hash => self.block.arg(first).arg(second),
+                Kind::SortedSet => self.block.arg(second).arg(first),
+                _ => self.block.arg(first),
+            };
+        }
+    }
+
+    pub fn commit_if_full(&mut self) -> Result<()> {
+        if self.weight >= BLOCK_WEIGHT { self.commit() } else { Ok(()) }
+    }
+
+    pub fn commit(&mut self) -> Result<()> {
+        let Some(slot) = self.slot.take() else { return Ok(()) };
+        let fresh = Transaction::near(&String::from_utf8_lossy(&slot.some_key()));
+        self.client.run_block(fresh.id(), &self.block).map_err(explain)?;
+        self.block.clear();
+        self.weight = 0;
+        Ok(())
+    }
+}
+
+impl Side for Target {
+    fn read_all(&mut self, reads: &Pipeline) -> Result<Vec<Value>> {
+        self.client.insist_on_all(reads).map_err(explain)
+    }
+
+    fn expiries(&mut self, keys: &[&[u8]]) -> Result<Vec<Expiry>> {
+        let replies = self.read_each(keys.iter().map(|key| command(("PEXPIRETIME", key))))?;
+        replies.into_iter().map(Expiry::from_reply).collect()
+    }
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    match error {
+        error if error.is_lockout() => anyhow!(
+            "{error}; give a --user who may read and write every key, and its --password-file"
+        ),
+        Error::Refused(line) if line.contains("TLS") => anyhow!("{line}; give --tls-ca"),
+        Error::Refused(line) => anyhow!("the cluster answered: {line}"),
+        error => anyhow!("{error}; check --host, and `tallyport status`"),
+    }
+}
