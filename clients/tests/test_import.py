@@ -1,5 +1,6 @@
 """`tallyport import`, from real Redis servers. These tests compare the two sides for themselves."""
 
+import itertools
 import random
 import signal
 import subprocess
@@ -225,6 +226,35 @@ def test_following_loses_no_change_though_its_node_is_killed(move):
     process.send_signal(signal.SIGINT)
     ended(process)
     move.assert_equal()
+
+
+def test_keys_that_are_written_only_once_all_arrive_and_their_writer_is_noticed(move):
+    stop = threading.Event()
+
+    def write_new_keys():
+        for number in itertools.count():
+            move.source.set(number, 1)
+            if stop.wait(0.0001):
+                return
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(write_new_keys)
+        try:
+            eventually(move.source.dbsize)
+            eventually(lambda: "still being written" in move.start().stdout.read())
+            process, enough = move.follow(), move.source.dbsize() + 10_000
+            eventually(lambda: move.source.dbsize() > enough)
+        finally:
+            stop.set()
+    process.terminate()
+    ended(process)
+    assert patiently(move.target.dbsize) == move.source.dbsize()
+
+
+def test_keys_that_expire_throughout_are_not_taken_for_writes_or_differences(move):
+    move.source.eval("for n = 1, 10000 do redis.call('SET', n, 1, 'PX', n * 2) end", 0)
+    move.run()
+    assert patiently(lambda: move.target.get(1)) is None
 
 
 def test_a_write_whose_reply_is_lost_pushes_nothing_twice(move):

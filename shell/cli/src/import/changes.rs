@@ -6,13 +6,13 @@
 use std::{
     collections::HashSet,
     mem,
-    sync::{Arc, Mutex, MutexGuard, Weak},
+    sync::{Arc, Mutex, MutexGuard, Weak, mpsc},
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use tallyport_client::redis::{Connection, InfoDict, PushKind, Value};
+use tallyport_client::redis::{Connection, InfoDict, PushInfo, PushKind, Value};
 
 use super::{
     contents::{Key, command, parse},
@@ -68,6 +68,8 @@ struct State {
 
 struct Feed {
     connection: Connection,
+    /// Any query on the connection may come across some, and would otherwise drop them.
+    pushes: mpsc::Receiver<PushInfo>,
     swaps: Option<String>,
 }
 
@@ -76,12 +78,14 @@ impl<'a> Tracker<'a> {
         let mut state = State::default();
         for master in &source.masters {
             let mut connection = master.connect()?;
+            let (sender, pushes) = mpsc::channel();
+            connection.set_push_sender(sender);
             master.check_role(&mut connection).map_err(|error| master.lost(error))?;
             command(("HELLO", 3))
                 .exec(&mut connection)
                 .and_then(|()| command(("CLIENT", "TRACKING", "ON", "BCAST")).exec(&mut connection))
                 .context("Redis must allow HELLO and CLIENT TRACKING")?;
-            state.feeds.push(Feed { swaps: swaps(&mut connection)?, connection });
+            state.feeds.push(Feed { swaps: swaps(&mut connection)?, connection, pushes });
         }
         let state = Arc::new(Mutex::new(state));
         let weak = Arc::downgrade(&state);
@@ -148,8 +152,8 @@ impl State {
 impl Feed {
     /// Takes all that Redis sends before its reply to a `PING`.
     fn poll(&mut self, changes: &mut Changes) -> Result<()> {
-        self.connection.send_packed_command(&command("PING").get_packed_command())?;
-        while let Value::Push { kind, mut data } = self.connection.recv_response()? {
+        command("PING").exec(&mut self.connection)?;
+        for PushInfo { kind, mut data, .. } in self.pushes.try_iter() {
             match (kind, data.pop()) {
                 (PushKind::Invalidate, Some(Value::Nil)) => changes.was_flushed = true,
                 (PushKind::Invalidate, Some(keys)) => {
