@@ -116,6 +116,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [lost-majority](decisions/lost-majority.md) | Rebuilding shards from one survivor, naming the transactions that this breaks, and keeping the lost nodes out. |
 | [fencing](decisions/fencing.md) | Why `trust-disk` fences the absent nodes first, and why two histories have names and never merge. |
 | [five replicas](decisions/five-replicas.md) | Settings in a map whose format is fixed, what five replicas cost, and zones. |
+| [import](decisions/import.md) | Following a Redis as a caching client does, and not as a replica. |
 | [maintenance](decisions/maintenance.md) | What `can-stop` must know before it says yes, and a mode that ends without a wall clock. |
 | [cells](decisions/cells.md) | Sharing a dead node's work among six peers, what that costs, and quicker repair. |
 | [balance by load](decisions/load-balance.md) | Spreading hot shards over the whole cluster, and making that settle. |

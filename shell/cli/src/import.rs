@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
     let source = Source::discover(&args.source)?;
     let members = args.host.follow()?;
     let target = |timeout| Target::new(members.client().with_timeout(timeout));
-    target(FIRST_TIMEOUT).check_clock(&mut source.reader(0))?;
+    target(FIRST_TIMEOUT).check(&mut source.reader(0))?;
     let tracker = Tracker::start(&source)?;
     let timeout = if args.follow { FOLLOW_TIMEOUT } else { COPY_TIMEOUT };
     let mut passes = Passes::new(&source, args.jobs, || target(timeout));

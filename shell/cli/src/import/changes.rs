@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use tallyport_client::redis::{Connection, InfoDict, PushInfo, PushKind, Value};
 
 use super::{
@@ -84,7 +84,7 @@ impl<'a> Tracker<'a> {
             command(("HELLO", 3))
                 .exec(&mut connection)
                 .and_then(|()| command(("CLIENT", "TRACKING", "ON", "BCAST")).exec(&mut connection))
-                .context("Redis must allow HELLO and CLIENT TRACKING")?;
+                .map_err(|error| anyhow!("--from must allow HELLO and CLIENT TRACKING: {error}"))?;
             state.feeds.push(Feed { swaps: swaps(&mut connection)?, connection, pushes });
         }
         let state = Arc::new(Mutex::new(state));

@@ -1,7 +1,7 @@
 //! What a key can hold, and the commands that read it, which are the same on both sides.
 
-use anyhow::{Context, Result};
-use tallyport_client::redis::{self, Cmd, FromRedisValue, Pipeline, RedisError, Value};
+use anyhow::{Context, Result, bail};
+use tallyport_client::redis::{self, Cmd, FromRedisValue, Pipeline, ServerError, Value};
 use tallyport_redis::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 /// The two sides' clocks may differ by this many milliseconds.
@@ -205,9 +205,13 @@ pub fn parse<T: FromRedisValue>(reply: Value) -> Result<T> {
 fn accepted(reply: Value) -> Result<Value> {
     match reply {
         Value::ServerError(error) if error.code() == "WRONGTYPE" => Err(Obstacle::Changed.into()),
-        Value::ServerError(error) => Err(RedisError::from(error).into()),
+        Value::ServerError(error) => bail!(error_line(&error)),
         reply => Ok(reply),
     }
+}
+
+pub fn error_line(error: &ServerError) -> String {
+    format!("{} {}", error.code(), error.details().unwrap_or(""))
 }
 
 /// Whether the cluster's reply shows that a key is of another type than in Redis, or is far larger.

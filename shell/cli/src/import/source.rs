@@ -14,7 +14,7 @@ use tallyport_model::Slot;
 
 use super::{
     AGAIN,
-    contents::{Expiry, Side, command, count_of, millis},
+    contents::{Expiry, Side, command, count_of, error_line, millis},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -162,6 +162,7 @@ impl Master {
     fn find(info: ConnectionInfo, slots: &str) -> Result<Master> {
         let at = info.addr();
         let (_, facts) = dial(&info).map_err(|error| {
+            let error = error.to_string().replace('\n', " ");
             anyhow!("cannot use the Redis at {at}: {error}; check --from, and any password")
         })?;
         let version: String = facts.get("redis_version").unwrap_or_default();
@@ -280,11 +281,7 @@ impl Side for Reader<'_> {
             if let Value::ServerError(error) = reply
                 && error.code() != "WRONGTYPE"
             {
-                bail!(self.master.lost(format!(
-                    "{} {}",
-                    error.code(),
-                    error.details().unwrap_or("")
-                )));
+                bail!(self.master.lost(error_line(error)));
             }
         }
         Ok(replies)

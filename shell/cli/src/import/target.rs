@@ -3,7 +3,7 @@
 //! Every write is in a block with an ID. So a resend pushes no element twice, a stray copy cannot undo
 //! a later round, and nodes with `--require-ids` accept it.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tallyport_client::{
     Client, Error, Transaction,
     redis::{Cmd, Pipeline, Value},
@@ -11,7 +11,7 @@ use tallyport_client::{
 use tallyport_model::Slot;
 
 use super::{
-    contents::{Expiry, Item, Kind, MAX_CLOCK_SKEW, Side, command},
+    contents::{Expiry, Item, Kind, MAX_CLOCK_SKEW, Side, command, parse},
     source::Reader,
 };
 
@@ -38,8 +38,10 @@ impl Target {
         Target { client, block: Pipeline::new(), slot: None, weight: 0 }
     }
 
-    /// Expiries are copied as times, so a cluster whose clock was ahead would delete keys early.
-    pub fn check_clock(&mut self, source: &mut Reader) -> Result<()> {
+    pub fn check(&mut self, source: &mut Reader) -> Result<()> {
+        let location = self.reply_to(command(("LOCATE", "key")))?;
+        parse::<Value>(location).context("--host must be a Tallyport node")?;
+        // Expiries are copied as times, so a cluster whose clock was ahead would delete keys early.
         let (before, own, after) = (source.time()?, self.time()?, source.time()?);
         let skew = (before - own).max(own - after);
         ensure!(
