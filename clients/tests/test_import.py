@@ -200,6 +200,7 @@ def test_the_clusters_own_keys_are_overwritten_or_deleted_only_when_asked(move):
         ("large:1", ["HSET", member, "other"]),
         ("large:1", ["PERSIST"]),
         ("large:2", ["SADD", "extra"]),
+        ("large:2", ["SREM", member]),
         ("large:3", ["ZADD", 0.5, member]),
         ("large:4", ["LSET", 5000, "other"]),
         ("large:4", ["RPUSH", "extra"]),

@@ -3,6 +3,8 @@
 //! Both walk over the differences between the two sides. A comparison stops at the first, and a copy
 //! mends each, so a key that has changed a little is read again but hardly written.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use anyhow::Result;
 use tallyport_client::redis::Value;
 
@@ -23,6 +25,7 @@ pub struct Large<'a, 'b> {
     pub kind: Kind,
     /// Whether to copy, and not only to compare.
     pub mends: bool,
+    pub items_read: &'a AtomicUsize,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -61,12 +64,12 @@ impl Large<'_, '_> {
         if kind == Kind::List {
             self.walk_list(page)?;
         } else {
-            self.add_missing(page, is_new)?;
+            self.check_copied(page)?;
             self.target.commit()?;
             if self.target.read::<usize>(kind.count(key))?
                 != self.source.read::<usize>(kind.count(key))?
             {
-                self.remove_extra(page)?;
+                self.add_missing(page, is_new)?;
             }
         }
 
@@ -90,6 +93,7 @@ impl Large<'_, '_> {
 
     fn add(&mut self, items: &[Item]) -> Result<()> {
         let (key, kind) = (self.key, self.kind);
+        kind.check_sizes(items)?;
         runs(items, BLOCK_WEIGHT, |item| weight(key, item))
             .try_for_each(|run| self.mend(|target| target.add(key, kind, run)))
     }
@@ -107,7 +111,7 @@ impl Large<'_, '_> {
             let range =
                 |start: usize, count: usize| command(("LRANGE", key, start, start + count - 1));
             let items = kind.items(self.source.reply_to(range(start, page))?)?;
-            kind.check_sizes(&items)?;
+            self.items_read.fetch_add(items.len(), Relaxed);
             for run in runs(&items, BLOCK_WEIGHT, |item| weight(key, item)) {
                 let (old, new) = run.split_at(run.len().min(copied.saturating_sub(start)));
                 if !old.is_empty()
@@ -135,7 +139,7 @@ impl Large<'_, '_> {
         let (key, kind) = (self.key, self.kind);
         let mut cursor = Some(0);
         while let Some(items) = scan(self.source, key, kind, &mut cursor, page)? {
-            kind.check_sizes(&items)?;
+            self.items_read.fetch_add(items.len(), Relaxed);
             for run in runs(&items, BLOCK_WEIGHT, |item| weight(key, item)) {
                 let names: Vec<_> = run.iter().map(|(name, _)| name).collect();
                 let lookup =
@@ -157,17 +161,21 @@ impl Large<'_, '_> {
         Ok(())
     }
 
-    fn remove_extra(&mut self, page: usize) -> Result<()> {
+    /// Looks each item of the copy up in Redis. That costs far less than a lookup on the cluster's disks.
+    fn check_copied(&mut self, page: usize) -> Result<()> {
         let (key, kind) = (self.key, self.kind);
-        let test = named_for(kind, ["HEXISTS", "SISMEMBER", "ZSCORE"]);
+        let test = named_for(kind, ["HGET", "SISMEMBER", "ZSCORE"]);
         let remove = named_for(kind, ["HDEL", "SREM", "ZREM"]);
         let mut cursor = Some(0);
         while let Some(items) = scan(self.target, key, kind, &mut cursor, page)? {
+            self.items_read.fetch_add(items.len(), Relaxed);
             let replies =
                 self.source.read_each(items.iter().map(|(name, _)| command((test, key, name))))?;
-            for ((name, _), found) in items.iter().zip(replies) {
-                if kind.second_part(found)?.is_none() {
-                    self.mend(|target| target.write(key, command((remove, key, name))))?;
+            for ((name, copy), found) in items.into_iter().zip(replies) {
+                match kind.second_part(found)? {
+                    None => self.mend(|target| target.write(key, command((remove, key, name))))?,
+                    Some(second) if second == copy => {}
+                    Some(second) => self.add(&[(name, second)])?,
                 }
             }
         }

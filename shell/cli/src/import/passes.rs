@@ -3,7 +3,11 @@
 use std::{
     collections::{HashMap, HashSet},
     iter,
-    sync::{Mutex, mpsc},
+    sync::{
+        Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
     thread,
     time::Duration,
 };
@@ -190,10 +194,10 @@ impl<'a> Passes<'a> {
 
         let mut large = std::mem::take(&mut tally.large);
         large.retain(|key, _| wants_large(key));
-        let (mut done, total) = (0, large.len());
+        let (mut done, total, items_read) = (0, large.len(), &AtomicUsize::new(0));
         let job = |Worker { readers, target }: &mut Worker, (key, kind): (Key, _)| {
             let source = &mut readers[source.owner(Slot::of(&key))];
-            let verdict = Large { source, target, key: &key, kind, mends }.run()?;
+            let verdict = Large { source, target, key: &key, kind, mends, items_read }.run()?;
             Ok((key, verdict))
         };
         in_parallel(workers, large.into_iter().map(Ok), job, |verdict| {
@@ -201,7 +205,10 @@ impl<'a> Passes<'a> {
                 tally.add(verdict, progress);
                 done += 1;
             }
-            progress.show(format!("{verb} {done} of {total} large keys"));
+            let items = items_read.load(Relaxed);
+            progress.show(format!(
+                "{verb} {done} of {total} large keys, and read {items} of their items"
+            ));
         })?;
         Ok(tally.comparison)
     }
