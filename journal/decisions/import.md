@@ -31,3 +31,8 @@ A replica whose master restarts empty deletes everything. The import fails inste
 
 The first version lost about one change in 700. After each round it sent `INFO` on the tracking connection, and the library dropped any push that came before the reply. The import's own verification could not see that, since it compares only the keys that it has heard of.
 A test with a random writer passed once and then failed, because it wrote most keys again. A test that writes each key only once failed three times in three. All pushes now go through the library's channel.
+
+## Verifying a large key
+
+The first version scanned Redis, and looked each item up in the cluster. Scanning the cluster, looking each item up in Redis and then comparing the counts proves as much. For four keys of a million items, verification fell from about 36 s to 20 s.
+That is one run of each on a busy machine. The copy itself, whose work did not change, took 65 s and 54 s in those runs, so part of the gain is noise. The import used a tenth of the time on one core for large keys, and a quarter for small ones.
