@@ -11,8 +11,10 @@
 //! and all other traffic share a busy worker evenly, and neither queues behind the other.
 //!
 //! A coordinator does not estimate any queue from its round trips. Each worker measures how long its
-//! inputs wait, and each lock how long its oldest waiter has, and they report that as a [`Pressure`].
+//! inputs wait, and reports that as a [`Pressure`]. Nor does it guess what a key's lock can take. The
+//! writes of a key are unlimited until that key's leader puts them in its [`line`](mod@line).
 
+mod line;
 mod queue;
 mod window;
 
@@ -26,7 +28,11 @@ use tallyport_model::{
 };
 
 pub use self::queue::QueuedRequest;
-use self::{queue::AdmissionQueue, window::Window};
+use self::{
+    line::Line,
+    queue::{AdmissionQueue, SHORT_QUEUE},
+    window::Window,
+};
 use crate::Tuning;
 
 /// When this many keys have limiters, a report of another is ignored until some have cooled.
@@ -79,6 +85,11 @@ impl Resource {
         matches!(self, Resource::Key { .. } | Resource::Shard { is_hot: true, .. })
     }
 
+    /// Whether it stands for the writes of a key, which only that key's leader limits.
+    pub fn is_written_key(self) -> bool {
+        matches!(self, Resource::Key { is_read: false, .. })
+    }
+
     /// Its place in `Admission::classes`.
     fn class(self) -> usize {
         match self {
@@ -106,6 +117,8 @@ struct Limiter {
     resource: Resource,
     window: Window,
     queue: AdmissionQueue,
+    /// For a key whose lock is full, what its leader has been asked and has said.
+    line: Option<Box<Line>>,
     /// When a shard last reported its key.
     reported: Instant,
     /// The usual time for which a permit is held.
@@ -142,6 +155,8 @@ pub struct Admission {
     with_queues: Vec<LimiterId>,
     /// The limiters that have a queue, and may have room for the first in it.
     freed: Vec<LimiterId>,
+    /// The limiters whose lines may have a demand to send.
+    to_ask: Vec<LimiterId>,
     /// Permits that are kept until these times, because their windows are less than one request.
     pausing: Vec<(Instant, Permit)>,
     queued: usize,
@@ -151,6 +166,8 @@ pub struct Admission {
     initial_windows: [usize; 2],
     /// How many clients are connected to this worker.
     pub connections: usize,
+    /// Whether requests were waiting in an overloaded line at the last sweep.
+    has_overloaded_line: bool,
     /// Whether its neighbours find this node slow.
     is_slow: bool,
     /// Until when no request for a hot key is refused unheard, so that its guards can be tried.
@@ -169,11 +186,13 @@ impl Admission {
             keys_pruned: Instant(0),
             with_queues: Vec::new(),
             freed: Vec::new(),
+            to_ask: Vec::new(),
             pausing: Vec::new(),
             queued: 0,
             classes: Default::default(),
             initial_windows: [tuning.initial_window, tuning.initial_window / 2],
             connections: 0,
+            has_overloaded_line: false,
             is_slow: false,
             racing_until: Instant(0),
             tie_breaker: 0,
@@ -198,7 +217,9 @@ impl Admission {
         let initial = |scale: f32| (tuning.initial_window as f32 * scale) as usize;
         self.initial_windows = [initial(cold), initial(0.5 / hot)];
         for (_, Limiter { resource, window, .. }) in &mut self.limiters {
-            if let Some(&initial) = self.initial_windows.get(resource.class()) {
+            if let Some(&initial) = self.initial_windows.get(resource.class())
+                && !resource.is_written_key()
+            {
                 window.set_initial(initial, tuning);
             }
         }
@@ -210,6 +231,7 @@ impl Admission {
             resource,
             window,
             queue,
+            line: None,
             reported,
             latency: Duration::ZERO,
             contended_at: None,
@@ -237,9 +259,10 @@ impl Admission {
         }
     }
 
-    /// Whether its window is less than one request.
+    /// Whether it keeps requests waiting while none is in flight, as a line or a window of less than one does.
     pub fn is_paced(&self, id: LimiterId) -> bool {
-        self.limiters[id.0 as usize].window.limit() < 1.0
+        let Limiter { window, line, .. } = &self.limiters[id.0 as usize];
+        window.limit() < 1.0 || line.is_some()
     }
 
     /// For how long its permits are usually held.
@@ -262,7 +285,12 @@ impl Admission {
         let (resource, table) = (Resource::key(key, is_read), usize::from(is_read));
         let id = self.find(resource).or_else(|| {
             (self.keys[table].len() < MAX_KEYS).then(|| {
-                let id = self.insert(resource, Window::new(self.initial_windows[1], tuning));
+                let window = if is_read {
+                    Window::new(self.initial_windows[1], tuning)
+                } else {
+                    Window::unlimited()
+                };
+                let id = self.insert(resource, window);
                 self.keys[table].insert(resource, id);
                 id
             })
@@ -274,8 +302,11 @@ impl Admission {
     /// This many requests wait for a key in its shard. Returns how many wait in all, if it is news that
     /// there are many.
     pub fn note_contention(&mut self, id: LimiterId, in_shard: u32, now: Instant) -> Option<usize> {
-        let Limiter { queue, was_crowded, contended_at, .. } = &mut self.limiters[id.0 as usize];
-        *contended_at = Some(now);
+        self.limiters[id.0 as usize].contended_at = Some(now);
+        if self.is_throttled(id) {
+            self.update_throttle(id);
+        }
+        let Limiter { queue, was_crowded, .. } = &mut self.limiters[id.0 as usize];
         let waiting = in_shard as usize + queue.requests.len();
         (waiting >= NOTEWORTHY_QUEUE && !std::mem::replace(was_crowded, true)).then_some(waiting)
     }
@@ -334,8 +365,11 @@ impl Admission {
 
     /// Whether a queue holds more than will start within a fraction of a round trip.
     fn is_long(&self, id: LimiterId) -> bool {
-        let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];
-        (queue.requests.len() * QUEUE_DIVISOR) as f32 > window.limit()
+        let Limiter { window, queue, line, .. } = &self.limiters[id.0 as usize];
+        match line {
+            Some(_) => queue.requests.len() > SHORT_QUEUE,
+            None => (queue.requests.len() * QUEUE_DIVISOR) as f32 > window.limit(),
+        }
     }
 
     /// A short queue always has room, so that one destination's backlog cannot shut out the others.
@@ -377,7 +411,8 @@ impl Admission {
 
     /// Whether any kind of traffic is overloaded.
     pub fn is_overloaded(&self) -> bool {
-        self.classes.iter().any(|class| class.detector.overloaded_since().is_some())
+        self.has_overloaded_line
+            || self.classes.iter().any(|class| class.detector.overloaded_since().is_some())
     }
 
     /// A guard has failed, on workers under this pressure. The losers of a race need no permit, so while
@@ -407,7 +442,8 @@ impl Admission {
     }
 
     fn is_recovering(&self, id: LimiterId, now: Instant) -> bool {
-        now < self.classes[self.resource(id).class()].recovery_ends && !self.is_throttled(id)
+        now < self.classes[self.resource(id).class()].recovery_ends
+            && !self.resource(id).is_written_key()
     }
 
     /// Readers of this key are waiting for a transaction that has stalled, which is no overload.
@@ -418,19 +454,16 @@ impl Admission {
     /// Everybody who wants a contended key would wait for a slow node's round trips. So such a node
     /// sends only the occasional write for it, by which it learns when the contention has ended.
     pub fn set_slow(&mut self, is_slow: bool) {
-        self.is_slow = is_slow;
-        for id in self.keys[0].values() {
-            if self.is_throttled(*id) {
-                self.limiters[id.0 as usize].window.shrink_to_minimum();
-            }
+        if std::mem::replace(&mut self.is_slow, is_slow) != is_slow {
+            let mut keys: Vec<_> = self.keys[0].values().copied().collect();
+            keys.sort_unstable();
+            keys.into_iter().for_each(|id| self.update_throttle(id));
         }
     }
 
     fn is_throttled(&self, id: LimiterId) -> bool {
         let Limiter { resource, contended_at, .. } = &self.limiters[id.0 as usize];
-        self.is_slow
-            && contended_at.is_some()
-            && matches!(resource, Resource::Key { is_read: false, .. })
+        self.is_slow && contended_at.is_some() && resource.is_written_key()
     }
 
     pub fn acquire(&mut self, limiter: LimiterId, cost: usize) -> Permit {
@@ -439,14 +472,31 @@ impl Admission {
         Permit { limiter, cost }
     }
 
-    /// A shard's worker or a key's lock has reported its pressure in the course of one request.
+    /// A shard's worker has reported its pressure in the course of one request.
+    #[inline]
     pub fn adjust(&mut self, id: LimiterId, pressure: f32, tuning: &Tuning, now: Instant) {
-        // A report of contention comes before its pressure, so this request has met none.
-        let contended_at = &mut self.limiters[id.0 as usize].contended_at;
-        contended_at.take_if(|at| now - *at >= tuning.hot_key_ttl);
+        self.limiters[id.0 as usize].window.adjust(pressure, tuning, now);
+    }
+
+    /// Gives back the permit of a write of a hot key, which it held for this long.
+    pub fn end_write(&mut self, permit: Permit, latency: Duration, tuning: &Tuning, now: Instant) {
+        let contended_at = &mut self.limiters[permit.limiter.0 as usize].contended_at;
+        // A report of contention comes before the write's end, so this one has met none.
+        if contended_at.take_if(|at| now - *at >= tuning.hot_key_ttl).is_some() {
+            self.update_throttle(permit.limiter);
+        }
+        match self.is_throttled(permit.limiter) {
+            true => self.complete(permit, latency, tuning, now),
+            false => self.release(permit),
+        }
+    }
+
+    fn update_throttle(&mut self, id: LimiterId) {
         let is_throttled = self.is_throttled(id);
-        let window = &mut self.limiters[id.0 as usize].window;
-        if is_throttled { window.shrink_to_minimum() } else { window.adjust(pressure, tuning, now) }
+        self.limiters[id.0 as usize].window.set_throttled(is_throttled);
+        if is_throttled {
+            self.end_line(id);
+        }
     }
 
     /// Gives back a permit whose work was done, in this time.
@@ -530,6 +580,9 @@ impl Admission {
             limiter.queue.formed = now;
         }
         limiter.queue.requests.insert(request);
+        if limiter.line.is_some() {
+            self.to_ask.push(id);
+        }
         if !std::mem::replace(&mut limiter.is_listed, true) {
             self.with_queues.push(id);
         }
@@ -550,13 +603,9 @@ impl Admission {
     /// The next call for which a limiter has room. The caller must withdraw it at once.
     pub fn next_admitted(&mut self) -> Option<usize> {
         while let Some(&id) = self.freed.last() {
-            let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];
-            // When not all can be served in time the newest goes first, since it still can be.
-            let is_newest_first = self
-                .shedding_from(id)
-                .is_some_and(|from| queue.requests.first().is_some_and(|it| it.arrived >= from));
-            let next = if is_newest_first { queue.requests.last() } else { queue.requests.first() };
-            if let Some(next) = next.filter(|it| window.has_room(it.cost)) {
+            let Limiter { window, line, .. } = &self.limiters[id.0 as usize];
+            let has_room = |it: &&QueuedRequest| line.is_none() && window.has_room(it.cost);
+            if let Some(next) = self.next_in_queue(id).filter(has_room) {
                 return Some(next.call);
             }
             self.freed.pop();
@@ -564,11 +613,21 @@ impl Admission {
         None
     }
 
+    /// When not all can be served in time the newest goes first, since it still can be.
+    pub fn next_in_queue(&self, id: LimiterId) -> Option<&QueuedRequest> {
+        let requests = &self.limiters[id.0 as usize].queue.requests;
+        let oldest = requests.first()?;
+        let is_newest_first = self.shedding_from(id).is_some_and(|from| oldest.arrived >= from);
+        if is_newest_first { requests.last() } else { Some(oldest) }
+    }
+
     /// If a queue is overloaded, the time from which those who arrive get only a short wait. Those
     /// who had waited longer before the overload was found are served, since a refusal should be prompt.
     fn shedding_from(&self, id: LimiterId) -> Option<Instant> {
-        if self.is_throttled(id) {
-            return Some(Instant(0));
+        let Limiter { resource, line, .. } = &self.limiters[id.0 as usize];
+        if resource.is_written_key() {
+            let is_overloaded = line.as_ref().is_some_and(|line| line.is_overloaded());
+            return (is_overloaded || self.is_throttled(id)).then_some(Instant(0));
         }
         let since = self.classes[self.resource(id).class()].detector.overloaded_since()?;
         Some(Instant(since.0.saturating_sub(TOLERABLE_WAIT.as_nanos() as u64)))
@@ -591,10 +650,17 @@ impl Admission {
             .iter_mut()
             .for_each(|class| class.detector.advance(class.waiting, self.connections, now));
         let mut expired = Vec::new();
+        self.has_overloaded_line = false;
         for id in std::mem::take(&mut self.with_queues) {
-            let Limiter { resource, queue, is_listed, .. } = &mut self.limiters[id.0 as usize];
+            let Limiter { resource, queue, is_listed, line, .. } =
+                &mut self.limiters[id.0 as usize];
             *is_listed = !queue.requests.is_empty();
             if *is_listed {
+                if let Some(line) = line {
+                    line.expire_verdict(now);
+                    self.has_overloaded_line |= line.is_overloaded();
+                    self.to_ask.push(id);
+                }
                 let outage = if let Resource::Shard { shard, .. } = *resource {
                     outage(shard)
                 } else {
@@ -618,7 +684,8 @@ impl Admission {
     ) {
         let Limiter { resource, queue, .. } = &self.limiters[id.0 as usize];
         let is_lost = outage.is_some_and(|outage| outage >= tuning.outage_timeout());
-        let is_stale = outage.is_none() && queue.is_stale(tuning, now);
+        let is_stale =
+            outage.is_none() && !resource.is_written_key() && queue.is_stale(tuning, now);
         if is_stale {
             self.classes[resource.class()].detector.note_overload(now);
         }
@@ -652,7 +719,10 @@ impl Admission {
     }
 
     fn forget_cold_keys(&mut self, tuning: &Tuning, now: Instant) {
-        if now - self.keys_pruned < tuning.hot_key_ttl || !self.freed.is_empty() {
+        if now - self.keys_pruned < tuning.hot_key_ttl
+            || !self.freed.is_empty()
+            || !self.to_ask.is_empty()
+        {
             return;
         }
         self.keys_pruned = now;
@@ -690,12 +760,14 @@ impl Admission {
         let counted: usize = self.limiters.iter().map(|(_, it)| it.queue.counted).sum();
         let waiting: usize = self.classes.iter().map(|class| class.waiting).sum();
         verify!(counted == waiting, "{counted} calls count towards overload, not {waiting}");
-        for (index, Limiter { resource, window, queue, is_listed, .. }) in &self.limiters {
+        for (index, Limiter { resource, window, queue, is_listed, line, .. }) in &self.limiters {
             let (in_flight, waiting) = (window.in_flight(), queue.requests.len());
             verify!((in_flight, waiting) == expected[index], "{resource:?} has lost count");
             verify!(window.limit() > 0.0, "{resource:?} has a limit of {}", window.limit());
             verify!(waiting == 0 || *is_listed, "no sweep will find the queue for {resource:?}");
-            verify!(waiting == 0 || in_flight > 0, "requests wait for {resource:?}, which is idle");
+            let will_move =
+                in_flight > 0 || line.is_some() || self.freed.contains(&LimiterId(index as u32));
+            verify!(waiting == 0 || will_move, "requests wait for {resource:?}, which is idle");
         }
         Ok(())
     }

@@ -337,6 +337,7 @@ impl Coordinator {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
+            ToCoordinator::Room { lock, room } => self.use_room(shard, *lock, room, clock),
             ToCoordinator::Wound { attempt } | ToCoordinator::NextInLine { attempt } => {
                 if let Some(&index) = self.current.get(&attempt.into()) {
                     self.drive(index, Some((shard, message)), clock);

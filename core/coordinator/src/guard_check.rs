@@ -26,7 +26,7 @@ use tallyport_model::{
 use crate::admission::KeyHash;
 
 /// How many of the keys whose guards have lately failed are remembered.
-const LOST_KEYS: usize = 8;
+const LOST_KEYS: usize = 64;
 /// Until a guard has failed, a commit is suspected of having won a race only this often. With many
 /// coordinators, each has the budget to check every commit, and the hot shard would pay for them all.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -107,6 +107,11 @@ impl CheckBudget {
     /// A shard's worker is overloaded. The budgets of many coordinators add up to more than it can check.
     pub fn pause(&mut self, now: Instant) {
         self.full_at = now + CheckBudget::COST * WASTED_IN_A_BURST + PAUSE;
+    }
+
+    /// A check has found a race that is over, and so was not wasted.
+    pub fn refund(&mut self) {
+        self.full_at.0 = self.full_at.0.saturating_sub(CheckBudget::COST.as_nanos() as u64);
     }
 
     pub fn try_spend(&mut self, now: Instant) -> bool {

@@ -9,4 +9,5 @@ pub mod placement;
 pub mod protocol;
 pub mod quorum_recovery;
 pub mod replication;
+pub mod room;
 pub mod transport;

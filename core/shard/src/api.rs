@@ -73,8 +73,6 @@ pub struct Tuning {
     pub delegation_interval: Duration,
     /// For how long from its start a delegation's members are safe from wounds.
     pub delegation_grace: Duration,
-    /// How long a lock lets its oldest waiter wait, before coordinators send it next to nothing.
-    pub lock_delay_target: Duration,
     /// How long a reader hopes for a Resolve before the transaction record is looked up.
     pub lookup_delay: Duration,
     /// How long an intent may stand before its coordinator is presumed dead.
@@ -113,7 +111,9 @@ pub struct Tuning {
     pub max_parked: usize,
     /// The most that may wait for one key.
     pub max_queue: usize,
-    /// The most of those that would go on to hold it exclusively, each for two rounds.
+    /// With this many waiting for a key, first attempts are sent back to wait in their coordinators.
+    pub max_admitted: usize,
+    /// The same for those that would go on to hold it exclusively, each for two rounds.
     pub max_exclusive_queue: usize,
     /// The most adds that may be pending on one counter. Further ones are refused.
     pub max_sharers: usize,
@@ -128,9 +128,8 @@ impl Default for Tuning {
         let ms = Duration::from_millis;
         Tuning {
             wound_grace: ms(1),
-            delegation_interval: ms(10),
+            delegation_interval: ms(1000),
             delegation_grace: ms(50),
-            lock_delay_target: ms(75),
             lookup_delay: ms(1),
             coordinator_timeout: ms(1000),
             resend: ms(200),
@@ -148,7 +147,8 @@ impl Default for Tuning {
             max_request_memory: 512 << 20,
             max_parked: 16_384,
             max_queue: 8192,
-            max_exclusive_queue: 64,
+            max_admitted: 1024,
+            max_exclusive_queue: 8,
             max_sharers: 32_768,
             hot: 30,
             cleanup_budget: 1024,

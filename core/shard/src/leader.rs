@@ -250,6 +250,9 @@ impl Leader {
             ToShard::Control { request_id, control } => {
                 self.handle_control(Caller { from, request_id }, *control, clock)
             }
+            ToShard::RoomWanted(demand) => {
+                self.jobs.lines.ask(from, *demand, now, txn_context!(self))
+            }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
             ToShard::ReceiptWanted { attempt } => self.confirm_receipt(attempt, from, now),
             ToShard::CheckReceipt { attempt, asker, id } => {
@@ -307,6 +310,7 @@ impl Leader {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
             self.sweep_jobs(clock);
+            self.jobs.lines.sweep(now, txn_context!(self));
             self.readers.sweep(now, txn_context!(self));
             self.answer_open_pins(clock);
             self.sweep_pins(clock);
@@ -331,6 +335,7 @@ impl Leader {
             && self.locks.is_empty()
             && self.delegated_sums.is_empty()
             && self.jobs.is_empty()
+            && self.jobs.lines.is_empty()
             && self.readers.is_empty()
             && self.pins.is_empty()
             && self.txn_records.is_idle()

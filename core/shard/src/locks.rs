@@ -20,6 +20,7 @@
 
 mod contention_rate;
 pub mod escrow;
+mod line;
 mod lock;
 mod mode;
 mod small_set;
@@ -36,6 +37,7 @@ use tallyport_model::{
 use self::escrow::Escrow;
 pub use self::{
     contention_rate::{ContentionRate, ShardRank},
+    line::{Line, Occupancy},
     lock::{Delegation, Lock},
     mode::Mode,
 };

@@ -8,6 +8,7 @@ pub mod context;
 pub mod delegation;
 pub mod intents;
 pub mod job;
+mod lines;
 mod read;
 pub mod readers;
 pub mod receipt_gc;

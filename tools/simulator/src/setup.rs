@@ -172,7 +172,7 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
             coordinator.max_requests => [32];
             coordinator.max_window => [1, 4];
             coordinator.overload_timeout => [millis(5)];
-            shard.lock_delay_target => [millis(5)];
+            shard.max_admitted => [1, 4];
             replication.backlog_bytes => [5000];
             all.max_pending_messages => [0, 2];
             all.delay_target => [millis(2)];

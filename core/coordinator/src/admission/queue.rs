@@ -7,7 +7,7 @@ use tallyport_model::Instant;
 use crate::Tuning;
 
 /// In a queue no longer than this, a request may wait until its deadline.
-const SHORT_QUEUE: usize = 8;
+pub const SHORT_QUEUE: usize = 8;
 
 /// A request that is waiting. They sort by arrival.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -49,6 +49,10 @@ impl Window {
         Window { in_flight: 0, limit, initial: limit, usage: 1.0, trend: 0.0, adjusted: Instant(0) }
     }
 
+    pub fn unlimited() -> Window {
+        Window { limit: f32::INFINITY, ..Window::fixed(0) }
+    }
+
     /// Sets the limit that it keeps while it is idle. One that is at the old limit takes the new.
     pub fn set_initial(&mut self, initial: usize, tuning: &Tuning) {
         let initial = initial.clamp(1, tuning.max_window) as f32;
@@ -120,8 +124,9 @@ impl Window {
         if excess > 2.0 { 1.0 } else { (agreement * agreement).max(least).min(1.0) }
     }
 
-    pub fn shrink_to_minimum(&mut self) {
-        self.limit = MIN_LIMIT;
+    /// Gives a window that is otherwise unlimited the least limit, or takes that away.
+    pub fn set_throttled(&mut self, is_throttled: bool) {
+        self.limit = if is_throttled { MIN_LIMIT } else { f32::INFINITY };
     }
 
     /// If one request costs more than the limit, and it took `latency`, then this long with none in

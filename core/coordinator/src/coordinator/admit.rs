@@ -12,6 +12,7 @@ use tallyport_model::{
     event::Event,
     protocol::{Contention, RequestId},
     request::Answer,
+    room::{LockName, Room},
     verify,
 };
 
@@ -22,6 +23,7 @@ use crate::{
     context::TaskContext,
     progress::Progress,
     routes::Routes,
+    tasks::Task,
 };
 
 /// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
@@ -45,8 +47,8 @@ pub(super) struct CallAdmission {
     is_hot: bool,
     /// The pressure of the workers through which its latest reply came.
     pub workers: Pressure,
-    /// The key whose lock last reported its own pressure to it.
-    contended: Option<LimiterId>,
+    /// Whether a key's leader has given this attempt room. It then waits in no other key's line.
+    has_room: bool,
 }
 
 impl CallAdmission {
@@ -101,10 +103,15 @@ impl Coordinator {
         let slots = &self.context.routes.slots;
         let shards = keys.iter().map(|key| slots.owner_of_key(key));
         let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
-        let is_refused = self.admission.bottleneck(&limiters, 1, 0).is_some_and(|id| {
-            self.admission.refuses_unheard(id, has_time, &self.context.tuning, now)
-                && self.refusal(id, now) == Answer::Overloaded
-        });
+        // Its fields are not known yet.
+        let is_in_line =
+            |id: &_| self.admission.rationed_lock(*id).is_some_and(|it| it.field.is_none());
+        let line = limiters.iter().copied().find(is_in_line);
+        let is_refused =
+            line.or_else(|| self.admission.bottleneck(&limiters, 1, 0)).is_some_and(|id| {
+                self.admission.refuses_unheard(id, has_time, &self.context.tuning, now)
+                    && self.refusal(id, now) == Answer::Overloaded
+            });
         self.context.counters.overloaded += u64::from(is_refused);
         is_refused
     }
@@ -132,7 +139,13 @@ impl Coordinator {
         // Those that queue for a lost shard must leave memory for the requests of other shards.
         let is_short_of_bytes =
             *bulk > 0 && call.large.is_none() && self.bulk > tuning.max_request_bytes / 2;
-        match self.admission.bottleneck(&limiters, cost, call.queues_passed) {
+        let is_in_line = |id: &&LimiterId| {
+            self.admission.rationed_lock(**id).is_some_and(|lock| needs_lock(task, lock))
+        };
+        let line =
+            (call.is_hot && !call.has_room).then(|| limiters.iter().find(is_in_line).copied());
+        let bottleneck = || self.admission.bottleneck(&limiters, cost, call.queues_passed);
+        match line.flatten().or_else(bottleneck) {
             None => {
                 call.granted = now;
                 call.permits.extend(limiters.iter().map(|&id| self.admission.acquire(id, cost)));
@@ -183,7 +196,8 @@ impl Coordinator {
     /// were admitted before a stall would all retry for as long as their retries kept the shard busy.
     pub(super) fn admit_retry(&mut self, index: usize, clock: &mut Clock) -> Option<Progress> {
         self.release_permits(index, |_, _| true);
-        self.calls[index].admission.queues_passed = 1;
+        let call = &mut self.calls[index].admission;
+        (call.queues_passed, call.has_room) = (1, false);
         self.admit(index, clock)
     }
 
@@ -219,6 +233,38 @@ impl Coordinator {
             self.proceed(index, progress, clock);
         }
         self.check_for_winners(clock);
+        self.admission.ask_for_room(&mut self.context, clock.now());
+    }
+
+    /// A key's leader has said what may be sent for one of its locks.
+    pub(super) fn use_room(
+        &mut self,
+        shard: GroupId,
+        lock: LockName,
+        room: Room,
+        clock: &mut Clock,
+    ) {
+        let (tuning, now) = (&self.context.tuning, clock.now());
+        let Some(id) = self.admission.note_key(&lock.key, false, tuning, now) else { return };
+        // A key has one line at a time. The requests for another of its locks wait in the shard.
+        if self.admission.rationed_lock(id).is_some_and(|it| *it != lock)
+            && self.admission.next_in_queue(id).is_some()
+        {
+            return;
+        }
+        let Room::For { requests, is_overloaded } = room else {
+            return self.admission.end_line(id);
+        };
+        let overloaded_until = is_overloaded.then_some(now + tuning.resend_timeout);
+        self.admission.note_room(id, shard, lock, requests, overloaded_until);
+        for _ in 0..requests {
+            let Some(index) = self.admission.next_in_queue(id).map(|it| it.call) else { break };
+            self.leave_queue(index);
+            let call = &mut self.calls[index].admission;
+            (call.queues_passed, call.has_room) = (call.queues_passed.saturating_add(1), true);
+            let progress = self.admit(index, clock);
+            self.proceed(index, progress, clock);
+        }
     }
 
     fn leave_queue(&mut self, index: usize) {
@@ -273,18 +319,22 @@ impl Coordinator {
         Some(index)
     }
 
-    /// A call is waiting for another transaction, which is no fault of its shards. From now on it
-    /// counts against the key that it is waiting for instead, so that other keys are not affected.
+    /// A call is waiting for another transaction, which is no fault of its shards, so it leaves their
+    /// windows. A crowd for a hot key that is moving does not, since it will all run in one turn.
     pub(super) fn note_waiting(
         &mut self,
         index: usize,
         contention: Option<&Contention>,
         now: Instant,
     ) {
-        self.release_permits(index, |_, it| matches!(it, Resource::Shard { is_hot: false, .. }));
+        let is_crowd = contention.is_some_and(|it| !it.has_stalled_writer);
+        self.release_permits(
+            index,
+            |_, it| matches!(it, Resource::Shard { is_hot, .. } if !is_hot || !is_crowd),
+        );
         let (Call { admission: call, task, .. }, tuning) =
             (&mut self.calls[index], &self.context.tuning);
-        let Some(Contention { key, waiting, pressure, has_stalled_writer }) = contention else {
+        let Some(Contention { key, waiting, has_stalled_writer }) = contention else {
             return;
         };
         let Some(id) = self.admission.note_key(key, task.is_read(), tuning, now) else { return };
@@ -294,12 +344,11 @@ impl Coordinator {
         }
         let crowd = self.admission.note_contention(id, *waiting, now);
         self.context.effects.extend(crowd.map(|it| Effect::Event(Event::hot_key(key, it))));
-        if call.queued.is_none() && call.large.is_none() {
-            if call.permits.iter().all(|permit| permit.limiter != id) {
-                call.permits.push(self.admission.acquire(id, 1));
-            }
-            call.contended = Some(id);
-            self.admission.adjust(id, pressure.ratio().min(MAX_WAIT_PRESSURE), tuning, now);
+        if call.queued.is_none()
+            && call.large.is_none()
+            && call.permits.iter().all(|it| it.limiter != id)
+        {
+            call.permits.push(self.admission.acquire(id, 1));
         }
     }
 
@@ -364,18 +413,18 @@ impl Coordinator {
     pub(super) fn end_admission(&mut self, call: CallAdmission, has_run: bool, now: Instant) {
         let tuning = &self.context.tuning;
         for permit in call.permits {
-            if !matches!(self.admission.resource(permit.limiter), Resource::Key { .. }) {
-                self.admission.release(permit);
-                continue;
+            match self.admission.resource(permit.limiter) {
+                Resource::Key { is_read: false, .. } => {
+                    self.admission.end_write(permit, now - call.granted, tuning, now)
+                }
+                Resource::Key { is_read: true, .. } => {
+                    if has_run {
+                        self.admission.adjust(permit.limiter, 0.0, tuning, now);
+                    }
+                    self.admission.complete(permit, now - call.granted, tuning, now);
+                }
+                _ => self.admission.release(permit),
             }
-            // One that failed may never have reached the key's lock. But a coordinator that
-            // loses every race because its window is tiny must not keep that window.
-            if (has_run || self.admission.is_paced(permit.limiter))
-                && call.contended != Some(permit.limiter)
-            {
-                self.admission.adjust(permit.limiter, 0.0, tuning, now);
-            }
-            self.admission.complete(permit, now - call.granted, tuning, now);
         }
     }
 
@@ -460,4 +509,11 @@ impl Coordinator {
 fn outage(routes: &Routes, shard: GroupId, quiet: Duration, now: Instant) -> Option<Duration> {
     let silence = routes.silence(shard, now);
     (routes.leader(shard).is_none() || silence >= quiet).then_some(silence)
+}
+
+/// Whether a task that names this lock's key needs the lock, which it does not for other fields.
+fn needs_lock(task: &Task, lock: &LockName) -> bool {
+    let (Task::Write(write), Some(field)) = (task, &lock.field) else { return true };
+    let mut steps = write.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
+    steps.any(|step| step.key == lock.key && step.op.field().is_none_or(|it| it == field))
 }

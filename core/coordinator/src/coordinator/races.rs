@@ -77,6 +77,9 @@ impl Coordinator {
         if let Some(key) = write.lost_on.take() {
             self.racers.remove(key, index);
             if self.admission.note_race(call.admission.workers, &self.context.tuning, now) {
+                if !self.racers.is_lost(key) {
+                    self.context.check_budget.refund();
+                }
                 self.racers.note_lost(key);
                 while let Some(other) = self.racers.pop(key) {
                     self.check_guard(other, Some(key), clock);

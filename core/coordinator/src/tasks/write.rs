@@ -225,11 +225,7 @@ impl Write {
                 self.abandon(context, now);
             } else {
                 self.send_prepares(deadline, context, now);
-                if self.participants().any(|batch| batch.is_waiting)
-                    && now >= self.next_guard_check
-                    && self.guarded_keys().next().is_some()
-                    && context.check_budget.try_spend(now)
-                {
+                if now >= self.next_guard_check && self.is_guard_check_worthwhile(context, now) {
                     self.check_guards(None, context, clock);
                 }
             }
@@ -430,8 +426,10 @@ impl Write {
         let ordered =
             self.participants().filter(|batch| batch.is_ordered && batch.outputs.is_none());
         let next = ordered.min_by_key(|batch| batch.lock_order()).map(|batch| batch.shard);
+        let is_claiming =
+            self.participants().any(|it| lock_order::is_claim(it) && it.outputs.is_none());
         for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
-            let is_due = !batch.is_ordered || next == Some(batch.shard);
+            let is_due = !batch.is_ordered && !is_claiming || next == Some(batch.shard);
             if index != self.anchor && batch.sent.is_none() && is_due {
                 let key =
                     self.idempotency_key.as_ref().filter(|_| self.receipt != Some(self.anchor));
@@ -470,7 +468,9 @@ impl Write {
         if self.unproven_failure.is_some() {
             return;
         }
-        self.next_guard_check = now + (now - self.submitted).max(context.tuning.sweep_interval / 8);
+        let began = self.participants().filter_map(|batch| Some(batch.sent?.at)).min();
+        let age = now - began.unwrap_or(now);
+        self.next_guard_check = now + age.max(context.tuning.sweep_interval / 8);
         for batch in self.shard_batches.batches.iter().filter(|batch| batch.sent.is_none()) {
             if guarded_keys(&batch.steps).any(|it| key.is_none_or(|key| it == key))
                 && context.reach(batch.shard, now)
@@ -519,7 +519,7 @@ impl Write {
             self.shard_batches.batches.iter().any(|batch| batch.is_waiting && !batch.is_ordered);
         if self.gives_way_at.is_some_and(|at| now >= at || waits_unordered) {
             coverage::reached("a wounded attempt gives way");
-        } else if self.is_out_of_order(context) {
+        } else if self.is_out_of_order(context, now) {
             coverage::reached("an attempt that locks out of order gives way");
         } else {
             return;
@@ -604,6 +604,9 @@ impl Write {
             }
             (ToCoordinator::NextInLine { .. }, Phase::Preparing { since, .. }) if is_unanswered => {
                 (batch.is_next_in_line, *since) = (true, clock.now());
+                if batch.steps.iter().any(Step::overwrites) {
+                    self.check_guards(None, context, clock);
+                }
                 self.ask_anchor_for_majority(context, clock.now());
                 return None;
             }

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The sender or the receiver of a message.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Address {
     /// The node.
     pub node: NodeId,
@@ -20,7 +20,7 @@ pub struct Address {
 }
 
 /// Something inside a node that takes messages.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Endpoint {
     /// The node's replica of this group.
     Group(GroupId),

@@ -24,9 +24,10 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::txn::attempt::{Attempt, RequestId, TxnMeta};
 use crate::{
-    Blob, NodeId, Pressure, ReplicaId, Slot, TimeLeft, Timestamp,
+    Blob, NodeId, ReplicaId, Slot, TimeLeft, Timestamp,
     control::{ControlRequest, ControlResponse},
     key_scan::{KeyScan, Scope},
+    room::{Demand, LockName, Room},
     step::{Lifetimes, Output, Step, StepError, UnixMillis},
     txn::receipt::{IdempotencyKey, Receipt},
 };
@@ -145,6 +146,8 @@ pub enum ToShard {
         /// What to do.
         control: Box<ControlRequest>,
     },
+    /// Requests are waiting for a lock that was full. Answered by [`ToCoordinator::Room`] in their turn.
+    RoomWanted(Box<Demand>),
     /// To the anchor: refuse the attempt's `Decide` if it is still waiting for a lock.
     CancelWait {
         /// The attempt that the message is about.
@@ -391,14 +394,21 @@ pub enum ToCoordinator {
         /// The key, if several requests are waiting for it.
         contended: Option<Contention>,
     },
+    /// What the coordinator may send for a lock that has been full.
+    Room {
+        /// The lock.
+        lock: Box<LockName>,
+        /// How many requests may start.
+        room: Room,
+    },
     /// An older transaction is waiting for a lock that this attempt holds. The attempt may finish,
     /// but it must not wait for a lock itself, since that could be a deadlock.
     Wound {
         /// The attempt that the message is about.
         attempt: Attempt,
     },
-    /// The counter that this attempt waits for will be delegated to its anchor next. So this is the
-    /// time to confirm that anchor's majority, rather than while the counter is held.
+    /// This attempt will probably have the next turn of the hot key that it waits for. So this is the
+    /// time to confirm its anchor's majority, rather than while the key is held.
     NextInLine {
         /// The attempt that the message is about.
         attempt: Attempt,
@@ -450,7 +460,7 @@ impl ToShard {
             ToShard::Control { request_id, control } => {
                 request_id.issued_at.max(control.raises_clock_to())
             }
-            ToShard::LeaderPing => Timestamp(0),
+            ToShard::LeaderPing | ToShard::RoomWanted(_) => Timestamp(0),
         }
     }
 }
@@ -485,9 +495,7 @@ pub struct Contention {
     pub key: Blob,
     /// How many requests are waiting.
     pub waiting: u32,
-    /// How long the oldest of them has waited.
-    pub pressure: Pressure,
-    /// Only readers are waiting, and for an intent so old that its coordinator has probably failed.
+    /// They are waiting for an intent so old that its coordinator has probably failed.
     pub has_stalled_writer: bool,
 }
 

@@ -33,14 +33,24 @@ pub struct ContentionRate {
 impl ContentionRate {
     /// Counts one request. Returns its number in this window, and the rate a second.
     pub fn count(&mut self, now: Instant) -> (u16, u32) {
-        let window = (now.0 / WINDOW.as_nanos() as u64) as u32;
+        let window = window_at(now);
         // A job that waited for a load is counted late, and belongs to the current window.
         if window > self.window {
             self.begin_window(window);
         }
         self.requests = self.requests.saturating_add(1);
-        let per_window = u32::from(self.requests.max(self.requests_before));
-        (self.requests, per_window * WINDOWS_A_SECOND)
+        (self.requests, self.rate(now))
+    }
+
+    /// The rate a second, without counting a request.
+    #[inline]
+    pub fn rate(&self, now: Instant) -> u32 {
+        let per_window = match window_at(now).saturating_sub(self.window) {
+            0 => self.requests.max(self.requests_before),
+            1 => self.requests,
+            _ => 0,
+        };
+        u32::from(per_window) * WINDOWS_A_SECOND
     }
 
     /// The logarithm of the key's rate. It changes only when the rate has clearly left its range,
@@ -66,6 +76,10 @@ impl ContentionRate {
         self.requests_before = if idle == 0 { self.requests } else { 0 };
         (self.window, self.requests) = (window, 0);
     }
+}
+
+fn window_at(now: Instant) -> u32 {
+    (now.0 / WINDOW.as_nanos() as u64) as u32
 }
 
 /// The shard's place in the order of locks, which is the rank of its hottest key.

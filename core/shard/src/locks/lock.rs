@@ -43,6 +43,9 @@ pub struct Delegation {
     pub base: i64,
     /// What the members that have committed and been resolved here have added since.
     pub resolved: i64,
+    /// How many members have left it, and how many of those had committed.
+    pub departed: u64,
+    pub committed: u64,
 }
 
 impl Delegation {
@@ -58,6 +61,10 @@ pub struct Lock {
     holders: SmallSet<(HolderStatus, Mode, Owner)>,
     /// When it last went from being free to being held.
     held_since: Instant,
+    /// How often it has done so since it was last unused.
+    pub turns: u8,
+    /// Whether those who will hold it next have yet to be told so.
+    has_new_turn: bool,
     /// How many holders there are in each mode.
     held: [u32; Mode::ALL.len()],
     /// How many of the holders an earlier leader logged.
@@ -78,8 +85,6 @@ pub struct Lock {
     has_new_delegation: bool,
     /// How many waiters would go on to hold it exclusively.
     exclusive_waiters: usize,
-    /// Until this time it keeps their queue short, since it has lately had too many to serve in time.
-    pub overloaded_until: Instant,
 
     /// Each reader waits until no writer could commit at or below its position.
     readers: BTreeSet<(Timestamp, RequestId)>,
@@ -168,6 +173,7 @@ impl Lock {
     pub(super) fn note_resolved(&mut self, amount: i64) {
         let delegation = self.delegation.as_mut().expect("a member has a delegation");
         delegation.resolved = delegation.resolved.wrapping_add(amount);
+        delegation.committed += 1;
     }
 
     /// The holders with this status and mode that are no older than `oldest`.
@@ -188,7 +194,8 @@ impl Lock {
 
     pub(super) fn add_holder(&mut self, holder: &LockHolder, request: &LockRequest, now: Instant) {
         if !self.is_held() {
-            self.held_since = now;
+            (self.held_since, self.has_new_turn) = (now, self.is_awaited());
+            self.turns = self.turns.saturating_add(1);
         }
         let is_member = request.mode == Mode::Delegated;
         assert!(is_member || self.delegation.is_none(), "only members hold a delegated counter");
@@ -211,6 +218,8 @@ impl Lock {
         self.inherited -= u32::from(holder.is_inherited);
         if !self.is_held_in(Mode::Delegated) {
             self.delegation = None;
+        } else if let Some(delegation) = &mut self.delegation {
+            delegation.departed += 1;
         }
         if let Some(escrow) = request.shared_escrow() {
             self.pool.remove(escrow);
@@ -290,17 +299,16 @@ impl Lock {
     }
 
     /// A delegation takes no members that come long after its start, so that it always ends. Nor does
-    /// it take a later attempt that was born after its start, whose anchor may have just refused it.
+    /// it take any once one has aborted, since its anchor may be refusing them all.
     fn delegation_open_to(
         &self,
         waiter: LockWaiter,
         request: &LockRequest,
         tuning: &Tuning,
     ) -> Option<&Delegation> {
-        let Owner { priority, attempt } = waiter.owner;
         self.delegation.as_ref().filter(|delegation| {
             request.mode == Mode::Delegated
-                && (attempt == priority || attempt.start_ts <= delegation.id.began)
+                && delegation.departed == delegation.committed
                 && waiter.anchor == Some(delegation.anchor)
                 && waiter.arrived <= self.held_since + tuning.delegation_interval
         })
@@ -312,12 +320,22 @@ impl Lock {
         self.delegation.filter(|_| is_new).map(|delegation| delegation.anchor)
     }
 
-    /// The blocked request that will begin the next delegation, unless an older one comes.
-    pub fn oldest_delegate(&self) -> Option<Attempt> {
-        let class = (true, Mode::Delegated);
-        let mut blocked_requests =
-            self.blocked_requests.range((class, Owner::default())..=(class, LAST_OWNER));
-        blocked_requests.next().map(|(_, owner)| owner.attempt)
+    /// Whether it has gone from being free to being held since this was last asked.
+    pub fn take_new_turn(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_turn)
+    }
+
+    /// The blocked request that will begin the next turn, unless an older one comes, and its mode.
+    pub fn next_holder(&self) -> Option<(Mode, Attempt)> {
+        let holders = oldest_of_each_class(&self.blocked_requests).filter(|((holds, _), _)| *holds);
+        holders.min_by_key(|(_, owner)| *owner).map(|((_, mode), owner)| (mode, owner.attempt))
+    }
+
+    /// The blocked requests that will hold it in this mode.
+    pub fn blocked_holders(&self, mode: Mode) -> Vec<Attempt> {
+        let class = (true, mode);
+        let blocked = self.blocked_requests.range((class, Owner::default())..=(class, LAST_OWNER));
+        blocked.map(|(_, owner)| owner.attempt).collect()
     }
 
     /// The blocked requests that could be part of a delegation to this anchor.
@@ -373,10 +391,8 @@ impl Lock {
         self.exclusive_waiters
     }
 
-    pub fn has_room(&self, waiter: LockWaiter, request: &LockRequest, tuning: &Tuning) -> bool {
-        let is_exclusive = waiter.holds && request.mode == Mode::Exclusive;
-        self.waiters.len() < tuning.max_queue
-            && !(is_exclusive && self.exclusive_waiters >= tuning.max_exclusive_queue)
+    pub fn waiting_writers(&self) -> usize {
+        self.waiters.len()
     }
 
     pub(super) fn enqueue(&mut self, waiter: LockWaiter, request: &LockRequest) {

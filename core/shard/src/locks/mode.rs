@@ -64,7 +64,7 @@ impl Mode {
         matches!(self, Mode::Bound | Mode::Add)
     }
 
-    fn is_on_hash(self) -> bool {
+    pub fn is_on_hash(self) -> bool {
         matches!(self, Mode::ReadField | Mode::WriteField)
     }
 }

@@ -102,11 +102,16 @@ impl DelegatedSums {
 
 /// Asks for delegation in place of an exclusive lock, on each counter that others want too.
 pub fn prefer_delegation(requests: &mut [LockRequest], locks: &LockTable, cache: &Cache) {
-    for request in requests.iter_mut().filter(|request| request.can_be_delegated()) {
-        if locks.get(&request.lock).is_some() && cache.counter(&request.lock).is_some() {
-            request.mode = Mode::Delegated;
-        }
+    for request in requests.iter_mut().filter(|request| is_preferred(request, locks, cache)) {
+        request.mode = Mode::Delegated;
     }
+}
+
+/// Whether [`prefer_delegation`] would change this request.
+pub fn is_preferred(request: &LockRequest, locks: &LockTable, cache: &Cache) -> bool {
+    request.can_be_delegated()
+        && locks.get(&request.lock).is_some()
+        && cache.counter(&request.lock).is_some()
 }
 
 /// For an intent that has just been granted its locks: makes it a member of each delegation,
@@ -171,7 +176,7 @@ fn delegation_of(
     }
     *ctx.serial += 1;
     let name = DelegationId { began: clock.reading(), serial: *ctx.serial };
-    let delegation = Delegation { id: name, anchor, base, resolved: 0 };
+    let delegation = Delegation { id: name, anchor, base, resolved: 0, departed: 0, committed: 0 };
     ctx.locks.delegate(id, delegation);
     delegation
 }

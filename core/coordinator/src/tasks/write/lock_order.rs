@@ -8,6 +8,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tallyport_model::{
     Instant, Threshold,
+    protocol::LockRank,
     step::weigh,
     step::{Op, Step},
 };
@@ -19,6 +20,10 @@ use crate::{Tuning, context::TaskContext, shard_batches::ShardBatch};
 const RECEIPT_WEIGHT: usize = 256;
 /// In a cluster of this many shards, a counter that is read back is taken to be hot without a report.
 const MANY_SHARDS: Threshold = Threshold::new(64, 2);
+/// This is below the rank of every shard.
+const CLAIM_RANK: LockRank = LockRank(0);
+/// A batch of more steps than this is not searched for claims.
+const MAX_CLAIM_STEPS: usize = 16;
 
 impl Write {
     /// Marks the batches that others are likely to want too, if there are several. Those take their
@@ -44,19 +49,42 @@ impl Write {
         if count(batches) == 1 {
             batches.iter_mut().for_each(|batch| batch.is_ordered = false);
         }
-        for batch in batches.iter_mut().filter(|batch| batch.is_ordered) {
-            batch.rank = context.hot_keys.rank_of(batch.shard);
+        if count(batches) > 0 {
+            for batch in batches.iter_mut() {
+                batch.rank = rank_of(batch, context, now);
+                batch.is_ordered |= batch.rank == CLAIM_RANK;
+            }
         }
     }
 
-    /// Whether the ranks that shards have reported since the attempt began give another order of
-    /// locks. A shard reports its rank before it lets an attempt hold a hot key or wait for it.
-    pub(super) fn is_out_of_order(&self, context: &TaskContext) -> bool {
-        let mut ordered: SmallVec<[_; 4]> =
-            self.shard_batches.batches.iter().filter(|batch| batch.is_ordered).collect();
-        ordered.sort_unstable_by_key(|batch| batch.lock_order());
-        let rank_now = |batch: &ShardBatch| context.hot_keys.rank_of(batch.shard);
-        !ordered.iter().is_sorted_by_key(|batch| (rank_now(batch), batch.shard))
+    /// Whether it waits for a hot key, and has asked for one that others lock later. That goes by what
+    /// shards have reported since the attempt began. A shard reports a hot key and its own rank before
+    /// it lets an attempt hold that key or wait for it.
+    pub(super) fn is_out_of_order(&self, context: &TaskContext, now: Instant) -> bool {
+        let (hot_keys, ttl) = (&context.hot_keys, context.tuning.hot_key_ttl);
+        let asked = self.shard_batches.batches.iter().filter(|batch| batch.sent.is_some());
+        let hot: SmallVec<[_; 4]> = asked
+            .filter(|it| it.is_ordered || hot_keys.includes_any(&it.steps, now, ttl))
+            .collect();
+        let place = |batch: &&ShardBatch| (rank_of(batch, context, now), batch.shard);
+        let awaited = hot.iter().filter(|batch| batch.is_waiting).map(place).min();
+        awaited.is_some() && awaited < hot.iter().map(place).max()
+    }
+
+    /// Whether to try the guards that come later in the order than a lock for which it waits. A key that
+    /// is overwritten has few waiters and few turns, so their checks need no budget. A claim that waits
+    /// is about to fail by itself.
+    pub(super) fn is_guard_check_worthwhile(
+        &self,
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> bool {
+        let Some(waiting) = self.participants().find(|it| it.is_waiting && !is_claim(it)) else {
+            return false;
+        };
+        let mut unsent = self.shard_batches.batches.iter().filter(|batch| batch.sent.is_none());
+        unsent.any(|batch| batch.steps.iter().any(Step::is_condition))
+            && (waiting.steps.iter().any(Step::overwrites) || context.check_budget.try_spend(now))
     }
 
     /// The anchor takes its locks last and holds none. So it is the last of the ordered batches, or
@@ -84,6 +112,27 @@ impl Write {
         let contended = contended.or_else(|| batches.iter().position(may_be_hot));
         contended.or_else(|| indexes.max_by_key(cost)).expect("a write has a batch")
     }
+}
+
+/// Whether nothing else is locked until this batch has been. See [`rank_of`].
+pub(super) fn is_claim(batch: &ShardBatch) -> bool {
+    batch.is_ordered && batch.rank == CLAIM_RANK
+}
+
+/// A batch's place in the order of locks, which is its shard's unless it is a *claim*: it overwrites a key
+/// that it guards, and needs no other hot key. Claims go first, so that of all who race for a key, only
+/// the winner takes a turn of the hot keys that they share.
+fn rank_of(batch: &ShardBatch, context: &TaskContext, now: Instant) -> LockRank {
+    let (steps, TaskContext { hot_keys, tuning, .. }) = (&batch.steps, context);
+    let is_claimed = |Step { key, .. }: &Step| {
+        let on_key = || steps.iter().filter(|step| step.key == *key);
+        on_key().any(Step::is_condition) && on_key().any(Step::overwrites)
+    };
+    let is_hot = |step| hot_keys.includes_any(std::slice::from_ref(step), now, tuning.hot_key_ttl);
+    let is_claim = steps.len() <= MAX_CLAIM_STEPS
+        && steps.iter().any(|step| step.overwrites() && is_claimed(step))
+        && steps.iter().all(|step| is_claimed(step) || !is_hot(step));
+    if is_claim { CLAIM_RANK } else { LockRank(hot_keys.rank_of(batch.shard).0.saturating_add(1)) }
 }
 
 /// For how long an attempt that was wounded on this batch may go on waiting for later ordered batches.

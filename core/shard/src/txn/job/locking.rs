@@ -1,8 +1,6 @@
 //! Which locks a job needs, and whether it can have them, must wait, or is to be refused.
 
-use std::time::Duration;
-
-use tallyport_model::{Clock, Instant, Threshold, coverage, cpu_cost::CpuCost, protocol::Refusal};
+use tallyport_model::{Instant, coverage, cpu_cost::CpuCost, protocol::Refusal, step::Step};
 
 use super::{Job, Task};
 use crate::{
@@ -11,13 +9,8 @@ use crate::{
     txn::{context::TxnContext, delegation},
 };
 
-/// Exclusive holders go one at a time, so this many waiters keep a lock as busy as it can be.
-pub(super) const EXCLUSIVE_QUEUE_TARGET: Threshold = Threshold::new(4, 2);
-/// A key is overloaded if this many wait to hold it alone and the oldest has used half of its time.
-/// It counts as such for a while after that, since its short queue can no longer show it.
-const OVERLOADED_QUEUE: Threshold = Threshold::new(32, 2);
-const OVERLOADED_AGE: Duration = Duration::from_secs(1);
-const OVERLOAD_TTL: Duration = Duration::from_secs(2);
+/// A race may take several turns, since those who are ahead can fail on other keys or be wounded.
+const MAX_TURNS_OF_A_RACE: u8 = 8;
 
 /// Why a job must wait, in terms of the places of its lock requests.
 pub(super) struct Conflict {
@@ -32,8 +25,7 @@ impl Job {
     pub(super) fn choose_locks(&mut self, now: Instant, ctx: &mut TxnContext) {
         let mut requests =
             self.plan.lock_requests(|key, removes| is_indivisible(key, removes, ctx));
-        // An anchor counts every member that it commits, so a member must never be dropped.
-        if matches!(&self.task, Task::Prepare(prepare) if prepare.tied.is_none()) {
+        if self.may_be_delegate() {
             delegation::prefer_delegation(&mut requests, ctx.locks, ctx.cache);
         }
         if !self.is_queued {
@@ -48,6 +40,11 @@ impl Job {
             ctx.locks.enqueue(self.waiter(), &requests, now);
             self.requests = requests;
         }
+    }
+
+    /// An anchor counts every member that it commits, so a member must never be dropped.
+    fn may_be_delegate(&self) -> bool {
+        matches!(&self.task, Task::Prepare(prepare) if prepare.tied.is_none())
     }
 
     /// Whether the job can have all of its locks now, must wait, or is to be refused.
@@ -86,15 +83,18 @@ impl Job {
 
     pub(super) fn must_sleep_on(&self, request: &LockRequest, ctx: &TxnContext) -> bool {
         match self.check_lock(request, ctx) {
-            LockResult::Waits => true,
+            // One that began to wait before its counter existed must wake to ask for delegation.
+            LockResult::Waits => {
+                !(self.may_be_delegate() && delegation::is_preferred(request, ctx.locks, ctx.cache))
+            }
             LockResult::Uncertain => request.needs_exact_value,
             LockResult::Granted | LockResult::Crowded | LockResult::Fails(_) => false,
         }
     }
 
-    pub(super) fn reason_not_to_wait(&self, clock: &Clock, ctx: &TxnContext) -> Option<Refusal> {
-        let mut locks = self.requests.iter().filter_map(|it| Some((ctx.locks.get(&it.lock)?, it)));
-        if !locks.all(|(lock, request)| lock.has_room(self.waiter(), request, ctx.tuning)) {
+    pub(super) fn reason_not_to_wait(&self, ctx: &TxnContext) -> Option<Refusal> {
+        let mut locks = self.requests.iter().filter_map(|it| ctx.locks.get(&it.lock));
+        if locks.any(|lock| lock.waiting_writers() >= ctx.tuning.max_queue) {
             coverage::reached("a key's queue is full");
             return Some(Refusal::Busy);
         }
@@ -102,32 +102,30 @@ impl Job {
             coverage::reached("a write meets a stuck intent");
             return Some(Refusal::Blocked);
         }
-        if self.joins_slow_queue(clock, ctx) {
-            coverage::reached("a key's queue is too slow for another exclusive holder");
-            return Some(Refusal::Busy);
-        }
         None
     }
 
-    /// Notes which of the job's keys have more exclusive waiters than they can serve in time.
-    pub(super) fn note_overloaded_locks(&self, clock: &Clock, ctx: &mut TxnContext) {
-        for request in self.exclusive_requests() {
-            if let Some(lock) = ctx.locks.get_mut(&request.lock)
-                && is_long_and_late(lock, OVERLOADED_QUEUE.get(), OVERLOADED_AGE, clock)
-            {
-                lock.overloaded_until = clock.now() + OVERLOAD_TTL;
-            }
-        }
+    /// Whether it may be sent back to wait in a [line](crate::locks::Line) for this lock. A retry has
+    /// been through that line, or has lost a turn that it had waited for.
+    pub(super) fn may_be_turned_away(&self, request: &LockRequest) -> bool {
+        matches!(self.task, Task::Prepare(_) | Task::Decide(_))
+            && self.attempt == self.priority
+            && Some(request.lock.key) != self.plan.receipt
     }
 
-    /// Whether the job would hold a key alone that is overloaded, and has enough waiters. More would
-    /// add only delay, and each would use its turn when its client has all but left. A refusal lets
-    /// newer jobs go first, so a key that can serve everybody in order of age refuses nobody.
-    fn joins_slow_queue(&self, clock: &Clock, ctx: &TxnContext) -> bool {
-        let (length, age) = (2 * EXCLUSIVE_QUEUE_TARGET.get(), ctx.tuning.lock_delay_target);
-        self.exclusive_requests().filter_map(|it| ctx.locks.get(&it.lock)).any(|lock| {
-            clock.now() < lock.overloaded_until && is_long_and_late(lock, length, age, clock)
-        })
+    /// Whether it will probably hold this lock alone. One that guards the key is taken to be in a race,
+    /// whose losers all fail as soon as it is won, until the lock has had too many turns for that.
+    pub(super) fn takes_turn(&self, request: &LockRequest, ctx: &TxnContext) -> bool {
+        let is_guard =
+            |step: &Step| step.is_condition() && step.key == ctx.cache[request.lock.key].name;
+        let is_racing = || {
+            ctx.locks.get(&request.lock).is_some_and(|lock| lock.turns <= MAX_TURNS_OF_A_RACE)
+                && self.plan.steps.iter().any(is_guard)
+        };
+        self.holds()
+            && request.mode == Mode::Exclusive
+            && !request.can_be_delegated()
+            && !is_racing()
     }
 
     /// The locks whose holders a job is waiting for. A counter that it could share does not count.
@@ -165,11 +163,6 @@ impl Job {
     pub(super) fn meets_stuck_holder(&self, ctx: &TxnContext) -> bool {
         self.locks_held_against(ctx).any(|(lock, it)| lock.has_stuck_holder(it.mode))
     }
-
-    /// Its requests for the locks that it would go on to hold alone.
-    fn exclusive_requests(&self) -> impl Iterator<Item = &LockRequest> {
-        self.requests.iter().filter(|it| self.holds() && it.mode == Mode::Exclusive)
-    }
 }
 
 /// Whether a write to some fields of a hash must lock all of it. A hash's expiry ends with its
@@ -180,10 +173,4 @@ impl Job {
 /// one. Until it has gone, it is the other writes that lock the whole hash.
 fn is_indivisible(key: KeyId, removes_field: bool, ctx: &TxnContext) -> bool {
     ctx.cache[key].meta.expires.is_some() && (removes_field || ctx.locks.has_inherited_holder(key))
-}
-
-/// Whether so many wait to hold the lock alone, and the oldest transaction that waits is so old.
-fn is_long_and_late(lock: &Lock, length: usize, age: Duration, clock: &Clock) -> bool {
-    lock.exclusive_waiters() >= length
-        && lock.oldest_waiter().is_some_and(|it| it.priority.start_ts + age <= clock.reading())
 }

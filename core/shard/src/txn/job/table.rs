@@ -3,26 +3,21 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Clock, HashMap, Instant, Pressure, Slot, Threshold, coverage,
+    Clock, HashMap, Instant, Threshold, coverage,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
 };
 
-use super::{
-    Job, Task,
-    locking::{Conflict, EXCLUSIVE_QUEUE_TARGET},
-};
+use super::{Job, Task, locking::Conflict};
 use crate::{
     Effect,
-    locks::{Lock, LockId, LockRequest, LockTable, Mode, ShardRank},
+    locks::{Lock, LockId, LockRequest, LockWaiter, Mode, ShardRank},
     outbox::Outbox,
-    txn::{context::TxnContext, intents::Intents},
+    txn::{context::TxnContext, intents::Intents, lines::Lines},
     wait::Wait,
 };
 
 /// With this many requests waiting for a key, coordinators are told which key it is.
 const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
-/// A lock's delay target is for two anchors, and grows with further ones up to this many.
-const MAX_ANCHORS_ALLOWED_FOR: usize = 20;
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
 const HOT_REMINDER: u16 = 8;
 
@@ -33,6 +28,8 @@ pub struct Jobs {
     /// Jobs whose coordinators are to be told then, if they are still waiting for a lock.
     notices_due: VecDeque<(Instant, Attempt)>,
     rank: ShardRank,
+    /// Those who wait in their coordinators.
+    pub lines: Lines,
 }
 
 impl Jobs {
@@ -83,8 +80,19 @@ impl Jobs {
         let (now, waiter) = (clock.now(), job.waiter());
         self.report_hot_keys(&job, true, ctx);
         if !job.is_queued {
-            job.note_overloaded_locks(clock, ctx);
-            if let Some(refusal) = job.reason_not_to_wait(clock, ctx) {
+            let request = &job.requests[conflict.first];
+            let refusal = job.reason_not_to_wait(ctx).or_else(|| {
+                let is_turned_away = job.may_be_turned_away(request)
+                    && self.lines.turn_away(
+                        job.from,
+                        &request.lock,
+                        job.takes_turn(request, ctx),
+                        now,
+                        ctx,
+                    );
+                is_turned_away.then_some(Refusal::Wounded)
+            });
+            if let Some(refusal) = refusal {
                 let notice = self.wait_notice(&job, Some(conflict.first), now, intents, ctx);
                 ctx.outbox.ready.extend(notice);
                 return Some((job, refusal));
@@ -109,12 +117,36 @@ impl Jobs {
     pub(super) fn sleep(&mut self, mut job: Job, place: usize, ctx: &mut TxnContext) {
         let (request, waiter, attempt) = (&job.requests[place], job.waiter(), job.attempt);
         ctx.locks.get_mut(&request.lock).expect("it is queued there").sleep(waiter, request);
-        let counter = (request.mode == Mode::Delegated).then(|| request.lock.clone());
+        let is_next = self.is_next_in_line(waiter, request, ctx);
         job.sleeps_on = Some(place);
         self.parked.insert(attempt, job);
-        if counter.is_some_and(|id| self.next_anchor(&id, ctx.locks) == waiter.anchor) {
+        if is_next {
             self.tell_next_in_line(attempt, ctx.outbox);
         }
+    }
+
+    /// Whether a waiter that has just gone to sleep will probably hold the lock in its next turn.
+    fn is_next_in_line(&self, waiter: LockWaiter, request: &LockRequest, ctx: &TxnContext) -> bool {
+        let next = next_holder(&request.lock, waiter.arrived, ctx).filter(|_| waiter.holds);
+        next.is_some_and(|(mode, first)| match mode {
+            _ if first == waiter.owner.attempt => true,
+            Mode::Delegated => {
+                request.mode == mode && self.parked[&first].waiter().anchor == waiter.anchor
+            }
+            _ => !mode.conflicts_with(request.mode),
+        })
+    }
+
+    /// A turn of this lock has begun. Tells those who will probably have the next.
+    pub(super) fn announce_next_turn(&self, id: &LockId, now: Instant, ctx: &mut TxnContext) {
+        let Some((mode, first)) = next_holder(id, now, ctx) else { return };
+        let lock = ctx.locks.get(id).expect("it has a waiter");
+        let next = match (mode, self.parked[&first].waiter().anchor) {
+            (Mode::Delegated, Some(anchor)) => lock.delegates_of(anchor),
+            (Mode::Exclusive, _) => vec![first],
+            _ => lock.blocked_holders(mode),
+        };
+        next.into_iter().for_each(|attempt| self.tell_next_in_line(attempt, ctx.outbox));
     }
 
     /// Tells the coordinators of the jobs that have waited long enough for it to be worth it.
@@ -151,29 +183,16 @@ impl Jobs {
         ctx: &TxnContext,
     ) -> Option<Contention> {
         let lock = ctx.locks.get(id).filter(|lock| lock.queue_length() >= CONTENDED_QUEUE.get())?;
-        let oldest = lock.oldest_waiter().and_then(|owner| self.parked.get(&owner.attempt));
-        let delay = oldest.map(|job| now - job.arrived).unwrap_or_default();
-        let by_turns = Pressure::of_count(lock.exclusive_waiters(), EXCLUSIVE_QUEUE_TARGET.get());
-        // A delegated counter serves one anchor at a time, however many wait for it. So each anchor
-        // adds a delay that a shorter queue would not remove, and that would only make groups smaller.
-        let factor = lock.waiting_anchors().take(MAX_ANCHORS_ALLOWED_FOR).count().max(2);
         let writer = lock.first_writer().and_then(|attempt| intents.get(&attempt));
         let is_writer_old = writer.is_some_and(|intent| now - intent.arrived >= ctx.tuning.resend);
         Some(Contention {
-            has_stalled_writer: is_writer_old && oldest.is_none(),
+            has_stalled_writer: is_writer_old,
             key: ctx.cache[id.key].name.clone(),
             waiting: lock.queue_length() as u32,
-            pressure: Pressure::of(delay, ctx.tuning.lock_delay_target * factor as u32 / 2)
-                .max(by_turns),
         })
     }
 
-    /// The anchor to which this counter will probably be delegated next.
-    pub(super) fn next_anchor(&self, id: &LockId, locks: &LockTable) -> Option<Slot> {
-        self.parked[&locks.get(id)?.oldest_delegate()?].waiter().anchor
-    }
-
-    pub(super) fn tell_next_in_line(&self, attempt: Attempt, outbox: &mut Outbox) {
+    fn tell_next_in_line(&self, attempt: Attempt, outbox: &mut Outbox) {
         let (to, message) = (self.parked[&attempt].from, ToCoordinator::NextInLine { attempt });
         outbox.send(Effect::Reply { to, message });
     }
@@ -197,7 +216,17 @@ impl Jobs {
                 let message = ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank };
                 ctx.outbox.send(Effect::Reply { to: job.from, message });
             }
-            if !counts || Some(lock.key) == job.plan.receipt {
+            if Some(lock.key) == job.plan.receipt {
+                continue;
+            }
+            if !counts {
+                // Those who share a key take turns with those who do not, and must lock in the same order.
+                let heat = key.heat.rate(job.arrived);
+                if heat >= ctx.tuning.hot && !mode.is_on_hash() && (must_wait || job.holds()) {
+                    let rank = self.rank.update(key.heat.rank(), job.arrived);
+                    let message = ToCoordinator::Hot { key: key.name.clone(), heat, rank };
+                    ctx.outbox.send(Effect::Reply { to: job.from, message });
+                }
                 continue;
             }
             let (number, heat) = key.heat.count(job.arrived);
@@ -213,4 +242,10 @@ impl Jobs {
             }
         }
     }
+}
+
+/// The waiter that will begin the lock's next turn, and its mode, if the lock's turns are worth hurrying.
+fn next_holder(id: &LockId, now: Instant, ctx: &TxnContext) -> Option<(Mode, Attempt)> {
+    let is_hot = ctx.cache[id.key].heat.rate(now) >= ctx.tuning.hot;
+    ctx.locks.get(id)?.next_holder().filter(|(mode, _)| is_hot || *mode == Mode::Delegated)
 }

@@ -15,7 +15,7 @@ use tallyport_model::{
 use super::{Job, Task};
 use crate::{
     Leader,
-    locks::{Lock, LockId, LockTable, Mode},
+    locks::{Lock, LockId, Mode},
     txn::context::txn_context,
 };
 
@@ -45,24 +45,23 @@ impl Leader {
             } else if let Some(id) = for_holders.pop() {
                 self.wake_blocked_requests(&id, true, clock);
                 self.wake_delegates(&id, clock);
+                if self.locks.get_mut(&id).is_some_and(Lock::take_new_turn) {
+                    self.jobs.announce_next_turn(&id, clock.now(), txn_context!(self));
+                }
+                self.jobs.lines.serve(&id, clock.now(), txn_context!(self));
             } else {
                 return;
             }
         }
     }
 
-    /// If a delegation has just begun, wakes those that may join it, and tells those that are next.
+    /// If a delegation has just begun, wakes those that may join it.
     fn wake_delegates(&mut self, id: &LockId, clock: &mut Clock) {
         let Some(anchor) = self.locks.get_mut(id).and_then(Lock::take_new_delegation) else {
             return;
         };
-        let delegates = |locks: &LockTable, anchor| Some(locks.get(id)?.delegates_of(anchor));
-        for attempt in delegates(&self.locks, anchor).unwrap_or_default() {
+        for attempt in self.locks.get(id).map(|it| it.delegates_of(anchor)).unwrap_or_default() {
             self.wake_job(attempt, clock);
-        }
-        let next = self.jobs.next_anchor(id, &self.locks);
-        for attempt in next.and_then(|it| delegates(&self.locks, it)).unwrap_or_default() {
-            self.jobs.tell_next_in_line(attempt, &mut self.outbox);
         }
     }
 
