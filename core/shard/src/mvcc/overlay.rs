@@ -10,7 +10,7 @@ use tallyport_model::{
     collections::CollectionKind,
     cpu_cost::CpuCost,
     integer,
-    step::{Op, Output, Pairs, Reason, Test},
+    step::{Op, Output, Pairs, Reason, ScriptOp, Test},
 };
 
 use crate::{
@@ -126,6 +126,14 @@ impl Overlay {
             }
             // Its plan runs this, with all of its overlays.
             Op::Keyspace(_) => return Err(Reason::Error),
+            Op::Script(op) => match &**op {
+                // Its plan compares the output.
+                ScriptOp::Returned { .. } | ScriptOp::Declare { .. } => Output::Nil,
+                ScriptOp::Reply(reply) => Output::Reply(reply.clone()),
+                ScriptOp::Stop(_) => return Err(Reason::Error),
+                ScriptOp::Run(_) => return Err(Reason::Outdated),
+            },
+            Op::Reserve(_) => Output::Nil,
             Op::ReadOp(look) => self.look(key, look)?,
             Op::WriteOp { edit, .. } => self.edit(key, field, edit)?,
             Op::Collection(_) => unreachable!("a plan runs the steps on ordered rows"),
@@ -268,9 +276,11 @@ impl Overlay {
         self.deletes_all_fields || self.value.fields() == 0
     }
 
-    /// Whether [`Overlay::row`] can tell this field's value, or that it has none.
-    pub fn knows_row(&self, key: &Key, field: &FieldKey) -> bool {
-        self.hides_key() || self.fields.contains_key(field) || key.fields.knows_row(field)
+    /// A field's value, or that it has none, if either is known.
+    #[inline]
+    pub fn known_row(&self, key: &Key, field: &FieldKey) -> Option<Option<Blob>> {
+        let beneath = || if self.hides_key() { Some(None) } else { key.fields.known_row(field) };
+        self.fields.get(field).cloned().or_else(beneath)
     }
 
     /// [`Overlay::rows_from`] misses no field from this one up to the returned key.

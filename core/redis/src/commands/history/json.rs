@@ -12,7 +12,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::resp::Source;
+use crate::{reply::outcome, resp::Source};
 
 /// A value of this size is written in base64 if it has many control characters.
 const LONG_BYTES: usize = 1024;
@@ -91,6 +91,11 @@ impl Line {
         match piece {
             Piece::Head => {
                 json.raw(r#"{"id":"#).text(receipt.as_ref().map(|(id, _)| &**id));
+                // A note may speak of keys that the user is not allowed to read.
+                let note = receipt.as_ref().and_then(|(_, it)| outcome::note(&it.outcome));
+                if note.is_some() && !self.is_redacted {
+                    json.raw(r#","note":"#).text(note);
+                }
                 json.raw(r#","time":""#).raw(&time(self.transaction.time));
                 json.raw(r#"","cursor":""#).raw(&self.cursor.to_text());
                 json.raw(r#"","changes":["#);
@@ -180,7 +185,9 @@ struct Json<'a>(&'a mut Vec<u8>, bool);
 impl Json<'_> {
     fn change(&mut self, key: &[u8], Change { target, edit }: &Change) {
         self.begin_entry(key);
-        if let Some((kind, field)) = target.field() {
+        let field = target.field();
+        let kind = field.as_ref().map(|(kind, _)| *kind).unwrap_or_default();
+        if let Some((_, field)) = field {
             if kind != CollectionKind::HASH {
                 self.raw(r#","type":"#).text(Some(kind.type_name().as_bytes()));
             }
@@ -195,10 +202,10 @@ impl Json<'_> {
                 self.raw(r#","before":"#);
                 match before {
                     OldValue::Absent => self.text(None),
-                    OldValue::Value(value) => self.text(Some(value)),
+                    OldValue::Value(value) => self.text(Some(&kind.show(value))),
                     OldValue::Omitted => self.raw(r#"{"omitted":true}"#),
                 };
-                self.raw(r#","after":"#).text(after.as_deref())
+                self.raw(r#","after":"#).text(after.as_ref().map(|it| kind.show(it)).as_deref())
             }
         };
         self.raw("}");
