@@ -39,6 +39,8 @@ use crate::Tuning;
 const MAX_KEYS: usize = 4096;
 /// A key for which this many requests wait is worth a line in the log.
 const NOTEWORTHY_QUEUE: usize = 32;
+/// A slow node throttles a key for which this many requests wait in its shard.
+const CONTENDED_QUEUE: u32 = 4;
 /// A queue is long if it holds more than this fraction of its window.
 const QUEUE_DIVISOR: usize = 4;
 /// How long the backlog of a fault is given to clear.
@@ -302,7 +304,9 @@ impl Admission {
     /// This many requests wait for a key in its shard. Returns how many wait in all, if it is news that
     /// there are many.
     pub fn note_contention(&mut self, id: LimiterId, in_shard: u32, now: Instant) -> Option<usize> {
-        self.limiters[id.0 as usize].contended_at = Some(now);
+        if in_shard >= CONTENDED_QUEUE {
+            self.limiters[id.0 as usize].contended_at = Some(now);
+        }
         if self.is_throttled(id) {
             self.update_throttle(id);
         }

@@ -168,7 +168,7 @@ impl Coordinator {
                 self.admission.enqueue(id, request, now);
                 call.queued = Some((id, request));
                 if call.is_hot {
-                    self.add_racer(index, self.admission.resource(id), clock);
+                    self.add_racer(index, clock);
                 }
                 None
             }

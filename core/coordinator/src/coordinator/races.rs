@@ -4,14 +4,11 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Clock, Instant,
     request::{Answer, Outcome},
+    step::Step,
 };
 
 use super::{Call, Coordinator};
-use crate::{
-    admission::{KeyHash, Resource},
-    progress::Progress,
-    tasks::Task,
-};
+use crate::{admission::KeyHash, context::TaskContext, progress::Progress, tasks::Task};
 
 impl Coordinator {
     fn guarded_keys(&self, index: usize) -> SmallVec<[KeyHash; 4]> {
@@ -22,11 +19,20 @@ impl Coordinator {
     }
 
     /// A call has been queued for a hot key. If it comes too late for a race, it is checked at once.
-    pub(super) fn add_racer(&mut self, index: usize, queue: Resource, clock: &mut Clock) {
+    pub(super) fn add_racer(&mut self, index: usize, clock: &mut Clock) {
         let keys = self.guarded_keys(index);
-        if let (Task::Write(write), Resource::Key { hash, .. }) = (&self.calls[index].task, queue)
+        let TaskContext { hot_keys, tuning, .. } = &self.context;
+        let takes_turn = |step: &Step| {
+            step.overwrites()
+                && hot_keys.includes_any(
+                    std::slice::from_ref(step),
+                    clock.now(),
+                    tuning.hot_key_ttl,
+                )
+        };
+        if let Task::Write(write) = &self.calls[index].task
             && !keys.is_empty()
-            && write.overwrites(hash)
+            && write.has_few_rows_and(takes_turn)
         {
             self.schedule_check(index, clock.now());
         }

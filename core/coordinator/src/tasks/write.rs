@@ -450,10 +450,10 @@ impl Write {
         self.shard_batches.batches.iter().flat_map(|batch| guarded_keys(&batch.steps))
     }
 
-    /// Whether it overwrites the key with this hash.
-    pub fn overwrites(&self, key: KeyHash) -> bool {
+    /// Whether it is small, and has a step of this kind.
+    pub fn has_few_rows_and(&self, is_wanted: impl Fn(&Step) -> bool) -> bool {
         let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
-        !self.cost.has_many_rows && steps.any(|it| it.overwrites() && hash_of(&it.key) == key)
+        !self.cost.has_many_rows && steps.any(is_wanted)
     }
 
     /// Tries the guards on the shards that have not been sent their steps, or only on the one that has

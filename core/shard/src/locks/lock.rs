@@ -43,12 +43,16 @@ pub struct Delegation {
     pub base: i64,
     /// What the members that have committed and been resolved here have added since.
     pub resolved: i64,
-    /// How many members have left it, and how many of those had committed.
-    pub departed: u64,
-    pub committed: u64,
+    /// How many members have left since the latest commit, counting the one that made it. It begins at one.
+    pub departed: u32,
 }
 
 impl Delegation {
+    /// Whether the last member to leave it had aborted.
+    fn has_just_aborted(&self) -> bool {
+        self.departed > 1
+    }
+
     /// What the counter holds now, since only members can change it.
     pub fn value(&self) -> i64 {
         self.base.wrapping_add(self.resolved)
@@ -173,7 +177,7 @@ impl Lock {
     pub(super) fn note_resolved(&mut self, amount: i64) {
         let delegation = self.delegation.as_mut().expect("a member has a delegation");
         delegation.resolved = delegation.resolved.wrapping_add(amount);
-        delegation.committed += 1;
+        delegation.departed = 0;
     }
 
     /// The holders with this status and mode that are no older than `oldest`.
@@ -219,7 +223,7 @@ impl Lock {
         if !self.is_held_in(Mode::Delegated) {
             self.delegation = None;
         } else if let Some(delegation) = &mut self.delegation {
-            delegation.departed += 1;
+            delegation.departed = delegation.departed.saturating_add(1);
         }
         if let Some(escrow) = request.shared_escrow() {
             self.pool.remove(escrow);
@@ -299,16 +303,19 @@ impl Lock {
     }
 
     /// A delegation takes no members that come long after its start, so that it always ends. Nor does
-    /// it take any once one has aborted, since its anchor may be refusing them all.
+    /// it take a later attempt that was born after its start, if its anchor may be refusing them all.
     fn delegation_open_to(
         &self,
         waiter: LockWaiter,
         request: &LockRequest,
         tuning: &Tuning,
     ) -> Option<&Delegation> {
+        let Owner { priority, attempt } = waiter.owner;
         self.delegation.as_ref().filter(|delegation| {
             request.mode == Mode::Delegated
-                && delegation.departed == delegation.committed
+                && (attempt == priority
+                    || attempt.start_ts <= delegation.id.began
+                    || !delegation.has_just_aborted())
                 && waiter.anchor == Some(delegation.anchor)
                 && waiter.arrived <= self.held_since + tuning.delegation_interval
         })
@@ -371,19 +378,6 @@ impl Lock {
     /// How many writers and readers are waiting.
     pub fn queue_length(&self) -> usize {
         self.waiters.len() + self.readers.len()
-    }
-
-    /// The different anchors of the blocked requests that could be part of a delegation.
-    pub fn waiting_anchors(&self) -> impl Iterator<Item = Slot> {
-        let after = |&anchor: &Slot| {
-            let mut later =
-                self.blocked_requests_by_anchor.range((Excluded((anchor, LAST_OWNER)), Unbounded));
-            later.next().map(|&(anchor, _)| anchor)
-        };
-        std::iter::successors(
-            self.blocked_requests_by_anchor.first().map(|&(anchor, _)| anchor),
-            after,
-        )
     }
 
     /// How many of the waiters would go on to hold it alone.

@@ -176,7 +176,7 @@ fn delegation_of(
     }
     *ctx.serial += 1;
     let name = DelegationId { began: clock.reading(), serial: *ctx.serial };
-    let delegation = Delegation { id: name, anchor, base, resolved: 0, departed: 0, committed: 0 };
+    let delegation = Delegation { id: name, anchor, base, resolved: 0, departed: 1 };
     ctx.locks.delegate(id, delegation);
     delegation
 }

@@ -174,7 +174,7 @@ impl Jobs {
         (!matches!(job.task, Task::Expire)).then_some(Effect::Reply { to: job.from, message })
     }
 
-    /// What to tell one that waits for a lock, if its queue is long enough to speak of.
+    /// What to tell one that waits for a lock, if its key is hot or its queue is long.
     pub fn contention(
         &self,
         id: &LockId,
@@ -182,7 +182,10 @@ impl Jobs {
         intents: &Intents,
         ctx: &TxnContext,
     ) -> Option<Contention> {
-        let lock = ctx.locks.get(id).filter(|lock| lock.queue_length() >= CONTENDED_QUEUE.get())?;
+        let lock = ctx.locks.get(id).filter(|lock| {
+            lock.queue_length() >= CONTENDED_QUEUE.get()
+                || lock.waiting_writers() > 0 && is_hot(id, now, ctx)
+        })?;
         let writer = lock.first_writer().and_then(|attempt| intents.get(&attempt));
         let is_writer_old = writer.is_some_and(|intent| now - intent.arrived >= ctx.tuning.resend);
         Some(Contention {
@@ -246,6 +249,10 @@ impl Jobs {
 
 /// The waiter that will begin the lock's next turn, and its mode, if the lock's turns are worth hurrying.
 fn next_holder(id: &LockId, now: Instant, ctx: &TxnContext) -> Option<(Mode, Attempt)> {
-    let is_hot = ctx.cache[id.key].heat.rate(now) >= ctx.tuning.hot;
-    ctx.locks.get(id)?.next_holder().filter(|(mode, _)| is_hot || *mode == Mode::Delegated)
+    let next = ctx.locks.get(id)?.next_holder();
+    next.filter(|(mode, _)| *mode == Mode::Delegated || is_hot(id, now, ctx))
+}
+
+fn is_hot(id: &LockId, now: Instant, ctx: &TxnContext) -> bool {
+    ctx.cache[id.key].heat.rate(now) >= ctx.tuning.hot
 }
