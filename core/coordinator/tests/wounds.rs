@@ -63,7 +63,7 @@ fn gives_way_after(hot: &[u16]) -> Option<u64> {
     let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended: None };
     hear(coordinator, 1, waiting, clock);
     hear(coordinator, 0, ToCoordinator::Wound { attempt }, clock);
-    (0..100).step_by(10).find(|&millis| {
+    (0..300).step_by(10).find(|&millis| {
         clock.advance(Instant(0) + Duration::from_millis(millis));
         coordinator.tick(clock);
         let cancels = |it| matches!(it, Effect::Send { message: ToShard::CancelWait { .. }, .. });
@@ -73,7 +73,7 @@ fn gives_way_after(hot: &[u16]) -> Option<u64> {
 
 #[test]
 fn an_attempt_that_locks_in_order_gives_way_only_once_its_grace_has_ended() {
-    assert_eq!(gives_way_after(&[0, 1]), Some(50));
+    assert_eq!(gives_way_after(&[0, 1]), Some(200));
 }
 
 #[test]
