@@ -344,7 +344,9 @@ impl Admission {
         cost: usize,
         queues_passed: u8,
     ) -> Option<LimiterId> {
-        let is_full = |Limiter { window, queue, .. }: &Limiter| match queues_passed {
+        let is_full = |Limiter { window, queue, line, .. }: &Limiter| match queues_passed {
+            // Only those who need its lock wait in a line.
+            _ if line.is_some() => false,
             0 => !window.has_room(cost) || !queue.requests.is_empty(),
             _ => window.load() >= (1_u64 << queues_passed.min(32)) as f32,
         };
@@ -791,23 +793,21 @@ mod tests {
             if second < 10 {
                 admission.note_contention(key, 40, at(second));
             }
-            admission.adjust(key, 0.0, &tuning, at(second));
+            let permit = admission.acquire(key, 1);
+            admission.end_write(permit, Duration::ZERO, &tuning, at(second));
             assert_eq!(admission.is_paced(key), second < 12, "after {second} s");
         }
     }
 
-    /// An expected failure: see journal/bugs/load/throttled-by-one-wait.md.
     #[test]
-    #[should_panic(expected = "the next write is refused")]
-    fn expected_failure_a_slow_node_serves_a_key_for_which_one_write_has_waited() {
+    fn a_slow_node_serves_a_key_for_which_one_write_has_waited() {
         let (tuning, at) = (Tuning::default(), |millis| Instant(0) + Duration::from_millis(millis));
         let mut admission = Admission::new(&tuning);
         admission.set_slow(true);
         let key = admission.note_key(b"stock", false, &tuning, at(0)).unwrap();
         admission.note_contention(key, 1, at(0));
         let permit = admission.acquire(key, 1);
-        admission.adjust(key, 0.0, &tuning, at(0));
-        admission.complete(permit, Duration::from_millis(8), &tuning, at(8));
+        admission.end_write(permit, Duration::from_millis(8), &tuning, at(8));
 
         if admission.bottleneck(&[key], 1, 0).is_some() {
             let next = QueuedRequest {

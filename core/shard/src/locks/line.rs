@@ -151,7 +151,7 @@ impl Line {
             let given = share.min(wanted);
             self.members.entry(next).or_default().grant = Some((now, given));
             self.granted += given;
-            self.note_served(given, given == wanted, now);
+            self.note_served(given, wanted - given, now);
             coverage::reached("a leader gives a coordinator room in a lock");
             tell(next, self.room_for(given));
         }
@@ -160,14 +160,15 @@ impl Line {
         }
     }
 
-    fn note_served(&mut self, requests: usize, is_met: bool, now: Instant) {
+    fn note_served(&mut self, requests: usize, left: usize, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.serving_since, now);
         let sample = elapsed.min(MAX_SERVICE_TIME) / requests as u32;
         self.service_time = (self.service_time * 7 + sample) / 8;
-        let is_too_long = self.waiting >= OVERLOADED_LENGTH.get()
-            && self.service_time.mul_f64(self.waiting as f64) >= OVERLOADED_WAIT;
+        let waiting = self.waiting + left;
+        let is_too_long = waiting >= OVERLOADED_LENGTH.get()
+            && self.service_time.mul_f64(waiting as f64) >= OVERLOADED_WAIT;
         match &mut self.overload {
-            Some(overload) if is_met => overload.met += 1,
+            Some(overload) if left == 0 => overload.met += 1,
             Some(overload) => overload.unmet += 1,
             None if is_too_long => {
                 coverage::reached("a lock's line is found to be overloaded");

@@ -235,3 +235,13 @@ fn a_counter_is_not_left_with_an_anchor_that_lost_its_majority_while_it_waited()
     assert_eq!([harness.decide(&holder), harness.wait(first)], ["ok", "ok"]);
     assert_eq!([harness.wait(second), harness.run("ADD b 1")], ["Unavailable", "ok"]);
 }
+
+#[test]
+fn a_delegation_stays_open_until_somebody_else_wants_its_counter() {
+    let mut harness = with_fixed_anchors();
+    three_members(&mut harness);
+    harness.pass(100);
+    harness.delay(Decide);
+    [PAIR, ELSEWHERE, PAIR].into_iter().for_each(|line| _ = harness.send(line));
+    assert_eq!((harness.report('b').open_intents, harness.report('b').waiting), (4, 2));
+}

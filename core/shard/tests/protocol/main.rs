@@ -21,6 +21,7 @@ mod large_requests;
 mod large_values;
 mod leader_transfer;
 mod limits;
+mod lines;
 mod loss_scans;
 mod lost_shards;
 mod model;
