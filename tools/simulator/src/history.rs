@@ -4,6 +4,7 @@
 //! answer.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     hash::BuildHasher,
 };
@@ -12,7 +13,7 @@ use tallyport_model::{
     Blob, GroupId, HashMap, Slot, Timestamp,
     protocol::{Attempt, ToShard},
     request::{Answer, IdempotencyKey, Outcome, Request},
-    step::{Op, Step, UnixMillis},
+    step::{Op, ScriptOp, Step, UnixMillis},
 };
 
 use crate::{
@@ -45,6 +46,8 @@ pub struct Call {
     pub may_be_too_large: bool,
     /// If it is a batch of writes: the keys that no shard may drop.
     pub tied: Option<BTreeSet<Blob>>,
+    /// If it has committed with scripts: its steps, with those replaced by what they mean.
+    pub expanded: OnceCell<Vec<Step>>,
     /// What its label held before it was marked.
     memo: Blob,
 }
@@ -52,11 +55,16 @@ pub struct Call {
 impl Call {
     pub fn steps(&self) -> &[Step] {
         match &self.request {
+            _ if let Some(steps) = self.expanded.get() => steps,
             Request::Read(steps) | Request::ReadPinned(_, steps) | Request::Write { steps, .. } => {
                 steps
             }
             _ => &[],
         }
+    }
+
+    pub fn has_script_at(&self, position: u32) -> bool {
+        self.steps().iter().any(|step| step.position == position && step.script_op().is_some())
     }
 
     pub fn idempotency_key(&self) -> Option<&IdempotencyKey> {
@@ -88,6 +96,8 @@ pub struct Exchange {
     pub is_unordered: bool,
     /// The time at which it last started, from which a lifetime counts.
     pub wall: UnixMillis,
+    /// The time of its last request. A queued script may have started again at any time until then.
+    pub last_wall: UnixMillis,
     /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
     /// A block gets several. The last is the one that matters.
@@ -104,7 +114,16 @@ impl Exchange {
 
     pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
         let (calls, replies) = Default::default();
-        Exchange { connection, statement, is_unordered, wall: 0, calls, replies, heard: None }
+        Exchange {
+            connection,
+            statement,
+            is_unordered,
+            wall: 0,
+            last_wall: 0,
+            calls,
+            replies,
+            heard: None,
+        }
     }
 }
 
@@ -160,6 +179,7 @@ impl History {
     /// shared one failed, lifetimes must count from now, however long the statement was queued.
     pub fn note_start(&mut self, exchange: usize, wall: Option<UnixMillis>) {
         let exchange = &mut self.exchanges[exchange];
+        exchange.last_wall = exchange.last_wall.max(wall.unwrap_or(0));
         if exchange.calls.last().is_none_or(|&call| self.calls[call].exchanges.len() > 1) {
             exchange.note_time(wall);
         }
@@ -257,6 +277,13 @@ impl History {
         // A reservation neither reads nor writes its key.
         if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
             steps.retain(|step| !matches!(step.op, Op::Reserve(_)));
+            // The checks need every key that a call may use, and a script's last argument may be one.
+            let undeclared = steps.iter().filter_map(|step| {
+                let key = step.script()?.arguments.last().filter(|key| !key.is_empty())?.clone();
+                let op = ScriptOp::Declare { may_write: step.op.writes() }.into();
+                Some(Step { key, op, position: step.position, answered: false })
+            });
+            steps.extend(undeclared.collect::<Vec<_>>());
         }
         exchanges.iter().for_each(|&exchange| self.exchanges[exchange].calls.push(call));
         let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
@@ -272,6 +299,7 @@ impl History {
             exchanges,
             may_be_too_large,
             tied,
+            expanded: OnceCell::new(),
             memo,
         });
         call
@@ -282,6 +310,7 @@ impl History {
         let mut answer = self.calls[call].answer()?.clone();
         match &mut answer {
             Answer::Final(Outcome::Aborted(fault)) => fault.position %= self.positions_per_call(),
+            Answer::Final(Outcome::Stopped(stop)) => stop.position %= self.positions_per_call(),
             Answer::Final(Outcome::Committed { memo, .. }) => {
                 if let Some(owner) = tallyport_model::integer(memo) {
                     *memo = self.calls[owner as usize].memo.clone();
