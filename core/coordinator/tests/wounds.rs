@@ -111,3 +111,37 @@ fn a_hot_key_is_not_forgotten_while_attempts_queue_for_the_one_before_it() {
     // It is forgotten once nothing has waited for a while, and the one hot key is then the anchor.
     assert_eq!(first_shards, [0, 0, 0, 0, 0, 0, 1]);
 }
+
+/// It is older than those that it may be deadlocked with, so no wound would come.
+#[test]
+fn an_attempt_that_learns_that_it_waits_out_of_order_gives_way_unwounded() {
+    let clock = &mut Clock::new(Instant(0), Timestamp(0));
+    let coordinator = &mut Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    (0..2).for_each(|shard| hear(coordinator, shard, ToCoordinator::LeaderPong, clock));
+    let hot = |key: &str| ToCoordinator::Hot { key: key.into(), heat: 100, rank: LockRank(1) };
+    hear(coordinator, 0, hot(KEYS[0]), clock);
+    let op = Op::Set { field: None, value: "mine".into() };
+    let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
+    let request = Request::Write { steps: KEYS.map(set).into(), idempotency_key: None };
+    coordinator.submit(Ticket(0), request, clock);
+    let attempt = coordinator.effects().find_map(|effect| match effect {
+        Effect::Send { message: ToShard::Prepare { txn_meta, .. }, .. } => Some(txn_meta.attempt),
+        _ => None,
+    });
+    let attempt = attempt.expect("the key that is not known to be hot is prepared first");
+
+    hear(coordinator, 1, hot(KEYS[1]), clock);
+    let result = Ok(WriteResult { at: attempt.start_ts, outputs: Vec::new() });
+    let lifetimes = Default::default();
+    hear(
+        coordinator,
+        1,
+        ToCoordinator::Prepared { attempt, result, edited_bytes: 0, lifetimes },
+        clock,
+    );
+    let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended: None };
+    hear(coordinator, 0, waiting, clock);
+    let cancels = |it| matches!(it, Effect::Send { message: ToShard::CancelWait { .. }, .. });
+    assert!(coordinator.effects().any(cancels));
+}

@@ -92,12 +92,14 @@ pub struct ShardRank {
     /// The highest rank of any key that was wanted in this period, and in the one before.
     highest: LockRank,
     highest_before: LockRank,
+    changed_at: Instant,
 }
 
 impl ShardRank {
     /// Notes that a key of this rank is wanted, and returns the shard's rank.
     #[inline]
     pub fn update(&mut self, key_rank: LockRank, now: Instant) -> LockRank {
+        let before = self.highest.max(self.highest_before);
         let period = now.0 / RANK_PERIOD.as_nanos() as u64;
         if period > self.period {
             let highest = std::mem::take(&mut self.highest);
@@ -105,7 +107,16 @@ impl ShardRank {
             self.period = period;
         }
         self.highest = self.highest.max(key_rank);
-        self.highest.max(self.highest_before)
+        let rank = self.highest.max(self.highest_before);
+        if rank != before {
+            self.changed_at = self.changed_at.max(now);
+        }
+        rank
+    }
+
+    /// The shard's rank, if that has changed at this time or since.
+    pub fn changed_since(&self, time: Instant) -> Option<LockRank> {
+        (self.changed_at >= time).then(|| self.highest.max(self.highest_before))
     }
 }
 

@@ -132,3 +132,23 @@ fn a_stalled_key_keeps_its_backlog_out_of_the_shard() {
     harness.pass(30);
     assert_eq!(count(&harness, &adds, "ok"), 200);
 }
+
+#[test]
+fn a_waiter_whose_shard_has_changed_its_rank_does_not_deadlock_with_those_who_have_heard() {
+    const BOTH: &str = "SET b 1, SET c 1";
+    let mut harness = Harness::new();
+    (0..16).for_each(|_| assert_eq!(harness.run(BOTH), "ok"));
+    let holder = harness.prepare(BOTH);
+    let waiter = harness.send(BOTH);
+    // Another key makes `b` the last to be locked, and only a second coordinator hears so.
+    harness.use_coordinator_ahead_by(0);
+    for _ in 0..2 {
+        (0..400).for_each(|_| assert_eq!(harness.run("SET b2 1"), "ok"));
+        (0..16).for_each(|_| assert_eq!(harness.run("SET c2 1"), "ok"));
+        harness.pass(125);
+    }
+    let other = harness.send("SET b 2, SET b2 2, SET c 2, SET c2 2");
+    harness.decide(&holder);
+    harness.pass(10);
+    assert_eq!(count(&harness, &[holder.ticket, waiter, other], "ok"), 3);
+}

@@ -200,9 +200,27 @@ impl Jobs {
         outbox.send(Effect::Reply { to, message });
     }
 
+    /// A coordinator whose attempts are all waiting hears of no change of rank. Each of them would go on
+    /// to lock in the old order, and deadlock with those that have heard.
+    fn report_new_rank(&self, job: &Job, ctx: &mut TxnContext) {
+        let Some(rank) = self.rank.changed_since(job.arrived) else { return };
+        if let Some(request) = job.requests.iter().find(|it| is_hot(&it.lock, job.arrived, ctx)) {
+            let key = &ctx.cache[request.lock.key];
+            let message = ToCoordinator::Hot {
+                key: key.name.clone(),
+                heat: key.heat.rate(job.arrived),
+                rank,
+            };
+            ctx.outbox.send(Effect::Reply { to: job.from, message });
+        }
+    }
+
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
     pub(super) fn report_hot_keys(&mut self, job: &Job, must_wait: bool, ctx: &mut TxnContext) {
+        if job.is_queued && !must_wait && job.holds() {
+            return self.report_new_rank(job, ctx);
+        }
         if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire) {
             return;
         }
