@@ -1,6 +1,6 @@
 # Admission control, driven by reported pressure
 
-**Conclusion.** Each worker and each lock reports how long work waits for it, and one kind of limiter follows that report. The rate now stays level through five minutes of overload, a fault's backlog is gone in about 4 seconds, and hot keys work on 22 machines and on 400 simulated ones.
+**Conclusion.** The windows for the writes of hot keys have been replaced by [a line at the key's leader](leader-lines.md). In the design described here, each worker and each lock reports how long work waits for it, and one kind of limiter follows that report. The rate now stays level through five minutes of overload, a fault's backlog is gone in about 4 seconds, and hot keys work on 22 machines and on 400 simulated ones.
 [A later entry](overload-detection.md) replaces its test of overload, its bias against hot keys and its handling of faults, and has newer figures. At the time of this one, several aims were missed. Of simulated overload seeds that were never used for tuning, 45 of 141 fail. `scripts/overload` passes about one seed in ten, and the number of mechanisms was not halved. [Shared connections](shared-connection-overload.md) have an entry of their own.
 
 **The problem.** [The previous design](admission-control.md) sized each window from its own round trips, which included the queue that the other coordinators had made. On nine machines at 1.8 times capacity, commits fell from 142,000 a second to 44,000 in 110 seconds.

@@ -10,9 +10,10 @@
 | [shared-overload](shared-overload.md) | While a shard was lost, reads for healthy shards could get `OVERLOADED` because they shared a batch with a read that had queued for the lost one. |
 | [slow-command-starves](slow-command-starves.md) | This bug is open: a command that needs over half a second from its read to its commit gets `OVERLOADED` from a healthy shard, if its source is written all the time. |
 | [starved-by-movers](starved-by-movers.md) | A command that reads first got `OVERLOADED` from a healthy shard, if the writers of its source also read first. |
+| [starved-coordinator](starved-coordinator.md) | With no fault, one node's callers got a small share of the commits on two hot keys. |
 | [starved-in-line](starved-in-line.md) | A key that could serve all of its clients in under a second refused some of them with `OVERLOADED`, because of a rule that was meant for overload. |
 | [starved-rename](starved-rename.md) | A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip. |
-| [throttled-by-one-wait](throttled-by-one-wait.md) | This bug is open: on a node that is called slow, one write that waits for a lock gets the next write of that key refused with `OVERLOADED`, although nobody else wants the key. |
+| [throttled-by-one-wait](throttled-by-one-wait.md) | On a node that was called slow, one write that waited for a lock got the next write of that key refused. It takes four waiters now, in the simulator as on a server. |
 | [throttled-key](throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
 | [unanswered-racers](unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
 | [unavailable-beside-giants](unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |

@@ -1,6 +1,6 @@
 # A short queue for a hot key starved some of its clients
 
-A key that could serve all of its clients in under a second refused some of them with `OVERLOADED`, because of a rule that was meant for overload.
+A key that could serve all of its clients in under a second refused some of them with `OVERLOADED`, because of a rule that was meant for overload. That rule, and the test of it, have since given way to [the leader's line](../../decisions/leader-lines.md).
 
 **How it showed.** In `tools/defects/starved_in_line.py`, 18 connections overwrite the same two keys on nodes that are 3 ms apart. Before [the fix for races](unanswered-racers.md), none waited for much over a second. After it, 7 of 274 were refused after two seconds, and with 24 connections 18 of 279.
 

@@ -1,6 +1,6 @@
 # One wait makes a slow node throttle a key
 
-This bug is open: on a node that is called slow, one write that waits for a lock gets the next write of that key refused with `OVERLOADED`, although nobody else wants the key.
+On a node that was called slow, one write that waited for a lock got the next write of that key refused. It takes four waiters now, in the simulator as on a server. The fix below has been made, and its test has lost the prefix `expected_failure`.
 
 **How it showed.** Seed 810083567 fails with `MajorityServes`: shard 0 has a majority and no load, and a write to it gets `OVERLOADED`. The refusal is true, since the write had no effect.
 

@@ -1,6 +1,6 @@
 # The losers of races were refused in a surge, on idle machines
 
-With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency.
+With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. The rule that refused exclusive holders has since given way to [the leader's line](../../decisions/leader-lines.md).
 
 **How it showed.** In overload seed 900000100, each prize is raced for by 200 clients, who all write two shared keys as well, and packets take 3 ms. Offered five times its capacity, the cluster gave as few as 16 answers a second while no machine was a tenth busy.
 

@@ -1,0 +1,70 @@
+# Admitting a hot key at its leader
+
+**Conclusion.** A full lock's leader keeps one line for all coordinators and hands out the room, and the windows that each coordinator guessed for a key's writes are gone. That is fair, and it takes fewer limiters.
+**The aim of 97 passing overload seeds in 100 was missed.** @FRESH@ Most of those that fail are too slow in the protocol itself, which no admission changes.
+
+**The problem.** [Three](overload.md) [earlier](admission-control.md) [designs](pressure.md) tuned a window for each key in each coordinator. A third of fresh overload seeds failed, and [one node's callers could starve](../bugs/load/starved-coordinator.md).
+
+## Why the seeds failed
+
+Seeds 144000 to 144143 have every pairing of traffic, trouble and size of cluster. With the windows, 43 of them failed.
+
+| traffic | failed, of 18 | cause |
+|---|--:|---|
+| mixed steps on four keys | 11 | Seven have packets of 3 ms, and all but one of those were not prompt before any trouble. With 240 coordinators, attempts also deadlocked, since one that only added to a key was never told that it was hot. |
+| races | 9 | Losers were refused before they could be told that they had lost, or took turns of the shared keys. |
+| two numbered keys | 8 | A delegation closed after 10 ms even if nobody else wanted the counter, so buyers moved in convoys. After a stall, windows starved the keys while cores were idle. |
+| bundles | 8 | At 3 ms the turns of several anchors exceed 100 ms. With 240 coordinators the median of a surge is too long. |
+| cold keys, and the drop | 4 | Three fall below the floor of capacity on the slowest cores, two of them with no hot key at all. One is barely short of prompt. |
+| one numbered key, and shared sums | 3 | A stall's backlog drains too slowly, or turns are long. |
+
+So there are two kinds of hot key. Waiters that share a lock are served in groups, and admitting fewer mostly makes the groups smaller. Only those that hold a key alone form a queue that admission can shorten.
+
+## Options
+
+| option | what became of it |
+|---|---|
+| A window for each key in each coordinator | The design until the parent of `6d8c840b`. |
+| Let everybody wait in the lock | Kept for those that share a lock or race for it, up to 1,024. For exclusive holders it was argued and not built: each holds its other keys while it waits, and 240 coordinators make seconds of turns. |
+| A ticket from the leader for each request | Argued and not built. A surge of 60,000 requests a second would cost the leader more than its core. |
+| One demand for each coordinator, in order of its oldest request | **Chosen.** It costs two messages for each grant, however much is offered, and nothing until a lock is full. |
+
+[Load control](../../docs/internals/load-control.md#hot-keys) describes it.
+
+## What each change gained
+
+These are single runs of seeds that had failed, with long surges cut to 10 s. Any change reshuffles a run, so a difference of two or three seeds is noise. Some changes were measured only together.
+
+| change | result |
+|---|---|
+| A delegation stays open for a second unless somebody waits, with the keys' windows no longer adjusted | The median of five surges on two numbered keys fell from 138 to 184 ms to 48 to 78, and their capacity rose by a third or more. |
+| Adders are told that a key is hot, an attempt that waits out of order gives way unwounded, every next holder confirms its anchor early, and the graces are 150 ms | Shared sums in seed 144130 went from 63% prompt to 100%. Mixed steps in seed 144125 went from 566 a second to 2,236. |
+| The line, with racers turned away like any others | 10 of 15 seeds of races failed. |
+| That, and a guarded key is locked before the shared hot keys | 5 of 15 failed, but the closed loop's rate fell by up to half. |
+| Racers wait in the lock, and have their guards tried in whichever queue they wait | 4 of 15 failed, and the rate came back to within a fifth of the windows' or better. With the windows, 9 failed. |
+| A crowd that waits for a moving lock keeps its places in the shard's window | The median of seed 144099 fell from 221 ms to 106, and that of 144111 from 176 to 120. |
+| An ordered attempt's grace after a wound is 200 ms and not 50 | Seed 144125 recovered from a death, where 22% had been prompt. |
+
+@REAL@
+
+## Wrong guesses
+
+- **That the failures were mostly admission's.** The line alone mends fairness. The seeds gained most from shorter and fewer turns.
+- **That a faster protocol passes more seeds.** The check offers a share of the capacity that it has just measured. At 3 ms, mixed steps in small clusters went from 260 to 800 a second to 700 to 2,600, and are further from prompt at half of that. Some stalls of two numbered keys that passed now leave a backlog too large to clear in time.
+- **That any abort should close a delegation.** In a backlog many members are copies that abort, so the convoys came back. Only a retry is kept out, and only just after an abort.
+- **That a line suits a shared lock.** After a stall it kept a fast counter asking for each request. Such a line ends once the lock is half empty.
+- **A longer grace for delegations too.** With 200 ms seed 144037 recovered, but the median of bundles in seed 144111 rose from 120 ms to 337.
+- **Locking in order of shard.** Nine of ten hard seeds still failed.
+- **Taking a tiny window's standing queue for overload.** Three medians fell by under a tenth, which was not worth another rule.
+
+## The count
+
+Five things limited the writes of a key: its window in each coordinator, the lock's pressure with its target of delay, a cap of 64 exclusive waiters with a backoff, a rule that refused them behind a late queue, and a slow node's throttle.
+Two do now, which are the line and that throttle. The bound of 8,192 on a lock's queue and the window for a key's readers are in both designs.
+
+## What is left
+
+- Mixed steps and bundles at 3 ms fail in nearly every seed, which is about one seed in twelve. A lock's turn takes seven packets, and 99% cannot wait for several turns within 100 ms.
+- Without windows, more mixed transactions wait at once. Seed 144053's median rose from 54 ms to 118, and seed 144037 thrashes on wounds after a delay. Both passed before.
+- With 240 coordinators, two equally hot counters can abort many attempts for seconds after their leaders move, as in seed 144131. Their ranks probably change places, but that was not traced.
+- A key has one line in each coordinator. If two fields of a hash are both full, the second's requests wait in its lock.
