@@ -10,6 +10,7 @@ pub mod intents;
 pub mod job;
 mod lines;
 mod read;
+mod read_batch;
 pub mod readers;
 pub mod receipt_gc;
 pub mod records;

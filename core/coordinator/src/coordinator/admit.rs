@@ -18,7 +18,7 @@ use tallyport_model::{
 
 use super::{Call, Coordinator};
 use crate::{
-    Effect,
+    Effect, Tuning,
     admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource},
     context::TaskContext,
     progress::Progress,
@@ -32,10 +32,12 @@ const MAX_WAIT_PRESSURE: f32 = 2.0;
 /// The size of the cluster changes the first windows by at most this factor.
 const MAX_INITIAL_SCALE: f32 = 4.0;
 
+pub(super) type Permits = SmallVec<[Permit; 4]>;
+
 /// What a call holds of admission control, or waits for.
 #[derive(Default)]
 pub(super) struct CallAdmission {
-    permits: SmallVec<[Permit; 4]>,
+    permits: Permits,
     granted: Instant,
     queued: Option<(LimiterId, QueuedRequest)>,
     first_queued: Option<Instant>,
@@ -52,6 +54,21 @@ pub(super) struct CallAdmission {
 }
 
 impl CallAdmission {
+    /// For a call that names no hot key, and was given these permits before it was made.
+    pub fn holding(permits: Permits, granted: Instant, is_pipelined: bool) -> CallAdmission {
+        CallAdmission { permits, granted, is_pipelined, ..CallAdmission::default() }
+    }
+
+    /// When it began to queue, if it now holds the ordinary permits of its shards and no others.
+    pub fn ordinary_wait_began(&self) -> Option<Instant> {
+        let is_ordinary = !self.is_hot && self.large.is_none() && !self.permits.is_empty();
+        self.first_queued.filter(|_| is_ordinary)
+    }
+
+    pub fn take_permits(&mut self) -> Permits {
+        std::mem::take(&mut self.permits)
+    }
+
     pub fn is_queued(&self) -> bool {
         self.queued.is_some()
     }
@@ -230,7 +247,9 @@ impl Coordinator {
             let passed = &mut self.calls[index].admission.queues_passed;
             *passed = passed.saturating_add(1);
             let progress = self.admit(index, clock);
-            self.proceed(index, progress, clock);
+            if !self.batch_admitted_read(index, clock) {
+                self.proceed(index, progress, clock);
+            }
         }
         self.check_for_winners(clock);
         self.admission.ask_for_room(&mut self.context, clock.now());
@@ -306,13 +325,10 @@ impl Coordinator {
         let was_locked = locked_on.take_if(|it| *it == shard).is_some();
         let id = Admission::shard(shard, call.is_hot);
         call.workers = pressure;
-        // Nobody can measure a queue in the network, so a reply that is nearly overdue counts too.
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
-        let overdue = if was_locked { Duration::ZERO } else { latency }
-            .div_duration_f32(tuning.resend_timeout)
-            .min(MAX_WAIT_PRESSURE);
-        self.admission.adjust(id, pressure.ratio().max(overdue), tuning, now);
+        let waited = if was_locked { Duration::ZERO } else { latency };
+        self.admission.adjust(id, reply_pressure(pressure, waited, tuning), tuning, now);
         if let Some(at) = at.filter(|_| is_done || !call.is_hot) {
             self.admission.complete(call.permits.swap_remove(at), latency, tuning, now);
         }
@@ -500,9 +516,16 @@ impl Coordinator {
             self.racers.checks_due.iter().all(is_listed),
             "a call that has left is to be checked"
         );
-        let permits = calls().flat_map(|call| &call.admission.permits);
+        let permits =
+            calls().flat_map(|call| &call.admission.permits).chain(self.read_batches.permits());
         self.admission.verify(permits, calls().filter_map(|call| call.admission.queued))
     }
+}
+
+/// Nobody can measure a queue in the network, so a reply that is nearly overdue counts as pressure too.
+pub(super) fn reply_pressure(workers: Pressure, latency: Duration, tuning: &Tuning) -> f32 {
+    let overdue = latency.div_duration_f32(tuning.resend_timeout).min(MAX_WAIT_PRESSURE);
+    workers.ratio().max(overdue)
 }
 
 /// For how long a shard has been pinged in vain, if it has no leader or one that has gone quiet.
