@@ -1,7 +1,7 @@
 # Admitting a hot key at its leader
 
 **Conclusion.** A full lock's leader keeps one line for all coordinators and hands out the room, and the windows that each coordinator guessed for a key's writes are gone. That is fair, and it takes fewer limiters.
-**The aim of 97 passing overload seeds in 100 was missed.** @FRESH@ Most of those that fail are too slow in the protocol itself, which no admission changes.
+**The aim of 97 passing overload seeds in 100 was missed.** Of the 144 seeds that were used for tuning, 43 failed with the windows and about 37 at `6d8c840b`. Of the fresh seeds from 288044, only 63 had time to finish, nearly all on small clusters, and 15 of them failed. Many of those that fail are too slow in the protocol itself, which no admission changes.
 
 **The problem.** [Three](overload.md) [earlier](admission-control.md) [designs](pressure.md) tuned a window for each key in each coordinator. A third of fresh overload seeds failed, and [one node's callers could starve](../bugs/load/starved-coordinator.md).
 
@@ -45,7 +45,22 @@ These are single runs of seeds that had failed, with long surges cut to 10 s. An
 | A crowd that waits for a moving lock keeps its places in the shard's window | The median of seed 144099 fell from 221 ms to 106, and that of 144111 from 176 to 120. |
 | An ordered attempt's grace after a wound is 200 ms and not 50 | Seed 144125 recovered from a death, where 22% had been prompt. |
 
-@REAL@
+## On real processes
+
+Three nodes and the generator shared three cores of a very busy machine, in closed loops of 3 or 4 s. The runs alternated, and their noise is larger than any difference but the first.
+
+| | windows | the line |
+|---|---|---|
+| `starved_coordinator`: the nodes' commits; the longest wait | 1,090, 258 and 1,123; 5.3 s | within 2% of each other; under 2 s in five runs of five |
+| `drop --numbered --fee`, commits a second | 10,017; 11,011; 5,660 | 9,501; 10,277; 6,250 |
+| the same, µs of CPU for each | 215; 140; 282 | 205; 139; 241 |
+| `peak`, commits a second | 2,828; 2,755; 2,244 | 3,039; 3,150; 4,654 |
+| `swap` * | 3,625; 2,152; 3,114 | 4,096; 2,082; 2,781 |
+| numbered bundles * | 6,356; 8,389; 7,129 | 6,463; 6,314; 5,854 |
+| `drop --numbered --fee` * | 12,539; 17,576; 10,153 | 11,122; 13,299; 7,998 |
+| `peak` * | 6,352; 6,212; 5,573 | 6,098; 3,880; 3,962 |
+
+In the rows marked *, the build with windows is also from before scripts and other changes. The newer build was about a fifth slower there, and why is not established. In profiles of that pair's drop, admission took 1.6% and 1.5% of the time, and jobs and locks 3.0% and 2.9%. Races for listings were run only in the simulator and in scenarios.
 
 ## Wrong guesses
 
@@ -53,6 +68,7 @@ These are single runs of seeds that had failed, with long surges cut to 10 s. An
 - **That a faster protocol passes more seeds.** The check offers a share of the capacity that it has just measured. At 3 ms, mixed steps in small clusters went from 260 to 800 a second to 700 to 2,600, and are further from prompt at half of that. Some stalls of two numbered keys that passed now leave a backlog too large to clear in time.
 - **That any abort should close a delegation.** In a backlog many members are copies that abort, so the convoys came back. Only a retry is kept out, and only just after an abort.
 - **That a line suits a shared lock.** After a stall it kept a fast counter asking for each request. Such a line ends once the lock is half empty.
+- **That a grace of 200 ms was free.** `starved_coordinator` became fair, but in two runs of five a caller waited for over 2 s, while one commit came every 200 ms. A coordinator whose attempts are all waiting hears of no change of rank, so each can deadlock in turn. A waiter is now told of a new rank as it gets its lock.
 - **A longer grace for delegations too.** With 200 ms seed 144037 recovered, but the median of bundles in seed 144111 rose from 120 ms to 337.
 - **Locking in order of shard.** Nine of ten hard seeds still failed.
 - **Taking a tiny window's standing queue for overload.** Three medians fell by under a tenth, which was not worth another rule.
