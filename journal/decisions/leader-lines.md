@@ -1,7 +1,7 @@
 # Admitting a hot key at its leader
 
 **Conclusion.** A full lock's leader keeps one line for all coordinators and hands out the room, and the windows that each coordinator guessed for a key's writes are gone. That is fair, and it takes fewer limiters.
-**The aim of 97 passing overload seeds in 100 was missed.** Of the 144 seeds that were used for tuning, 43 failed with the windows and about 37 at `6d8c840b`. Of the fresh seeds from 288044, only 63 had time to finish, nearly all on small clusters, and 15 of them failed. Many of those that fail are too slow in the protocol itself, which no admission changes.
+**The aim of 97 passing overload seeds in 100 was missed.** Of the 144 seeds that were used for tuning, 43 failed with the windows and about 37 at `6d8c840b`. Of the fresh seeds from 288044, only 65 had time to finish, nearly all on small clusters, and 15 of them failed. Many of those that fail are too slow in the protocol itself, which no admission changes.
 
 **The problem.** [Three](overload.md) [earlier](admission-control.md) [designs](pressure.md) tuned a window for each key in each coordinator. A third of fresh overload seeds failed, and [one node's callers could starve](../bugs/load/starved-coordinator.md).
 
@@ -83,4 +83,5 @@ Two do now, which are the line and that throttle. The bound of 8,192 on a lock's
 - Mixed steps and bundles at 3 ms fail in nearly every seed, which is about one seed in twelve. A lock's turn takes seven packets, and 99% cannot wait for several turns within 100 ms.
 - Without windows, more mixed transactions wait at once. Seed 144053's median rose from 54 ms to 118, and seed 144037 thrashes on wounds after a delay. Both passed before.
 - With 240 coordinators, two equally hot counters can abort many attempts for seconds after their leaders move, as in seed 144131. Their ranks probably change places, but that was not traced.
+- An attempt that already holds a key when the ranks change can still deadlock, for 200 ms.
 - A key has one line in each coordinator. If two fields of a hash are both full, the second's requests wait in its lock.

@@ -147,8 +147,10 @@ fn a_waiter_whose_shard_has_changed_its_rank_does_not_deadlock_with_those_who_ha
         (0..16).for_each(|_| assert_eq!(harness.run("SET c2 1"), "ok"));
         harness.pass(125);
     }
+    harness.delay(Prepared);
+    assert_eq!(harness.decide(&holder), "ok");
     let other = harness.send("SET b 2, SET b2 2, SET c 2, SET c2 2");
-    harness.decide(&holder);
+    harness.allow(Prepared);
     harness.pass(10);
     assert_eq!(count(&harness, &[holder.ticket, waiter, other], "ok"), 3);
 }
