@@ -4,8 +4,6 @@
 //! fail, as `docs/known-bugs.md` says, and some of those are kept here as expected failures. A plain
 //! range should replace both kinds once no seed fails.
 
-use std::time::Duration;
-
 use tallyport_simulator::{Figures, Promise, Scenario, USUAL_SLOWDOWN, simulate_overload};
 
 fn check(seeds: &[u64]) {
@@ -32,32 +30,11 @@ fn expect_shortfall(seed: u64) -> Figures {
     figures
 }
 
-/// The seed may fail, but only with a complaint that begins like this.
-fn expect_only(seed: u64, complaint: &str) -> Figures {
-    let (report, figures) = simulate_overload(Scenario::of_seed(seed, USUAL_SLOWDOWN), seed, None);
-    if let Err(violation) = report.verdict {
-        assert!(violation.detail.starts_with(complaint), "seed {seed}: {violation}: {figures}");
-    }
-    figures
-}
-
 /// These seeds have traffic on cold keys, with each short trouble in turn.
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn cold_traffic_holds_through_surges_and_recovers_from_stalls() {
-    check(&[8, 16, 24]);
-}
-
-/// A refusal has a fixed price, so the more the nodes can serve, the larger the share of their time that
-/// five times as much takes to refuse. That is over a fifth, so this asks for a rate and not a share.
-#[test]
-#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn expected_failure_three_nodes_keep_four_fifths_in_a_fivefold_surge() {
-    let figures = expect_only(0, "goodput fell to");
-    let (capacity, share) = figures.capacity.zip(figures.goodput).unwrap();
-    assert!(capacity * share >= 15_900.0 && share >= 0.75, "{figures}");
-    assert!(figures.median.unwrap() <= Duration::from_millis(100), "{figures}");
-    assert!(figures.prompt.unwrap() >= 0.99, "{figures}");
+    check(&[0, 8, 16, 24]);
 }
 
 /// Surges, pauses, deaths and a delay on hot keys, with bystanders.
@@ -77,16 +54,7 @@ fn hot_keys_hold_however_many_coordinators_want_them() {
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn goodput_does_not_decline_in_a_surge_of_two_minutes() {
-    check(&[41]);
-}
-
-/// Once its leaders are balanced by load, this seed's median is expected to be a little over the 100 ms
-/// that are allowed. That is judged last, so it must keep every other limit.
-#[test]
-#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn expected_failure_shared_sums_stay_prompt_in_a_surge_of_two_minutes() {
-    let figures = expect_only(42, "the median of what is admitted");
-    assert!(figures.median.unwrap() <= Duration::from_millis(115), "{figures}");
+    check(&[41, 42]);
 }
 
 /// Its backlog once grew for ever. It is still expected to be a little short of prompt afterwards.

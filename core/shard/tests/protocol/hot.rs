@@ -73,8 +73,9 @@ fn the_losers_of_a_race_do_not_wait_their_turn_for_its_other_hot_keys() {
     harness.delay(Decide);
     harness.deliver(&winner);
     harness.pass(5);
+    // One more had been let through to the shards, and is held up by a Decide on its way.
     let count = |answer| racers.iter().filter(|&&it| harness.answer(it) == answer).count();
-    assert_eq!([count("ok"), count("aborted: Guard"), count(WAITING)], [1, 199, 0]);
+    assert_eq!([count("ok"), count("aborted: Guard"), count(WAITING)], [1, 198, 1]);
 }
 
 #[test]
@@ -142,6 +143,11 @@ fn queue_after_ten_more(first: usize, milliseconds: u64) -> usize {
     assert_eq!(harness.decide(&holder), "ok");
     tickets.into_iter().for_each(|ticket| assert_eq!(harness.wait(ticket), "ok"));
     waiting
+}
+
+#[test]
+fn a_queue_for_exclusive_holders_takes_no_more_once_it_is_overloaded() {
+    assert_eq!(queue_after_ten_more(32, 1000), 32);
 }
 
 #[test]
