@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
-    protocol::{LockRank, ToCoordinator, ToShard, WriteResult},
+    protocol::{Contention, LockRank, ToCoordinator, ToShard, WriteResult},
     request::{Request, Ticket},
     step::{Op, Step},
 };
@@ -33,6 +33,11 @@ fn hear(coordinator: &mut Coordinator, shard: u16, message: ToCoordinator, clock
 /// An attempt holds its key on shard 0 and is wounded there, while it waits for its key on shard 1.
 /// Returns after how many milliseconds it gives way. The keys of these shards are known to be hot.
 fn gives_way_after(hot: &[u16]) -> Option<u64> {
+    gives_way_in_queue(hot, Duration::ZERO, None)
+}
+
+/// The same, if it took so long to lock the first key, and is told so much about the second's queue.
+fn gives_way_in_queue(hot: &[u16], took: Duration, contended: Option<Contention>) -> Option<u64> {
     let clock = &mut Clock::new(Instant(0), Timestamp(0));
     let coordinator = &mut Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(TwoShards));
@@ -41,7 +46,12 @@ fn gives_way_after(hot: &[u16]) -> Option<u64> {
     }
     for &shard in hot {
         let key = KEYS[usize::from(shard)].into();
-        hear(coordinator, shard, ToCoordinator::Hot { key, heat: 100, rank: LockRank(1) }, clock);
+        hear(
+            coordinator,
+            shard,
+            ToCoordinator::Hot { key, heat: 100, rank: LockRank(1), is_settled: true },
+            clock,
+        );
     }
     let op = Op::Set { field: None, value: "mine".into() };
     let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
@@ -52,6 +62,7 @@ fn gives_way_after(hot: &[u16]) -> Option<u64> {
         _ => None,
     })?;
 
+    clock.advance(Instant(0) + took);
     let result = Ok(WriteResult { at: attempt.start_ts, outputs: Vec::new() });
     hear(
         coordinator,
@@ -60,11 +71,11 @@ fn gives_way_after(hot: &[u16]) -> Option<u64> {
         clock,
     );
     hear(coordinator, 1, ToCoordinator::LeaderPong, clock);
-    let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended: None };
+    let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended };
     hear(coordinator, 1, waiting, clock);
     hear(coordinator, 0, ToCoordinator::Wound { attempt }, clock);
-    (0..300).step_by(10).find(|&millis| {
-        clock.advance(Instant(0) + Duration::from_millis(millis));
+    (0..100).step_by(10).find(|&millis| {
+        clock.advance(Instant(0) + took + Duration::from_millis(millis));
         coordinator.tick(clock);
         let cancels = |it| matches!(it, Effect::Send { message: ToShard::CancelWait { .. }, .. });
         coordinator.effects().any(cancels)
@@ -73,7 +84,15 @@ fn gives_way_after(hot: &[u16]) -> Option<u64> {
 
 #[test]
 fn an_attempt_that_locks_in_order_gives_way_only_once_its_grace_has_ended() {
-    assert_eq!(gives_way_after(&[0, 1]), Some(200));
+    assert_eq!(gives_way_after(&[0, 1]), Some(50));
+}
+
+#[test]
+fn the_grace_is_longer_only_in_the_queue_of_a_hot_key_and_while_such_queues_are_slow() {
+    let crowd = || Some(Contention { key: KEYS[1].into(), waiting: 9, has_stalled_writer: false });
+    let after =
+        |took, contended| gives_way_in_queue(&[0, 1], Duration::from_millis(took), contended);
+    assert_eq!([after(0, crowd()), after(20, None), after(20, crowd())], [50, 50, 90].map(Some));
 }
 
 #[test]
@@ -87,7 +106,12 @@ fn a_hot_key_is_not_forgotten_while_attempts_queue_for_the_one_before_it() {
     let clock = &mut Clock::new(Instant(0), Timestamp(0));
     let coordinator = &mut Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(TwoShards));
-    let hot = |key: &str| ToCoordinator::Hot { key: key.into(), heat: 100, rank: LockRank(1) };
+    let hot = |key: &str| ToCoordinator::Hot {
+        key: key.into(),
+        heat: 100,
+        rank: LockRank(1),
+        is_settled: true,
+    };
     let op = Op::Set { field: None, value: "mine".into() };
     let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
     hear(coordinator, 1, hot(KEYS[1]), clock);
@@ -119,7 +143,12 @@ fn an_attempt_that_learns_that_it_waits_out_of_order_gives_way_unwounded() {
     let coordinator = &mut Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(TwoShards));
     (0..2).for_each(|shard| hear(coordinator, shard, ToCoordinator::LeaderPong, clock));
-    let hot = |key: &str| ToCoordinator::Hot { key: key.into(), heat: 100, rank: LockRank(1) };
+    let hot = |key: &str| ToCoordinator::Hot {
+        key: key.into(),
+        heat: 100,
+        rank: LockRank(1),
+        is_settled: true,
+    };
     hear(coordinator, 0, hot(KEYS[0]), clock);
     let op = Op::Set { field: None, value: "mine".into() };
     let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };

@@ -3,7 +3,7 @@
 use crate::harness::{Harness, Kind::*, WAITING};
 
 /// Makes `b` hot, `c` hotter, and the coordinator aware of both.
-fn heat_up(harness: &mut Harness) {
+pub fn heat_up(harness: &mut Harness) {
     for (line, times) in [("SET a1 1, SET c 10", 400), ("SET a1 1, SET b 10", 16)] {
         (0..times).for_each(|_| assert_eq!(harness.run(line), "ok"));
     }
@@ -73,9 +73,8 @@ fn the_losers_of_a_race_do_not_wait_their_turn_for_its_other_hot_keys() {
     harness.delay(Decide);
     harness.deliver(&winner);
     harness.pass(5);
-    // One more had been let through to the shards, and is held up by a Decide on its way.
     let count = |answer| racers.iter().filter(|&&it| harness.answer(it) == answer).count();
-    assert_eq!([count("ok"), count("aborted: Guard"), count(WAITING)], [1, 198, 1]);
+    assert_eq!([count("ok"), count("aborted: Guard"), count(WAITING)], [1, 199, 0]);
 }
 
 #[test]

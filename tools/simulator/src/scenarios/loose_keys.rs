@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tallyport_model::{
-    GroupId,
+    Blob, GroupId,
     request::{Answer, Request},
 };
 
@@ -59,11 +59,10 @@ fn a_loose_key_is_served_although_a_new_leader_is_due_to_hand_its_shard_back() {
     }
 }
 
-/// The shard's leader is new, and has just begun to time an anchor that will never answer.
-fn inherit_a_batch(nodes: usize) -> (Run, usize) {
+/// The shard has given up on the anchor of a batch. Returns the loose key, and a client's machine.
+fn strand_a_batch(nodes: usize) -> (Run, Blob, usize) {
     let mut run = cluster(nodes);
     run.pass(seconds(20)).unwrap();
-    let preferred = leader(&run).unwrap();
     let (anchor, client) = distant_anchor(&run);
     let [key, anchored] = [SHARD, anchor].map(|shard| run.unused_key(shard));
     let long = "x".repeat(400);
@@ -72,6 +71,26 @@ fn inherit_a_batch(nodes: usize) -> (Run, usize) {
     let request = Request::MergedWrite { steps, tied: BTreeSet::new() };
     run.cluster.request(client, request);
     run.pass(seconds(5)).unwrap();
+    (run, key, client)
+}
+
+#[test]
+fn a_planned_transfer_does_not_give_a_silent_anchor_all_of_its_time_again() {
+    let (mut run, key, client) = strand_a_batch(3);
+    let old = leader(&run).unwrap();
+    run.inject(Fault::Drain, old);
+    run.pass(millis(200)).unwrap();
+    assert!(leader(&run).is_some_and(|it| it != old));
+    let asked = run.cluster.now;
+    let answer = run.call(client, write(&[key])).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(_))), "{answer:?}");
+    assert!(run.cluster.now - asked < millis(500));
+}
+
+/// The shard's leader is new, and has just begun to time an anchor that will never answer.
+fn inherit_a_batch(nodes: usize) -> (Run, usize) {
+    let (mut run, ..) = strand_a_batch(nodes);
+    let preferred = leader(&run).unwrap();
     run.cluster.crash(preferred);
     run.cluster.report_exit(preferred);
     run.pass(millis(100)).unwrap();
