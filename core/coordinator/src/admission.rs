@@ -421,6 +421,11 @@ impl Admission {
             || self.classes.iter().any(|class| class.detector.overloaded_since().is_some())
     }
 
+    /// Whether the traffic that names no hot key is.
+    pub fn is_flooded(&self) -> bool {
+        self.classes[0].detector.overloaded_since().is_some()
+    }
+
     /// A guard has failed, on workers under this pressure. The losers of a race need no permit, so while
     /// their shards have time to tell them so, they are not refused unheard. Returns whether they have.
     pub fn note_race(&mut self, workers: Pressure, tuning: &Tuning, now: Instant) -> bool {

@@ -137,7 +137,7 @@ impl Default for Tuning {
             majority_ttl: ms(5),
             fence_delay: ms(100),
             hot_key_ttl: ms(3000),
-            ordered_wound_grace: ms(200),
+            ordered_wound_grace: ms(50),
             pin_renewal_interval: ms(1000),
             sweep_interval: ms(10),
             max_nodes_for_remote_acks: 64,

@@ -327,11 +327,11 @@ impl Coordinator {
         let TaskContext { routes, hot_keys, recent_attempts, tuning, effects, .. } =
             &mut self.context;
         match message {
-            ToCoordinator::Hot { key, heat: rate, rank } => {
+            ToCoordinator::Hot { key, heat: rate, rank, is_settled } => {
                 self.admission.note_key(&key, false, tuning, now);
                 if rate > 0 {
                     hot_keys.note(key, rate, now, tuning.hot_key_ttl);
-                    hot_keys.note_rank(shard, rank, now, tuning.hot_key_ttl);
+                    hot_keys.note_rank(shard, rank, is_settled);
                 }
                 return;
             }

@@ -21,9 +21,10 @@ struct Report {
 #[derive(Default)]
 pub struct HotKeys {
     keys: HashMap<Blob, Report>,
-    /// Each shard's rank, and when that was said.
-    ranks: HashMap<GroupId, (LockRank, Instant)>,
+    ranks: HashMap<GroupId, LockRank>,
     pruned: Instant,
+    /// The longest that an attempt has lately taken to lock a hot key, and until when that counts.
+    longest_wait: (Duration, Instant),
 }
 
 impl HotKeys {
@@ -69,18 +70,28 @@ impl HotKeys {
         !self.keys.is_empty() && steps.iter().any(is_hot)
     }
 
-    /// Takes a shard's word for its place in the order of locks. A new leader needs a second to learn
-    /// how hot its keys are, so a lower rank is believed only when the higher is `ttl` old.
-    pub fn note_rank(&mut self, shard: GroupId, rank: LockRank, now: Instant, ttl: Duration) {
+    /// Takes a shard's word for its place in the order of locks. No clock of ours has a say, or
+    /// coordinators would change their orders at different times.
+    pub fn note_rank(&mut self, shard: GroupId, rank: LockRank, is_settled: bool) {
         let known = self.ranks.entry(shard).or_default();
-        if rank >= known.0 || now - known.1 >= ttl {
-            *known = (rank, now);
-        }
+        *known = if is_settled { rank } else { rank.max(*known) };
     }
 
     /// A shard has one rank for all of its keys, since an attempt locks those together.
     pub fn rank_of(&self, shard: GroupId) -> LockRank {
-        self.ranks.get(&shard).map(|(rank, _)| *rank).unwrap_or_default()
+        self.ranks.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// An attempt has locked a hot key, this long after it asked.
+    pub fn note_wait(&mut self, wait: Duration, now: Instant, ttl: Duration) {
+        if wait >= self.longest_wait(now) {
+            self.longest_wait = (wait, now + ttl);
+        }
+    }
+
+    pub fn longest_wait(&self, now: Instant) -> Duration {
+        let (wait, until) = self.longest_wait;
+        if now < until { wait } else { Duration::ZERO }
     }
 
     /// The hottest keys first.

@@ -153,8 +153,9 @@ impl Worker {
         now: Instant,
         cpu_time: impl FnOnce() -> Duration,
     ) -> Option<tallyport_model::health::NodeMetrics> {
-        let WorkerContext { metrics_sampler, router, .. } = &mut self.ctx;
-        router.pressure = self.pressure_meter.pressure(now);
+        let WorkerContext { metrics_sampler, router, coordinator_host, .. } = &mut self.ctx;
+        router.pressure =
+            coordinator_host.coordinator.relievable(self.pressure_meter.pressure(now));
         router.lateness_meter.turn_delay = self.pressure_meter.delay(now);
         let cpu_time = || {
             let used = cpu_time();

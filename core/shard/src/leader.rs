@@ -125,8 +125,16 @@ impl Leader {
     ) -> Result<Leader, Malformed> {
         let now = clock.now();
         transferee.read_pages(usize::MAX, now)?;
-        let Standby { tuning, mut txn_records, mut cache, restoration, rows, followed, .. } =
-            transferee;
+        let Standby {
+            tuning,
+            mut txn_records,
+            mut cache,
+            restoration,
+            rows,
+            followed,
+            stranded,
+            ..
+        } = transferee;
         txn_records.become_leader();
         clock.observe(txn_records.start());
         let highest_commit = txn_records.marks().highest_commit;
@@ -181,6 +189,7 @@ impl Leader {
             };
             recovered.map_err(|error| error.in_row(name))?;
         }
+        leader.intents.shorten_patience(&stranded, &leader.tuning);
         for intent in leader.intents.values().filter(|intent| intent.spans_shard()) {
             leader.gate.close(intent.holder.owner, None);
         }
@@ -452,6 +461,12 @@ impl Leader {
     /// would start again. This ends within two seconds in which its log works.
     pub fn is_timing_an_anchor(&self) -> bool {
         self.intents.is_timing_an_anchor()
+    }
+
+    /// The batches whose loose keys it would drop if anybody wanted them. A successor that gave their
+    /// anchors the full time again would keep the next request waiting for most of its own.
+    pub fn stranded_batches(&self) -> Vec<Attempt> {
+        self.intents.stranded_batches()
     }
 
     /// Whether this attempt is waiting here for anything but a lock, and has yet to run.

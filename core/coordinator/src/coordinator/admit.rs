@@ -111,6 +111,13 @@ impl Coordinator {
         self.admission.is_overloaded()
     }
 
+    /// The part of its own worker's pressure that smaller windows could relieve. In a flood, a third of
+    /// each turn goes on reading and refusing requests, however few are admitted. If that counted, the
+    /// turns would hold less work for the same fixed cost.
+    pub fn relievable(&self, pressure: Pressure) -> Pressure {
+        if self.admission.is_flooded() { Pressure(pressure.0 - pressure.0 / 3) } else { pressure }
+    }
+
     /// Whether a request for these keys is to be answered `OVERLOADED` by the caller, without being
     /// submitted. It is judged and counted as if it had been. This is for callers that do not wait
     /// for one reply before they send the next request. Making the others wait is what slows them down.

@@ -74,6 +74,10 @@ pub struct Write {
     /// If an older transaction is waiting for this attempt's locks, the time from which the attempt
     /// gives way rather than wait for any lock itself.
     gives_way_at: Option<Instant>,
+    /// Whether it has met another transaction on a key that is not hot. It then locks such keys first.
+    has_cold_conflict: bool,
+    /// Whether each wait and each wound of this attempt has been on a hot key.
+    meets_only_hot_keys: bool,
     /// Whether it has committed, and only its outputs are still to come.
     awaits_first_answer: bool,
     /// Whether the participant that holds the receipt has logged the commit.
@@ -148,6 +152,8 @@ impl Write {
             retries: 0,
             in_doubt: false,
             gives_way_at: None,
+            has_cold_conflict: false,
+            meets_only_hot_keys: true,
             awaits_first_answer: false,
             is_receipt_logged: false,
             guard_check: None,
@@ -211,9 +217,7 @@ impl Write {
         let deadline = deadline.sooner_by(extra.unwrap_or_default());
         let is_out_of_time = deadline.has_passed(now);
 
-        if self.gives_way_at.is_some() {
-            self.yield_if_deadlock_is_possible(context, now);
-        }
+        self.yield_if_deadlock_is_possible(context, now);
 
         // Prepare: send the Prepares that are due, or abandon an attempt whose Prepare was lost.
         // Each phase below can lead to the next within one call.
@@ -405,7 +409,7 @@ impl Write {
             self.ask_anchor_for_majority(context, now);
         }
         (self.gives_way_at, self.awaits_first_answer, self.guard_check) = (None, false, None);
-        self.is_receipt_logged = false;
+        (self.is_receipt_logged, self.meets_only_hot_keys) = (false, true);
         self.phase = Phase::Preparing { txn_meta, above: attempt.start_ts, since: now };
         self.send_prepares(deadline, context, now);
     }
@@ -423,9 +427,7 @@ impl Write {
         if self.participants().all(|batch| batch.sent.is_some()) {
             return;
         }
-        let ordered =
-            self.participants().filter(|batch| batch.is_ordered && batch.outputs.is_none());
-        let next = ordered.min_by_key(|batch| batch.lock_order()).map(|batch| batch.shard);
+        let next = self.next_in_lock_order();
         let is_claiming =
             self.participants().any(|it| lock_order::is_claim(it) && it.outputs.is_none());
         for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
@@ -517,8 +519,15 @@ impl Write {
         }
         let waits_unordered =
             self.shard_batches.batches.iter().any(|batch| batch.is_waiting && !batch.is_ordered);
-        if self.gives_way_at.is_some_and(|at| now >= at || waits_unordered) {
+        self.has_cold_conflict |= waits_unordered;
+        let extra = match self.meets_only_hot_keys {
+            true => lock_order::grace_in_queue(context, now),
+            false => Duration::ZERO,
+        };
+        if self.gives_way_at.is_some_and(|at| now >= at + extra || waits_unordered) {
             coverage::reached("a wounded attempt gives way");
+        } else if waits_unordered && self.has_asked_for_hot_key() {
+            coverage::reached("an attempt that waits for a cold key gives way on its hot keys");
         } else if self.is_out_of_order(context, now) {
             coverage::reached("an attempt that locks out of order gives way");
         } else {
@@ -575,6 +584,8 @@ impl Write {
             }
         }
         let index = self.shard_batches.find(shard)?;
+        self.meets_only_hot_keys &=
+            !matches!(reply, ToCoordinator::Waiting { contended: None, .. });
         if matches!(reply, ToCoordinator::Waiting { .. }) && !self.cost.has_many_rows {
             let steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
             context.hot_keys.renew(steps, clock.now());
@@ -613,6 +624,8 @@ impl Write {
             (ToCoordinator::Wound { .. }, _) => {
                 // A shard wounds only an attempt to which it has granted its locks.
                 batch.is_waiting = false;
+                self.has_cold_conflict |= !batch.is_ordered;
+                self.meets_only_hot_keys &= batch.is_ordered;
                 let at = clock.now() + lock_order::grace_after_wound(batch, &context.tuning);
                 self.gives_way_at = Some(self.gives_way_at.map_or(at, |first| first.min(at)));
                 self.yield_if_deadlock_is_possible(context, clock.now());
@@ -623,6 +636,10 @@ impl Write {
                 ToCoordinator::Prepared { result, edited_bytes, lifetimes, .. },
                 Phase::Preparing { above, since, .. },
             ) if index != self.anchor && batch.outputs.is_none() => {
+                if let Some(sent) = batch.sent.filter(|_| batch.is_ordered && result.is_ok()) {
+                    let (now, ttl) = (clock.now(), context.tuning.hot_key_ttl);
+                    context.hot_keys.note_wait(now - sent.at, now, ttl);
+                }
                 if std::mem::take(&mut batch.is_waiting) && !batch.is_next_in_line {
                     *since = clock.now();
                 }

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Blob;
+use crate::{Blob, protocol::Attempt};
 
 /// The warm-up protocol, in the order in which its messages are first sent.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub enum Message {
     WarmupKeys(Box<WarmupKeys>),
     /// From the transferee: it has loaded them all, or as many as fit.
     Ready,
+    /// From the leader, with each `Prepare`: the anchors of these batches have had their time to answer.
+    Stranded(Vec<Attempt>),
 }
 
 /// One page of the names of the keys in the leader's cache.

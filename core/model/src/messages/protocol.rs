@@ -391,6 +391,8 @@ pub enum ToCoordinator {
         heat: u32,
         /// The shard's place in the order of locking.
         rank: LockRank,
+        /// Whether the leader has had time to learn that rank. If not, it may be too low.
+        is_settled: bool,
     },
     /// The shard has no room for writes, so send none for a while. This needs no log entry, unlike
     /// the refusal of a Decide, and so it gets out even when not one more byte can be written.

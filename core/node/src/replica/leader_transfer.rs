@@ -101,6 +101,11 @@ impl Replica {
                 }
             }
             TransferMessage::Ready => {}
+            TransferMessage::Stranded(attempts) => {
+                if let Some(standby) = self.leader_state.standby_mut() {
+                    standby.note_stranded(attempts);
+                }
+            }
         }
     }
 
@@ -144,6 +149,10 @@ impl Replica {
         if transfer.next_reminder <= now {
             transfer.next_reminder = now + REMINDER_INTERVAL;
             self.send_transfer_message(transferee, TransferMessage::Prepare, ctx);
+            let stranded = self.leader_state.leader().map(|leader| leader.stranded_batches());
+            if let Some(attempts) = stranded.filter(|attempts| !attempts.is_empty()) {
+                self.send_transfer_message(transferee, TransferMessage::Stranded(attempts), ctx);
+            }
         }
     }
 

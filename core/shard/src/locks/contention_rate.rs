@@ -18,6 +18,8 @@ const RANK_UNIT: Threshold = Threshold::new(32, 1);
 /// A shard keeps a key's rank for one or two such periods after that key was last wanted. Each
 /// change in the order aborts the attempts in flight, so a stall or a lull must not cause one.
 const RANK_PERIOD: Duration = Duration::from_secs(10);
+/// A new leader needs this long to learn how hot its keys are.
+const LEARNING_TIME: Duration = Duration::from_secs(2);
 
 /// One key's requests in the current window and in those before.
 #[derive(Default)]
@@ -92,14 +94,17 @@ pub struct ShardRank {
     /// The highest rank of any key that was wanted in this period, and in the one before.
     highest: LockRank,
     highest_before: LockRank,
-    changed_at: Instant,
+    /// When a key was first wanted, and whether that was [`LEARNING_TIME`] ago.
+    began: Option<Instant>,
+    is_settled: bool,
+    has_changed: bool,
 }
 
 impl ShardRank {
     /// Notes that a key of this rank is wanted, and returns the shard's rank.
     #[inline]
     pub fn update(&mut self, key_rank: LockRank, now: Instant) -> LockRank {
-        let before = self.highest.max(self.highest_before);
+        let before = self.get();
         let period = now.0 / RANK_PERIOD.as_nanos() as u64;
         if period > self.period {
             let highest = std::mem::take(&mut self.highest);
@@ -107,16 +112,19 @@ impl ShardRank {
             self.period = period;
         }
         self.highest = self.highest.max(key_rank);
-        let rank = self.highest.max(self.highest_before);
-        if rank != before {
-            self.changed_at = self.changed_at.max(now);
-        }
-        rank
+        self.is_settled |= now >= *self.began.get_or_insert(now) + LEARNING_TIME;
+        self.has_changed |= self.get() != before;
+        self.get().0
     }
 
-    /// The shard's rank, if that has changed at this time or since.
-    pub fn changed_since(&self, time: Instant) -> Option<LockRank> {
-        (self.changed_at >= time).then(|| self.highest.max(self.highest_before))
+    /// The shard's rank, and whether its leader has had time to learn it.
+    pub fn get(&self) -> (LockRank, bool) {
+        (self.highest.max(self.highest_before), self.is_settled)
+    }
+
+    /// Whether either of those has changed since this was last asked.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
     }
 }
 

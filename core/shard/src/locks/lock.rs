@@ -126,6 +126,12 @@ impl Lock {
             .map(|(_, _, owner)| owner.attempt)
     }
 
+    /// Since when it has been held, if this leader granted it to a few and one of them is older than this.
+    pub fn held_by_older_since(&self, priority: Attempt) -> Option<Instant> {
+        let has_older = || self.holders.iter().any(|(.., owner)| owner.priority < priority);
+        (!self.is_crowded() && self.inherited == 0 && has_older()).then_some(self.held_since)
+    }
+
     /// Whether a request in this mode would be waiting for an intent whose anchor does not answer.
     pub fn has_stuck_holder(&self, mode: Mode) -> bool {
         let mut modes = self.held_modes().filter(|&held| mode.interferes_with(held));

@@ -184,6 +184,7 @@ enum Patience {
     /// disk that the two shards share is no sign that it is lost.
     AwaitingLog(BatchId),
     Until(Instant),
+    Spent,
 }
 
 impl Patience {
@@ -197,9 +198,10 @@ impl Patience {
             Patience::AwaitingLog(batch) if outbox.has_committed(batch) => {
                 *self = Patience::Until(now + tuning.stuck);
             }
-            Patience::AwaitingLog(_) | Patience::Until(_) => {}
+            Patience::Until(end) if end <= now => *self = Patience::Spent,
+            Patience::AwaitingLog(_) | Patience::Until(_) | Patience::Spent => {}
         }
-        matches!(*self, Patience::Until(end) if end <= now)
+        matches!(*self, Patience::Spent)
     }
 }
 

@@ -23,6 +23,7 @@ mod large_values;
 mod leader_transfer;
 mod limits;
 mod lines;
+mod lock_order;
 mod loss_scans;
 mod lost_shards;
 mod model;

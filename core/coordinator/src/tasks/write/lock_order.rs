@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Instant, Threshold,
+    GroupId, Instant, Threshold,
     protocol::LockRank,
     step::weigh,
     step::{Op, Step},
@@ -55,6 +55,21 @@ impl Write {
                 batch.is_ordered |= batch.rank == CLAIM_RANK;
             }
         }
+    }
+
+    /// The ordered participant whose turn it is to be locked. The others are usually locked meanwhile,
+    /// which saves a round. But a wait for one of those would keep a hot key from its whole queue.
+    pub(super) fn next_in_lock_order(&self) -> Option<GroupId> {
+        let unlocked = || self.participants().filter(|batch| batch.outputs.is_none());
+        let next = unlocked().filter(|it| it.is_ordered).min_by_key(|it| it.lock_order())?;
+        let is_early = self.has_cold_conflict && unlocked().any(|batch| !batch.is_ordered);
+        (is_claim(next) || !is_early).then_some(next.shard)
+    }
+
+    /// Whether it holds a key that is locked in order, or is in the queue of one. A claim comes before
+    /// all other keys, and so does not count.
+    pub(super) fn has_asked_for_hot_key(&self) -> bool {
+        self.participants().any(|it| it.is_ordered && it.sent.is_some() && !is_claim(it))
     }
 
     /// Whether it waits for a hot key, and has asked for one that others lock later. That goes by what
@@ -110,6 +125,11 @@ impl Write {
                 && context.routes.shards() as usize >= MANY_SHARDS.get()
         };
         let contended = contended.or_else(|| batches.iter().position(may_be_hot));
+        // One that only adds to a hot key would keep it from those who need its value.
+        let shares_hot_key = |batch: &ShardBatch| {
+            context.hot_keys.includes_any(&batch.steps, now, context.tuning.hot_key_ttl)
+        };
+        let contended = contended.or_else(|| batches.iter().position(shares_hot_key));
         contended.or_else(|| indexes.max_by_key(cost)).expect("a write has a batch")
     }
 }
@@ -146,6 +166,12 @@ pub(super) fn grace_after_wound(batch: &ShardBatch, tuning: &Tuning) -> Duration
         true => tuning.ordered_wound_grace,
         false => Duration::ZERO,
     }
+}
+
+/// How much longer it may go on if it waits only in the queue of another hot key. Each turn of that key
+/// may include a wait for the next, so no fixed time tells a long queue from a deadlock.
+pub(super) fn grace_in_queue(context: &TaskContext, now: Instant) -> Duration {
+    (2 * context.hot_keys.longest_wait(now)).min(context.tuning.resend_timeout)
 }
 
 /// Whether a step returns the value of a counter to which it, or the step before it, adds.

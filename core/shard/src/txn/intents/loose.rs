@@ -18,8 +18,9 @@ use tallyport_model::{
     protocol::{Attempt, Refusal},
 };
 
-use super::Intents;
+use super::{Intents, Patience};
 use crate::{
+    Tuning,
     eval::plan::Plan,
     row_keys,
     txn::{context::TxnContext, records::Record},
@@ -32,6 +33,21 @@ impl Intents {
     pub fn is_timing_an_anchor(&self) -> bool {
         // A leader without intents may not sweep.
         self.is_patient && !self.open.is_empty()
+    }
+
+    /// The intents with loose keys whose anchors have had their time.
+    pub fn stranded_batches(&self) -> Vec<Attempt> {
+        self.matching(|_, it| it.tied.is_some() && matches!(it.patience, Patience::Spent))
+    }
+
+    /// The last leader had given up on the anchors of these, so each gets only one more push.
+    pub fn shorten_patience(&mut self, attempts: &[Attempt], tuning: &Tuning) {
+        for attempt in attempts {
+            if let Some(intent) = self.open.get_mut(attempt) {
+                coverage::reached("a transferee is told that an anchor has had its time");
+                intent.patience = Patience::Until(intent.suspect_at + tuning.resend);
+            }
+        }
     }
 
     /// Drops the steps on an intent's loose keys. What is left is an ordinary intent, and its keys

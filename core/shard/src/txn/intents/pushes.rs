@@ -10,7 +10,7 @@ use tallyport_model::{
     protocol::{Attempt, CheckStatus, ToCoordinator, ToShard},
 };
 
-use super::{Intents, PendingLookup};
+use super::{Intent, Intents, PendingLookup};
 use crate::{
     Effect,
     locks::{HolderStatus, LockHolder},
@@ -25,6 +25,8 @@ pub struct Due {
     overdue: Vec<(Option<Instant>, bool, Attempt)>,
     /// Those that readers wait for.
     awaited: Vec<Attempt>,
+    /// Those that an earlier leader logged, that writers wait for, and that it is too soon to push.
+    inherited: Vec<Attempt>,
 }
 
 impl Intents {
@@ -64,8 +66,7 @@ impl Intents {
         intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
         let message = ToShard::Push { attempt, asker: intent.participant };
         ctx.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
-        let message = ToCoordinator::StatusWanted { attempt, participant: intent.participant };
-        ctx.outbox.send(Effect::Reply { to: intent.coordinator, message });
+        ask_coordinator(attempt, intent, ctx);
         if let Some(id) = intent.far_id.clone() {
             let (to, asker) = (Slot::of(&id), intent.participant);
             let message = ToShard::CheckReceipt { attempt, asker, id };
@@ -77,6 +78,7 @@ impl Intents {
     /// Finds the attempts that have stood too long, whether or not anyone wants their keys.
     pub(in crate::txn) fn find_due(&mut self, now: Instant, ctx: &mut TxnContext) -> Due {
         let (mut overdue, mut awaited, mut stranded) = (Vec::new(), Vec::new(), Vec::new());
+        let mut inherited = Vec::new();
         self.is_patient = false;
         for (&attempt, intent) in &mut self.open {
             let may_drop = intent.tied.is_some() && intent.commit.is_none();
@@ -103,19 +105,24 @@ impl Intents {
                 if !harmless || intent.pushed.is_none_or(|pushed| backoff(pushed) <= now) {
                     overdue.push((last_push, harmless, attempt));
                 }
+            } else if intent.holder.is_inherited
+                && intent.pushed.is_none()
+                && intent.is_queued_for(ctx.locks)
+            {
+                inherited.push(attempt);
             }
             if intent.lookup.is_some() {
                 awaited.push(attempt);
             }
         }
         stranded.sort_unstable();
-        Due { stranded, overdue, awaited }
+        Due { stranded, overdue, awaited, inherited }
     }
 
     /// Sends the pushes and the lookups that are due.
     pub(in crate::txn) fn ask_anchors(
         &mut self,
-        Due { mut overdue, awaited, .. }: Due,
+        Due { mut overdue, awaited, inherited, .. }: Due,
         clock: &Clock,
         ctx: &mut TxnContext,
     ) {
@@ -128,6 +135,11 @@ impl Intents {
         }
         for attempt in awaited {
             self.look_up(attempt, clock, ctx);
+        }
+        // The last leader may have taken the Resolve or the Release with it. Asking aborts nothing.
+        for attempt in inherited.into_iter().take(ctx.tuning.cleanup_budget) {
+            coverage::reached("a new leader asks a coordinator about an intent that is in the way");
+            ask_coordinator(attempt, &self.open[&attempt], ctx);
         }
     }
 
@@ -172,4 +184,9 @@ impl Intents {
             self.look_up(attempt, clock, ctx);
         }
     }
+}
+
+fn ask_coordinator(attempt: Attempt, intent: &Intent, ctx: &mut TxnContext) {
+    let message = ToCoordinator::StatusWanted { attempt, participant: intent.participant };
+    ctx.outbox.send(Effect::Reply { to: intent.coordinator, message });
 }

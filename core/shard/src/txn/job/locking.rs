@@ -1,14 +1,22 @@
 //! Which locks a job needs, and whether it can have them, must wait, or is to be refused.
 
-use tallyport_model::{Instant, coverage, cpu_cost::CpuCost, protocol::Refusal, step::Step};
+use std::time::Duration;
 
-use super::{Job, Task};
+use tallyport_model::{
+    Clock, Instant, Threshold, coverage, cpu_cost::CpuCost, protocol::Refusal, step::Step,
+};
+
+use super::{Job, Task, table::is_hot, wound_wait::FEW_LOCKS};
 use crate::{
+    Tuning,
     ids::KeyId,
-    locks::{Lock, LockRequest, LockResult, LockTable, Mode},
+    locks::{Lock, LockRequest, LockResult, LockTable, Mode, Owner},
     txn::{context::TxnContext, delegation},
 };
 
+/// A lock takes no more exclusive holders if this many wait and the oldest has used half of its time.
+const OVERLOADED_QUEUE: Threshold = Threshold::new(32, 2);
+const OVERLOADED_AGE: Duration = Duration::from_secs(1);
 /// A race may take several turns, since those who are ahead can fail on other keys or be wounded.
 const MAX_TURNS_OF_A_RACE: u8 = 8;
 
@@ -92,7 +100,7 @@ impl Job {
         }
     }
 
-    pub(super) fn reason_not_to_wait(&self, ctx: &TxnContext) -> Option<Refusal> {
+    pub(super) fn reason_not_to_wait(&self, clock: &Clock, ctx: &TxnContext) -> Option<Refusal> {
         let mut locks = self.requests.iter().filter_map(|it| ctx.locks.get(&it.lock));
         if locks.any(|lock| lock.waiting_writers() >= ctx.tuning.max_queue) {
             coverage::reached("a key's queue is full");
@@ -102,7 +110,49 @@ impl Job {
             coverage::reached("a write meets a stuck intent");
             return Some(Refusal::Blocked);
         }
+        if self.requests.iter().any(|it| self.joins_overloaded_queue(it, clock, ctx)) {
+            coverage::reached("a key's queue is too slow for another exclusive holder");
+            return Some(Refusal::Busy);
+        }
         None
+    }
+
+    /// A line keeps back only first attempts, from coordinators that hear of it. This bounds the rest.
+    fn joins_overloaded_queue(
+        &self,
+        request: &LockRequest,
+        clock: &Clock,
+        ctx: &TxnContext,
+    ) -> bool {
+        let is_late = |oldest: Owner| oldest.priority.start_ts + OVERLOADED_AGE <= clock.reading();
+        self.holds()
+            && request.mode == Mode::Exclusive
+            && ctx.locks.get(&request.lock).is_some_and(|lock| {
+                lock.exclusive_waiters() >= OVERLOADED_QUEUE.get()
+                    && lock.oldest_waiter().is_some_and(is_late)
+            })
+    }
+
+    /// Whether it needs a hot key, and would wait at this request for an older user of a cold one. That
+    /// one took the cold key out of order, and may now be queueing behind this job's own attempt. It cannot
+    /// be wounded, so this job gives way instead, as in wait-die.
+    pub(super) fn would_hold_up_hot_key(
+        &self,
+        request: &LockRequest,
+        now: Instant,
+        ctx: &TxnContext,
+    ) -> bool {
+        // A newer holder is probably about to commit. One that has stood longer is being pushed.
+        let (Tuning { sweep, coordinator_timeout, .. }, priority) = (ctx.tuning, self.priority);
+        let is_lingering = |lock: &Lock| {
+            lock.held_by_older_since(priority)
+                .is_some_and(|since| (*sweep..*coordinator_timeout).contains(&(now - since)))
+        };
+        matches!(self.task, Task::Prepare(_) | Task::Decide(_))
+            && self.requests.len() <= FEW_LOCKS.get()
+            && !is_hot(&request.lock, now, ctx)
+            && self.requests.iter().any(|it| is_hot(&it.lock, now, ctx))
+            && ctx.locks.get(&request.lock).is_some_and(is_lingering)
     }
 
     /// Whether it may be sent back to wait in a [line](crate::locks::Line) for this lock. A retry has

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Clock, HashMap, Instant, Threshold, coverage,
+    Address, Blob, Clock, HashMap, HashSet, Instant, Threshold, coverage,
+    cpu_cost::CpuCost,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
 };
 
@@ -79,9 +80,13 @@ impl Jobs {
     ) -> Option<(Job, Refusal)> {
         let (now, waiter) = (clock.now(), job.waiter());
         self.report_hot_keys(&job, true, ctx);
+        if job.would_hold_up_hot_key(&job.requests[conflict.first], now, ctx) {
+            coverage::reached("a job for a hot key does not wait for a cold one");
+            return Some((job, Refusal::Busy));
+        }
         if !job.is_queued {
             let request = &job.requests[conflict.first];
-            let refusal = job.reason_not_to_wait(ctx).or_else(|| {
+            let refusal = job.reason_not_to_wait(clock, ctx).or_else(|| {
                 let is_turned_away = job.may_be_turned_away(request)
                     && self.lines.turn_away(
                         job.from,
@@ -200,27 +205,37 @@ impl Jobs {
         outbox.send(Effect::Reply { to, message });
     }
 
-    /// A coordinator whose attempts are all waiting hears of no change of rank. Each of them would go on
-    /// to lock in the old order, and deadlock with those that have heard.
-    fn report_new_rank(&self, job: &Job, ctx: &mut TxnContext) {
-        let Some(rank) = self.rank.changed_since(job.arrived) else { return };
-        if let Some(request) = job.requests.iter().find(|it| is_hot(&it.lock, job.arrived, ctx)) {
-            let key = &ctx.cache[request.lock.key];
-            let message = ToCoordinator::Hot {
-                key: key.name.clone(),
-                heat: key.heat.rate(job.arrived),
-                rank,
-            };
-            ctx.outbox.send(Effect::Reply { to: job.from, message });
+    /// Tells those who hold or await a hot key if the shard's rank has changed. They may hear nothing else,
+    /// and would deadlock with those that lock in the new order.
+    pub(super) fn report_new_rank(&mut self, intents: &Intents, ctx: &mut TxnContext) {
+        if !self.rank.take_change() {
+            return;
         }
+        let is_attempt = |job: &&Job| matches!(job.task, Task::Prepare(_) | Task::Decide(_));
+        let waiters =
+            self.values().filter(is_attempt).map(|it| (it.from, &it.requests, it.arrived));
+        let holders = intents.values().map(|it| (it.coordinator, &it.requests, it.arrived));
+        let mut told = HashSet::default();
+        for (to, requests, arrived) in waiters.chain(holders) {
+            CpuCost::EntryVisited.count_many(requests.len());
+            if let Some(request) = requests.iter().find(|it| is_hot(&it.lock, arrived, ctx))
+                && told.insert(to)
+            {
+                let key = &ctx.cache[request.lock.key];
+                self.report_key(to, &key.name, key.heat.rate(arrived), ctx.outbox);
+            }
+        }
+    }
+
+    fn report_key(&self, to: Address, key: &Blob, heat: u32, outbox: &mut Outbox) {
+        let (rank, is_settled) = self.rank.get();
+        let message = ToCoordinator::Hot { key: key.clone(), heat, rank, is_settled };
+        outbox.send(Effect::Reply { to, message });
     }
 
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
     pub(super) fn report_hot_keys(&mut self, job: &Job, must_wait: bool, ctx: &mut TxnContext) {
-        if job.is_queued && !must_wait && job.holds() {
-            return self.report_new_rank(job, ctx);
-        }
         if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire) {
             return;
         }
@@ -233,9 +248,8 @@ impl Jobs {
                 && ctx.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
                 && ctx.locks.get(lock).is_some_and(Lock::is_crowded)
             {
-                let rank = self.rank.update(key.heat.rank(), job.arrived);
-                let message = ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank };
-                ctx.outbox.send(Effect::Reply { to: job.from, message });
+                self.rank.update(key.heat.rank(), job.arrived);
+                self.report_key(job.from, &key.name, 0, ctx.outbox);
             }
             if Some(lock.key) == job.plan.receipt {
                 continue;
@@ -244,22 +258,20 @@ impl Jobs {
                 // Those who share a key take turns with those who do not, and must lock in the same order.
                 let heat = key.heat.rate(job.arrived);
                 if heat >= ctx.tuning.hot && !mode.is_on_hash() && (must_wait || job.holds()) {
-                    let rank = self.rank.update(key.heat.rank(), job.arrived);
-                    let message = ToCoordinator::Hot { key: key.name.clone(), heat, rank };
-                    ctx.outbox.send(Effect::Reply { to: job.from, message });
+                    self.rank.update(key.heat.rank(), job.arrived);
+                    self.report_key(job.from, &key.name, heat, ctx.outbox);
                 }
                 continue;
             }
             let (number, heat) = key.heat.count(job.arrived);
-            let rank = self.rank.update(key.heat.rank(), job.arrived);
+            self.rank.update(key.heat.rank(), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
             let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
             // However few want it exclusively, they hold up all the rest if they are not anchored.
             let is_hot =
                 heat >= ctx.tuning.hot || ctx.locks.get(lock).is_some_and(Lock::is_crowded);
             if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
-                let message = ToCoordinator::Hot { key: key.name.clone(), heat, rank };
-                ctx.outbox.send(Effect::Reply { to: job.from, message });
+                self.report_key(job.from, &key.name, heat, ctx.outbox);
             }
         }
     }
@@ -271,6 +283,6 @@ fn next_holder(id: &LockId, now: Instant, ctx: &TxnContext) -> Option<(Mode, Att
     next.filter(|(mode, _)| *mode == Mode::Delegated || is_hot(id, now, ctx))
 }
 
-fn is_hot(id: &LockId, now: Instant, ctx: &TxnContext) -> bool {
+pub(super) fn is_hot(id: &LockId, now: Instant, ctx: &TxnContext) -> bool {
     ctx.cache[id.key].heat.rate(now) >= ctx.tuning.hot
 }

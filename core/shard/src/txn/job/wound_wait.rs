@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A job with no more locks than this is tried again whenever it wakes, since a guard may now fail.
-const FEW_LOCKS: Threshold = Threshold::new(16, 1);
+pub(super) const FEW_LOCKS: Threshold = Threshold::new(16, 1);
 
 impl Leader {
     /// Ends a parked job because its attempt was pushed or released.
@@ -99,7 +99,8 @@ impl Leader {
         self.advance(job, clock);
     }
 
-    /// Refuses the jobs whose deadlines have passed, whatever they are waiting for.
+    /// Refuses the jobs whose deadlines have passed, whatever they are waiting for, and those that
+    /// have come to [hold up a hot key](Job::would_hold_up_hot_key).
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
         CpuCost::EntryVisited.count_many(self.jobs.len());
         // Nobody is waiting to hear of an expiry, so its loads may take as long as they need.
@@ -111,6 +112,16 @@ impl Leader {
             let ctx = txn_context!(self);
             let is_blocked = job.meets_stuck_holder(ctx);
             self.refuse(job, if is_blocked { Refusal::Blocked } else { Refusal::Wounded }, clock);
+        }
+        let ctx = txn_context!(self);
+        self.jobs.report_new_rank(&self.intents, ctx);
+        let is_in_the_way = |job: &&Job| {
+            let request = job.sleeps_on.map(|place| &job.requests[place]);
+            request.is_some_and(|it| job.would_hold_up_hot_key(it, clock.now(), ctx))
+        };
+        let in_the_way = self.jobs.values().filter(is_in_the_way);
+        for attempt in in_the_way.map(|job| job.attempt).collect::<Vec<_>>() {
+            self.refuse_parked_as_busy(attempt, clock);
         }
     }
 }
