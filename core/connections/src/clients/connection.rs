@@ -1,12 +1,17 @@
 //! One client's socket and session, and what is decided about that client alone.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tallyport_model::{HashMap, Instant, coverage, request::Ticket};
 use tallyport_redis::{CallId, Session};
 
 use super::{backlog::Backlog, departure::Departure, large_requests::Arriving};
-use crate::{Stream, wire::Wire};
+use crate::{
+    ClientLoad, Stream,
+    inbox::{Notice, lock},
+    waiters::Place,
+    wire::Wire,
+};
 
 /// A client that has taken none of its replies for this long has stalled, and its input is spooled.
 pub(super) const STALL: Duration = Duration::from_millis(50);
@@ -62,6 +67,8 @@ pub(super) struct Connection<S> {
     pub arriving: Option<Arriving>,
     /// Whether it is counted in the table's count of those that are pipelining.
     pub is_pipelining: bool,
+    /// Set while a blocking pop waits.
+    place: Option<Box<Place>>,
 }
 
 impl<S: Stream> Connection<S> {
@@ -85,6 +92,7 @@ impl<S: Stream> Connection<S> {
             has_large_page: false,
             arriving: None,
             is_pipelining: false,
+            place: None,
             wire,
             session,
             address,
@@ -210,6 +218,37 @@ impl<S: Stream> Connection<S> {
         let spared = if self.has_large_page { self.session.stream_bytes() } else { 0 };
         let bytes = own + self.session.buffered_bytes() + self.wire.buffered_bytes() - spared;
         *sum = *sum + bytes - std::mem::replace(&mut self.buffered, bytes);
+    }
+
+    /// Lets a blocking pop go on, and keeps its place in line. Returns when to do so again.
+    #[inline]
+    pub fn review_blocked(
+        &mut self,
+        load: &ClientLoad,
+        seat: (u16, usize),
+        now: Instant,
+    ) -> Option<Instant> {
+        let command = self.session.blocked_command();
+        if self.place.as_ref().is_some_and(|place| Some(place.command) != command) {
+            self.stop_waiting(load);
+        }
+        let (command, mut waiters) = (command?, lock(&load.waiters));
+        let place = self.place.get_or_insert_with(|| {
+            load.blocked.fetch_add(1, Relaxed);
+            Box::new(waiters.join(command, self.session.awaited_keys(), seat))
+        });
+        let standing = waiters.standing(place, load.connections.len());
+        drop(waiters);
+        self.session.review_blocked(self.ended, &standing, now)
+    }
+
+    pub fn stop_waiting(&mut self, load: &ClientLoad) {
+        let Some(place) = self.place.take() else { return };
+        load.blocked.fetch_sub(1, Relaxed);
+        let promoted = lock(&load.waiters).leave(*place);
+        promoted
+            .into_iter()
+            .for_each(|(worker, key)| load.notify(worker, Notice::FirstInLine(key)));
     }
 
     /// Keeps a count of the connections that are pipelining true for this one.
