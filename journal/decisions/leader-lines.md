@@ -81,13 +81,7 @@ Two do now, which are the line and that throttle. The bound of 8,192 on a lock's
 ## What is left
 
 - Mixed steps and bundles at 3 ms fail in nearly every seed, which is about one seed in twelve. A lock's turn takes seven packets, and 99% cannot wait for several turns within 100 ms.
-- Without windows, more mixed transactions wait at once. Seed 144053's median rose from 54 ms to 118, and seed 144037 thrashes on wounds after a delay. Both passed before.
-- With 240 coordinators, two equally hot counters can abort many attempts for seconds after their leaders move, as in seed 144131. Their ranks probably change places, but that was not traced.
-- An attempt that already holds a key when the ranks change can still deadlock, for 200 ms.
 - A key has one line in each coordinator. If two fields of a hash are both full, the second's requests wait in its lock.
 
-At `c55cf78e` these checks fail, and must be mended before the design is released.
-
-- `mixed_transactions_work_off_their_backlog`. Seed 900000037 measures a capacity of 4,198 a second, and its backlog then grows from 3,034 to 3,288. The likely cause is wounds among the holders of delegated counters, whose grace is 50 ms however long turns take. A grace that follows the length of turns is the next thing to try.
-- Overload seed 23 is just short of 99% prompt. Seed 0, which has no hot key, keeps 75% of its goodput, and 76% without this design.
-- Seed 108 of the runs with faults answers `OVERLOADED` to one write just after a leader transfer. No lock has a line in that run, and the cause has not been found.
+At `c55cf78e`, four seeds kept the design out of a release, and the line was the cause of none. Overload seeds 23 and 900000037 were [stalls of the locks](../bugs/load/hot-key-stalls.md), which the grace of 200 ms had only hidden.
+Overload seed 0 [counted refusals as pressure](../bugs/load/two-surges-near-limits.md), and seed 108 [waited again for a lost anchor](../bugs/transactions/patience-restarts.md).

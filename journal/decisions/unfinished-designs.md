@@ -5,6 +5,5 @@ Each is one commit in the history, with its own journal entries. `git cherry-pic
 | commit | design | what keeps it out |
 |---|---|---|
 | `621e7d0b` | Online splits, with a model of 21,168 states. | Two scenarios of the automatic policy fail, the process test under trades has never passed, and the pause is unmeasured. Its new excuses in the simulator are too wide: they should count only splits that were cut before the answer. |
-| `e7233a92` | One fair queue at a hot key's leader. It mends starved coordinators, and leaves two limiters of five. | Overload seeds 23 and 900000037 and plain seed 108 fail, and so did 15 of 65 fresh overload seeds. |
 | `187d5eba` | A congestion window for each worker, a packet rate that adapts, and cached `CLUSTER` replies. | Single seconds of a long backlog keep only 23 to 49% of capacity. The process tests and overload seeds have not been run. |
 | `778a8a22` | Lists and blocking pops. | Blocked clients poll and are served in no order, and the simulator does not run them. |

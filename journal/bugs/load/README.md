@@ -4,6 +4,7 @@
 |---|---|
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
 | [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
+| [hot-key-stalls](hot-key-stalls.md) | Transactions on several hot keys stalled, by deadlocks through cold keys, ranks that coordinators disagreed on, and a `Resolve` lost in a transfer. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
 | [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
 | [overload-never-ends](overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
@@ -21,4 +22,4 @@
 | [unknown-in-bulk-load](unknown-in-bulk-load.md) | On saturated disks a leader logged more than it could commit in time, so writes got `UNKNOWN` although nothing had failed. |
 | [unknown-on-shared-disks](unknown-on-shared-disks.md) | This bug is open again: where several shards share a saturated disk, a few large writes can still get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
 | [wound-thrashing](wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
-| [two-surges-near-limits](two-surges-near-limits.md) | Open: two overload seeds miss their limits narrowly, one because capacity rose and refusals cost the same. |
+| [two-surges-near-limits](two-surges-near-limits.md) | Two overload seeds missed their limits, because refusals counted as pressure and because adders held a key that others read. |

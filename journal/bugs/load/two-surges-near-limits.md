@@ -1,6 +1,6 @@
-# Two overload seeds miss their limits narrowly
+# Two overload seeds missed their limits narrowly
 
-Both are open. Their tests in `overload.rs` expect the shortfall, and bound it.
+Both are [fixed](#the-fixes), and are held to the ordinary limits. For a while their tests were wrongly relaxed instead. The two guesses at the causes, below, were wrong too.
 
 **Seed 0** offers three nodes five times their capacity, and asks that they serve 80% of it. Each row is one deterministic run.
 
@@ -16,3 +16,21 @@ The simulator charges 8 µs for each refusal, so refusing takes a quarter of eac
 The cure is a cheaper refusal, or one message for all of a worker's shards, which would make a full node cheaper than a busy one.
 
 **Seed 42** has shared sums 3 ms apart. Its median went from 96 to 109 ms, and its commits from 2,167 to 2,234 a second. Without batches it is 106. The visible difference is one leader that is moved for balance, and that cause is inferred.
+
+## The fixes
+
+**Seed 0.** Pressure is the length of a worker's turns, and refusals filled up to a third of each. So the windows shrank until a turn held a third less work, for the same fixed cost in appends and batches of reads.
+A worker whose own coordinator is refusing cold traffic now reports two thirds of its pressure.
+
+| the turns' target while refusing | share served | median |
+|---|--:|--:|
+| 3 ms, as otherwise | 75% | 14 ms |
+| 4.5 ms, allowed by each flooded coordinator | 83% | 19 ms |
+| 6 ms, the same | 90% | 25 ms |
+| **4.5 ms, allowed by each flooded worker** | 85% | 19 ms |
+
+The discount belongs to the worker, since a flooded coordinator that took it for itself would get 25 times the window of a calm one.
+The simulator also charges for a poll of each queued call, which does nothing. Dropping that charge gives 81% by itself, but it would only have made the test easier, so it stays.
+
+**Seed 42.** Transactions that only added to the sum held it as participants, so each of the 2% that read it ended a turn of all the others. They now anchor on it once it is hot, and hold nothing there.
+The median fell from 96 ms to 69, and the capacity rose from 1,888 a second to 2,593. In seeds 2 and 10 it rose from 6,724 to 10,502 and from 5,358 to 9,038.

@@ -19,3 +19,9 @@ A leader inherits intents only once, so no load can prolong this. One that is sh
 
 **The cost.** A move of a leader or of its replica can come up to 2 seconds later, if that leader has just inherited a batch whose anchor is silent. No format changed.
 If the new leader itself fails or is stopped in that time, the wait still starts again, and a request can be refused. That is the time that any such fault may cost.
+
+## One wait was also too many
+
+In seed 108 of `7fec55bd`, the anchor had been lost for five seconds and nobody had wanted the key. The shard's leadership then moved for balance, and a write that came 0.2 s later was refused, since that seed's requests have only 1.5 s.
+A leader now tells its transferee which anchors have had their time. That is a message and no stored format. The transferee pushes each once more, and may drop its loose keys 0.45 s after it takes over.
+`a_planned_transfer_does_not_give_a_silent_anchor_all_of_its_time_again` is the test.
