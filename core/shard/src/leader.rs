@@ -125,16 +125,8 @@ impl Leader {
     ) -> Result<Leader, Malformed> {
         let now = clock.now();
         transferee.read_pages(usize::MAX, now)?;
-        let Standby {
-            tuning,
-            mut txn_records,
-            mut cache,
-            restoration,
-            rows,
-            followed,
-            stranded,
-            ..
-        } = transferee;
+        let Standby { tuning, mut txn_records, mut cache, restoration, rows, followed, .. } =
+            transferee;
         txn_records.become_leader();
         clock.observe(txn_records.start());
         let highest_commit = txn_records.marks().highest_commit;
@@ -189,7 +181,6 @@ impl Leader {
             };
             recovered.map_err(|error| error.in_row(name))?;
         }
-        leader.intents.shorten_patience(&stranded, &leader.tuning);
         for intent in leader.intents.values().filter(|intent| intent.spans_shard()) {
             leader.gate.close(intent.holder.owner, None);
         }
@@ -467,6 +458,11 @@ impl Leader {
     /// anchors the full time again would keep the next request waiting for most of its own.
     pub fn stranded_batches(&self) -> Vec<Attempt> {
         self.intents.stranded_batches()
+    }
+
+    /// Takes its predecessor's [stranded batches](Leader::stranded_batches).
+    pub fn note_stranded(&mut self, attempts: &[Attempt]) {
+        self.intents.shorten_patience(attempts, &self.tuning);
     }
 
     /// Whether this attempt is waiting here for anything but a lock, and has yet to run.

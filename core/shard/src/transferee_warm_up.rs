@@ -10,7 +10,6 @@ use tallyport_model::{
     Blob, Clock, Instant, Timestamp,
     codec::Malformed,
     leader_transfer::Cached,
-    protocol::Attempt,
     rows::{Change, Changes, Row},
 };
 
@@ -39,7 +38,6 @@ pub struct Standby {
     unread: BTreeMap<u64, Blob>,
     /// The number of the last entry followed.
     pub(crate) followed: BatchId,
-    pub(crate) stranded: Vec<Attempt>,
 }
 
 impl Standby {
@@ -47,17 +45,9 @@ impl Standby {
     /// must hold every entry that came before those rows, and no later one may go unfollowed.
     pub fn new(rows: Vec<Row>, tuning: Tuning) -> Result<Standby, Malformed> {
         let cache = Cache::tuned(&tuning);
-        let (txn_records, restoration, others, unread, followed, stranded) = Default::default();
-        let mut standby = Standby {
-            tuning,
-            txn_records,
-            cache,
-            restoration,
-            rows: others,
-            unread,
-            followed,
-            stranded,
-        };
+        let (txn_records, restoration, others, unread, followed) = Default::default();
+        let mut standby =
+            Standby { tuning, txn_records, cache, restoration, rows: others, unread, followed };
         for row in rows {
             standby.put(&row.name, row.value)?;
         }
@@ -140,11 +130,6 @@ impl Standby {
     /// without a head may yet have fields.
     pub fn has_room(&self) -> bool {
         self.cache.bytes() < self.cache.budget && !self.restoration.is_under_way()
-    }
-
-    /// Takes the present leader's [stranded batches](crate::Leader::stranded_batches).
-    pub fn note_stranded(&mut self, attempts: Vec<Attempt>) {
-        self.stranded = attempts;
     }
 
     /// Says how many keys the present leader has in memory.

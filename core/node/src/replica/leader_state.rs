@@ -15,6 +15,7 @@ use tallyport_model::{
     coverage,
     disk::{DiskOp, DiskRequest},
     leader_transfer::Cached,
+    protocol::Attempt,
     rows::{Query, Row},
     verify,
 };
@@ -41,6 +42,8 @@ pub(crate) struct LeaderState {
     views: BTreeMap<u64, u64>,
     /// The leader's loads, between being asked for and being tried.
     wanted: Vec<(shard::LoadId, Query)>,
+    /// The [stranded batches](Leader::stranded_batches) of a leader that is handing over to this replica.
+    pub stranded: Vec<Attempt>,
 }
 
 /// What the replica is running.
@@ -75,6 +78,7 @@ impl LeaderState {
             last_load: 0,
             views: BTreeMap::new(),
             wanted: Vec::new(),
+            stranded: Vec::new(),
         }
     }
 
@@ -176,6 +180,7 @@ impl LeaderState {
         let wait = standby.wait_to_succeed(&mut ctx.router.clock);
         self.machine = if wait.is_zero() {
             let mut leader = Leader::succeed(*standby, ctx.seeds.u64(..), &mut ctx.router.clock)?;
+            leader.note_stranded(&std::mem::take(&mut self.stranded));
             leader.set_node(ctx.router.node);
             if let Some(range) = ctx.coordinator_host.slots().and_then(|it| it.range(self.group)) {
                 leader.set_range(range);

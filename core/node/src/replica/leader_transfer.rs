@@ -101,11 +101,7 @@ impl Replica {
                 }
             }
             TransferMessage::Ready => {}
-            TransferMessage::Stranded(attempts) => {
-                if let Some(standby) = self.leader_state.standby_mut() {
-                    standby.note_stranded(attempts);
-                }
-            }
+            TransferMessage::Stranded(attempts) => self.leader_state.stranded = attempts,
         }
     }
 
