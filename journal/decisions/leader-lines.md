@@ -73,6 +73,22 @@ In the rows marked *, the build with windows is also from before scripts and oth
 - **Locking in order of shard.** Nine of ten hard seeds still failed.
 - **Taking a tiny window's standing queue for overload.** Three medians fell by under a tenth, which was not worth another rule.
 
+## The start of a flood on many nodes
+
+With 24 coordinators, a flood for one numbered key made its leader's turns reach 70 to 100 ms before the windows shrank. Pressure rises slowly in a large cluster, and more slowly still when two hot shards pass a convoy back and forth and each rests half of the time.
+That leader took its own turns for a late network, and stretched its timeouts, in three seeds of four. Lateness now leaves out a worker's longest recent turn, and none of eight seeds stretches any.
+
+The overshoot remains. These were tried on four seeds each, and none was kept, since each also throttles sooner on machines that jitter.
+
+| change | longest turns, ms |
+|---|--:|
+| none | 60 to 96 |
+| hot windows may not be overdrawn after one queue | 57 to 105 |
+| they grow by at most a quarter in a round trip | 31 to 53 |
+| they grow a quarter as fast | 27 to 38 |
+| that, a sixteenth of the share, and full steps down | 15 to 33 |
+| pressure is averaged over a half or a quarter of the time | 31 to 52 |
+
 ## The count
 
 Five things limited the writes of a key: its window in each coordinator, the lock's pressure with its target of delay, a cap of 64 exclusive waiters with a backoff, a rule that refused them behind a late queue, and a slow node's throttle.

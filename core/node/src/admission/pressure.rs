@@ -32,6 +32,8 @@ pub(crate) struct PressureMeter {
     averages: Averages,
     inputs: u32,
     last_turn_ended: Instant,
+    /// The longest of the recent crowded turns, and when it ended.
+    longest_turn: (Duration, Instant),
     /// The thread's processor time when that was last read, and the length of the turns since.
     cpu_time: Duration,
     turn_time: Duration,
@@ -57,6 +59,7 @@ impl PressureMeter {
             averages,
             inputs: 0,
             last_turn_ended,
+            longest_turn: Default::default(),
             cpu_time,
             turn_time,
             cpu_share: 1.0,
@@ -80,9 +83,16 @@ impl PressureMeter {
         self.averages.utilization * self.latest_cpu_share
     }
 
-    /// The pressure, as a time.
+    /// How much of a round trip this worker's own turns explain. Work that comes in convoys is little
+    /// pressure, since the worker rests between them, but each of its messages meets a long turn.
     pub fn delay(&self, now: Instant) -> Duration {
-        self.target.mul_f32(self.pressure(now).ratio())
+        let computing = self.longest_turn(now).mul_f32(self.latest_cpu_share / 2.0);
+        self.target.mul_f32(self.pressure(now).ratio()).max(computing)
+    }
+
+    fn longest_turn(&self, now: Instant) -> Duration {
+        let (length, ended) = self.longest_turn;
+        if now - ended < length * MEMORY { length } else { Duration::ZERO }
     }
 
     /// Takes the processor time that the thread has used so far, a few times a second.
@@ -103,6 +113,9 @@ impl PressureMeter {
         let most = std::mem::take(&mut self.inputs) as f32 / CROWDED_TURN as f32;
         let turn =
             Averages { delay: length.div_duration_f32(self.target).min(most), utilization: 1.0 };
+        if most >= 1.0 && length >= self.longest_turn(ended) {
+            self.longest_turn = (length, ended);
+        }
         // No one turn outweighs all those before it, since it may have been long by accident.
         let weight = length.min(self.target * MEMORY);
         self.averages = self.blend(self.after_idling_until(began), turn, weight);
@@ -158,6 +171,16 @@ mod tests {
             now = now + Duration::from_millis(20);
         }
         assert!((48..=50).contains(&meter.pressure(now).0));
+    }
+
+    #[test]
+    fn a_long_crowded_turn_explains_a_round_trip_of_its_length_for_a_while() {
+        let ms = Duration::from_millis;
+        let mut meter = PressureMeter::new(ms(10));
+        (0..100).for_each(|_| meter.note_input());
+        meter.end_turn(Instant(0), Instant(0) + ms(40));
+        assert!(meter.delay(Instant(0) + ms(80)).abs_diff(ms(20)) < ms(1));
+        assert!(meter.delay(Instant(0) + ms(200)) < ms(1));
     }
 
     #[test]

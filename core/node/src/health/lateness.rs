@@ -3,7 +3,7 @@
 //! A full network, or hosts that have too few cores for their nodes, delay every message while each
 //! worker looks idle. So ordinary messages carry [`Probe`]s, which time round trips without a packet of
 //! their own. A round trip is *late* by what neither the distance to that peer explains, nor the turns
-//! of the two workers, which are reported as pressure.
+//! of the two workers.
 //!
 //! The measure stretches timeouts, so no fault of a few nodes may raise it:
 //!
@@ -73,7 +73,7 @@ pub(crate) struct Queueing {
 /// One worker's measure of lateness.
 #[derive(Default)]
 pub(crate) struct LatenessMeter {
-    /// The wait for this worker's turns that it reports as pressure.
+    /// The wait for this worker's own turns, each way.
     pub turn_delay: Duration,
     /// Whether the lateness is thought to be a queue, which must not soon be taken for distance.
     pub is_queueing: bool,
