@@ -13,10 +13,12 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [cache-misses](decisions/cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
 | [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
+| [rolling-upgrades](decisions/rolling-upgrades.md) | One cluster version that rises in two steps, and a test that insists on gates. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
 | [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |
 | [lists](decisions/lists.md) | A row for each position, and blocking pops that poll. |
+| [redis-tools](decisions/redis-tools.md) | `INFO` counts keys without waiting long, and tracking invalidates each key as it is read. |
 | [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
@@ -126,6 +128,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [slow-nodes](decisions/slow-nodes.md) | Moving leaders off a machine that is slow but not dead, and off no other. |
 | [events](decisions/events.md) | Letting a core that cannot log say what it does, and why. |
 | [security](decisions/security.md) | TLS and users that cost nothing when unused. |
+| [certificate renewal](decisions/certificate-renewal.md) | Reloading by reading the files each second, and warning before they expire. |
 | [slow-log](decisions/slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [stalled-shards](decisions/stalled-shards.md) | Making `status` measure progress, and not only leaders. |
 | [packaging](decisions/packaging.md) | One binary as a package, a tarball and a chart, and flags that survive `cargo install`. |

@@ -49,6 +49,7 @@ mod setup;
 mod statement;
 mod steps;
 mod trace;
+mod upgrade;
 mod workload;
 
 use std::{
