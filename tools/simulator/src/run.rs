@@ -283,8 +283,8 @@ impl Run {
         }
         let hindrances = self.cluster.machines.iter().map(Machine::hindered_until);
         self.pass(hindrances.fold(self.cluster.network.quiet_from, Time::max) - self.cluster.now)?;
-        if let Some(Duplicate { original, copy }) = self.duplicate {
-            let wiped = self.rng.pick(&[original, copy]);
+        if let Some(duplicate) = self.duplicate {
+            let wiped = self.choose_disk_to_wipe(duplicate);
             self.wipe_given_up_disk(wiped);
         }
         self.eventually_copied(Run::why_unhealthy)?;

@@ -2,11 +2,11 @@
 //! its address, or at a new address, and on either side of a partition.
 //!
 //! A node and its copy count as one lost disk. Both may run until one gives up or the calm comes,
-//! and then the operator wipes one of them, whichever that is.
+//! and then the operator wipes one of them.
 
 use std::time::Duration;
 
-use tallyport_model::placement::{AdminAnswer, AdminRequest, Participation};
+use tallyport_model::placement::{AdminAnswer, AdminRequest, Participation, Role};
 use tallyport_node::ReplicaState;
 
 use crate::{
@@ -63,6 +63,17 @@ impl Run {
             sides = (sides | 1 << original) & !(1 << copy);
         }
         self.cut(length, |from, to| (sides >> from ^ sides >> to) & 1 == 1);
+    }
+
+    /// Either disk may go, with one exception. Trusting a copy fences a node, whose disk is then lost.
+    /// Until that node's replicas have been replaced, the trusted copy would be a second lost disk.
+    pub fn choose_disk_to_wipe(&mut self, Duplicate { original, copy }: Duplicate) -> usize {
+        let drawn = self.rng.pick(&[original, copy]);
+        let is_refilling = self.cluster.map.as_ref().is_some_and(|map| {
+            map.with_role(Role::Fenced).any(|node| map.replicas_on(node).next().is_some())
+        });
+        let is_copy_trusted = !self.old_disks.contains(&copy);
+        if is_refilling && is_copy_trusted { original } else { drawn }
     }
 
     /// Starts a machine as a new node. If another has the same node's files, that one carries on.
