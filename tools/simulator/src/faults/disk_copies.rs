@@ -67,13 +67,24 @@ impl Run {
 
     /// Either disk may go, with one exception. Trusting a copy fences a node, whose disk is then lost.
     /// Until that node's replicas have been replaced, the trusted copy would be a second lost disk.
-    pub fn choose_disk_to_wipe(&mut self, Duplicate { original, copy }: Duplicate) -> usize {
-        let drawn = self.rng.pick(&[original, copy]);
-        let is_refilling = self.cluster.map.as_ref().is_some_and(|map| {
-            map.with_role(Role::Fenced).any(|node| map.replicas_on(node).next().is_some())
-        });
-        let is_copy_trusted = !self.old_disks.contains(&copy);
-        if is_refilling && is_copy_trusted { original } else { drawn }
+    pub fn wipe_either_duplicate(&mut self) {
+        if let Some(Duplicate { original, copy }) = self.duplicate {
+            let drawn = self.rng.pick(&[original, copy]);
+            let is_refilling = self.cluster.map.as_ref().is_some_and(|map| {
+                map.with_role(Role::Fenced).any(|node| map.replicas_on(node).next().is_some())
+            });
+            let is_copy_trusted = !self.old_disks.contains(&copy);
+            self.wipe_given_up_disk(if is_refilling && is_copy_trusted { original } else { drawn });
+        }
+    }
+
+    /// Whether a node and its copy both run at one address, so that each peer reaches only one of them.
+    fn is_address_shared(&self) -> bool {
+        let running = self.cluster.running();
+        self.duplicate.is_some_and(|Duplicate { original, copy }| {
+            self.cluster.machines[copy].address == original
+                && [original, copy].iter().all(|machine| running.contains(machine))
+        })
     }
 
     /// Starts a machine as a new node. If another has the same node's files, that one carries on.
@@ -271,10 +282,16 @@ impl Run {
         let mut advice = String::new();
         for machine in [self.cluster.running(), self.cluster.running()].concat() {
             let is_advised = advice.contains(&client_address(machine));
-            if is_candidate(self, machine)
-                && (is_advised || self.waits_in_vain(machine))
-                && let Some(AdminAnswer::DiskTrusted { replicas: 1.., awaits, .. }) =
-                    self.await_trust(machine)?
+            if !is_candidate(self, machine) || !(is_advised || self.waits_in_vain(machine)) {
+                continue;
+            }
+            // The runbook mends the network first. The command might never reach the map's leader.
+            if self.is_address_shared() {
+                self.wipe_either_duplicate();
+                break;
+            }
+            if let Some(AdminAnswer::DiskTrusted { replicas: 1.., awaits, .. }) =
+                self.await_trust(machine)?
             {
                 tallyport_model::coverage::reached("an operator trusts a disk");
                 let Some(awaits) = awaits else { break };
