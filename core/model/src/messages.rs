@@ -11,4 +11,5 @@ pub mod quorum_recovery;
 pub mod read_batch;
 pub mod replication;
 pub mod room;
+pub mod split;
 pub mod transport;

@@ -34,7 +34,7 @@ pub struct Releases {
 impl Releases {
     /// If the seed has an upgrade, only the first machine has yet to get the next release.
     pub fn of(setup: &Setup) -> Releases {
-        let others = (1..setup.nodes + Setup::SPARES).filter(|_| setup.features.upgrade);
+        let others = (1..setup.nodes + setup.spares).filter(|_| setup.features.upgrade);
         Releases { installed: others.collect(), started: BTreeSet::new() }
     }
 
