@@ -101,6 +101,9 @@ pub struct Exchange {
     pub wall: UnixMillis,
     /// The time of its last request. A queued script may have started again at any time until then.
     pub last_wall: UnixMillis,
+    /// The highest time that its session has been told since its first request. A node's bound on the
+    /// time falls when it hears from more clocks, so this can be above the time of a later request.
+    pub told_wall: UnixMillis,
     /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
     /// A block gets several. The last is the one that matters.
@@ -123,6 +126,7 @@ impl Exchange {
             is_unordered,
             wall: 0,
             last_wall: 0,
+            told_wall: 0,
             calls,
             replies,
             heard: None,
@@ -178,12 +182,20 @@ pub struct History {
 }
 
 impl History {
+    /// The session of an exchange that is unanswered has been told the time.
+    pub fn note_told(&mut self, exchange: usize, wall: Option<UnixMillis>) {
+        let exchange = &mut self.exchanges[exchange];
+        if exchange.last_wall != 0 {
+            exchange.told_wall = exchange.told_wall.max(wall.unwrap_or(0));
+        }
+    }
+
     /// A request is about to be made for an exchange. If it is the first, or the first since a
     /// shared one failed, lifetimes must count from now, however long the statement was queued.
     pub fn note_start(&mut self, exchange: usize, wall: Option<UnixMillis>) {
         let exchange = &mut self.exchanges[exchange];
         let is_first = exchange.last_wall == 0;
-        exchange.last_wall = exchange.last_wall.max(wall.unwrap_or(0));
+        exchange.last_wall = exchange.last_wall.max(exchange.told_wall).max(wall.unwrap_or(0));
         if exchange.calls.last().map_or(is_first, |&call| self.calls[call].exchanges.len() > 1) {
             exchange.note_time(wall);
         }

@@ -149,6 +149,10 @@ impl Client {
         exchanges
     }
 
+    pub fn open_exchanges(&self) -> impl Iterator<Item = usize> {
+        self.unanswered.iter().map(|statement| statement.exchange)
+    }
+
     pub fn first_abandoned(&self, exchanges: &[usize]) -> Option<usize> {
         let abandoned = self.unanswered.iter().filter(|it| it.is_abandoned);
         abandoned.map(|it| it.exchange).find(|exchange| exchanges.contains(exchange))

@@ -243,6 +243,7 @@ impl Host for Recorder<'_> {
         match call {
             Call::Moment => {
                 exchanges.iter().for_each(|&it| self.history.exchanges[it].note_time(latest));
+                client.open_exchanges().for_each(|it| self.history.note_told(it, latest));
                 let (wall, agreed, serial) = (self.wall, self.agreed, self.rng.bits());
                 Route::Answered(Response::Moment(Moment { now, wall, agreed, serial }))
             }
