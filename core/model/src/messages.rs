@@ -10,5 +10,6 @@ pub mod protocol;
 pub mod quorum_recovery;
 pub mod read_batch;
 pub mod replication;
+pub mod room;
 pub mod split;
 pub mod transport;
