@@ -25,7 +25,10 @@ const BUCKETS_PER_WORKER: usize = 1 << 14;
 /// Clients are taken to resend if more than one in this many refused transactions comes back.
 const ONE_RESENT_IN: u64 = 4;
 
-type Bucket = [AtomicU32; 8];
+/// It lies within one cache line.
+#[derive(Default)]
+#[repr(align(32))]
+struct Bucket([AtomicU32; 8]);
 
 /// A hash of a command's words, whose lowest bit says whether it has an ID.
 #[derive(Clone, Copy)]
@@ -64,6 +67,7 @@ struct Marks {
 
 impl Marks {
     /// Those that have expired by the second `now` have a count of zero.
+    #[inline]
     fn load(cell: &AtomicU32, now: u8) -> Marks {
         let [low, high, second, count] = cell.load(Relaxed).to_le_bytes();
         let count = if now.wrapping_sub(second) < MARK_SECONDS { count } else { 0 };
@@ -112,6 +116,14 @@ impl ResendDetector {
         second_of(now) < self.marks.expiry.load(Relaxed)
     }
 
+    /// Begins to bring a command's marks into the processor's cache, where they seldom are.
+    #[inline]
+    pub(crate) fn prefetch(&self, command: Fingerprint) {
+        if let Some(buckets) = self.marks.buckets.get() {
+            std::hint::black_box(command.bucket(buckets).0[0].load(Relaxed));
+        }
+    }
+
     /// A client is being told that this command was refused.
     pub(crate) fn note_refusal(&mut self, command: Fingerprint, now: Instant) {
         let (RefusalMarks { workers, buckets, expiry }, second) = (&*self.marks, second_of(now));
@@ -125,7 +137,7 @@ impl ResendDetector {
 
         let empty = || (0..workers * BUCKETS_PER_WORKER).map(|_| Bucket::default()).collect();
         let (tag, second) = (command.tag(), second as u8);
-        let cells = command.bucket(buckets.get_or_init(empty)).iter();
+        let cells = command.bucket(buckets.get_or_init(empty)).0.iter();
         let mut cells = cells.map(|cell| (cell, Marks::load(cell, second)));
         let (cell, old) = (cells.clone().find(|(_, it)| it.tag == tag || it.count == 0))
             .or_else(|| cells.by_ref().max_by_key(|(_, it)| second.wrapping_sub(it.second)))
@@ -139,7 +151,7 @@ impl ResendDetector {
         let may_be = command.has_id() || self.resent * ONE_RESENT_IN > self.refused;
         let Some(buckets) = self.marks.buckets.get().filter(|_| may_be) else { return false };
         let second = second_of(now) as u8;
-        let mut cells = command.bucket(buckets).iter().map(|it| (it, Marks::load(it, second)));
+        let mut cells = command.bucket(buckets).0.iter().map(|it| (it, Marks::load(it, second)));
         let Some((cell, marks)) = cells.find(|(_, it)| it.tag == command.tag() && it.count > 0)
         else {
             return false;

@@ -12,7 +12,7 @@ use super::{
     txn_clauses,
 };
 use crate::{
-    api::{Call, LoadShedder, Response},
+    api::{Call, Response},
     client::{Awaited, Client},
     error::{Error, Result},
     plan::Plan,
@@ -59,13 +59,12 @@ pub fn split(words: Arguments) -> Option<(i64, Arguments)> {
 pub fn would_be_refused(
     table: &CommandTable,
     words: Arguments,
-    is_resent: bool,
-    refuses: &mut LoadShedder,
+    refuses: impl FnOnce(&[&[u8]], bool) -> bool,
 ) -> bool {
     let (Ok(command), arguments) = (table.resolve(words), words.skip(1)) else { return false };
     let is_read = matches!(command.run, Run::Read(_));
     if command.keys == Keys::First {
-        return refuses(&[&arguments[0]], is_read, is_resent);
+        return refuses(&[&arguments[0]], is_read);
     }
     let mut keys = Vec::with_capacity(8);
     match command.keys {
@@ -74,7 +73,7 @@ pub fn would_be_refused(
         Keys::Clauses if txn_clauses::find_keys(arguments, &mut keys).is_some() => {}
         _ => return false,
     }
-    refuses(&keys, is_read, is_resent)
+    refuses(&keys, is_read)
 }
 
 pub fn finish(client: &mut Client, place: usize, response: Response) {

@@ -24,18 +24,21 @@ const RATE_MEMORY: Duration = Duration::from_secs(1);
 const REFUSALS_PER_SERVED: u32 = 2;
 /// A refusal may go this fraction of its time early, to share a packet with those before it.
 const EARLINESS_DIVISOR: u32 = 16;
+/// Refusals are released so many at a time, so that the waits for their marks overlap.
+const RELEASED_TOGETHER: usize = 32;
 
 /// The refusals that are being held, in the order in which they are due.
 #[derive(Default)]
 pub struct HeldRefusals {
     queue: VecDeque<Held>,
+    /// When each run of them is due, and how long it is.
+    runs: VecDeque<(Instant, usize)>,
     /// How many `ASYNC` commands have been answered by the node since that time.
     pub served: u64,
     counted_from: Instant,
 }
 
 struct Held {
-    due: Instant,
     number: i64,
     command: Fingerprint,
 }
@@ -47,10 +50,40 @@ impl HeldRefusals {
 
     pub fn memory(&self) -> usize {
         self.queue.capacity() * size_of::<Held>()
+            + self.runs.capacity() * size_of::<(Instant, usize)>()
     }
 
-    /// When the refusal of a command that was read at `read_at` should be sent.
-    fn next_due(&mut self, read_at: Instant, now: Instant) -> Instant {
+    /// Whether one more fits, if the queue may grow to so many bytes.
+    fn make_room(&mut self, bytes: usize) -> bool {
+        let (length, most) = (self.queue.len(), bytes / size_of::<Held>());
+        if length == self.queue.capacity() {
+            self.queue.reserve_exact(most.saturating_sub(length).min(length + 1));
+        }
+        length < most
+    }
+
+    fn push(&mut self, held: Held, read_at: Instant, now: Instant) {
+        let hold = self.next_hold(now);
+        self.queue.push_back(held);
+        match self.runs.back_mut() {
+            Some((due, length)) if read_at + hold <= *due + hold / EARLINESS_DIVISOR => {
+                *length += 1
+            }
+            _ => self.runs.push_back((read_at + hold, 1)),
+        }
+    }
+
+    /// Takes the next few that are due by `time` out of their run, and says how many they are.
+    fn take_due(&mut self, time: Instant) -> Option<usize> {
+        let (_, length) = self.runs.front_mut().filter(|run| run.0 <= time)?;
+        let count = RELEASED_TOGETHER.min(*length);
+        *length -= count;
+        self.runs.pop_front_if(|run| run.1 == 0);
+        Some(count)
+    }
+
+    /// For how long the next refusal should be held, from when its command was read.
+    fn next_hold(&mut self, now: Instant) -> Duration {
         match now - self.counted_from {
             elapsed if elapsed < RATE_MEMORY => {}
             _ if self.is_empty() => (self.served, self.counted_from) = (0, now),
@@ -61,11 +94,7 @@ impl HeldRefusals {
         }
         let released = (self.served + 1) as f32 * REFUSALS_PER_SERVED as f32;
         let nanos = (now.0 - self.counted_from.0) as f32 * (self.queue.len() + 1) as f32 / released;
-        let hold = Duration::from_nanos(nanos as u64).min(REQUEST_TIME);
-        match self.queue.back() {
-            Some(last) if read_at + hold <= last.due + hold / EARLINESS_DIVISOR => last.due,
-            _ => read_at + hold,
-        }
+        Duration::from_nanos(nanos as u64).min(REQUEST_TIME)
     }
 }
 
@@ -85,9 +114,7 @@ impl Session {
         if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
             return 0;
         }
-        // The queue's buffer may double as it grows.
         let bytes = self.pipeline.allowance.unwrap_or(usize::MAX).min(MAX_IN_FLIGHT_BYTES);
-        let most_held = bytes / 2 / size_of::<Held>();
         let mut refused = 0;
         while refused < most
             && !self.is_output_full()
@@ -95,17 +122,21 @@ impl Session {
             && let Some((number, words)) = async_requests::split(words)
         {
             let command = Fingerprint::of(words);
-            let is_resent = resends.is_resent(command, now);
-            if !async_requests::would_be_refused(&TABLE, words, is_resent, refuses) {
+            resends.prefetch(command);
+            let mut is_resent = false;
+            let judge = |keys: &[&[u8]], is_read| {
+                is_resent = resends.is_resent(command, now);
+                refuses(keys, is_read, is_resent)
+            };
+            if !async_requests::would_be_refused(&TABLE, words, judge) {
                 break;
             }
             self.parser.consume();
             refused += 1;
-            if is_resent && self.held.queue.len() < most_held {
+            if is_resent && self.held.make_room(bytes) {
                 coverage::reached("connections: the refusal of a resent command is held");
                 let end = self.arrivals.received() - self.parser.backlog() as u64;
-                let due = self.held.next_due(self.arrivals.read_at(end), now);
-                self.held.queue.push_back(Held { due, number, command });
+                self.held.push(Held { number, command }, self.arrivals.read_at(end), now);
             } else {
                 coverage::reached("connections: an ASYNC command is shed");
                 async_requests::refuse_as_overloaded(&mut self.client, number);
@@ -126,16 +157,20 @@ impl Session {
         }
         let is_awaited = self.is_next_command_ordered();
         while !self.is_output_full()
-            && let Some(held) = self.held.queue.pop_front_if(|it| is_awaited || it.due <= now)
+            && let Some(count) =
+                self.held.take_due(if is_awaited { Instant(u64::MAX) } else { now })
         {
-            async_requests::refuse_as_overloaded(&mut self.client, held.number);
-            resends.note_refusal(held.command, now);
+            self.held.queue.range(..count).for_each(|held| resends.prefetch(held.command));
+            for held in self.held.queue.drain(..count) {
+                async_requests::refuse_as_overloaded(&mut self.client, held.number);
+                resends.note_refusal(held.command, now);
+            }
         }
         if self.held.is_empty() {
-            self.held.queue = VecDeque::new();
+            (self.held.queue, self.held.runs) = Default::default();
             self.needs_poll = true;
         }
-        self.held.queue.front().map(|it| if is_awaited { now } else { it.due })
+        self.held.runs.front().map(|&(due, _)| if is_awaited { now } else { due })
     }
 
     /// Whether it holds any refusals, and so uses the memory for compiling ahead.

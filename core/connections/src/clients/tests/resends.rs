@@ -110,6 +110,18 @@ fn held_refusals_keep_within_the_clients_memory() {
 }
 
 #[test]
+fn held_refusals_can_use_all_of_their_share_of_that_memory() {
+    let mut node = Node::new(4 << 20);
+    let client = node.connect();
+    client.reads.set(Reads::Always);
+    for round in 0..80 {
+        client.peer.send(trades(round * 100..(round + 1) * 100).repeat(2));
+        turn(&mut node, true, at(round as u64));
+    }
+    assert!((8000..8400).contains(&refusals(&client)), "{} were sent", refusals(&client));
+}
+
+#[test]
 fn equal_reads_count_as_resent_only_if_transactions_come_back_and_once_for_each_refusal() {
     for (resent_trades, started_reads) in [(0, 5), (10, 2)] {
         let mut node = Node::new(usize::MAX);
