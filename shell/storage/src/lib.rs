@@ -93,6 +93,9 @@ pub const BACKGROUND_THREADS: [&str; 9] = [
     "disk-prefetch",
 ];
 
+/// Those of them that flush the engine, which they do in bursts.
+pub const FLUSH_THREADS: [&str; 2] = ["rocksdb:high", "disk-maint"];
+
 /// The name of the thread that writes the log, for which every commit waits.
 pub const LOG_THREAD: &str = "disk-log";
 

@@ -9,7 +9,8 @@
 //!
 //! The engine's threads must also give way to the log's. Linux's *idle* class does that best, but a
 //! thread in it starves on a busy machine. So they are in it only while some time is left for them,
-//! and only if the process has the right to take them out again.
+//! and only if the process has the right to take them out again. With no time left, a flush would take
+//! half of a worker's core, so on the same condition it runs at a low priority until the engine lags.
 //!
 //! Flushes and compactions come in bursts, which can fill the remaining cores for seconds. When the
 //! engine lags so far that a shard would soon stop committing, its threads may run on every core, and
@@ -124,10 +125,12 @@ pub fn monitor(workers: &WorkerActivity, disk: &Disk, may_pin: bool, stop: &Rece
         threads.share_workers_cores(engine_lags);
         let yields = !engine_lags && usage.allows_idle_class(threads.are_in_idle_class());
         threads.set_idle_class(may_use_idle_class && yields);
+        threads.demote_flushes(may_use_idle_class && !engine_lags && usage.own >= LEAST_BUSY);
     }
     // RocksDB's threads outlive a node's restart within the process.
     threads.place(None, workers.count());
     threads.set_idle_class(false);
+    threads.demote_flushes(false);
 }
 
 /// A flag that ignores brief changes.

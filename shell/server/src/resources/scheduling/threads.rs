@@ -8,7 +8,7 @@ use rustix::{
     process::{Pid, getpriority_process, setpriority_process},
     thread::{CpuSet, sched_setaffinity},
 };
-use tallyport_storage::{BACKGROUND_THREADS, LOG_THREAD};
+use tallyport_storage::{BACKGROUND_THREADS, FLUSH_THREADS, LOG_THREAD};
 
 use super::Cores;
 use crate::resources::disposer;
@@ -55,6 +55,8 @@ pub struct Threads {
     remaining_cores: Vec<usize>,
     shares_workers_cores: bool,
     are_in_idle_class: bool,
+    /// The threads that flush, each with its usual niceness, while they have another.
+    demoted: Vec<(Pid, i32)>,
 }
 
 impl Threads {
@@ -76,6 +78,7 @@ impl Threads {
         if self.pinned_to.as_ref() == cores {
             return;
         }
+        self.demote_flushes(false);
         self.pinned_to = cores.cloned();
         (self.found, self.shares_workers_cores) = (find(), false);
         let Some(cores) = cores else {
@@ -121,17 +124,37 @@ impl Threads {
         }
     }
 
+    /// Lets flushes give way to the workers, or gives them their usual priority back.
+    pub fn demote_flushes(&mut self, demotes: bool) {
+        if !demotes {
+            for (thread, usual) in self.demoted.drain(..) {
+                _ = setpriority_process(Some(thread), usual);
+            }
+        } else if self.demoted.is_empty() {
+            let flushes = |name: &str| FLUSH_THREADS.iter().any(|it| name.starts_with(it));
+            for (thread, _) in named_threads().filter(|(_, name)| flushes(name)) {
+                let Ok(usual) = getpriority_process(Some(thread)) else { continue };
+                _ = setpriority_process(Some(thread), usual.max(BACKGROUND_NICENESS));
+                self.demoted.push((thread, usual));
+            }
+        }
+    }
+
     fn with_role(&self, role: Role) -> impl Iterator<Item = Pid> {
         self.found.iter().filter(move |found| found.1 == role).map(|found| found.0)
     }
 }
 
 fn find() -> Vec<(Pid, Role)> {
+    named_threads().filter_map(|(thread, name)| Some((thread, Role::of(&name)?))).collect()
+}
+
+fn named_threads() -> impl Iterator<Item = (Pid, String)> {
     let identify = |task: fs::DirEntry| {
-        let role = Role::of(fs::read_to_string(task.path().join("comm")).ok()?.trim_end())?;
-        Some((Pid::from_raw(task.file_name().to_str()?.parse().ok()?)?, role))
+        let name = fs::read_to_string(task.path().join("comm")).ok()?.trim_end().to_owned();
+        Some((Pid::from_raw(task.file_name().to_str()?.parse().ok()?)?, name))
     };
-    fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(identify).collect()
+    fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(identify)
 }
 
 fn confine(thread: Pid, cores: &[usize]) {
