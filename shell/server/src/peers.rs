@@ -4,7 +4,7 @@
 //! to. Each link is read at most once and written at most once a turn. Delivery is best effort:
 //! while a peer is unreachable its envelopes are dropped, and the core resends what still matters.
 //!
-//! All of a node's dials are paid for from one [`DialBudget`], since they would otherwise keep a
+//! All of a node's redials are paid for from one [`DialBudget`], since they would otherwise keep a
 //! congested network congested.
 //!
 //! An envelope is assigned to one of the [`lanes`], waits in a [`link`]'s [`send_queue`], and travels
@@ -58,10 +58,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A peer that nobody has dialled for this long starts with a clean record.
 const BACKOFF_TTL: Duration = Duration::from_secs(60);
 
-/// The dials to peers that are not known to be unreachable. One `status` of 1,000 nodes fits.
-const FIRST_DIALS: TokenBucket = TokenBucket::new(1024, Duration::from_millis(10));
-/// The dials to peers whose last dial failed. They have a bucket of their own, so that dead nodes
-/// cannot delay the dials to live ones.
+/// The dials to peers whose last dial failed. Any other is made for a request or a ping, and those have
+/// their own limits.
 const REDIALS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
 
 /// No name is looked up before it is needed while this many lookups are under way.
@@ -136,23 +134,19 @@ struct Backoff {
     is_reserved: bool,
 }
 
-/// Limits the dials of all of a node's workers together.
-pub struct DialBudget {
-    first_dials: Mutex<TokenBucket>,
-    redials: Mutex<TokenBucket>,
-}
+/// Limits the redials of all of a node's workers together.
+pub struct DialBudget(Mutex<TokenBucket>);
 
 impl Default for DialBudget {
     fn default() -> DialBudget {
-        DialBudget { first_dials: FIRST_DIALS.into(), redials: REDIALS.into() }
+        DialBudget(REDIALS.into())
     }
 }
 
 impl DialBudget {
     /// Pays for a dial, and says when it may be made. Those that wait are served in order.
-    fn reserve(&self, is_redial: bool, now: Instant) -> Instant {
-        let bucket = if is_redial { &self.redials } else { &self.first_dials };
-        bucket.lock().unwrap_or_else(PoisonError::into_inner).reserve(now)
+    fn reserve(&self, now: Instant) -> Instant {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).reserve(now)
     }
 }
 
@@ -399,16 +393,13 @@ impl Peers {
 
     /// Whether `target` may be dialled now. If not, it backs off until its turn.
     fn pay_for_dial(&mut self, target: &Target, now: Instant) -> bool {
-        let mut is_redial = false;
-        if let Some(backoff) = self.backoffs.get_mut(target) {
-            if std::mem::take(&mut backoff.is_reserved) {
-                return true;
-            }
-            is_redial = !backoff.pause.is_zero();
+        let backoff = self.backoffs.get_mut(target).filter(|it| !it.pause.is_zero());
+        let Some(backoff) = backoff else { return true };
+        if std::mem::take(&mut backoff.is_reserved) {
+            return true;
         }
-        let turn = self.address_book.dial_budget.reserve(is_redial, now);
+        let turn = self.address_book.dial_budget.reserve(now);
         if turn > now {
-            let backoff = self.backoffs.entry(target.clone()).or_default();
             (backoff.until, backoff.is_reserved) = (turn, true);
         }
         turn <= now

@@ -272,6 +272,12 @@ fn hundreds_of_dead_peers_are_dialled_slowly_and_in_turn_and_delay_no_other_dial
 }
 
 #[test]
+fn no_first_dial_waits_however_many_peers_and_workers_there_are() {
+    let mut end = End::new(1, 7);
+    assert!((10..8000).all(|node| end.peers.pay_for_dial(&Target::Node(NodeId(node)), end.now)));
+}
+
+#[test]
 fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     let (mut a, mut b) = linked();
     a.send(2, 1);
