@@ -316,7 +316,7 @@ impl Replica {
             && self.leader_state.leader_mut().is_some_and(|leader| leader.take_round())
         {
             self.round_pipelining.note_begun(now);
-            self.raft.set_round_grace(ctx.router.lateness_meter.round_grace(now));
+            self.raft.set_round_grace(ctx.router.grace() / 2);
             self.raft.confirm(now);
             // A shard's only voter hears from nobody, so its round cannot show that it has slept.
             if self.raft.rounds_in_flight() == 0 {

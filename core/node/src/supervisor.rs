@@ -202,6 +202,7 @@ impl Supervisor {
         }
         if self.links.deadline().is_some_and(|due| due <= now) {
             self.links.grace = router.grace();
+            self.links.has_room = router.lateness_meter.has_room(now);
             self.links.tick(now);
             self.route_link_effects(router);
         }

@@ -262,7 +262,8 @@ impl SlowNodeDetector {
         }
         self.next_ping = self.period_ends;
         if now < self.active_until {
-            let soon = next_multiple(now, PING_UNIT) + PING_UNIT * self.rng.u32(..2);
+            // In a late cluster these pings can be most of the load, so they wait for its grace too.
+            let soon = next_multiple(now + self.grace, PING_UNIT) + PING_UNIT * self.rng.u32(..2);
             self.next_ping = self.next_ping.min(soon);
         }
     }
@@ -380,8 +381,10 @@ impl SlowNodeDetector {
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
             let finding = lateness::lateness(sample, &others, own_metrics, self.padded);
             // In a late cluster some neighbour is always far later than the rest, by chance.
-            let stands_out = |it: &Slowness| {
-                matches!(it.cause, Cause::Disk | Cause::Loss) || it.measured.get() > 2 * self.grace
+            let stands_out = |it: &Slowness| match it.cause {
+                Cause::Disk => true,
+                Cause::Loss => self.grace < PERIOD / 2,
+                _ => it.measured.get() > 2 * self.grace,
             };
             (node, sample, finding.filter(stands_out))
         };

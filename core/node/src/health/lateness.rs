@@ -12,7 +12,8 @@
 //! - Nearly all of those peers must find their own round trips late too. Otherwise the fault is this
 //!   node's or its zone's, and is to be found as quickly as ever.
 //!
-//! The congestion window goes by the same round trips, but by their [`Queueing`].
+//! The congestion window goes by the same round trips, but by their [`Queueing`]. While it is open, load
+//! is known to be the cause, and any two late peers stretch the timeouts.
 
 use std::time::Duration;
 
@@ -45,6 +46,10 @@ const GRACE_FACTOR: u32 = 8;
 const MAX_GRACE: Duration = Duration::from_secs(1);
 /// The grace falls to nothing over this time, since queues drain and fill again under overload.
 const GRACE_MEMORY: Duration = Duration::from_secs(3);
+
+/// The network has room if most of the round trips of this last while were no later than that. An idle
+/// node hears its neighbours a little more often.
+const ROOM: (Duration, u16) = (Duration::from_millis(500), 40);
 
 /// Two clocks may drift apart by this fraction of the time for which a peer has held a probe.
 const DRIFT_DIVISOR: u16 = 6;
@@ -167,6 +172,13 @@ impl LatenessMeter {
         Queueing { delay_ms, lateness_ms, is_current: now < self.expires, samples }
     }
 
+    /// Whether more messages would pass promptly. Even one peer can show that, but silence cannot.
+    pub fn has_room(&self, now: Instant) -> bool {
+        let recent = self.panel.iter().filter(|it| now - it.at < ROOM.0);
+        let prompt = recent.clone().filter(|it| it.lateness_ms <= ROOM.1);
+        2 * prompt.count() > recent.count() && self.grace(now).is_zero()
+    }
+
     /// How much longer than usual a reply should be awaited.
     pub fn grace(&self, now: Instant) -> Duration {
         let (peak, at) = self.grace;
@@ -174,13 +186,6 @@ impl LatenessMeter {
             Some(left) if !peak.is_zero() => peak.mul_f32(left.div_duration_f32(GRACE_MEMORY)),
             _ => Duration::ZERO,
         }
-    }
-
-    /// The same for a ReadIndex round, whose repeats can fill a link by themselves. They find no fault,
-    /// so during congestion the peers need not agree: the whole queue may be on one host's link.
-    pub fn round_grace(&self, now: Instant) -> Duration {
-        let queue = Duration::from_millis(if self.is_queueing { self.queue_ms.into() } else { 0 });
-        self.grace(now).max(queue * GRACE_FACTOR).min(MAX_GRACE) / 2
     }
 
     /// The probe for a message that is about to go straight to `peer`, if one is due.
@@ -244,7 +249,10 @@ impl LatenessMeter {
         self.own_ms = self.quantile(2, |it| it.lateness_ms);
         let most = self.quantile(7, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
         self.lateness_ms = self.own_ms.min(most);
-        let grace = self.lateness(now).saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
+        // Congestion windows gather the queue on the fullest link, where only a few peers meet it.
+        let fullest_ms = if self.is_queueing { self.second_latest() } else { 0 };
+        let lateness = self.lateness(now).max(Duration::from_millis(fullest_ms.into()));
+        let grace = lateness.saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
         if grace > self.grace(now) {
             coverage::reached("a late cluster's timeouts are stretched");
             self.grace = (grace.min(MAX_GRACE), now);
@@ -260,9 +268,17 @@ impl LatenessMeter {
 
     /// The figure that is below those of all but one in so many peers. Ties go to the lower.
     fn quantile(&self, one_in: usize, figure: impl Fn(&Sample) -> u16) -> u16 {
+        self.nth_least((self.panel.len() - 1) / one_in, figure)
+    }
+
+    fn second_latest(&self) -> u16 {
+        self.nth_least(self.panel.len() - 2, |it| it.lateness_ms)
+    }
+
+    fn nth_least(&self, nth: usize, figure: impl Fn(&Sample) -> u16) -> u16 {
         let mut figures = [0; PANEL];
         figures.iter_mut().zip(&self.panel).for_each(|(slot, sample)| *slot = figure(sample));
-        *figures[..self.panel.len()].select_nth_unstable((self.panel.len() - 1) / one_in).1
+        *figures[..self.panel.len()].select_nth_unstable(nth).1
     }
 
     fn peer(&mut self, node: NodeId, now: Instant) -> &mut Peer {

@@ -13,6 +13,8 @@ const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(30);
 const SYNC_MARGIN: Duration = Duration::from_millis(10);
 /// A node loses packets if it retransmits three times the other neighbours' share and 2% more.
 const LOSS_MARGIN_MILLIONTHS: u64 = 20_000;
+/// The network itself is full if this many of the other nodes each retransmit that many millionths.
+const COMMON_LOSS: (usize, u64) = (3, 2500);
 /// Round trips that differ by no more than this are taken to be the same.
 const SPREAD_MARGIN: Duration = Duration::from_millis(2);
 /// A message may wait for this many of a busy node's turns: on its way in, between threads and out.
@@ -140,7 +142,10 @@ fn lost_packets(sample: Sample, others: &[Sample], own: NodeMetrics) -> Option<S
     };
     // A transfer finds the speed of a link by overfilling it.
     let measured = share(sample.metrics).filter(|_| !sample.metrics.sending_bulk)?;
-    let usual = median(others.iter().map(|other| other.metrics).chain([own]).filter_map(share))?;
+    let shares = others.iter().map(|other| other.metrics).chain([own]).filter_map(share);
+    // A full network drops most from whoever is sending most, and moving leaders only moves that.
+    let lossy = shares.clone().filter(|&it| it >= Duration::from_micros(COMMON_LOSS.1)).count();
+    let usual = median(shares).filter(|_| lossy < COMMON_LOSS.0)?;
     (measured > 3 * usual + Duration::from_micros(LOSS_MARGIN_MILLIONTHS)).then_some(Slowness {
         cause: Cause::Loss,
         measured: measured.into(),

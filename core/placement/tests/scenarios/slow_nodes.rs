@@ -183,6 +183,31 @@ fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
 }
 
 #[test]
+fn the_node_that_loses_most_in_a_full_network_is_not_slow() {
+    for (usual, grace) in [(6000, Duration::ZERO), (0, seconds(1))] {
+        let mut cluster = Detectors::of(&Harness::formed(9));
+        cluster.detectors.iter_mut().for_each(|detector| detector.grace = grace);
+        cluster.loads.fill(NodeMetrics { retransmitted: Some(usual), ..NodeMetrics::default() });
+        cluster.loads[0].retransmitted = Some(110_000);
+        cluster.run(seconds(10));
+        assert_eq!(cluster.found_slow(), []);
+    }
+}
+
+#[test]
+fn busy_nodes_in_a_late_cluster_ping_no_more_than_idle_ones() {
+    let sent = |serving, grace| {
+        let mut cluster = Detectors::of(&Harness::formed(9));
+        cluster.detectors.iter_mut().for_each(|detector| detector.grace = grace);
+        cluster.loads.fill(NodeMetrics { serving, ..NodeMetrics::default() });
+        cluster.run(seconds(9));
+        spread(cluster.sent).1
+    };
+    assert_eq!(sent(true, millis(500)), sent(false, Duration::ZERO));
+    assert!(sent(true, Duration::ZERO) > 3 * sent(false, Duration::ZERO));
+}
+
+#[test]
 fn tests_of_bandwidth_reach_their_full_size_only_on_a_network_that_has_room_for_them() {
     let padding_with = |bandwidth, cell_size| {
         let mut harness = Harness::new(1);

@@ -38,13 +38,8 @@ const PADDED_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The pings for peers whose messages have just begun to go unanswered.
 const URGENT_PINGS: TokenBucket = TokenBucket::new(512, Duration::from_millis(50));
-/// The urgent pings that have led to a prompt relay are charged to this bucket instead, and so can be
-/// used again for the next broken link. A congested network answers late or never, and earns none back.
-const REFUNDS: TokenBucket = TokenBucket::new(16_384, Duration::from_millis(50));
-/// The most pings that one relay earns back.
-const MAX_REFUND: usize = 16;
-/// The least and the most pings that a prompt answer to a [`Sounding`] earns back.
-const SOUNDING_REFUNDS: (u32, u32) = (6, 96);
+/// The least and the most that a [`TopUp`] adds to them.
+const TOP_UP_PINGS: (u32, u32) = (12, 192);
 /// The pings for peers that are probably dead, and for those whose relays work. They have a bucket
 /// of their own, so that old faults cannot delay the search for a way round a new one.
 const ROUTINE_PINGS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
@@ -73,17 +68,20 @@ pub(crate) struct LinkMonitor {
     tuning: LinkTuning,
     /// How much longer than usual a pong is awaited, because the whole cluster is late.
     pub grace: Duration,
+    /// Whether the node's round trips show that the network has room.
+    pub has_room: bool,
     map: Option<Arc<ShardMap>>,
     /// The nodes that share a Raft group with each node. It is worked out when first needed.
     co_replicas: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// The peers whose direct links are in doubt.
     suspects: BTreeMap<NodeId, Suspect>,
-    /// The suspects whose urgent pings have begun, and have yet to show a path that works.
-    accounts: BTreeMap<NodeId, Account>,
+    /// The suspects whose urgent pings have begun, and how many more each has paid for. A first round
+    /// pays for all that it needs to try its first relays. Otherwise hundreds of first rounds could
+    /// empty the bucket before any relay had been tried.
+    accounts: BTreeMap<NodeId, usize>,
     pings: Buckets,
     padded_pings: Buckets,
-    refunds: TokenBucket,
-    sounding: Sounding,
+    top_up: TopUp,
     effects: Vec<LinkEffect>,
 }
 
@@ -92,23 +90,15 @@ struct Buckets {
     routine: TokenBucket,
 }
 
-/// A suspect's first urgent round pays in advance for all that it needs to try its first relays.
-/// Otherwise hundreds of first rounds could empty the bucket before any relay had been tried.
-struct Account {
-    prepaid: usize,
-    spent: usize,
-    has_adopted: bool,
-}
-
-/// Searches for dead peers earn nothing back, and hundreds of them would hold up the search round a
-/// broken link. So while untried peers wait for tokens, the node pings one that is not in doubt. A
-/// prompt answer shows that the network has room. Each earns twice as much as the last, until one fails.
+/// Hundreds of searches at once would empty the urgent bucket, and hold up the one round a broken link.
+/// So while untried peers wait for tokens and the network has room, the bucket is topped up. Each top-up
+/// is twice as large as the last, until one is left out.
 #[derive(Default)]
-struct Sounding {
-    /// Who was last pinged, and when.
-    last: Option<(NodeId, Instant)>,
-    is_answered: bool,
-    refund: u32,
+struct TopUp {
+    at: Instant,
+    pings: u32,
+    /// Until when a relay's prompt pong shows room, to a node that has no direct round trips left.
+    room_until: Instant,
 }
 
 struct Suspect {
@@ -187,14 +177,14 @@ impl LinkMonitor {
             node,
             tuning,
             grace: Duration::ZERO,
+            has_room: false,
             map: None,
             co_replicas: BTreeMap::new(),
             suspects: BTreeMap::new(),
             accounts: BTreeMap::new(),
             pings: Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS },
             padded_pings: Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS },
-            refunds: REFUNDS,
-            sounding: Sounding::default(),
+            top_up: TopUp::default(),
             effects: Vec::new(),
         }
     }
@@ -285,7 +275,6 @@ impl LinkMonitor {
             // An earlier process sent the ping.
             Message::Pong { sent, .. } if Instant(sent) > now => {}
             Message::Pong { sent, padding } if return_path.is_empty() => {
-                self.end_sounding(from, Instant(sent), now);
                 self.direct_pong(from, Instant(sent), !padding.is_empty(), now)
             }
             Message::Pong { sent, padding } => {
@@ -330,48 +319,34 @@ impl LinkMonitor {
             };
             match next {
                 Some(suspect) => drop(self.suspects.insert(peer, suspect)),
-                None => self.close_account(peer, false, now),
+                None => self.close_account(peer),
             }
         }
-        if self.next_sounding().is_some_and(|due| due <= now) {
-            self.sound(now);
+        if self.next_top_up().is_some_and(|due| due <= now) {
+            self.top_up(now);
         }
     }
 
-    /// When the network may next be sounded, if an untried peer must wait for tokens by then.
-    fn next_sounding(&self) -> Option<Instant> {
+    /// When the urgent bucket may next be topped up, if an untried peer must wait for tokens by then.
+    fn next_top_up(&self) -> Option<Instant> {
         let is_untried = |(peer, suspect): &(&NodeId, &Suspect)| {
             suspect.is_urgent() && !self.accounts.contains_key(peer)
         };
         let wanted = self.suspects.iter().filter(is_untried).map(|(_, it)| it.next_round).min()?;
-        let last = self.sounding.last.map_or(Instant(0), |(_, sent)| sent);
-        let due = wanted.max(last + self.tuning.search_interval);
+        let due = wanted.max(self.top_up.at + self.tuning.search_interval);
         (due < self.pings.urgent.ready_at()).then_some(due)
     }
 
-    /// Pings the node that answered the last sounding, or else the next that is not in doubt.
-    fn sound(&mut self, now: Instant) {
-        let Sounding { last, is_answered, refund } = self.sounding;
-        let last = last.map_or(self.node, |(node, _)| node);
-        let mut others = self.members_from(last).filter(|it| !self.suspects.contains_key(it));
-        let node = others.find(|&it| is_answered || it != last);
-        drop(others);
-        let (least, most) = SOUNDING_REFUNDS;
-        let refund = if is_answered { most.min(2 * refund) } else { least };
-        self.sounding =
-            Sounding { last: Some((node.unwrap_or(self.node), now)), is_answered: false, refund };
-        if let Some(node) = node {
-            self.ping(node, Vec::new(), Purpose::Trial, false, now);
-        }
-    }
-
-    fn end_sounding(&mut self, from: NodeId, sent: Instant, now: Instant) {
-        let Sounding { last, is_answered, refund } = self.sounding;
-        if last == Some((from, sent)) && !is_answered && now - sent <= self.tuning.search_interval {
-            self.sounding.is_answered = true;
-            let refund = (0..refund).filter(|_| self.refunds.try_take(now)).count();
-            self.pings.urgent.give_back(refund as u32);
-        }
+    fn top_up(&mut self, now: Instant) {
+        let (least, most) = TOP_UP_PINGS;
+        let is_in_a_run = now - self.top_up.at <= self.tuning.retry_interval;
+        let pings = match self.has_room || now < self.top_up.room_until {
+            true if is_in_a_run => (2 * self.top_up.pings).clamp(least, most),
+            true => least,
+            false => 0,
+        };
+        self.pings.urgent.give_back(pings);
+        (self.top_up.at, self.top_up.pings) = (now, pings);
     }
 
     fn open_account(&mut self, peer: NodeId, state: &State, now: Instant) {
@@ -382,27 +357,24 @@ impl LinkMonitor {
         };
         self.accounts.entry(peer).or_insert_with(|| {
             (0..prepaid).for_each(|_| _ = self.pings.urgent.reserve(now));
-            Account { prepaid, spent: 0, has_adopted: false }
+            prepaid
         });
     }
 
-    /// Gives back what was not spent, and what was too if it has led to a prompt relay.
-    fn close_account(&mut self, peer: NodeId, has_prompt_relay: bool, now: Instant) {
-        let Some(account) = self.accounts.remove(&peer) else { return };
-        let earned = if has_prompt_relay && account.has_adopted { account.spent } else { 0 };
-        let refund = (0..earned.min(MAX_REFUND)).filter(|_| self.refunds.try_take(now)).count();
-        self.pings.urgent.give_back((account.prepaid + refund) as u32);
+    /// Gives back what was not spent.
+    fn close_account(&mut self, peer: NodeId) {
+        self.pings.urgent.give_back(self.accounts.remove(&peer).unwrap_or(0) as u32);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         let rounds = self.suspects.iter().map(|(&peer, suspect)| self.due(peer, suspect));
-        rounds.chain(self.next_sounding()).min()
+        rounds.chain(self.next_top_up()).min()
     }
 
     /// When the suspect's next round can be made. A round needs one token to begin, and may leave
     /// its bucket a few in debt. An adoption is the end of an earlier round, and does not wait.
     fn due(&self, peer: NodeId, suspect: &Suspect) -> Instant {
-        let is_prepaid = self.accounts.get(&peer).is_some_and(|account| account.prepaid > 0);
+        let is_prepaid = self.accounts.get(&peer).is_some_and(|&prepaid| prepaid > 0);
         let bucket = if suspect.is_urgent() { &self.pings.urgent } else { &self.pings.routine };
         match suspect.state {
             State::Searching(Search { found: Some(_), .. }) => suspect.next_round,
@@ -530,7 +502,7 @@ impl LinkMonitor {
             }
         }
         self.suspects.remove(&peer);
-        self.close_account(peer, false, now);
+        self.close_account(peer);
     }
 
     fn relayed_pong(
@@ -547,7 +519,10 @@ impl LinkMonitor {
             State::Relayed(relayed) if relayed.relays == relays => {
                 (relayed.heard, relayed.missed, relayed.is_silent) = (now, 0, false);
                 relayed.answered = relayed.answered.max(sent);
-                self.close_account(peer, now - sent <= self.tuning.search_interval * 2, now);
+                if now - sent <= self.tuning.search_interval * 2 {
+                    self.top_up.room_until = now + self.tuning.relayed_interval;
+                }
+                self.close_account(peer);
             }
             // A pong to an earlier ping says nothing against the direct link, which may have mended.
             State::Searching(search) if search.found.is_none() && sent > search.began => {
@@ -589,10 +564,6 @@ impl LinkMonitor {
             Some(State::Relayed(relayed)) => return relayed.loses_large_packets |= loses_large,
             None => return,
         };
-        // Its pong closes the account, which the next routine round may be slow to do.
-        if self.accounts.contains_key(&peer) {
-            self.ping(peer, relays.clone(), Purpose::Trial, true, now);
-        }
         let suspect = self.adopt(peer, relays, loses_large_packets, now);
         self.suspects.insert(peer, suspect);
     }
@@ -606,7 +577,7 @@ impl LinkMonitor {
         now: Instant,
     ) -> Suspect {
         coverage::reached("links: a relay is adopted");
-        self.accounts.entry(peer).and_modify(|account| account.has_adopted = true);
+        self.close_account(peer);
         self.effects.push(LinkEffect::Reroute { peer, relays: relays.clone() });
         self.effects.push(LinkEffect::Event(Event::LinkBroken { peer, relay: relays[0] }));
         let relayed = Relayed {
@@ -632,13 +603,9 @@ impl LinkMonitor {
         is_urgent: bool,
         now: Instant,
     ) {
-        let mut is_prepaid = false;
-        if let Some(account) = self.accounts.get_mut(&to).filter(|_| is_urgent) {
-            is_prepaid = account.prepaid > 0;
-            account.prepaid -= usize::from(is_prepaid);
-            account.spent += 1;
-        }
-        if !is_prepaid {
+        if let Some(prepaid) = self.accounts.get_mut(&to).filter(|it| is_urgent && **it > 0) {
+            *prepaid -= 1;
+        } else {
             let bucket = if is_urgent { &mut self.pings.urgent } else { &mut self.pings.routine };
             bucket.reserve(now);
         }
