@@ -7,12 +7,13 @@ use std::{
 };
 
 use tallyport_model::{
-    ClusterId, Instant, NodeId,
+    ClusterId, Instant, NodeId, Probe,
     link::{Message, Purpose},
     placement::{Member, Profile, Role, ShardMap},
 };
 
 use super::{LinkEffect, LinkMonitor, LinkTuning};
+use crate::health::lateness::LatenessMeter;
 
 const STEP: Duration = Duration::from_millis(10);
 const STEPS_A_SECOND: usize = 100;
@@ -32,10 +33,12 @@ struct Packet {
     path: Vec<usize>,
     hops_made: usize,
     body: Body,
+    probe: Option<Probe>,
 }
 
 struct Node {
     monitor: LinkMonitor,
+    meter: LatenessMeter,
     peers: Vec<usize>,
     awaited: BTreeSet<usize>,
     relays: BTreeMap<usize, Vec<NodeId>>,
@@ -87,7 +90,8 @@ impl Network {
             let mut monitor = LinkMonitor::new(id(me), LinkTuning::default());
             monitor.set_map(map.clone());
             let peers = (1..=peers).map(|step| (me + step) % size).collect();
-            Node { monitor, peers, awaited: BTreeSet::new(), relays: BTreeMap::new(), pings: 0 }
+            let (meter, awaited, relays) = Default::default();
+            Node { monitor, meter, peers, awaited, relays, pings: 0 }
         };
         let nodes = (0..size).map(node).collect();
         let (queue, is_down, cuts, small_mtus, steps, silences) = Default::default();
@@ -115,9 +119,11 @@ impl Network {
     }
 
     fn send_by(&mut self, from: usize, relays: &[NodeId], to: usize, body: Body) {
+        let now = self.now();
+        let probe = relays.is_empty().then(|| self.nodes[from].meter.probe(id(to), now)).flatten();
         let relays = relays.iter().map(|relay| relay.0 as usize);
         let path = [from].into_iter().chain(relays).chain([to]).collect();
-        self.enqueue(Packet { path, hops_made: 0, body });
+        self.enqueue(Packet { path, hops_made: 0, body, probe });
     }
 
     fn send(&mut self, from: usize, to: usize, body: Body) {
@@ -134,6 +140,9 @@ impl Network {
         let back: Vec<_> = packet.path[1..packet.hops_made].iter().rev().map(|&n| id(n)).collect();
         if back.is_empty() || self.nodes[to].relays.contains_key(&from) {
             self.nodes[to].awaited.remove(&from);
+        }
+        if let Some(probe) = packet.probe {
+            self.nodes[to].meter.receive(id(from), probe, now);
         }
         match packet.body {
             Body::Heartbeat => self.send(to, from, Body::Answer),
@@ -153,6 +162,7 @@ impl Network {
                 self.send(me, peer, Body::Heartbeat);
             }
         }
+        self.nodes[me].monitor.has_room = self.nodes[me].meter.has_room(now);
         self.nodes[me].monitor.tick(now);
         for effect in self.nodes[me].monitor.effects().collect::<Vec<_>>() {
             let node = &mut self.nodes[me];
