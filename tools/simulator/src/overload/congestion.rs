@@ -153,12 +153,9 @@ fn zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
     fleet.assert_no_grace(Load::Resent(1000.0), 3);
 }
 
-/// The surge must pass, but the backlog is expected to fail: see journal/decisions/congestion-window.md.
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-#[should_panic(expected = "with a backlog")]
-fn expected_failure_a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_never_give_up()
- {
+fn a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_never_give_up() {
     let mut fleet = fleet(Pattern::Cold, 1);
     let capacity = fleet.cap_packets(CAP);
     let broken = fleet.broken_links();
