@@ -47,6 +47,9 @@ const PING_UNIT: Duration = Duration::from_millis(50);
 const ACTIVE_TTL: Duration = Duration::from_secs(2);
 /// A follower has work if it logs this many bytes a second. An idle shard map logs far fewer.
 const ACTIVE_LOG_RATE: u32 = 4096;
+/// Among more than so many nodes, any node has work only if it logs that many. Small nodes that share
+/// machines would otherwise spend more on pings than on requests.
+const LARGE_CLUSTER: (usize, u32) = (64, 256 << 10);
 /// A node watches this many neighbours of its own choice, and as many again at their request.
 const WATCHED: usize = 6;
 /// What a node said in a suspicion report is believed for this long.
@@ -257,7 +260,7 @@ impl SlowNodeDetector {
         self.send_pings(begins_period, now);
 
         let has_late_peer = self.watched().any(|peer| peer.history.was_late_recently());
-        if metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE || has_late_peer {
+        if self.has_work(metrics) || has_late_peer {
             self.active_until = now + ACTIVE_TTL;
         }
         self.next_ping = self.period_ends;
@@ -265,6 +268,13 @@ impl SlowNodeDetector {
             // In a late cluster these pings can be most of the load, so they wait for its grace too.
             let soon = next_multiple(now + self.grace, PING_UNIT) + PING_UNIT * self.rng.u32(..2);
             self.next_ping = self.next_ping.min(soon);
+        }
+    }
+
+    fn has_work(&self, metrics: NodeMetrics) -> bool {
+        match self.map.as_ref().is_some_and(|map| map.members.len() > LARGE_CLUSTER.0) {
+            true => metrics.log_rate >= LARGE_CLUSTER.1,
+            false => metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE,
         }
     }
 
