@@ -84,6 +84,11 @@ impl Link {
         self.greeted
     }
 
+    /// For how long it has owed a reply and brought none.
+    pub fn silence(&self, now: Instant) -> Duration {
+        if self.is_idle() { Duration::ZERO } else { now - self.stirred }
+    }
+
     /// How many more requests it can take, if it may have `window` of them in flight.
     pub fn room(&self, window: usize) -> usize {
         let takes_more = self.greeted && self.output.len() < UNSENT_BYTES_MAX;

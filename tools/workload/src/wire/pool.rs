@@ -14,8 +14,9 @@
 //! for it for a moment.
 //!
 //! With `--resend-after`, silence is treated as stock clients treat it. A plain connection is closed
-//! and dialled again, and its requests are resent. An `ASYNC` request is sent again on the next
+//! and dialled again, and its requests are resent. An `ASYNC` request is sent again on another
 //! connection while the first copy stays in flight, and the first final reply to any copy ends it.
+//! A shared connection that has answered nothing for that long gets no new requests, if another can.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -417,13 +418,18 @@ impl<T> Pool<T> {
         let count = self.links.len();
         let separates_reads = self.separates_reads;
         let carries = |link: &Link, kind| !separates_reads || link.kind == kind;
+        let patience = self.resend_after.unwrap_or(SILENCE_MAX);
+        let answers = |link: &Link| link.is_open() && link.silence(now) < patience;
+        let has_choice = self.links.iter().any(answers);
+        let room_in =
+            |link: &Link| if has_choice && !answers(link) { 0 } else { link.room(window) };
         let mut open = [Kind::Write, Kind::Read].map(|kind| {
-            self.links.iter().filter(|link| carries(link, kind) && link.room(window) > 0).count()
+            self.links.iter().filter(|link| carries(link, kind) && room_in(link) > 0).count()
         });
         let first = rand::random_range(0..count);
         for index in (first..count).chain(0..first) {
             let link = &mut self.links[index];
-            let (host, mut room) = (link.host, link.room(window));
+            let (host, mut room) = (link.host, room_in(link));
             if room == 0 {
                 continue;
             }
@@ -463,7 +469,8 @@ impl<T> Pool<T> {
                 ended(self.in_flight.remove(sent).expect("it was just found"), None, now);
                 continue;
             }
-            let mut others = (last + 1..self.links.len()).chain(0..last);
+            let first = rand::random_range(0..self.links.len());
+            let mut others = (first..self.links.len()).chain(0..first).filter(|&it| it != last);
             let index = others.find(|&index| self.links[index].is_open()).unwrap_or(last);
             let sent = Sent { at: now, ..sent };
             if self.links[index].is_open() {
