@@ -13,6 +13,7 @@
 //! A coordinator does not estimate any queue from its round trips. Each worker measures how long its
 //! inputs wait, and each lock how long its oldest waiter has, and they report that as a [`Pressure`].
 
+mod demand;
 mod queue;
 mod window;
 
@@ -25,7 +26,7 @@ use tallyport_model::{
     consistency::Consistency, cpu_cost::CpuCost, verify,
 };
 
-pub use self::queue::QueuedRequest;
+pub use self::{demand::Totals, queue::QueuedRequest};
 use self::{queue::AdmissionQueue, window::Window};
 use crate::Tuning;
 
@@ -147,6 +148,7 @@ pub struct Admission {
     queued: usize,
     /// The requests that name no hot key, those that name one, large ones and background reads.
     classes: [TrafficClass; 4],
+    demand: demand::Demand,
     /// The windows with which the first two of those classes begin.
     initial_windows: [usize; 2],
     /// How many clients are connected to this worker.
@@ -172,6 +174,7 @@ impl Admission {
             pausing: Vec::new(),
             queued: 0,
             classes: Default::default(),
+            demand: Default::default(),
             initial_windows: [tuning.initial_window, tuning.initial_window / 2],
             connections: 0,
             is_slow: false,
@@ -406,8 +409,19 @@ impl Admission {
         }
     }
 
+    /// An overload that no surge has brought is the backlog of a stall, and gets a fault's time to clear.
+    pub fn note_demand(&mut self, totals: Totals, now: Instant) {
+        self.demand.advance(totals, self.is_overloaded(), now);
+    }
+
+    fn is_backlog(&self, class: usize, now: Instant) -> bool {
+        let TrafficClass { detector, recovery_ends, .. } = &self.classes[class];
+        let is_recent = detector.overloaded_since().is_some_and(|it| now - it < RECOVERY_TIME);
+        now < *recovery_ends || is_recent && !self.demand.is_surging(now)
+    }
+
     fn is_recovering(&self, id: LimiterId, now: Instant) -> bool {
-        now < self.classes[self.resource(id).class()].recovery_ends && !self.is_throttled(id)
+        self.is_backlog(self.resource(id).class(), now) && !self.is_throttled(id)
     }
 
     /// Readers of this key are waiting for a transaction that has stalled, which is no overload.

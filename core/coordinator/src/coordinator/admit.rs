@@ -17,8 +17,8 @@ use tallyport_model::{
 
 use super::{Call, Coordinator};
 use crate::{
-    Effect, Tuning,
-    admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource},
+    Counters, Effect, Tuning,
+    admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource, Totals},
     context::TaskContext,
     progress::Progress,
     routes::Routes,
@@ -408,6 +408,10 @@ impl Coordinator {
     /// Refuses the calls that have queued until their deadlines, and tells the log of all refusals.
     pub(super) fn sweep_queues(&mut self, clock: &mut Clock) {
         let (now, context) = (clock.now(), &self.context);
+        let Counters { committed, aborted, snapshots, overloaded, .. } = context.counters;
+        let served = committed + aborted + snapshots;
+        let offered = served + overloaded + self.in_flight() as u64;
+        self.admission.note_demand(Totals { offered, served }, now);
         let outage = |shard| outage(&context.routes, shard, context.tuning.ping_delay, now);
         for (id, index) in self.admission.sweep(&context.tuning, now, outage) {
             let progress = self.shed(index, id, now);
