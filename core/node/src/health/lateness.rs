@@ -250,7 +250,7 @@ impl LatenessMeter {
         let most = self.quantile(7, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
         self.lateness_ms = self.own_ms.min(most);
         // Congestion windows gather the queue on the fullest link, where only a few peers meet it.
-        let fullest_ms = if self.is_queueing { self.second_latest() } else { 0 };
+        let fullest_ms = if self.is_queueing { self.fullest_link_ms() } else { 0 };
         let lateness = self.lateness(now).max(Duration::from_millis(fullest_ms.into()));
         let grace = lateness.saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
         if grace > self.grace(now) {
@@ -271,8 +271,12 @@ impl LatenessMeter {
         self.nth_least((self.panel.len() - 1) / one_in, figure)
     }
 
-    fn second_latest(&self) -> u16 {
-        self.nth_least(self.panel.len() - 2, |it| it.lateness_ms)
+    /// The lateness of two peers, if two peers find their own round trips late too.
+    fn fullest_link_ms(&self) -> u16 {
+        let second = self.panel.len() - 2;
+        let most =
+            self.nth_least(second, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
+        self.nth_least(second, |it| it.lateness_ms).min(most)
     }
 
     fn nth_least(&self, nth: usize, figure: impl Fn(&Sample) -> u16) -> u16 {
