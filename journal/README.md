@@ -15,6 +15,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
 | [rolling-upgrades](decisions/rolling-upgrades.md) | One cluster version that rises in two steps, and a test that insists on gates. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
+| [splits](decisions/splits.md) | How a shard is divided while it serves. |
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
 | [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |
 | [lists](decisions/lists.md) | A row for each position, and blocking pops that poll. |
@@ -128,6 +129,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [events](decisions/events.md) | Letting a core that cannot log say what it does, and why. |
 | [security](decisions/security.md) | TLS and users that cost nothing when unused. |
 | [certificate renewal](decisions/certificate-renewal.md) | Reloading by reading the files each second, and warning before they expire. |
+| [audit log](decisions/audit-log.md) | Who did what, noted in three places, under a budget for each kind. |
 | [slow-log](decisions/slow-log.md) | Where a slow request's time went, in a reply that Redis clients can parse. |
 | [stalled-shards](decisions/stalled-shards.md) | Making `status` measure progress, and not only leaders. |
 | [packaging](decisions/packaging.md) | One binary as a package, a tarball and a chart, and flags that survive `cargo install`. |

@@ -17,6 +17,7 @@ mod recover;
 mod salvage;
 mod settings;
 mod shards;
+mod split;
 mod status;
 mod trust_disk;
 mod upgrade;
@@ -51,6 +52,8 @@ enum Command {
     LeaderZones(placement::LeaderZonesArgs),
     /// Move everything off a node, and remove it from the cluster
     Decommission(decommission::Args),
+    /// Divide the shard that holds a key in two, while it goes on serving
+    Split(split::Args),
     /// Show which releases the nodes run, or end an upgrade once all run the new one
     #[command(subcommand)]
     Upgrade(upgrade::UpgradeCommand),
@@ -116,6 +119,7 @@ fn run(command: Command) -> Result<()> {
         Command::Replicas(args) => placement::replicas(args),
         Command::LeaderZones(args) => placement::leader_zones(args),
         Command::Decommission(args) => decommission::run(args),
+        Command::Split(args) => split::run(args),
         Command::Upgrade(command) => upgrade::run(command),
         Command::Recover(args) => recover::run(args),
         Command::TrustDisk(args) => trust_disk::run(args),
