@@ -23,6 +23,7 @@ mod departure;
 mod large_pages;
 mod large_requests;
 mod memory;
+mod notices;
 mod rotation;
 pub mod turn;
 
@@ -96,6 +97,8 @@ pub struct Clients<S> {
     /// Connections that may have input to read or a call to make.
     rotation: Rotation,
     resends: ResendDetector,
+    /// Whether packets are scarce, as the worker last found.
+    is_congested: bool,
     /// When to flush the connections whose replies are being coalesced or held, or which are about to stall.
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
@@ -149,6 +152,7 @@ impl<S: Stream> Clients<S> {
             awake_at: None,
             backlogs: 0,
             look_at: None,
+            is_congested: false,
             calls: 0,
             evicted: 0,
             buffered: 0,
@@ -344,7 +348,7 @@ impl<S: Stream> Clients<S> {
 
     /// Whether some connection has more to do without any further event.
     pub fn is_busy(&self) -> bool {
-        !self.to_flush.is_empty() || self.may_have_calls()
+        !self.to_flush.is_empty() || self.may_have_calls() || self.has_notices()
     }
 
     /// When some replies or a large command will have waited for long enough, or a look is due.
@@ -392,6 +396,7 @@ impl<S: Stream> Clients<S> {
 
     fn close(&mut self, key: usize) {
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
+        self.connections[key].stop_waiting(&self.load);
         if self.connections[key].has_large_page {
             self.release_large_page();
         }

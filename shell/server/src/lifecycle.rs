@@ -73,12 +73,13 @@ pub fn run_once(
     let tls_handshaker = MailboxReceiver::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let (clients, spool_jobs) = ClientLoad::new(config.threads, shares.clients);
+    let workers = mailboxes.clone();
+    let clients = clients.waking(move |worker| workers[usize::from(worker)].send(Mail::Wake));
     let shared = Arc::new(Shared {
         config: config.clone(),
         started_at: Instant::now(),
         address_book: Arc::new(
             AddressBook::new(name, config.peer_advertise.clone(), config.memory)
-                .with_packet_rate(config.packet_rate)
                 .with_sync_counts(disk.sync_counts().clone())
                 .with_run(run.as_ref().map_or(0, |run| run.number)),
         ),
