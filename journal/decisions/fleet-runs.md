@@ -9,3 +9,5 @@ These were written before any machine was borrowed. One machine of 32 cores comm
 3. How long do `status`, the console, the feed and a backup take at that size?
 
 Nine servers rehearse both plans first, at the same load for each machine. They show how many servers and generators the first question needs, and which limits do not need 40 machines to appear.
+
+Nine servers left two questions, for which 40 were then borrowed briefly, while there was still time to change the server. Does a mesh of 1,000 nodes survive its load, when that of 225 already had 480 sockets a node? And do the hot wallets of `peak`, whose traffic grows with the cluster, set the limit at 600,000?
