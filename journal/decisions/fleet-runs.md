@@ -10,4 +10,16 @@ These were written before any machine was borrowed. One machine of 32 cores comm
 
 Nine servers rehearse both plans first, at the same load for each machine. They show how many servers and generators the first question needs, and which limits do not need 40 machines to appear.
 
-Nine servers left two questions, for which 40 were then borrowed briefly, while there was still time to change the server. Does a mesh of 1,000 nodes survive its load, when that of 225 already had 480 sockets a node? And do the hot wallets of `peak`, whose traffic grows with the cluster, set the limit at 600,000?
+The first rehearsal left one question that could not wait for the final build, because its answer might change the server. Does a mesh of 1,000 nodes survive its bulk load and the operator's tools, when 225 nodes already called themselves slow?
+That depends on the tunnels between 40 machines and on 600 GB of writes, so 40 machines are borrowed briefly for it.
+
+## A rehearsal on nine servers
+
+This used a build from before the [congestion window](congestion-window.md). **Its files were lost, and these notes are all that remains,** so none of its figures can be checked again.
+
+- Every check was clean, over 29 million IDs.
+- 5,000 trades a second on each server were within budget, and 10,000 gave a p99 of 94 ms. 15,000 were the edge: one run of 200 s stuck at 73% of that.
+- Nodes shed load when they were 40 to 70% busy, while their hosts were stealing CPU.
+- Slow loads jumped with the default 2 GiB of memory.
+- At 600,000 a second, the hot keys of `peak` itself would need 50 to 150 holders at once.
+- 225 small nodes held 4,500 trades a second, but the bulk load made them call themselves slow.
