@@ -65,6 +65,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A shard takes tenths of a second to make its pin, so each job asks so many shards ahead.
 const PINS_PER_JOB: u8 = 8;
+/// A round that asks every shard for little has a thread for so many shards, and at least one for each job.
+const SHARDS_PER_THREAD: usize = 16;
 /// After a signal, a continuous backup has this long to reach a last checkpoint.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Nodes can read each other's clocks in this time.
@@ -275,7 +277,7 @@ impl Backup {
     /// A checkpoint covers only the time that clocks were last seen to show. Renewing the leases has
     /// them read, so that the next one covers this moment.
     fn await_clocks(&self) -> Result<()> {
-        self.read_clocks(&Stage::new("copied changes of", self.jobs, None))?;
+        self.read_clocks(&Stage::new("copied changes of", self.round_threads(), None))?;
         sleep(CLOCK_ROUND_TRIP);
         Ok(())
     }
@@ -358,7 +360,7 @@ impl Backup {
 
     /// Copies every shard's changes up to now, and then says so in the manifest.
     fn make_checkpoint(&self) -> Result<()> {
-        let stage = &Stage::new("copied changes of", self.jobs, None);
+        let stage = &Stage::new("copied changes of", self.round_threads(), None);
         let (checkpoint, latest_wall) = self.read_clocks(stage)?;
         let open = OpenSegment { series: self.manifest().0.changes.clone(), ..Default::default() };
         let open = Mutex::new(open);
@@ -519,7 +521,12 @@ impl Backup {
     }
 
     fn stage(&self) -> Stage {
-        Stage::new("copied", self.jobs, None)
+        Stage::new("copied", self.round_threads(), None)
+    }
+
+    fn round_threads(&self) -> u8 {
+        let threads = self.manifest().0.seals.len() / SHARDS_PER_THREAD;
+        self.jobs.max(threads.try_into().unwrap_or(u8::MAX))
     }
 
     fn for_each_shard<T: Send>(
