@@ -2,6 +2,7 @@
 //!
 //! Each test has a cluster of its own. None asserts a speed: waits are long, and end as soon as they can.
 
+mod audit_log;
 mod backups;
 mod bad_disks;
 mod bad_input;
@@ -35,6 +36,7 @@ mod settings;
 mod slow_nodes;
 mod slowlog;
 mod sorted_sets;
+mod splits;
 mod tls;
 mod upgrades;
 mod users;
