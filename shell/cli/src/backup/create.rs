@@ -61,6 +61,8 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the shards keep their changes for a backup that has stopped, if history is off.
 const LEASE_SECONDS: u32 = 300;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+/// Renewing them takes at most this many round trips, or among thousands of shards some could lapse.
+const RENEWAL_BATCHES: usize = 64;
 /// How often the manifest is written while pages are being copied.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A shard takes tenths of a second to make its pin, so each job asks so many shards ahead.
@@ -547,9 +549,14 @@ impl Backup {
     fn renew_leases(&self, ended: mpsc::Receiver<()>) {
         let is_running_after = |pause| ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
         while is_running_after(RENEWAL_INTERVAL) {
-            for shard in self.shards().into_iter().take_while(|_| is_running_after(Duration::ZERO))
-            {
-                self.cluster.notify(shard, ControlRequest::Lease(self.lease(shard)));
+            let shards = self.shards();
+            let batches = shards.chunks(shards.len().div_ceil(RENEWAL_BATCHES));
+            let renew =
+                |shard| self.cluster.notify(shard, ControlRequest::Lease(self.lease(shard)));
+            for batch in batches.take_while(|_| is_running_after(Duration::ZERO)) {
+                thread::scope(|scope| {
+                    batch.iter().for_each(|&it| _ = scope.spawn(move || renew(it)))
+                });
             }
         }
     }
