@@ -23,3 +23,7 @@ This used a build from before the [congestion window](congestion-window.md). **I
 - Slow loads jumped with the default 2 GiB of memory.
 - At 600,000 a second, the hot keys of `peak` itself would need 50 to 150 holders at once.
 - 225 small nodes held 4,500 trades a second, but the bulk load made them call themselves slow.
+
+## A first try of 1,000 nodes
+
+The cluster fell within ten seconds of its bulk load, in a storm of pings and dials. The next question is whether patience with late peers ends that. The storm needs 25 nodes behind one overloaded tunnel and 975 that go on sending to them, so it is asked of 40 machines again.

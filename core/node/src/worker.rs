@@ -16,6 +16,7 @@ use tallyport_model::{
     placement::{self, Topology},
     protocol::{ToCoordinator, ToShard},
     request::Ticket,
+    transport,
     wall_time::Interval,
 };
 
@@ -694,6 +695,7 @@ impl Worker {
                 self.fence.adopt(&view.map, &mut self.ctx.router);
                 self.client_routes.set_map(&view.map, self.ctx.router.now());
                 self.ctx.set_map(&view.map);
+                self.ctx.router.relay_table.patience = transport::patience(view.map.members.len());
                 self.scale_admission(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);

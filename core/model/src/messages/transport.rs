@@ -37,6 +37,20 @@ const BURST: u32 = 3;
 /// of its own to acknowledge what it has received.
 pub const MAX_DEFERRAL: Duration = Duration::from_millis(30);
 
+/// A cluster of up to this many nodes has no [`patience`], and each further node adds so much, up to a limit.
+const IMPATIENT_NODES: usize = 128;
+const PATIENCE_PER_NODE: Duration = Duration::from_millis(2);
+const MAX_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// For how long a node must go on sending to a peer in vain before it doubts their link, unless the
+/// messages are Raft's.
+///
+/// A node has a few Raft peers, but the whole cluster sends it requests. If they all pinged and dialled
+/// it as soon as it was late, it would never catch up.
+pub fn patience(nodes: usize) -> Duration {
+    (PATIENCE_PER_NODE * nodes.saturating_sub(IMPATIENT_NODES) as u32).min(MAX_PATIENCE)
+}
+
 /// How much may wait to be sent on one connection. Small and large messages are counted apart, so
 /// a queue that is full of large messages still takes acknowledgements.
 #[derive(Debug, Clone, Copy)]

@@ -1,12 +1,15 @@
 //! One connection between two nodes, used in both directions.
 //!
 //! A link that has stopped working is noticed within about two seconds, whatever the kernel thinks
-//! of it: everything sent is followed by *something* coming back, if only an empty frame.
+//! of it: everything sent is followed by *something* coming back, if only an empty frame. In a very
+//! large cluster, a link that carries no Raft is given more [`patience`].
 
 use std::{net::SocketAddr, time::Duration};
 
 use tallyport_model::{
-    Envelope, Instant, NodeId, codec, health::PacketCount, transport::WritePacer,
+    Envelope, Instant, Message, NodeId, codec,
+    health::PacketCount,
+    transport::{WritePacer, patience},
 };
 
 use super::{
@@ -24,6 +27,8 @@ const ACK_DELAY: Duration = Duration::from_millis(250);
 /// A working link answers sooner than this, if only with an empty frame, even after a lost packet or two.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1250);
 const DEAD_TIMEOUT: Duration = Duration::from_millis(1750);
+/// That grows by this many times the link's patience. TCP backs off meanwhile, and a new dial would not.
+const DEAD_PATIENCES: u32 = 4;
 /// A link that is this quiet gives back its buffers, since a node may have a thousand such.
 const TRIM_DELAY: Duration = Duration::from_millis(250);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -52,6 +57,9 @@ pub struct Link {
     write_pacer: WritePacer,
     /// Since when we have been sending without hearing anything.
     waiting_since: Option<Instant>,
+    last_sent: Instant,
+    /// Zero once the link has carried Raft.
+    patience: Duration,
     /// Since when we have been hearing without sending anything.
     unacknowledged_since: Option<Instant>,
     last_heard: Instant,
@@ -109,6 +117,8 @@ impl Link {
             listed_to_flush: false,
             inbound: Inbound::default(),
             waiting_since: None,
+            last_sent: now,
+            patience: patience(address_book.peers() + 1),
             unacknowledged_since: None,
             write_pacer: WritePacer::default(),
             last_heard: now,
@@ -121,6 +131,10 @@ impl Link {
         self.write_pacer.note_message(&envelope.message, self.has_backlog(), now);
         self.outbound.push(envelope, address_book.cluster());
         self.waiting_since.get_or_insert(now);
+        self.last_sent = now;
+        if matches!(envelope.message, Message::Replication(_)) {
+            self.patience = Duration::ZERO;
+        }
         self.unacknowledged_since = None;
     }
 
@@ -231,20 +245,26 @@ impl Link {
     /// not count, or a dead node would be pinged for ever.
     pub fn unanswered_dial(&self, timeout: Duration, now: Instant) -> Option<NodeId> {
         let is_unanswered = self.peer.is_none() && now - self.last_heard >= timeout;
-        self.dialled.as_ref()?.node().filter(|_| is_unanswered && self.lane != Lane::PING)
+        self.dialled.as_ref()?.node().filter(|_| is_unanswered && self.may_complain())
     }
 
     /// The node at the other end, if it has greeted us and now leaves what we send unanswered. That
     /// is what a path does that loses only large packets. Pings' own links do not count.
     pub fn stalled_peer(&self, now: Instant) -> Option<NodeId> {
         let is_stalled = self.waiting_since.is_some_and(|since| now - since >= STALL_TIMEOUT);
-        self.peer.filter(|_| is_stalled && self.lane != Lane::PING)
+        self.peer.filter(|_| is_stalled && self.may_complain())
+    }
+
+    fn may_complain(&self) -> bool {
+        let in_vain = self.waiting_since.map_or(Duration::ZERO, |since| self.last_sent - since);
+        self.lane != Lane::PING && in_vain >= self.patience
     }
 
     /// Fails if the link should close. In a late cluster, a new one would only add to the load.
     pub fn check_timeouts(&self, grace: Duration, now: Instant) -> Result<(), LinkError> {
+        let timeout = DEAD_TIMEOUT + 2 * grace + DEAD_PATIENCES * self.patience;
         match self.waiting_since {
-            Some(since) if now - since >= DEAD_TIMEOUT + 2 * grace => Err(LinkError::Unresponsive),
+            Some(since) if now - since >= timeout => Err(LinkError::Unresponsive),
             None if now - self.last_heard >= IDLE_TIMEOUT => Err(LinkError::Idle),
             _ => Ok(()),
         }

@@ -295,6 +295,28 @@ fn no_first_dial_waits_however_many_peers_and_workers_there_are() {
 }
 
 #[test]
+fn among_a_thousand_nodes_only_a_link_that_is_still_wanted_or_carries_raft_is_soon_doubted() {
+    // After two seconds without a greeting: whether the dial was reported, and whether it was kept.
+    let outcome = |carries_raft: bool, sends_again: bool| {
+        let (mut a, silent) = (End::new(1, 7), End::new(2, 7));
+        (2..=1000).for_each(|node| a.address_book.learn(NodeId(node), &silent.address()));
+        match carries_raft {
+            true => a.send_envelope(&a.raft(0, 0, Body::TimeoutNow)),
+            false => a.send(2, 0),
+        }
+        a.now = a.now + Duration::from_secs(2);
+        if sends_again {
+            a.send(2, 1);
+        }
+        a.peers.check(a.now);
+        (a.peers.take_failed_dial().is_some(), !a.peers.links.is_empty())
+    };
+    assert_eq!(outcome(false, false), (false, true));
+    assert_eq!(outcome(false, true), (true, true));
+    assert_eq!(outcome(true, false), (true, false));
+}
+
+#[test]
 fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     let (mut a, mut b) = linked();
     a.send(2, 1);

@@ -12,9 +12,15 @@ use tallyport_model::{
 
 /// The transport repeats a complaint about a link within this time, if the trouble lasts.
 const COMPLAINT_TTL: Duration = Duration::from_secs(4);
+/// A message that still matters is repeated within this time.
+const REPEAT_TTL: Duration = Duration::from_secs(4);
 
 pub(crate) struct RelayTable {
     silence_timeout: Duration,
+    /// The cluster's [`patience`](tallyport_model::transport::patience).
+    pub patience: Duration,
+    /// When the first and the last of a peer's unanswered messages were sent, of those that need patience.
+    unanswered: HashMap<NodeId, (Instant, Instant)>,
     /// The relays for each peer whose direct link is broken. It is nearly always empty.
     relays: HashMap<NodeId, Vec<NodeId>>,
     /// Since when each peer has owed this worker a message.
@@ -26,8 +32,16 @@ pub(crate) struct RelayTable {
 
 impl RelayTable {
     pub fn new(silence_timeout: Duration) -> RelayTable {
-        let (relays, awaited_since, complaints) = Default::default();
-        RelayTable { silence_timeout, relays, awaited_since, next_check: None, complaints }
+        let (patience, unanswered, relays, awaited_since, complaints) = Default::default();
+        RelayTable {
+            silence_timeout,
+            patience,
+            unanswered,
+            relays,
+            awaited_since,
+            next_check: None,
+            complaints,
+        }
     }
 
     /// Gives an envelope for another node its relays, if it needs any.
@@ -36,10 +50,22 @@ impl RelayTable {
         if let Some(relays) = self.relays.get(&peer) {
             envelope.relay = Some(RelayPath::through(relays.clone()));
         }
-        if expects_reply(&envelope.message) {
+        if expects_reply(&envelope.message) && !self.is_patient(peer, &envelope.message, now) {
             self.awaited_since.entry(peer).or_insert(now);
             self.next_check.get_or_insert(now + self.silence_timeout);
         }
+    }
+
+    /// Notes a message that expects a reply, and says whether that reply may fail to come unremarked.
+    fn is_patient(&mut self, peer: NodeId, message: &Message, now: Instant) -> bool {
+        if self.patience.is_zero() || matches!(message, Message::Replication(_)) {
+            return false;
+        }
+        let (first, last) = self.unanswered.entry(peer).or_insert((now, now));
+        if now - std::mem::replace(last, now) >= REPEAT_TTL {
+            *first = now;
+        }
+        now - *first < self.patience
     }
 
     /// An envelope has arrived for this node. If it was relayed, it says nothing for the direct link.
@@ -50,7 +76,14 @@ impl RelayTable {
         if !matches!(envelope.message, Message::Health(_) | Message::WallTime(_))
             && (envelope.relay.is_none() || self.is_relayed(peer))
         {
-            self.awaited_since.remove(&peer);
+            self.stop_awaiting(peer);
+        }
+    }
+
+    fn stop_awaiting(&mut self, peer: NodeId) {
+        self.awaited_since.remove(&peer);
+        if !self.unanswered.is_empty() {
+            self.unanswered.remove(&peer);
         }
     }
 
@@ -64,7 +97,7 @@ impl RelayTable {
             self.relays.remove(&peer);
         } else {
             // What was lost on the old path says nothing against the new one.
-            self.awaited_since.remove(&peer);
+            self.stop_awaiting(peer);
             self.relays.insert(peer, relays);
         }
     }

@@ -12,7 +12,7 @@ use tallyport_model::{
     placement::{Member, Profile, Role, ShardMap},
 };
 
-use super::{LinkEffect, LinkMonitor, LinkTuning};
+use super::{LinkEffect, LinkMonitor, LinkTuning, RelayTable};
 use crate::health::lateness::LatenessMeter;
 
 const STEP: Duration = Duration::from_millis(10);
@@ -440,4 +440,28 @@ fn a_node_learns_from_its_peers_upkeep_that_small_pongs_do_not_mend_their_link()
         }
         assert_eq!(monitor.deadline().is_some(), loses_large_packets);
     }
+}
+
+/// When a worker among so many nodes finds a peer silent, if it asks at these times in vain. All are in ms.
+fn found_silent_at(nodes: usize, sends: &[u64]) -> Option<u64> {
+    use tallyport_model::{Address, Endpoint, Envelope, Message, protocol::ToShard, transport};
+    let mut table = RelayTable::new(LinkTuning::default().silence_timeout);
+    table.patience = transport::patience(nodes);
+    let [from, to] = [0, 1].map(|node| Address { node: id(node), endpoint: Endpoint::Agent });
+    let mut ping = Envelope::new(from, to, Default::default(), Message::Shard(ToShard::LeaderPing));
+    (0..20_000).step_by(50).find(|ms| {
+        let now = Instant(0) + Duration::from_millis(*ms);
+        if sends.contains(ms) {
+            table.route(&mut ping, now);
+        }
+        !table.take_silent(Duration::ZERO, now).is_empty()
+    })
+}
+
+#[test]
+fn among_a_thousand_nodes_a_peer_is_searched_for_only_if_it_is_still_wanted_after_a_while() {
+    assert_eq!(found_silent_at(128, &[0]), Some(150));
+    assert_eq!(found_silent_at(1000, &[0, 500, 1000]), None);
+    assert_eq!(found_silent_at(1000, &[0, 500, 1000, 1500]), Some(1650));
+    assert_eq!(found_silent_at(1000, &[0, 10_000]), None);
 }
