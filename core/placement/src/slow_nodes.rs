@@ -271,8 +271,22 @@ impl SlowNodeDetector {
         }
     }
 
+    fn is_cluster_large(&self) -> bool {
+        self.map.as_ref().is_some_and(|map| map.members.len() > LARGE_CLUSTER.0)
+    }
+
+    /// The delay that says nothing against a neighbour. Small nodes that share busy machines are late
+    /// in turn, although most are prompt in any one period.
+    fn chance_delay(&self, node: NodeId) -> Duration {
+        let others = self.peers.iter().filter(|&(&other, peer)| peer.watched && other != node);
+        match self.is_cluster_large() {
+            true => lateness::common_delay(others.map(|(_, peer)| &peer.history)).max(self.grace),
+            false => self.grace,
+        }
+    }
+
     fn has_work(&self, metrics: NodeMetrics) -> bool {
-        match self.map.as_ref().is_some_and(|map| map.members.len() > LARGE_CLUSTER.0) {
+        match self.is_cluster_large() {
             true => metrics.log_rate >= LARGE_CLUSTER.1,
             false => metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE,
         }
@@ -394,7 +408,7 @@ impl SlowNodeDetector {
             let stands_out = |it: &Slowness| match it.cause {
                 Cause::Disk => true,
                 Cause::Loss => self.grace < PERIOD / 2,
-                _ => it.measured.get() > 2 * self.grace,
+                _ => it.measured.get() > 2 * self.chance_delay(node),
             };
             (node, sample, finding.filter(stands_out))
         };

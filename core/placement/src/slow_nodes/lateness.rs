@@ -219,6 +219,15 @@ fn late_syncs(
     })
 }
 
+/// The delay that most of these neighbours have had at some time in the periods that decide a suspicion.
+pub fn common_delay<'a>(histories: impl Iterator<Item = &'a History>) -> Duration {
+    let worst = |history: &History| {
+        let periods = history.periods.iter().take(SUSPECT_AT.1).filter(|it| !it.padded);
+        periods.map(|it| it.worst_delay).max()
+    };
+    median(histories.filter_map(worst)).unwrap_or_default()
+}
+
 /// The higher of the two in the middle, if there are two.
 fn median(values: impl Iterator<Item = Duration>) -> Option<Duration> {
     let mut values: Vec<_> = values.collect();
@@ -240,6 +249,8 @@ struct Period {
     lateness: Option<Slowness>,
     padded: bool,
     quickest: Duration,
+    /// How far its slowest round trip exceeded the distance.
+    worst_delay: Duration,
 }
 
 impl History {
@@ -250,7 +261,13 @@ impl History {
         padded: bool,
         now: Instant,
     ) {
-        self.periods.push_front(Period { lateness, padded, quickest: sample.quickest });
+        let worst_delay = sample.slowest.saturating_sub(sample.distance);
+        self.periods.push_front(Period {
+            lateness,
+            padded,
+            quickest: sample.quickest,
+            worst_delay,
+        });
         self.periods.truncate(KEEP_SUSPECTING_AT.1);
         if lateness.is_some() && !padded {
             self.late_at = now;
