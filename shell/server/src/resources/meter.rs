@@ -27,6 +27,8 @@ const INTERVAL: Duration = Duration::from_millis(250);
 /// Counting takes time by the number of open files, so it is done only once in so many intervals
 /// for each of these that the process may open. The reserve grows in the same proportion.
 const FILES_PER_INTERVAL: usize = 16 << 10;
+/// While less than this fraction of so large a limit is in use, it is done at most once in that many.
+const FEW_FILES_DIVISOR: usize = 8;
 /// However few files are left, an operator can still connect.
 const MIN_CLIENTS: usize = 16;
 /// A node takes one client for so much of its memory, with TLS and without. An idle one takes about
@@ -46,11 +48,15 @@ pub fn first_readings(disk: &Disk, config: &Config) -> Readings {
 pub fn run(node: &Shared, stop: &Receiver<()>) {
     let (limit, mut space_usage) = (system::file_limit(), None);
     let readings = || node.readings.lock().expect("a panic stops the node");
+    let mut next_count = 0;
     for round in 0_usize.. {
         let clients = node.clients.total_connections();
-        if round.is_multiple_of(limit.div_ceil(FILES_PER_INTERVAL))
+        if round >= next_count
             && let Some(open) = system::open_files()
         {
+            let is_far = open < limit / FEW_FILES_DIVISOR && limit >= FILES_PER_INTERVAL;
+            let rarity = if is_far { FEW_FILES_DIVISOR } else { 1 };
+            next_count = round + limit.div_ceil(FILES_PER_INTERVAL).max(rarity);
             // Clients come and go during the count, and none of them must pass for something else.
             let clients = clients.max(node.clients.total_connections());
             let files = FileBudget { limit, others: open.saturating_sub(clients) };
