@@ -138,12 +138,13 @@ impl Coordinator {
 
     /// As [`Coordinator::refuses`], for a request that was refused before. It gets only spare room.
     pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
-        let shards = keys.iter().map(|key| self.context.routes.slots.owner_of_key(key));
-        let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
+        // If all of its shards had to have some, reads of one key would take it all from the trades.
+        let shard = keys.iter().take(1).map(|key| self.context.routes.slots.owner_of_key(key));
+        let limiters = self.admission.limiters_for(shard, keys.iter().copied(), is_read);
         let busy = limiters.iter().find(|&&id| !self.admission.has_spare_room(id));
         let is_refused = busy.is_some_and(|&id| self.refusal(id, now) == Answer::Overloaded);
         self.context.counters.overloaded += u64::from(is_refused);
-        is_refused
+        is_refused || self.is_shedding() && self.refuses(keys, is_read, false, now)
     }
 
     /// Starts a call, queues it or refuses it. Returns its progress, unless it is to be polled.
