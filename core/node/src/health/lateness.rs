@@ -274,9 +274,8 @@ impl LatenessMeter {
     /// The lateness of two peers, if two peers find their own round trips late too.
     fn fullest_link_ms(&self) -> u16 {
         let second = self.panel.len() - 2;
-        let most =
-            self.nth_least(second, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
-        self.nth_least(second, |it| it.lateness_ms).min(most)
+        let is_shared = self.nth_least(second, |it| it.reported_ms) > ROOM.1;
+        if is_shared { self.nth_least(second, |it| it.lateness_ms) } else { 0 }
     }
 
     fn nth_least(&self, nth: usize, figure: impl Fn(&Sample) -> u16) -> u16 {
