@@ -25,6 +25,8 @@ pub(crate) struct WorkerContext {
     pub leader_states_changed: bool,
     /// When a transferee may next load keys.
     pub next_warmup_batch: Instant,
+    /// The share of its time that the worker has lately spent in turns.
+    pub busy_share: f32,
     /// On worker 0 only.
     pub supervisor: Option<Supervisor>,
 }

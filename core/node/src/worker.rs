@@ -118,6 +118,7 @@ impl Worker {
                 seeds,
                 leader_states_changed: false,
                 next_warmup_batch: now,
+                busy_share: 0.0,
                 supervisor,
             },
             memory,
@@ -215,6 +216,7 @@ impl Worker {
         self.pressure_meter.end_turn(began, ended);
         let utilization = self.pressure_meter.utilization();
         self.ctx.coordinator_host.congestion.utilization = utilization;
+        self.ctx.busy_share = self.pressure_meter.busy_share();
         self.packet_rate.advance(
             self.ctx.router.lateness_meter.queueing(ended),
             utilization,

@@ -75,6 +75,11 @@ impl PressureMeter {
         Pressure((100.0 * delay * utilization * utilization) as u16)
     }
 
+    /// The share of its time that the worker has lately spent in turns, with or without a core.
+    pub fn busy_share(&self) -> f32 {
+        self.averages.utilization
+    }
+
     /// The share of its time for which the worker has lately been computing.
     pub fn utilization(&self) -> f32 {
         self.averages.utilization * self.latest_cpu_share

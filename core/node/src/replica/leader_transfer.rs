@@ -35,6 +35,8 @@ const WARMUP_TIMEOUT: Duration = Duration::from_millis(500);
 /// A worker's transferees together load this many keys this often, which leaves it time for requests.
 const WARMUP_BATCH_KEYS: usize = 32;
 const WARMUP_BATCH_INTERVAL: Duration = Duration::from_millis(4);
+/// A worker that is never idle waits this many times as long again, since requests come first.
+const BUSY_SLOWDOWN: f32 = 8.0;
 /// Any further callers learn of the leader transfer when they next call.
 const MAX_CALLERS: usize = 4096;
 
@@ -215,7 +217,8 @@ impl Replica {
         // Load the next batch when it is this replica's turn.
         let reserve_turn = || {
             let due = ctx.next_warmup_batch.max(now);
-            ctx.next_warmup_batch = due + WARMUP_BATCH_INTERVAL;
+            let slowdown = 1.0 + BUSY_SLOWDOWN * ctx.busy_share * ctx.busy_share;
+            ctx.next_warmup_batch = due + WARMUP_BATCH_INTERVAL.mul_f32(slowdown);
             due
         };
         if *warm_up.next_warmup_batch.get_or_insert_with(reserve_turn) <= now {
