@@ -85,12 +85,7 @@ impl LeaderBalance {
         map_store: &mut MapStore,
         may_copy: bool,
     ) -> Vec<GroupId> {
-        let mut groups: Vec<GroupId> = map_store.draft().groups.keys().copied().collect();
-        // The busiest nodes give first, or others would have to take from them what they had given.
-        groups.sort_by_cached_key(|&group| {
-            let leader = preferred(map_store.draft(), group).node();
-            std::cmp::Reverse(cluster_load.node_load(leader).leaders.average())
-        });
+        let groups: Vec<GroupId> = map_store.draft().groups.keys().copied().collect();
         let mut led = LedShards::default();
         for &group in groups.iter().filter(|&&group| group != GroupId::MAP) {
             led.entry(preferred(map_store.draft(), group).node()).or_default().push(group);
