@@ -1,8 +1,9 @@
 //! Asks a few other nodes for the [wall time](tallyport_model::wall_time), and tells the workers.
 //!
-//! A node goes on asking those that answer. While fewer than two do, it also asks the nodes with
-//! which it shares a group, so a leader that has a majority soon has a second clock, and the other
-//! members too. It takes a few of each in turn, at a rate that is the same in a cluster of any size.
+//! A node goes on asking those that answer, in the [rounds](next_round) of the slow-node detector.
+//! While fewer than two do, it also asks the nodes with which it shares a group, so a leader that has a
+//! majority soon has a second clock, and the other members too. It takes a few of each in turn, at a
+//! rate that is the same in a cluster of any size.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -12,11 +13,10 @@ use tallyport_model::{
     transport::TokenBucket,
     wall_time::{self, MAX_ROUND_TRIP, Reading, Witnesses},
 };
-use tallyport_placement::PlacementView;
+use tallyport_placement::{PlacementView, slow_nodes::next_round};
 
 use crate::{router::Router, worker_message::SupervisorCommand};
 
-const INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while the node has only its own clock, since its leaders wait for another.
 const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// A witness is asked out of turn at most this often.
@@ -96,12 +96,13 @@ impl WallClocks {
     pub fn tick(&mut self, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
         let Some(due) = &mut self.next_round else { return };
-        let interval = if router.clock.has_witness() { INTERVAL } else { URGENT_INTERVAL };
-        *due = (self.last_round + interval).min(*due).max(self.questions.ready_at());
+        let has_witness = router.clock.has_witness();
+        let after = |last| if has_witness { next_round(last) } else { last + URGENT_INTERVAL };
+        *due = after(self.last_round).min(*due).max(self.questions.ready_at());
         if now < *due {
             return;
         }
-        (self.last_round, *due) = (now, now + interval);
+        (self.last_round, *due) = (now, after(now));
         let mut asked: BTreeSet<_> = self.witnesses.fresh(own, now).collect();
         if asked.len() < WITNESSES_NEEDED {
             asked.extend(in_turn(&self.neighbours, &mut self.next_neighbour, NEIGHBOURS_PER_ROUND));

@@ -252,7 +252,7 @@ impl SlowNodeDetector {
         }
         let begins_period = now >= self.period_ends;
         if begins_period {
-            self.period_ends = next_multiple(now, PERIOD);
+            self.period_ends = next_round(now);
             self.end_period(metrics, now);
             self.period_began = now;
             self.send_suspicion_reports(metrics, now);
@@ -463,6 +463,11 @@ impl SlowNodeDetector {
         }
         self.distances = distances;
     }
+}
+
+/// When a node next probes its neighbours. Whatever else it asks them then shares those packets.
+pub fn next_round(now: Instant) -> Instant {
+    next_multiple(now, PERIOD)
 }
 
 fn next_multiple(now: Instant, unit: Duration) -> Instant {
