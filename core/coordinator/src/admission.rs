@@ -780,4 +780,17 @@ mod tests {
         assert!(admission.refuses_unheard(busy, true, &tuning, now));
         assert!(!admission.refuses_unheard(idle, true, &tuning, now));
     }
+
+    #[test]
+    fn an_overload_is_waited_out_for_a_while_unless_a_surge_brought_it() {
+        let (tuning, at) = (Tuning::default(), |seconds| Instant(0) + Duration::from_secs(seconds));
+        for (offered, expected) in [(61_000, [true, false]), (64_000, [false, false])] {
+            let mut admission = Admission::new(&tuning);
+            admission.note_demand(Totals { offered: 30_000, served: 30_000 }, at(30));
+            admission.note_demand(Totals { offered: 60_000, served: 60_000 }, at(60));
+            admission.classes[0].detector.note_overload(at(61));
+            admission.note_demand(Totals { offered, served: 60_500 }, at(61));
+            assert_eq!([61, 67].map(|now| admission.is_backlog(0, at(now))), expected);
+        }
+    }
 }

@@ -46,8 +46,9 @@ impl Demand {
         self.rate = (self.rate * RATE_SECONDS + served) / (RATE_SECONDS + seconds);
     }
 
+    /// Any demand is a surge until something has been served.
     pub fn is_surging(&self, now: Instant) -> bool {
-        now < self.surging_until
+        now < self.surging_until || self.rate == 0.0
     }
 }
 

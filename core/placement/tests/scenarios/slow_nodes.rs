@@ -195,6 +195,21 @@ fn the_node_that_loses_most_in_a_full_network_is_not_slow() {
 }
 
 #[test]
+fn among_many_nodes_that_are_late_in_turn_only_one_that_is_far_later_is_slow() {
+    let (mut cluster, mut rng) = (Detectors::of(&Harness::formed(72)), Rng::with_seed(1));
+    for period in 0..40 {
+        cluster.delays.fill_with(|| millis(if rng.u8(..3) == 0 { 120 } else { 0 }));
+        cluster.run(millis(450));
+        if period == 5 {
+            cluster.link_delays.extend((0..72).map(|to| ((0, to), millis(700))));
+            cluster.events.clear();
+        }
+    }
+    let slow: Vec<_> = cluster.found_slow().into_iter().map(|(node, _)| node).collect();
+    assert_eq!(slow, [0]);
+}
+
+#[test]
 fn busy_nodes_in_a_late_cluster_ping_no_more_than_idle_ones() {
     let sent = |serving, grace| {
         let mut cluster = Detectors::of(&Harness::formed(9));
