@@ -2,11 +2,11 @@
 //! its address, or at a new address, and on either side of a partition.
 //!
 //! A node and its copy count as one lost disk. Both may run until one gives up or the calm comes,
-//! and then the operator wipes one of them, whichever that is.
+//! and then the operator wipes one of them.
 
 use std::time::Duration;
 
-use tallyport_model::placement::{AdminAnswer, AdminRequest, Participation};
+use tallyport_model::placement::{AdminAnswer, AdminRequest, Participation, Role};
 use tallyport_node::ReplicaState;
 
 use crate::{
@@ -65,10 +65,16 @@ impl Run {
         self.cut(length, |from, to| (sides >> from ^ sides >> to) & 1 == 1);
     }
 
+    /// Either disk may go, with one exception. Trusting a copy fences a node, whose disk is then lost.
+    /// Until that node's replicas have been replaced, the trusted copy would be a second lost disk.
     pub fn wipe_either_duplicate(&mut self) {
         if let Some(Duplicate { original, copy }) = self.duplicate {
-            let wiped = self.rng.pick(&[original, copy]);
-            self.wipe_given_up_disk(wiped);
+            let drawn = self.rng.pick(&[original, copy]);
+            let is_refilling = self.cluster.map.as_ref().is_some_and(|map| {
+                map.with_role(Role::Fenced).any(|node| map.replicas_on(node).next().is_some())
+            });
+            let is_copy_trusted = !self.old_disks.contains(&copy);
+            self.wipe_given_up_disk(if is_refilling && is_copy_trusted { original } else { drawn });
         }
     }
 
