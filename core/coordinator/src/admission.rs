@@ -14,6 +14,7 @@
 //! inputs wait, and reports that as a [`Pressure`]. Nor does it guess what a key's lock can take. The
 //! writes of a key are unlimited until that key's leader puts them in its [`line`](mod@line).
 
+mod demand;
 mod line;
 mod queue;
 mod window;
@@ -27,7 +28,7 @@ use tallyport_model::{
     consistency::Consistency, cpu_cost::CpuCost, verify,
 };
 
-pub use self::queue::QueuedRequest;
+pub use self::{demand::Totals, queue::QueuedRequest};
 use self::{
     line::Line,
     queue::{AdmissionQueue, SHORT_QUEUE},
@@ -165,6 +166,7 @@ pub struct Admission {
     queued: usize,
     /// The requests that name no hot key, those that name one, large ones and background reads.
     classes: [TrafficClass; 4],
+    demand: demand::Demand,
     /// The windows with which the first two of those classes begin.
     initial_windows: [usize; 2],
     /// How many clients are connected to this worker.
@@ -192,6 +194,7 @@ impl Admission {
             pausing: Vec::new(),
             queued: 0,
             classes: Default::default(),
+            demand: Default::default(),
             initial_windows: [tuning.initial_window, tuning.initial_window / 2],
             connections: 0,
             has_overloaded_line: false,
@@ -453,9 +456,19 @@ impl Admission {
         }
     }
 
+    /// An overload that no surge has brought is the backlog of a stall, and gets a fault's time to clear.
+    pub fn note_demand(&mut self, totals: Totals, now: Instant) {
+        self.demand.advance(totals, self.is_overloaded(), now);
+    }
+
+    fn is_backlog(&self, class: usize, now: Instant) -> bool {
+        let TrafficClass { detector, recovery_ends, .. } = &self.classes[class];
+        let is_recent = detector.overloaded_since().is_some_and(|it| now - it < RECOVERY_TIME);
+        now < *recovery_ends || is_recent && !self.demand.is_surging(now)
+    }
+
     fn is_recovering(&self, id: LimiterId, now: Instant) -> bool {
-        now < self.classes[self.resource(id).class()].recovery_ends
-            && !self.resource(id).is_written_key()
+        self.is_backlog(self.resource(id).class(), now) && !self.resource(id).is_written_key()
     }
 
     /// Readers of this key are waiting for a transaction that has stalled, which is no overload.
@@ -846,5 +859,18 @@ mod tests {
         admission.classes[0].detector.note_overload(now);
         assert!(admission.refuses_unheard(busy, true, &tuning, now));
         assert!(!admission.refuses_unheard(idle, true, &tuning, now));
+    }
+
+    #[test]
+    fn an_overload_is_waited_out_for_a_while_unless_a_surge_brought_it() {
+        let (tuning, at) = (Tuning::default(), |seconds| Instant(0) + Duration::from_secs(seconds));
+        for (offered, expected) in [(61_000, [true, false]), (64_000, [false, false])] {
+            let mut admission = Admission::new(&tuning);
+            admission.note_demand(Totals { offered: 30_000, served: 30_000 }, at(30));
+            admission.note_demand(Totals { offered: 60_000, served: 60_000 }, at(60));
+            admission.classes[0].detector.note_overload(at(61));
+            admission.note_demand(Totals { offered, served: 60_500 }, at(61));
+            assert_eq!([61, 67].map(|now| admission.is_backlog(0, at(now))), expected);
+        }
     }
 }

@@ -16,6 +16,7 @@ use tallyport_model::{
     placement::{self, Topology},
     protocol::{ToCoordinator, ToShard},
     request::Ticket,
+    transport,
     wall_time::Interval,
 };
 
@@ -117,6 +118,7 @@ impl Worker {
                 seeds,
                 leader_states_changed: false,
                 next_warmup_batch: now,
+                busy_share: 0.0,
                 supervisor,
             },
             memory,
@@ -215,6 +217,7 @@ impl Worker {
         self.pressure_meter.end_turn(began, ended);
         let utilization = self.pressure_meter.utilization();
         self.ctx.coordinator_host.congestion.utilization = utilization;
+        self.ctx.busy_share = self.pressure_meter.busy_share();
         self.packet_rate.advance(
             self.ctx.router.lateness_meter.queueing(ended),
             utilization,
@@ -695,6 +698,7 @@ impl Worker {
                 self.fence.adopt(&view.map, &mut self.ctx.router);
                 self.client_routes.set_map(&view.map, self.ctx.router.now());
                 self.ctx.set_map(&view.map);
+                self.ctx.router.relay_table.patience = transport::patience(view.map.members.len());
                 self.scale_admission(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
