@@ -40,6 +40,7 @@ pub use types::{
     hashing::{ProcessSeed, seed_hash_tables},
     ids::{ClusterId, GroupId, NodeId, ReplicaId},
     overload::{OverloadDetector, TOLERABLE_WAIT},
+    prefetch::prefetch,
     pressure::Pressure,
     probe::Probe,
     script_pace::ScriptPace,

@@ -4,6 +4,7 @@ pub mod blob;
 pub mod hashing;
 pub mod ids;
 pub mod overload;
+pub mod prefetch;
 pub mod pressure;
 pub mod probe;
 pub mod script_pace;

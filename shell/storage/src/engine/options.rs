@@ -23,6 +23,9 @@ const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
 /// A newer RocksDB would otherwise write its own default, which the release before could not read.
 /// Raising this is a change of the disk's format.
 const TABLE_FORMAT: i32 = 7;
+/// A compaction of level 0 rewrites all of the level below, which is many times a flush, so it waits
+/// for this many files. Their filters keep them out of most reads.
+const LEVEL_ZERO_TRIGGER: i32 = 8;
 /// With this many files in level 0, writes wait for a compaction.
 pub const LEVEL_ZERO_LIMIT: i32 = 24;
 
@@ -114,6 +117,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     if family == Family::Ledger {
         options.set_level_zero_file_num_compaction_trigger(2);
     } else {
+        options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_TRIGGER);
         add_filters(&mut options, &mut table);
         options.set_enable_blob_files(true);
         options.set_min_blob_size(BLOB_BYTES);

@@ -3,13 +3,14 @@
 //! Runs never change. They are built and merged front to back, which the processor's caches make
 //! many times cheaper than finding each row's place in a tree.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::{hash::BuildHasher, hint::select_unpredictable, sync::Arc};
 
 use bytes::Bytes;
 use tallyport_model::{
-    HashMap,
+    ProcessSeed,
     codec::Malformed,
-    rows::{Change, Changes},
+    prefetch,
+    rows::{Change, Changes, names::Prefix},
 };
 
 /// A value of this size has an allocation of its own, so that merging does not copy it.
@@ -22,6 +23,12 @@ const ROWS_A_WORD: usize = 4;
 const FEW_TIES: usize = 3;
 const DEEPEST_SORT: usize = 64;
 
+/// A checkpoint's changes are folded into those of about so many recent rows, whose table fits the
+/// processor's nearest cache.
+const RECENT_ROWS: usize = 4096;
+/// Rows are fetched this far ahead of being copied in their order.
+const LOOK_AHEAD: usize = 8;
+
 #[derive(Default)]
 pub struct Run {
     slots: Vec<Slot>,
@@ -31,6 +38,9 @@ pub struct Run {
     large_bytes: usize,
     /// Two bits in one word for each row's head, so that most searches in vain cost one load.
     filter: Vec<u64>,
+    /// The highest head of each [kind of row](kind_of). A new ID's receipt lies above all that are
+    /// stored, so the search for it needs no filter.
+    highest: [u64; Prefix::ALL.len()],
 }
 
 struct Slot {
@@ -77,10 +87,6 @@ impl<'a> Outcome<'a> {
         }
     }
 
-    fn order(&self, other: &Outcome) -> Ordering {
-        self.head.cmp(&other.head).then_with(|| self.name.cmp(other.name))
-    }
-
     fn then(self, later: Outcome<'a>) -> Outcome<'a> {
         Outcome { fresh: self.fresh, ..later }
     }
@@ -103,56 +109,93 @@ pub struct Net<'a> {
 
 impl Net<'_> {
     pub fn of(bodies: &[Bytes]) -> Result<Net<'_>, Malformed> {
-        let (mut steps, mut prefixes) = (Vec::<Outcome>::new(), Vec::new());
-        for change in bodies.iter().flat_map(|body| Changes::decode(body)) {
-            let (name, value, fresh) = match change? {
-                Change::Put { row, value } => (row, Value::Plain(value), false),
-                Change::Create { row, value } => (row, Value::Plain(value), true),
-                Change::Delete { row } => (row, Value::Deleted, false),
-                Change::DeleteAll { prefix } => {
-                    steps.retain(|step| !step.name.starts_with(prefix));
-                    prefixes.push(prefix);
-                    continue;
-                }
-            };
-            steps.push(Outcome { head: head(name), name, value, fresh });
+        let bytes = bodies.iter().map(Bytes::len).sum();
+        let (mut folded, mut prefixes) = (Folded::for_bytes(bytes), Vec::new());
+        for (place, body) in bodies.iter().enumerate() {
+            bodies.get(place + 1).into_iter().for_each(|next| prefetch(&**next));
+            for change in Changes::decode(body) {
+                let (name, value, fresh) = match change? {
+                    Change::Put { row, value } => (row, Value::Plain(value), false),
+                    Change::Create { row, value } => (row, Value::Plain(value), true),
+                    Change::Delete { row } => (row, Value::Deleted, false),
+                    Change::DeleteAll { prefix } => {
+                        folded.forget(prefix);
+                        prefixes.push(prefix);
+                        continue;
+                    }
+                };
+                folded.add(Outcome { head: head(name), name, value, fresh });
+            }
         }
-        let mut outcomes = one_for_each_row(steps);
-        outcomes.retain(Outcome::matters);
-        let bytes = outcomes.iter().map(Outcome::packed_size).sum();
-        Ok(Net { prefixes, run: Run::gather(in_order(&outcomes), outcomes.len(), bytes) })
+        Ok(Net { prefixes, run: folded.into_run() })
     }
 }
 
-/// Folds each row's changes, which are in the order of the log, into one outcome. Many rows cancel
-/// out, and hashing a row costs much less than sorting it.
-fn one_for_each_row(steps: Vec<Outcome>) -> Vec<Outcome> {
-    let mut places = HashMap::with_capacity_and_hasher(steps.len(), Default::default());
-    let mut outcomes = Vec::with_capacity(steps.len());
-    for step in steps {
-        let place = *places.entry(step.name).or_insert(outcomes.len());
-        match outcomes.get_mut(place) {
-            Some(earlier) => *earlier = Outcome::then(*earlier, step),
-            None => outcomes.push(step),
+/// A checkpoint's changes, in the order of the log. Each is folded into its row's last if that was
+/// recent, as an intent's is when it is deleted. Sorting brings the rest together.
+struct Folded<'a> {
+    outcomes: Vec<Outcome<'a>>,
+    /// By part of a name's hash: another part of it, and the place of that row's last outcome.
+    recent: Vec<(u32, u32)>,
+}
+
+impl<'a> Folded<'a> {
+    const NOWHERE: (u32, u32) = (0, u32::MAX);
+
+    fn for_bytes(bytes: usize) -> Folded<'a> {
+        let rows = (bytes / size_of::<Outcome>()).min(16 * RECENT_ROWS);
+        let recent = vec![Folded::NOWHERE; rows.next_power_of_two().min(RECENT_ROWS)];
+        Folded { outcomes: Vec::with_capacity(rows), recent }
+    }
+
+    #[inline]
+    fn add(&mut self, outcome: Outcome<'a>) {
+        let (hash, mask) = (ProcessSeed.hash_one(outcome.name), self.recent.len() - 1);
+        let (recent, tag) = (&mut self.recent[hash as usize & mask], (hash >> 32) as u32);
+        match self.outcomes.get_mut(recent.1 as usize) {
+            Some(last) if recent.0 == tag && last.name == outcome.name => {
+                *last = last.then(outcome)
+            }
+            _ => {
+                *recent = (tag, narrow(self.outcomes.len()));
+                self.outcomes.push(outcome);
+            }
         }
     }
-    outcomes
+
+    fn forget(&mut self, prefix: &[u8]) {
+        self.outcomes.retain(|outcome| !outcome.name.starts_with(prefix));
+        self.recent.fill(Folded::NOWHERE);
+    }
+
+    /// Sorts by name, eight bytes at a time, so that nearly every comparison is of two integers.
+    fn into_run(self) -> Run {
+        let (outcomes, mut bytes) = (&self.outcomes, 0);
+        let mut keys = Vec::with_capacity(outcomes.len());
+        for (at, outcome) in outcomes.iter().enumerate().filter(|(_, it)| it.matters()) {
+            bytes += outcome.packed_size();
+            keys.push((outcome.head, at));
+        }
+        sort_from(0, &mut keys, outcomes);
+        let mut ahead = keys.iter().skip(LOOK_AHEAD);
+        let rows = keys.chunk_by(|a, b| {
+            ahead.next().into_iter().for_each(|key| prefetch(outcomes[key.1].name));
+            a.0 == b.0 && outcomes[a.1].name == outcomes[b.1].name
+        });
+        let net =
+            rows.filter_map(|row| row.iter().map(|key| outcomes[key.1]).reduce(Outcome::then));
+        Run::gather(net.filter(Outcome::matters), keys.len(), bytes)
+    }
 }
 
-/// Sorts by name, eight bytes at a time, so that nearly every comparison is of two integers.
-fn in_order<'a>(outcomes: &[Outcome<'a>]) -> impl Iterator<Item = Outcome<'a>> {
-    let mut keys: Vec<_> = outcomes.iter().enumerate().map(|(at, it)| (it.head, at)).collect();
-    sort_from(0, &mut keys, outcomes);
-    keys.into_iter().map(|(_, at)| outcomes[at])
-}
-
-/// The keys' names agree before `offset`, and each key holds its name's next eight bytes.
+/// The keys' names agree before `offset`, and each key holds its name's next eight bytes. The outcomes
+/// of one row stay in their order.
 fn sort_from(offset: usize, keys: &mut [(u64, usize)], outcomes: &[Outcome]) {
     keys.sort_unstable_by_key(|key| key.0);
     let offset = offset + size_of::<u64>();
     for tied in keys.chunk_by_mut(|a, b| a.0 == b.0) {
         if tied.len() <= FEW_TIES || offset >= DEEPEST_SORT {
-            tied.sort_unstable_by_key(|key| outcomes[key.1].name);
+            tied.sort_unstable_by_key(|key| (outcomes[key.1].name, key.1));
             continue;
         }
         for key in &mut *tied {
@@ -180,12 +223,13 @@ impl Run {
         for slot in &run.slots {
             let (word, bits) = filter_bits(slot.head, run.filter.len());
             run.filter[word] |= bits;
+            run.highest[kind_of(slot.head)] = slot.head;
         }
         run
     }
 
+    #[inline]
     fn push(&mut self, Outcome { head, name, value, fresh }: Outcome) {
-        let narrow = |number: usize| u32::try_from(number).expect("a run is far below 4 GiB");
         let (start, name_length) = (narrow(self.packed.len()), narrow(name.len()));
         self.packed.extend_from_slice(name);
         let (kind, value) = match value {
@@ -228,8 +272,10 @@ impl Run {
     }
 
     fn may_have(&self, head: u64) -> bool {
-        let (word, bits) = filter_bits(head, self.filter.len());
-        self.filter[word] & bits == bits
+        head <= self.highest[kind_of(head)] && {
+            let (word, bits) = filter_bits(head, self.filter.len());
+            self.filter[word] & bits == bits
+        }
     }
 
     /// How many rows come before this name.
@@ -239,6 +285,7 @@ impl Run {
         self.slots.partition_point(|slot| order(slot).is_lt())
     }
 
+    #[inline]
     fn at(&self, place: usize) -> Option<Outcome<'_>> {
         let slot = self.slots.get(place)?;
         let (name, rest) = self.split(slot);
@@ -261,6 +308,15 @@ fn head(name: &[u8]) -> u64 {
     u64::from_be_bytes(name.first_chunk().copied().unwrap_or_else(padded))
 }
 
+/// A name's [`Prefix`], or the last of those if it has none.
+fn kind_of(head: u64) -> usize {
+    usize::from(head.to_be_bytes()[0]).min(Prefix::ALL.len() - 1)
+}
+
+fn narrow(number: usize) -> u32 {
+    u32::try_from(number).expect("a run is far below 4 GiB")
+}
+
 fn filter_bits(head: u64, words: usize) -> (usize, u64) {
     let hash = xxhash_rust::xxh3::xxh3_64(&head.to_le_bytes());
     let word = ((hash >> 32) * words as u64) >> 32;
@@ -269,42 +325,78 @@ fn filter_bits(head: u64, words: usize) -> (usize, u64) {
 
 /// What several runs did between them, in the order of names.
 pub struct Outcomes<'a> {
-    /// For each run that has rows left, oldest first: the next of them, and its place.
-    fronts: Vec<(Outcome<'a>, &'a Run, usize)>,
+    /// One for each run that has rows left, oldest first.
+    fronts: Vec<Front<'a>>,
+}
+
+/// A run's next row.
+struct Front<'a> {
+    head: u64,
+    run: &'a Run,
+    place: usize,
+}
+
+impl<'a> Front<'a> {
+    fn of(run: &'a Run, place: usize) -> Option<Front<'a>> {
+        Some(Front { head: run.slots.get(place)?.head, run, place })
+    }
+
+    fn name(&self) -> &'a [u8] {
+        self.run.split(&self.run.slots[self.place]).0
+    }
 }
 
 impl<'a> Outcomes<'a> {
     pub fn starting_at(runs: impl IntoIterator<Item = &'a Arc<Run>>, name: &[u8]) -> Outcomes<'a> {
-        let front = |run: &'a Arc<Run>| {
-            let place = run.place_of(name);
-            Some((run.at(place)?, &**run, place))
-        };
+        let front = |run: &'a Arc<Run>| Front::of(run, run.place_of(name));
         Outcomes { fronts: runs.into_iter().filter_map(front).collect() }
+    }
+
+    /// The first front that has the lowest head, and whether another has that head too.
+    #[inline]
+    fn lowest(&self) -> Option<(usize, bool)> {
+        let (mut index, mut head) = (0, self.fronts.first()?.head);
+        for (other, front) in self.fronts.iter().enumerate() {
+            index = select_unpredictable(front.head < head, other, index);
+            head = head.min(front.head);
+        }
+        Some((index, self.fronts.iter().filter(|front| front.head == head).count() > 1))
+    }
+
+    #[inline]
+    fn take_front(&mut self, index: usize) -> Outcome<'a> {
+        let Front { run, place, .. } = self.fronts[index];
+        match Front::of(run, place + 1) {
+            Some(next) => self.fronts[index] = next,
+            None => _ = self.fronts.remove(index),
+        }
+        run.at(place).expect("a front is a row")
+    }
+
+    /// Takes the first row that has this head from every run that has it.
+    fn take_tied(&mut self, head: u64) -> Option<Outcome<'a>> {
+        let name = self.fronts.iter().filter(|it| it.head == head).map(Front::name).min()?;
+        let mut net = None;
+        for index in (0..self.fronts.len()).rev() {
+            if self.fronts[index].head == head && self.fronts[index].name() == name {
+                let earlier = self.take_front(index);
+                net = Some(net.map_or(earlier, |later| earlier.then(later)));
+            }
+        }
+        net
     }
 }
 
 impl<'a> Iterator for Outcomes<'a> {
     type Item = Outcome<'a>;
 
+    #[inline]
     fn next(&mut self) -> Option<Outcome<'a>> {
         loop {
-            // Of equals this gives the first, which is the oldest.
-            let (mut index, &(mut outcome, ..)) =
-                self.fronts.iter().enumerate().min_by(|(_, a), (_, b)| a.0.order(&b.0))?;
-            loop {
-                let (front, run, place) = &mut self.fronts[index];
-                *place += 1;
-                if let Some(next) = run.at(*place) {
-                    (*front, index) = (next, index + 1);
-                } else {
-                    self.fronts.remove(index);
-                }
-                let newer = &self.fronts[index..];
-                let Some(same) = newer.iter().position(|it| it.0.order(&outcome).is_eq()) else {
-                    break;
-                };
-                (outcome, index) = (outcome.then(newer[same].0), index + same);
-            }
+            let outcome = match self.lowest()? {
+                (index, false) => self.take_front(index),
+                (index, true) => self.take_tied(self.fronts[index].head)?,
+            };
             if outcome.matters() {
                 return Some(outcome);
             }
@@ -314,6 +406,8 @@ impl<'a> Iterator for Outcomes<'a> {
 
 #[cfg(test)]
 mod tests {
+    use tallyport_model::Blob;
+
     use super::*;
 
     fn run(changes: &[Change]) -> Arc<Run> {
@@ -362,5 +456,56 @@ mod tests {
             (Change::Create { row: b"a", value: b"" }, Change::Delete { row: b"a" });
         assert_outcomes(&[create, delete], &[]);
         assert_outcomes(&[delete, create, delete], &[(b"a", None)]);
+    }
+
+    /// There are more rows than are remembered as recent, and many of them share a head.
+    #[test]
+    fn runs_leave_the_rows_that_their_changes_would() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let name = |number: usize| {
+            let start = [(number % 9) as u8, (number % 251) as u8];
+            [&start[..], &[0; 6], &number.to_be_bytes()[6..]].concat()
+        };
+        let names: Vec<_> = (0..3 * RECENT_ROWS).map(name).collect();
+        let before: std::collections::BTreeMap<Blob, Blob> =
+            names.iter().step_by(2).map(|name| (Blob::new(name), "old".into())).collect();
+        let (mut rows, mut runs) = (before.clone(), Vec::new());
+        for changes in [40_000, 3, 9000, 500, 20_000] {
+            let mut body = Changes::default();
+            for _ in 0..changes {
+                let (row, value) =
+                    (&*names[random.usize(..names.len())], &random.u32(..).to_be_bytes());
+                let change = match random.u8(..4) {
+                    0 | 1 => Change::Delete { row },
+                    2 if !rows.contains_key(row) => Change::Create { row, value },
+                    _ => Change::Put { row, value },
+                };
+                body.push(change);
+                change.apply(&mut rows);
+            }
+            runs.push(Arc::new(Net::of(&[body.take()]).unwrap().run));
+        }
+        for runs in [vec![Arc::new(Run::merged(&runs))], runs] {
+            for name in &names {
+                let staged = runs.iter().rev().find_map(|run| run.find(name));
+                let found = staged.map_or(before.get(&**name).map(|it| &**it), |it| it.value());
+                assert_eq!(found, rows.get(&**name).map(|it| &**it));
+            }
+        }
+    }
+
+    #[test]
+    fn a_deleted_prefix_takes_only_the_changes_before_it() {
+        let put = |row, value| Change::Put { row, value };
+        let changes = [
+            put(b"a1", b"1"),
+            put(b"b", b"2"),
+            Change::DeleteAll { prefix: b"a" },
+            put(b"a2", b"3"),
+            put(b"b", b"4"),
+        ];
+        let run = run(&changes);
+        let found = [&b"a1"[..], b"a2", b"b"].map(|name| run.find(name)?.value());
+        assert_eq!(found, [None, Some(&b"3"[..]), Some(b"4")]);
     }
 }

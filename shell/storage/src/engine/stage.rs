@@ -17,6 +17,9 @@ use crate::error::DiskError;
 
 /// One group may hold this fraction of the budget, which bounds a merge and a spill.
 const GROUP_DIVISOR: usize = 6;
+/// About so many runs of one size are merged at once. With more, a row is copied less often, and a
+/// search has more runs to ask.
+const FAN_IN: usize = 4;
 
 /// Oldest first.
 pub type Runs = Arc<[Arc<Run>]>;
@@ -55,8 +58,8 @@ impl Stages {
         self.size.load(Relaxed)
     }
 
-    /// Makes a checkpoint readable. No run is left with fewer rows than all newer ones together, so
-    /// there are few runs to search, and a row is merged only a few times.
+    /// Makes a checkpoint readable. No run is left with far fewer rows than all newer ones together,
+    /// so there are few runs to search, and a row is merged only a few times.
     pub fn add(&self, group: GroupId, run: Run, applied: Applied) {
         let stage = self.of(group);
         let mut staged = stage.applied.lock().expect("not poisoned");
@@ -67,7 +70,7 @@ impl Stages {
         let mut runs = stage.runs().to_vec();
         let (mut kept, mut newer_rows) = (runs.len(), run.rows());
         for (index, older) in runs.iter().enumerate().rev() {
-            if older.rows() <= newer_rows {
+            if (FAN_IN - 1) * older.rows() <= newer_rows {
                 kept = index;
             }
             newer_rows += older.rows();

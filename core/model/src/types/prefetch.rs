@@ -1,0 +1,31 @@
+//! Asking the processor for memory that will soon be read.
+
+const CACHE_LINE: usize = 64;
+/// The processor follows a longer read by itself.
+const MAX_BYTES: usize = 4 << 10;
+
+/// Starts to bring `value` into the processor's cache. Unlike a load, this does not wait for it.
+#[inline]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let span = start.addr() % CACHE_LINE + size_of_val(value).min(MAX_BYTES);
+    for line in 0..span.div_ceil(CACHE_LINE) {
+        prefetch_line(start.wrapping_add(line * CACHE_LINE));
+    }
+}
+
+#[inline(always)]
+#[allow(unsafe_code, unused_variables, reason = "stable Rust has no portable prefetch")]
+fn prefetch_line(address: *const u8) {
+    // SAFETY: every x86-64 has this instruction, which changes nothing and accepts any address.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+    // SAFETY: the same holds for this one.
+    #[cfg(target_arch = "aarch64")]
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags));
+    }
+}
