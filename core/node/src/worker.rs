@@ -125,8 +125,10 @@ impl Worker {
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.ctx.router.clock.advance(now);
         self.pressure_meter.note_input();
-        if let Some(input) = self.backlog.admit(input, &mut self.ctx.router.counters) {
+        if self.backlog.admits(&input) {
             self.dispatch(input);
+        } else if let Input::Envelope(envelope) = input {
+            self.backlog.hold(envelope, &mut self.ctx.router.counters);
         }
     }
 

@@ -68,11 +68,15 @@ impl Blob {
 
 /// The integer that these bytes spell. As in Redis, `+1`, `01` and `-0` spell none.
 pub fn integer(bytes: &[u8]) -> Option<i64> {
-    match bytes {
-        [b'0'] => Some(0),
-        [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(bytes).ok()?.parse().ok(),
-        _ => None,
-    }
+    let (sign, digits) = match bytes {
+        [b'0'] => return Some(0),
+        [b'1'..=b'9', ..] => (1, bytes),
+        [b'-', b'1'..=b'9', ..] => (-1, &bytes[1..]),
+        _ => return None,
+    };
+    digits.iter().try_fold(0i64, |number, &digit| {
+        number.checked_mul(10)?.checked_add(sign * i64::from(char::from(digit).to_digit(10)?))
+    })
 }
 
 impl Deref for Blob {

@@ -25,25 +25,26 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// Gives the input back if it is to be handled at once.
+    /// Whether the input is to be handled at once. If not, it must be [held](Backlog::hold).
     #[inline]
-    pub fn admit(&mut self, input: Input, counters: &mut Counters) -> Option<Input> {
-        match input {
-            Input::Envelope(envelope @ Envelope { message: Message::Shard(_), .. }) => {
-                if self.waiting.is_empty() && self.taken < MESSAGES_IN_A_TURN {
-                    self.taken += 1;
-                    return Some(Input::Envelope(envelope));
-                }
-                let size = size_of::<Envelope>() + codec::encoded_size(&envelope);
-                if self.bytes + size <= MAX_BYTES {
-                    self.bytes += size;
-                    self.waiting.push_back((envelope, size));
-                } else {
-                    counters.dropped += 1;
-                }
-                None
-            }
-            other => Some(other),
+    pub fn admits(&mut self, input: &Input) -> bool {
+        let Input::Envelope(Envelope { message: Message::Shard(_), .. }) = input else {
+            return true;
+        };
+        let has_room = self.waiting.is_empty() && self.taken < MESSAGES_IN_A_TURN;
+        self.taken += usize::from(has_room);
+        has_room
+    }
+
+    /// Keeps a message for a later turn, if there is room.
+    #[cold]
+    pub fn hold(&mut self, envelope: Envelope, counters: &mut Counters) {
+        let size = size_of::<Envelope>() + codec::encoded_size(&envelope);
+        if self.bytes + size <= MAX_BYTES {
+            self.bytes += size;
+            self.waiting.push_back((envelope, size));
+        } else {
+            counters.dropped += 1;
         }
     }
 

@@ -244,7 +244,7 @@ impl<'a> Words<'a> {
             return Err(self.fault(&format!("syntax error: {word} is not one of {keywords}")));
         };
         // A resend may name its script in the other way.
-        self.fingerprint.add(keyword.trim_end_matches("SHA"));
+        self.fingerprint.add(keyword.strip_suffix("SHA").unwrap_or(keyword));
         Ok(*meaning)
     }
 
@@ -257,7 +257,7 @@ impl<'a> Words<'a> {
     }
 
     fn integer(&mut self) -> Result<i64> {
-        tallyport_model::integer(&self.blob()?)
+        tallyport_model::integer(self.operand()?)
             .ok_or_else(|| self.fault("value is not an integer or out of range"))
     }
 

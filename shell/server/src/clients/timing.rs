@@ -5,6 +5,7 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+use slab::Slab;
 use tallyport_model::{
     HashMap, Instant,
     request::{Answer, Outcome, Request, Ticket},
@@ -18,20 +19,28 @@ use crate::{observe::slowlog::SlowLog, system};
 pub struct RequestTimes {
     log: Arc<SlowLog>,
     worker: usize,
-    in_flight: HashMap<Ticket, Started>,
+    /// When each request arrived, and its place in `started`.
+    in_flight: HashMap<Ticket, (Instant, usize)>,
+    /// A slab reuses the place that was freed last, which is still in the processor's cache.
+    started: Slab<Started>,
     /// The coordinator's account of the request that it is about to answer.
     stages: Option<(Ticket, StageTimes)>,
 }
 
 struct Started {
     summary: RequestSummary,
-    arrived: Instant,
     pipeline: Duration,
 }
 
 impl RequestTimes {
     pub fn new(log: Arc<SlowLog>, worker: usize) -> RequestTimes {
-        RequestTimes { log, worker, in_flight: HashMap::default(), stages: None }
+        RequestTimes {
+            log,
+            worker,
+            in_flight: HashMap::default(),
+            started: Slab::new(),
+            stages: None,
+        }
     }
 
     pub fn start(
@@ -43,7 +52,8 @@ impl RequestTimes {
         if self.log.threshold().is_some() {
             let summary = session.summarize(request, address);
             let arrived = session.read_at();
-            self.in_flight.insert(ticket, Started { summary, arrived, pipeline: now - arrived });
+            let place = self.started.insert(Started { summary, pipeline: now - arrived });
+            self.in_flight.insert(ticket, (arrived, place));
         }
     }
 
@@ -52,9 +62,8 @@ impl RequestTimes {
     }
 
     pub fn finish(&mut self, ticket: Ticket, answer: &Answer, now: Instant) {
-        let Some(Started { summary, arrived, pipeline }) = self.in_flight.remove(&ticket) else {
-            return;
-        };
+        let Some((arrived, place)) = self.in_flight.remove(&ticket) else { return };
+        let Started { summary, pipeline } = self.started.remove(place);
         let duration = now - arrived;
         if self.log.threshold().is_some_and(|threshold| duration >= threshold) {
             let stages = self.stages.take().filter(|(of, _)| *of == ticket);

@@ -76,7 +76,6 @@ struct Dispatcher {
     ranks: HashMap<NodeId, usize>,
     for_siblings: Vec<Vec<Mail>>,
     for_disk: Vec<DiskRequest>,
-    for_peers: Vec<(Lane, Envelope)>,
     /// The last map whose addresses were learnt.
     map: Option<Arc<ShardMap>>,
 }
@@ -109,7 +108,6 @@ impl Driver {
                 copy_throttle: CopyThrottle::default(),
                 ranks: HashMap::default(),
                 for_disk: Vec::new(),
-                for_peers: Vec::new(),
                 map: None,
                 node,
                 index,
@@ -323,7 +321,9 @@ impl Driver {
                         }
                     }
                 }
-                Mail::Outgoing(lane, envelope) => self.dispatcher.for_peers.push((lane, envelope)),
+                Mail::Outgoing(lane, envelope) => {
+                    self.dispatcher.send_to_peer(lane, &envelope, now)
+                }
                 Mail::Response(ticket, response) => {
                     if let Response::Answer(answer) = &*response {
                         self.dispatcher.times.finish(ticket, answer, now);
@@ -476,7 +476,7 @@ impl Dispatcher {
             Effect::Send(envelope) => {
                 if let Some(envelope) = self.copy_throttle.admit(envelope, &self.node.copying, now)
                 {
-                    self.send(envelope);
+                    self.send(envelope, now);
                 }
             }
             Effect::SendToAddress(address, envelope) => {
@@ -518,7 +518,8 @@ impl Dispatcher {
     }
 
     /// Queues an envelope for its owner on this node, or for the worker that owns its lane.
-    fn send(&mut self, envelope: Envelope) {
+    #[inline]
+    fn send(&mut self, envelope: Envelope, now: Instant) {
         let (address_book, workers) = (&self.node.address_book, self.node.config.threads);
         let next_hop = envelope.next_hop();
         if next_hop == address_book.node {
@@ -533,9 +534,14 @@ impl Dispatcher {
             }
         };
         match lane.owner(rank, workers) {
-            owner if owner == self.index => self.for_peers.push((lane, envelope)),
+            owner if owner == self.index => self.send_to_peer(lane, &envelope, now),
             owner => self.send_to_worker(owner, Mail::Outgoing(lane, envelope)),
         }
+    }
+
+    /// Encodes an envelope while it is still in the processor's cache. It is written when the turn ends.
+    fn send_to_peer(&mut self, lane: Lane, envelope: &Envelope, now: Instant) {
+        self.peers.send(Target::Node(envelope.next_hop()), lane, envelope, now);
     }
 
     fn answer_later(&self, ticket: Ticket) -> auth::OnResponse {
@@ -564,15 +570,12 @@ impl Dispatcher {
     /// network.
     fn flush(&mut self, now: Instant) {
         while let Some(envelope) = self.copy_throttle.take_due(now) {
-            self.send(envelope);
+            self.send(envelope, now);
         }
         if !self.for_disk.is_empty() {
             self.node.disk.submit(self.for_disk.drain(..));
         }
         self.flush_siblings();
-        for (lane, envelope) in self.for_peers.drain(..) {
-            self.peers.send(Target::Node(envelope.next_hop()), lane, &envelope, now);
-        }
         self.peers.flush(now);
         while let Some(peer) = self.peers.take_exit() {
             self.node
