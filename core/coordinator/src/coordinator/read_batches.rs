@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Clock, GroupId, Instant, Pressure, coverage,
     cpu_cost::CpuCost,
+    prefetch,
     protocol::{Confirmation, LeaderAck, ReadResult, RequestId, ToCoordinator, ToShard},
     read_batch::{BatchResult, Member},
     request::{Answer, Request, Ticket},
@@ -309,12 +310,13 @@ impl Coordinator {
         let request_id = context.new_request_id(clock);
         (wave.request_id, wave.sent_at) = (request_id, now);
 
+        let room = 1 + 2 * wave.reads.len() / usize::from(context.routes.shards());
         for (read, number) in wave.reads.iter().zip(0..) {
             let read = read.as_ref().expect("an open wave has no gaps");
             let time_left = Deadline::after(read.submitted, &context.tuning).time_left(now);
             for shard in distinct(&read.shards) {
                 let place = messages.iter().position(|it| it.0 == shard).unwrap_or_else(|| {
-                    messages.push((shard, Vec::new(), Vec::new()));
+                    messages.push((shard, Vec::with_capacity(room), Vec::with_capacity(room)));
                     messages.len() - 1
                 });
                 let ((_, members, steps), own) = (&mut messages[place], read.steps_on(shard));
@@ -404,6 +406,12 @@ impl Coordinator {
         if pressure.ratio() > 1.0 {
             self.context.check_budget.pause(now);
         }
+
+        // A read has gone cold while it waited, and its steps are looked at as they are dropped.
+        let reads = &self.read_batches.sent[wave].reads;
+        let answered = members.iter().filter_map(|member| reads.get(usize::from(member.number)));
+        answered.clone().for_each(prefetch);
+        answered.flatten().for_each(|read| prefetch(&*read.steps));
 
         let mut outputs = outputs.into_iter();
         for Member { number, steps, .. } in members {

@@ -292,8 +292,8 @@ impl Pairs {
 
     /// Each field's name and value, in the order in which they were packed.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut rest = &*self.packed;
-        std::iter::from_fn(move || take_pair(&mut rest))
+        let (mut rest, mut lengths) = (&*self.packed, (0, 0));
+        std::iter::from_fn(move || take_pair(&mut rest, &mut lengths))
     }
 
     /// How many bytes it takes.
@@ -309,26 +309,20 @@ impl Pairs {
         self.iter().find(|(other, _)| is_name(other)).map(|(_, value)| value)
     }
 
-    /// Each pair's position depends on the one before, so a search of a cold buffer would wait for
-    /// main memory once for each cache line. These loads are independent, so their waits overlap.
+    /// Starts to bring the pairs into the processor's cache. A search would wait for one line after another.
     #[inline]
-    fn prefetch(&self) {
-        const CACHE_LINE: usize = 64;
-        std::hint::black_box(self.packed.iter().step_by(CACHE_LINE).fold(0, |all, it| all | it));
-    }
-
-    /// Begins to bring the buffer into the processor's cache.
-    #[inline]
-    pub fn prefetch_ends(&self) {
-        std::hint::black_box((self.packed.first().copied(), self.packed.last().copied()));
+    pub fn prefetch(&self) {
+        crate::prefetch(&*self.packed);
     }
 
     /// With one field set or removed. If the fields were in byte order, they still are.
     pub fn with(&self, name: &[u8], value: Option<&[u8]>) -> Pairs {
         let (mut after, mut count) = (&*self.packed, self.count);
         let mut rest = after;
-        let mut before = 0;
-        while let Some((other, _)) = take_pair(&mut rest).filter(|(other, _)| *other <= name) {
+        let (mut before, lengths) = (0, &mut (0, 0));
+        while let Some((other, _)) =
+            take_pair(&mut rest, lengths).filter(|(other, _)| *other <= name)
+        {
             after = rest;
             if other == name {
                 count -= 1;
@@ -348,9 +342,22 @@ impl Pairs {
     }
 }
 
+/// `lengths` are those of the last short pair. The next tends to have the same, and while that guess holds
+/// the processor need not wait for one length to learn where the next is.
 #[inline]
-fn take_pair<'a>(packed: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
-    Some((codec::take_bytes(packed)?, codec::take_bytes(packed)?))
+fn take_pair<'a>(packed: &mut &'a [u8], lengths: &mut (u8, u8)) -> Option<(&'a [u8], &'a [u8])> {
+    let (name, value) = (usize::from(lengths.0), usize::from(lengths.1));
+    if let Some((pair, rest)) = packed.split_at_checked(name + value + 2)
+        && (pair[0], pair[name + 1]) == *lengths
+    {
+        *packed = rest;
+        return Some((&pair[1..name + 1], &pair[name + 2..]));
+    }
+    let pair = (codec::take_bytes(packed)?, codec::take_bytes(packed)?);
+    if let (name @ ..0x80, value @ ..0x80) = (pair.0.len(), pair.1.len()) {
+        *lengths = (name as u8, value as u8);
+    }
+    Some(pair)
 }
 
 impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Pairs {

@@ -8,10 +8,12 @@ const MAX_BYTES: usize = 4 << 10;
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    let span = start.addr() % CACHE_LINE + size_of_val(value).min(MAX_BYTES);
-    for line in 0..span.div_ceil(CACHE_LINE) {
+    // The count of lines does not depend on the address, so for most types it is a constant.
+    let bytes = size_of_val(value).min(MAX_BYTES);
+    for line in 0..bytes.div_ceil(CACHE_LINE) {
         prefetch_line(start.wrapping_add(line * CACHE_LINE));
     }
+    prefetch_line(start.wrapping_add(bytes.saturating_sub(1)));
 }
 
 #[inline(always)]

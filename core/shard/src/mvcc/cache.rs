@@ -4,6 +4,7 @@
 //! so a load never returns anything stale. A request pins its keys for as long as it needs them.
 
 mod index;
+mod keys;
 pub mod prefetch;
 mod reservations;
 mod warm_up;
@@ -23,6 +24,7 @@ use tallyport_model::{
 
 use self::{
     index::{Index, NameHash},
+    keys::Keys,
     reservations::Reservations,
 };
 use crate::{
@@ -86,7 +88,7 @@ impl Stamp {
 }
 
 pub struct Cache {
-    keys: Slab<Key>,
+    keys: Keys,
     data: Index,
     receipts: Index,
     loads: Slab<(KeyId, Part)>,
@@ -127,7 +129,7 @@ pub struct Cache {
 impl Cache {
     fn new(highest_commit: Timestamp, key_count: u64) -> Cache {
         Cache {
-            keys: Slab::new(),
+            keys: Keys::default(),
             data: Index::default(),
             receipts: Index::default(),
             loads: Slab::new(),
@@ -463,6 +465,7 @@ impl Cache {
                     && held.is_none_or(|since| at < since)
             })
         {
+            self.prefetch_old_commits();
             self.committed_bytes -= written;
             if is_counted {
                 self.census.forget_oldest();

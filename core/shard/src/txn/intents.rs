@@ -16,7 +16,7 @@ use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant, Slot, Timestamp,
     activity::Action,
     codec::{self, Malformed},
-    coverage,
+    coverage, prefetch,
     protocol::{Attempt, Commit, TxnMeta},
     rows::Change,
     step::{Op, Step, Test, UnixMillis},
@@ -26,7 +26,7 @@ use super::context::TxnContext;
 use crate::{
     Tuning,
     eval::plan::Plan,
-    ids::BatchId,
+    ids::{BatchId, KeyId},
     locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Mode, Owner},
     mvcc::{cache::Cache, header::Value, key::Key},
     outbox::Outbox,
@@ -123,6 +123,14 @@ impl Intent {
     /// Whether it has counted, listed or flushed all of the shard's keys.
     pub fn spans_shard(&self) -> bool {
         crate::keyspace::steps::keyspace_ops(&self.plan.steps).next().is_some()
+    }
+
+    /// Starts to fetch what resolving it will read, and returns its keys.
+    #[inline]
+    pub fn prefetch(&self) -> impl Iterator<Item = KeyId> {
+        prefetch(&*self.plan.steps);
+        prefetch(&*self.requests);
+        self.plan.keys()
     }
 
     /// Whether it may change this key.

@@ -4,34 +4,34 @@
 //! does too much else for the processor to overlap those of several keys. Short loops over many keys,
 //! one for each load, let it. They change nothing, so no answer can depend on them.
 
-use std::hint::black_box;
-
 use smallvec::SmallVec;
 use tallyport_model::{
+    prefetch,
     protocol::ToShard,
     step::{Op, Step},
 };
 
 use super::{Cache, index::NameHash};
-use crate::{
-    Leader,
-    mvcc::{fields::Fields, key::Key},
-};
+use crate::{Leader, ids::KeyId, mvcc::fields::Fields, row_keys::Space};
 
 /// More keys than this would not all stay in the nearest cache until they were used.
 const MOST_KEYS: usize = 48;
+/// How many commits lie between two of the loads that come before one is forgotten.
+const COMMITS_APART: usize = 6;
 
 /// Keys that are about to be used, on any of a worker's shards.
 #[derive(Default)]
 pub struct Prefetch<'a> {
     /// Each with whether its fields will be used too.
     keys: SmallVec<[(&'a Cache, NameHash, bool); MOST_KEYS]>,
+    /// Those that have been found, or that an intent has pinned.
+    found: SmallVec<[(&'a Cache, KeyId, bool); MOST_KEYS]>,
 }
 
 impl<'a> Prefetch<'a> {
     /// Whether it takes no more keys.
     pub fn is_full(&self) -> bool {
-        self.keys.len() == MOST_KEYS
+        self.keys.len() + self.found.len() == MOST_KEYS
     }
 
     /// Adds the first keys of a message that this leader is about to receive.
@@ -41,6 +41,14 @@ impl<'a> Prefetch<'a> {
             | ToShard::Read { steps, .. }
             | ToShard::ReadBatch { steps, .. } => steps,
             ToShard::Decide(decide) => &decide.steps,
+            ToShard::Resolve { attempt, .. } if let Some(intent) = leader.intents.get(attempt) => {
+                let room = MOST_KEYS - self.keys.len() - self.found.len();
+                for id in intent.prefetch().take(room) {
+                    leader.cache.keys.prefetch(id);
+                    self.found.push((&leader.cache, id, true));
+                }
+                return;
+            }
             _ => return,
         };
         for run in steps[..steps.len().min(MOST_KEYS)].chunk_by(|a, b| a.key == b.key) {
@@ -53,30 +61,40 @@ impl<'a> Prefetch<'a> {
     #[inline]
     pub fn add_key(&mut self, leader: &'a Leader, name: &[u8], uses_fields: bool) {
         if !self.is_full() {
-            self.keys.push((&leader.cache, NameHash::of(name), uses_fields));
+            let hash = NameHash::of(name);
+            leader.cache.data.prefetch(hash);
+            self.keys.push((&leader.cache, hash, uses_fields));
         }
     }
 
-    /// Reads a little of each key that its leader has in memory.
-    pub fn run(&self) {
-        let mut found: SmallVec<[(&Key, bool); MOST_KEYS]> = SmallVec::new();
-        let mut ids = [None; MOST_KEYS];
-        for (id, (cache, hash, _)) in ids.iter_mut().zip(&self.keys) {
-            *id = cache.data.find(*hash, |_| true);
+    /// Fetches each key that its leader has in memory, and the fields that will be used.
+    pub fn run(&mut self) {
+        for &(cache, hash, uses_fields) in &self.keys {
+            let Some(id) = cache.data.find(hash, |_| true) else { continue };
+            cache.keys.prefetch(id);
+            self.found.push((cache, id, uses_fields));
         }
-        let mut sum = 0;
-        for (id, &(cache, _, uses_fields)) in ids.iter().zip(&self.keys) {
-            let Some(key) = id.map(|id| &cache[id]) else { continue };
-            // A key spans several cache lines, in an order that the compiler chooses.
-            sum ^= key.name.len() as u64 ^ key.version.0 ^ key.certain_after.0;
-            sum ^= u64::from(key.pins) ^ u64::from(key.meta.expires.is_some());
-            found.push((key, uses_fields));
-        }
-        for (key, uses_fields) in found {
-            if let (Fields::Packed(pairs), true) = (&key.fields, uses_fields) {
-                pairs.prefetch_ends();
+        for &(cache, id, uses_fields) in &self.found {
+            if uses_fields && let Fields::Packed(pairs) = &cache[id].fields {
+                pairs.prefetch();
             }
         }
-        black_box(sum);
+    }
+}
+
+impl Cache {
+    /// Fetches what it takes to [forget](Cache::forget) the commits that come soon after the oldest.
+    /// A receipt is then evicted, which reads its name and finds it in the index.
+    #[inline]
+    pub(super) fn prefetch_old_commits(&self) {
+        let ahead = |loads| self.commits.get(loads * COMMITS_APART).map(|commit| commit.1);
+        let receipt = |loads| Some(&self[ahead(loads)?]).filter(|key| key.space == Space::Receipts);
+        ahead(3).into_iter().for_each(|id| self.keys.prefetch(id));
+        if let Some(receipt) = receipt(2) {
+            prefetch(&*receipt.name);
+        }
+        if let Some(receipt) = receipt(1) {
+            self.receipts.prefetch(NameHash::of(&receipt.name));
+        }
     }
 }
