@@ -1,14 +1,18 @@
 //! What the workers of one node know of each other's clients.
 
 use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    Arc, Mutex,
+    atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     mpsc::Receiver,
 };
 
 use tallyport_redis::RefusalMarks;
 
-use crate::spool::{Job, Spooler};
+use crate::{
+    inbox::{Inbox, Notice},
+    spool::{Job, Spooler},
+    waiters::Waiters,
+};
 
 /// What all of a node's clients hold between them.
 pub struct ClientLoad {
@@ -16,10 +20,21 @@ pub struct ClientLoad {
     pub connections: Vec<AtomicUsize>,
     /// The memory that the connections hold.
     pub buffered: AtomicUsize,
+    /// How many of them have a blocking pop that is waiting.
+    pub blocked: AtomicUsize,
+    /// How many connections there have ever been.
+    pub accepted: AtomicU64,
+    /// How many more have been turned away.
+    pub rejected: AtomicU64,
+    /// How many commands have been taken up.
+    pub commands: AtomicU64,
     pub(crate) max_buffered: usize,
     pub(crate) has_large_page: AtomicBool,
     pub(crate) spooler: Spooler,
     pub(crate) refusal_marks: Arc<RefusalMarks>,
+    pub(crate) waiters: Mutex<Waiters>,
+    pub(crate) inboxes: Vec<Inbox>,
+    wake: Box<dyn Fn(u16) + Send + Sync>,
     is_cut_off: AtomicBool,
 }
 
@@ -33,14 +48,32 @@ impl ClientLoad {
             ClientLoad {
                 connections,
                 buffered,
+                blocked: AtomicUsize::new(0),
+                accepted: AtomicU64::new(0),
+                rejected: AtomicU64::new(0),
+                commands: AtomicU64::new(0),
                 max_buffered,
                 has_large_page,
                 spooler,
                 refusal_marks: Arc::new(RefusalMarks::new(workers)),
+                waiters: Mutex::default(),
+                inboxes: (0..workers).map(|_| Inbox::default()).collect(),
+                wake: Box::new(drop),
                 is_cut_off,
             },
             jobs,
         )
+    }
+
+    /// Says how to make a worker take a turn, when another has left something for its table.
+    pub fn waking(self, wake: impl Fn(u16) + Send + Sync + 'static) -> ClientLoad {
+        ClientLoad { wake: Box::new(wake), ..self }
+    }
+
+    pub(crate) fn notify(&self, worker: u16, notice: Notice) {
+        if self.inboxes[usize::from(worker)].push(notice) {
+            (self.wake)(worker);
+        }
     }
 
     /// Whether the node can reach no shard, and so takes no cluster-mode clients.

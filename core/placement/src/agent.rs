@@ -116,6 +116,7 @@ impl Agent {
             Heartbeater::new(rng.u64(..), workers, disk.sync_seq, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         heartbeater.evidence = disk.evidence.id;
+        heartbeater.release = identity.release;
         let run_recorder = RunRecorder::new(heartbeater.incarnation, &record, disk, &mut out);
         let mut agent = Agent {
             run_recorder,
@@ -237,6 +238,11 @@ impl Agent {
     /// What to add to this node's answer to a status request from now on. The agent never reads it.
     pub fn set_console_metrics(&mut self, console_metrics: Bytes) {
         self.console_metrics = console_metrics;
+    }
+
+    /// Notes the Unix time at which the node's certificate expires, for `status`.
+    pub fn set_certificate_expiry(&mut self, time: i64) {
+        self.heartbeater.certificate_expires = Some(time);
     }
 
     /// A replica is damaged and has been stopped. It stays in the view, and so keeps its data, until
@@ -365,6 +371,9 @@ impl Agent {
         self.conclude_init(outcome, now);
         self.local_map_store.tick(now, &mut self.out);
         self.heartbeater.is_run_unrecorded = self.run_recorder.is_awaited();
+        if let Some(map) = self.local_map_store.published() {
+            self.heartbeater.requires = map.cluster_version().required;
+        }
         self.heartbeater.tick(self.local_map_store.record(), now, &mut self.out);
         self.run_recorder.tick(&mut self.local_map_store, &self.heartbeater, now, &mut self.out);
         self.reboot_tickets.tick(self.local_map_store.record().map.as_deref(), now, &mut self.out);

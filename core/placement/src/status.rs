@@ -27,7 +27,7 @@ use self::{
     summary::{Responses, StatusSummary},
     verdict::verdict,
 };
-use crate::layout::{REPLICAS, replicas_promised};
+use crate::layout::{REPLICAS, WITNESSED_FROM, replicas_promised};
 
 /// Answers a request for a status or an overview. A node's readiness does not follow from those.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
@@ -116,6 +116,8 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
             id: format!("{:?}", member.profile.id),
             zone: member.profile.zone.clone(),
             threads: member.profile.workers,
+            release: response.as_ref().map(|(report, _)| report.release.clone()),
+            certificate_expires: response.as_ref().and_then(|it| it.0.certificate_expires),
             role: member.role,
             draining: response.as_ref().is_some_and(|(report, _)| report.draining),
             disk_full: response.as_ref().is_some_and(|(report, _)| report.disk_full),
@@ -181,13 +183,17 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     let name = |node| Some(map.profile(node)?.client.clone());
     let planner = summary.leader(GroupId::MAP);
     status.map.version = map.version;
+    status.version = map.cluster_version();
     status.map.leader = planner.and_then(|(node, _)| name(node));
     status.map.replicas = map.nodes_of(GroupId::MAP).into_iter().filter_map(name).collect();
     let map_is_whole = planner.is_some_and(|(_, leading)| {
         // It is not short of the voters that it has yet to gain beyond those of a shard.
         let (sound, voters) = summary.sound_voters(GroupId::MAP, leading);
-        sound
-            >= replicas_needed(&map.groups[&GroupId::MAP]).min(voters.max(map.replication_factor()))
+        let needed = replicas_needed(&map.groups[&GroupId::MAP]);
+        // Nor is it short of a fifth while only four nodes are up.
+        let up = status.nodes.iter().filter(|node| node.up).count();
+        sound >= needed.min(voters.max(map.replication_factor()))
+            || [sound, up] == [WITNESSED_FROM - 1; 2]
     });
     let map_stall = planner.and_then(|(_, leading)| leading.stall);
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0

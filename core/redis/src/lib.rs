@@ -45,10 +45,14 @@ pub use api::{
     Call, CallId, InfoField, LoadShedder, Location, Moment, RequestSummary, Response, SlowLogCall,
     SlowLogResponse, SlowRequest,
 };
+pub use client::listing::{ClientAction, ClientFilter, ClientsCall, ClientsFound};
 pub use commands::history::json::line as transaction_json;
 pub use commands::scripts::calls::evaluate_script;
 pub use reply::outcome::explain;
 pub use resends::{RefusalMarks, ResendDetector};
 pub use script_cache::ScriptCache;
-pub use session::Session;
+pub use session::{
+    Session,
+    blocked::{AwaitedKey, Standing},
+};
 pub use tallyport_lua::{reset as reset_interpreter, set_cpu_clock};

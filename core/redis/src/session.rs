@@ -8,9 +8,11 @@
 //! and responses with the node, and `flow_control` bounds the connection's memory.
 
 mod arrivals;
+pub mod blocked;
 mod calls;
 mod dispatch;
 mod flow_control;
+mod listing;
 mod overload;
 mod pipeline;
 mod refusals;
@@ -65,6 +67,8 @@ pub struct Session {
     is_current_alone: bool,
     /// Whether the node has told the time since a queued command last had a chance to start.
     is_time_fresh: bool,
+    /// Set if that command is a blocking pop.
+    blocked: Option<Box<blocked::Blocked>>,
     arrivals: Arrivals,
     overload: Overload,
     refusals: Refusals,
@@ -81,6 +85,7 @@ pub struct Session {
     is_client_stalled: bool,
     /// The bytes of the commands that were run since the output was last written.
     run_bytes: usize,
+    command_count: u64,
     has_refused_stale_input: bool,
     /// No more commands run while this much output is unsent.
     output_limit: usize,
@@ -100,6 +105,7 @@ impl Session {
             current: Source::default(),
             is_current_alone: false,
             is_time_fresh: false,
+            blocked: None,
             arrivals: Arrivals::default(),
             overload: Overload::default(),
             refusals: Refusals::default(),
@@ -110,6 +116,7 @@ impl Session {
             is_loading: false,
             is_client_stalled: false,
             run_bytes: 0,
+            command_count: 0,
             has_refused_stale_input: false,
             output_limit: BUFFER_BYTES,
             input_limit: BUFFER_BYTES,

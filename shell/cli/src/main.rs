@@ -19,21 +19,23 @@ mod settings;
 mod shards;
 mod status;
 mod trust_disk;
+mod upgrade;
 mod values;
 
 use std::{
     hash::{BuildHasher, RandomState},
     io::Write,
+    path::PathBuf,
     process::ExitCode,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind};
 use rustix::fs::Mode;
 
 /// A sharded, replicated key-value store where one transaction spans many shards.
 #[derive(Parser)]
-#[command(name = "tallyport", version)]
+#[command(name = "tallyport", version = env!("TALLYPORT_VERSION"))]
 enum Command {
     /// Run a whole cluster on this machine
     Dev(dev::Args),
@@ -49,6 +51,9 @@ enum Command {
     LeaderZones(placement::LeaderZonesArgs),
     /// Move everything off a node, and remove it from the cluster
     Decommission(decommission::Args),
+    /// Show which releases the nodes run, or end an upgrade once all run the new one
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// List the shards that lost nodes took the majority of, and rebuild them if told to
     Recover(recover::Args),
     /// Let the node at --host serve without evidence that its disk is current. If the disk is
@@ -71,6 +76,8 @@ enum Command {
     Certs(certs::Args),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each of these commands into a directory
+    ManPages { dir: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -109,6 +116,7 @@ fn run(command: Command) -> Result<()> {
         Command::Replicas(args) => placement::replicas(args),
         Command::LeaderZones(args) => placement::leader_zones(args),
         Command::Decommission(args) => decommission::run(args),
+        Command::Upgrade(command) => upgrade::run(command),
         Command::Recover(args) => recover::run(args),
         Command::TrustDisk(args) => trust_disk::run(args),
         Command::Salvage(args) => salvage::run(args),
@@ -123,6 +131,9 @@ fn run(command: Command) -> Result<()> {
             clap_complete::generate(shell, &mut Command::command(), "tallyport", &mut script);
             Ok(std::io::stdout().write_all(&script)?)
         }
+        Command::ManPages { dir } => std::fs::create_dir_all(&dir)
+            .and_then(|()| clap_mangen::generate_to(Command::command(), &dir))
+            .with_context(|| format!("choose another directory than {}", dir.display())),
     }
 }
 

@@ -5,7 +5,6 @@ use std::{io::IsTerminal, path::PathBuf, time::Duration};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
-use tallyport_model::transport::DEFAULT_PACKET_RATE;
 use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
 
@@ -88,8 +87,9 @@ pub struct Args {
     scrub_period: Duration,
     /// In a cluster of more than three, about how many packets a second to write to other nodes.
     /// A higher rate makes requests quicker, if packets are cheap on your network
-    #[arg(long, default_value_t = DEFAULT_PACKET_RATE, value_parser = clap::value_parser!(u32).range(2000..))]
-    packet_rate: u32,
+    /// [default: from 7000 to 40000, as the network allows]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2000..))]
+    packet_rate: Option<u32>,
     /// Where the node notes how far --dir has been written: memory-backed, outside --dir, and kept
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR", value_parser = values::directory())]
@@ -142,14 +142,19 @@ pub fn run(args: Args) -> Result<()> {
         "--cluster-advertise needs --cluster-listen"
     );
     let security =
-        args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
+        args.certs.as_ref().map(|own| certs::load(own, args.require_client_certs)).transpose()?;
     exit_with_parent();
     crate::allocator::fit_to(args.memory);
     let log = LogQueue::start()?;
     start_logging(args.log_format, log.clone());
+    let advertise = args.advertise.unwrap_or_else(|| args.listen.clone());
+    if let Some((own, security)) = args.certs.zip(security.as_ref()) {
+        certs::renewal::watch(own, security.tls.clone(), advertise.clone())?;
+    }
     let ending = tallyport_server::run(&Config {
+        release: env!("TALLYPORT_VERSION").into(),
         dir: args.dir,
-        advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
+        advertise,
         peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),
         listen: args.listen,
         cluster_advertise: args.cluster_advertise.or_else(|| args.cluster_listen.clone()),

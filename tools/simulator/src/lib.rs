@@ -34,6 +34,7 @@ mod fuzz;
 mod history;
 mod machine;
 mod measure;
+mod messaging;
 mod network;
 mod overload;
 mod promise;
@@ -48,6 +49,7 @@ mod setup;
 mod statement;
 mod steps;
 mod trace;
+mod upgrade;
 mod workload;
 
 use std::{

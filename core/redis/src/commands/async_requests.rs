@@ -47,6 +47,7 @@ pub fn refuse(client: &mut Client, number: i64, error: Error) {
 pub fn refuse_as_overloaded(client: &mut Client, number: i64) {
     head_reply(client, number);
     client.replies.fixed_error(OVERLOADED);
+    client.replies.drop_muted();
 }
 
 /// If these words are `ASYNC`, a number and a command that has arguments, returns the last two.
@@ -100,7 +101,7 @@ fn compile(
             let reply_format = compile(arguments, &mut plan)?;
             (Call::Request(Request::Read(plan.steps)), Awaited::Single(reply_format))
         }
-        Run::Write(compile) => {
+        Run::Write(compile) if super::blocking::awaited_kind(command).is_none() => {
             let reply_format = compile(arguments, &mut plan)?;
             (
                 Call::Request(Request::Write { steps: plan.steps, idempotency_key: None }),

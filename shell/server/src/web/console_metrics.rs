@@ -26,6 +26,9 @@ pub struct ConsoleMetrics {
     pub events: Vec<RecordedEvent>,
 }
 
+#[cfg(test)]
+tallyport_golden::sent_types!(ConsoleMetrics);
+
 /// Gathers the node's metrics and gives them to worker 0.
 pub fn take_console_metrics(node: &Shared) {
     let (worker_metrics, disk, mut rates) =
@@ -42,4 +45,7 @@ pub fn take_console_metrics(node: &Shared) {
     };
     node.mailbox(0)
         .send(Mail::Input(Input::ConsoleMetrics(codec::encode(&console_metrics).into())));
+    if let Some(tls) = node.config.tls() {
+        node.mailbox(0).send(Mail::Input(Input::CertificateExpiry(tls.expires())));
+    }
 }

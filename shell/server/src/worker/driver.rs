@@ -219,6 +219,8 @@ impl Driver {
 
         // Send output: to the disk, the other workers and the peers, and last to the clients.
         self.dispatcher.peers.grace = self.worker.grace();
+        let fixed_rate = self.dispatcher.node.config.packet_rate;
+        self.dispatcher.peers.packet_rate = fixed_rate.unwrap_or(self.worker.packet_rate());
         self.dispatcher.flush(now);
         if self.dispatcher.peers.take_sent_bulk() {
             self.worker.note_bulk_transfer();
@@ -340,6 +342,7 @@ impl Driver {
                         );
                     }
                 }
+                Mail::Wake => {}
                 Mail::PolicyChanged => {
                     let policy = self.dispatcher.node.authenticator.policy();
                     let edition = policy.users.edition;
@@ -434,6 +437,7 @@ impl Host for Dispatcher {
             }
             Call::Topology => Response::Topology(worker.topology(now).map(Box::new)),
             Call::SlowLog(call) => Response::SlowLog(self.node.slow_log.serve(call)),
+            Call::Clients(_) => unreachable!("the table of connections answers it"),
             Call::InfoFields => Response::InfoFields(web::info_fields(&self.node)),
         })
     }
@@ -489,6 +493,7 @@ impl Dispatcher {
             Effect::Map(map) => {
                 self.supersede_other_directories(map.cluster);
                 self.node.events.set_map(map.clone());
+                self.node.address_book.set_version(map.cluster_version());
                 self.node.disk.sync_counts().track(&map, self.node.address_book.node);
                 self.update_addresses(map);
             }

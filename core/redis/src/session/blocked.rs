@@ -1,0 +1,236 @@
+//! A [blocking pop](crate::commands::blocking) that has found nothing.
+//!
+//! It holds nothing in any shard. It *looks* at the keys for which it is first in line with an ordinary read,
+//! ever less often, and tries the pop again once one of them exists.
+//! So no election, move or split can make it miss an element.
+//! Each look and each try has the time of a new command.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Blob, Instant,
+    collections::CollectionKind,
+    request::{Answer, Request},
+    step::{Op, Output, ReadOp},
+};
+
+use super::Session;
+use crate::{
+    api::Response,
+    client::{Awaited, multi::Block},
+    commands::{
+        blocking,
+        command::{Command, Run},
+    },
+    error::Result,
+    plan::Plan,
+    reply::ReplyFormat,
+    resp::{Arguments, KeptArguments},
+};
+
+/// The pause between two looks is this fraction of the wait so far, within these bounds.
+const PAUSE_DIVISOR: u32 = 8;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// It is at least this long for each key that the worker polls, which bounds all of their reads.
+const PAUSE_PER_KEY: Duration = Duration::from_micros(500);
+/// A pop stands in line for this many of its keys, and looks at any others whoever came first.
+const MAX_QUEUED_KEYS: usize = 64;
+/// A timer cannot be cancelled, so none is set further ahead than this.
+const LONGEST_SLEEP: Duration = Duration::from_secs(10);
+const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
+const ENDED: &str = "UNAVAILABLE the connection is closing; this command had no effect";
+
+/// A key, with the type code of the collection that a pop wants there.
+pub type AwaitedKey = (Blob, i64);
+
+/// Where a pop stands among those of its node that wait.
+#[derive(Default)]
+pub struct Standing {
+    /// For each of its [keys](Session::awaited_keys), whether another pop has waited for that longer.
+    pub is_behind: Vec<bool>,
+    /// About how many keys this worker polls.
+    pub polled_keys: usize,
+}
+
+pub struct Blocked {
+    command: &'static Command,
+    kind: CollectionKind,
+    arguments: KeptArguments,
+    /// When its timeout began to run.
+    since: Option<Instant>,
+    /// When it came to be first in line for some key.
+    first_since: Option<Instant>,
+    state: State,
+    /// Whether its connection is ending, so that nobody may be left to take what it pops.
+    is_abandoned: bool,
+    /// After `CLIENT UNBLOCK`, whether it is to be answered with an error.
+    unblocked: Option<bool>,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Trying,
+    /// It has found nothing, and has yet to be told the time.
+    Idle,
+    /// Others are before it for all of its keys.
+    InLine,
+    Asleep {
+        until: Instant,
+    },
+    Looking {
+        is_last: bool,
+    },
+}
+
+impl Blocked {
+    /// For a command that has just begun its first try, if it is one that waits.
+    #[inline]
+    pub fn of(command: &'static Command, arguments: Arguments) -> Option<Box<Blocked>> {
+        let kind = blocking::awaited_kind(command)?;
+        let (arguments, state) = (arguments.keep(), State::Trying);
+        Some(Box::new(Blocked {
+            command,
+            kind,
+            arguments,
+            since: None,
+            first_since: None,
+            state,
+            is_abandoned: false,
+            unblocked: None,
+        }))
+    }
+
+    pub fn memory(&self) -> usize {
+        let size = self.arguments.borrow().size();
+        size_of::<Blocked>() + size.bytes + size.arguments * size_of::<[usize; 2]>()
+    }
+
+    fn keys_and_timeout(&self) -> (Arguments<'_>, Duration) {
+        blocking::keys_and_timeout(self.command, self.arguments.borrow()).expect("it has compiled")
+    }
+}
+
+impl Session {
+    /// If a blocking pop has found nothing and is unanswered, the offset in the input at which it ends.
+    #[inline]
+    pub fn blocked_command(&self) -> Option<u64> {
+        let blocked = self.blocked.as_ref()?;
+        (blocked.since.is_some() || !matches!(blocked.state, State::Trying))
+            .then_some(self.current.end)
+    }
+
+    /// Makes that pop give up, and says whether there was one.
+    pub fn unblock(&mut self, with_error: bool) -> bool {
+        self.blocked.as_mut().is_some_and(|blocked| blocked.unblocked.replace(with_error).is_none())
+    }
+
+    /// The keys for which that pop stands in line.
+    pub fn awaited_keys(&self) -> Vec<AwaitedKey> {
+        let Some(blocked) = &self.blocked else { return Vec::new() };
+        let keys = blocked.keys_and_timeout().0.iter().take(MAX_QUEUED_KEYS);
+        keys.map(|key| (key.into(), blocked.kind.type_code())).collect()
+    }
+
+    /// Lets a blocking pop look at its keys if that is due, and returns when to call this again. It must
+    /// also be called after each response, and whenever the pop's standing has improved.
+    pub fn review_blocked(
+        &mut self,
+        is_ending: bool,
+        standing: &Standing,
+        now: Instant,
+    ) -> Option<Instant> {
+        let blocked = self.blocked.as_mut()?;
+        blocked.is_abandoned |= is_ending || self.client.closing;
+        let since = *blocked.since.get_or_insert(now);
+        let (keys, timeout) = blocked.keys_and_timeout();
+        let left =
+            blocked.unblocked.map_or(timeout.saturating_sub(now - since), |_| Duration::ZERO);
+        let may_look = |index| left.is_zero() || standing.is_behind.get(index) != Some(&true);
+        if !blocked.is_abandoned && !(0..keys.len()).any(may_look) {
+            blocked.state = State::InLine;
+            return Some(now + left.min(LONGEST_SLEEP));
+        }
+        let polled = now - *blocked.first_since.get_or_insert(now);
+        let pause = (polled / PAUSE_DIVISOR).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let until = match blocked.state {
+            State::Trying | State::Looking { .. } => return None,
+            State::InLine => now,
+            State::Idle => now + pause.max(PAUSE_PER_KEY * standing.polled_keys as u32).min(left),
+            State::Asleep { until } => until,
+        };
+        if now < until && !blocked.is_abandoned && !left.is_zero() {
+            blocked.state = State::Asleep { until };
+            return Some(until);
+        }
+        blocked.state = State::Looking { is_last: left.is_zero() };
+        let mut plan = Plan::default();
+        let keys = blocked.keys_and_timeout().0.iter().enumerate();
+        let asked = keys
+            .filter(|&(index, _)| may_look(index))
+            .try_for_each(|(_, key)| plan.ask(key, Op::ReadOp(ReadOp::Kind)));
+        let asked = if blocked.is_abandoned { Err(ENDED.into()) } else { asked };
+        self.arrivals.renew(now);
+        (self.client.awaited, self.needs_poll) = (None, true);
+        let look = |()| self.client.request(Request::Read(plan.steps), Awaited::Blocked);
+        if let Err(error) = asked.and_then(look) {
+            self.blocked = None;
+            self.client.replies.error(error);
+            self.client.replies.drop_muted();
+        }
+        None
+    }
+
+    /// As [`Client::resume`](crate::client::Client::resume), but a blocking pop that has found nothing
+    /// goes on waiting.
+    pub(super) fn resume_current(&mut self, awaited: Awaited, response: Response) -> Result {
+        let client = &mut self.client;
+        let Some(mut blocked) = self.blocked.take() else {
+            return client.resume(awaited, response);
+        };
+        let has_found_nothing = match (blocked.state, response, blocked.command.run) {
+            (State::Looking { .. }, ..) if blocked.is_abandoned => return Err(ENDED.into()),
+            (State::Looking { .. }, ..) if let Some(with_error) = blocked.unblocked => {
+                return if with_error {
+                    Err(UNBLOCKED.into())
+                } else {
+                    client.replies.nil_array();
+                    Ok(())
+                };
+            }
+            (
+                State::Looking { is_last },
+                Response::Answer(Answer::Snapshot { outputs, .. }),
+                Run::Write(compile),
+            ) => {
+                let exists = outputs.contains(&Output::Integer(blocked.kind.type_code()));
+                if exists {
+                    blocked.state = State::Trying;
+                    client.start_read_modify_write(Block::of_one(
+                        compile,
+                        blocked.arguments.borrow(),
+                    ))?;
+                } else if is_last {
+                    client.replies.nil_array();
+                }
+                if is_last {
+                    return Ok(());
+                }
+                !exists
+            }
+            (State::Looking { .. }, refusal, _) => {
+                return client.resume(Awaited::Single(ReplyFormat::Nil), refusal);
+            }
+            (_, response, _) => {
+                let unsent = client.replies.unsent().len();
+                client.resume(awaited, response)?;
+                client.replies.take_back_nil(unsent)
+            }
+        };
+        if has_found_nothing {
+            (blocked.state, client.awaited) = (State::Idle, Some(Awaited::Blocked));
+        }
+        self.blocked = client.awaited.is_some().then_some(blocked);
+        Ok(())
+    }
+}
