@@ -30,7 +30,7 @@ pub mod version;
 pub use diagnostics::{activity, event, request_stage};
 pub use messages::{
     control,
-    envelope::{Address, Endpoint, Envelope, Message},
+    envelope::{Address, Endpoint, Envelope, FixedNodeId, Message},
     health, leader_transfer, link, placement, protocol, quorum_recovery, read_batch, replication,
     transport,
 };

@@ -15,6 +15,7 @@ use tallyport_redis::Response;
 use crate::{
     net::socket::Socket,
     peers::{AcceptedPeer, Lane, Resolved},
+    worker::parcel::Parcel,
 };
 
 /// A message for a worker.
@@ -25,6 +26,8 @@ pub enum Mail {
     Forwarded(Forwarded),
     /// An envelope for a peer, on a lane that this worker owns.
     Outgoing(Lane, Envelope),
+    /// Small envelopes of either kind.
+    Parcel(Parcel),
     /// A response from another worker or the authenticator, for a client of this worker.
     Response(Ticket, Box<Response>),
     /// A new connection.

@@ -6,4 +6,6 @@
 mod admin_commands;
 pub mod driver;
 pub mod pacing;
+pub mod parcel;
+mod siblings;
 pub mod watchdog;

@@ -120,7 +120,10 @@ impl End {
             }
         }
         let scratch = &mut vec![0; self.read_size];
-        self.peers.read(scratch, self.now, |envelope| self.received.push(envelope.clock.0));
+        self.peers.read(scratch, self.now, |encoded| {
+            tallyport_model::codec::decode(encoded)
+                .map(|it: Envelope| self.received.push(it.clock.0))
+        });
         self.peers.flush(self.now);
     }
 }
