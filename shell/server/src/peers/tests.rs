@@ -448,7 +448,7 @@ fn a_message_that_outgrows_the_nodes_budget_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(50, |outbound| {
             outbound.push_fragment(&[0], true, None);
-            outbound.push(&next, None);
+            outbound.encode_envelope(&next);
         }),
     );
     let mut other = End::new(3, 7);
@@ -467,7 +467,7 @@ fn a_message_that_its_sender_gives_up_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(1, |outbound| {
             outbound.push_fragment(&[], true, None);
-            outbound.push(&next, None);
+            outbound.encode_envelope(&next);
         }),
     );
     run_until(&mut end, &mut End::new(3, 7), |end, _| end.received == [9]);
