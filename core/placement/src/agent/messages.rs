@@ -201,6 +201,7 @@ impl Agent {
             | Message::Finalize { .. }
             | Message::ForwardJoin { .. }
             | Message::Decommission { .. }
+            | Message::Split { .. }
             | Message::ProposeUsers { .. } => {
                 if let Some(planner) = &mut self.planner {
                     planner.receive(message, now, &mut self.out);
