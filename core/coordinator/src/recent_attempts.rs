@@ -85,7 +85,7 @@ impl RecentAttempts {
         // An attempt on one shard has no participant.
         if batches.len() > 1 {
             let shards = batches.iter().map(|batch| batch.shard).collect();
-            self.remove(attempt);
+            self.stranded.remove(attempt);
             self.latest.insert(attempt, Entry { state, shards, receipt });
         }
     }
@@ -164,7 +164,7 @@ impl RecentAttempts {
 impl Table {
     fn insert(&mut self, attempt: Attempt, entry: Entry) {
         self.bytes += entry.size();
-        self.entries.insert(attempt, entry);
+        self.bytes -= self.entries.insert(attempt, entry).map_or(0, |old| old.size());
     }
 
     fn remove(&mut self, attempt: Attempt) -> Option<Entry> {

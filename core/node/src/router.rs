@@ -207,6 +207,12 @@ impl Router {
         self.local.pop_front()
     }
 
+    /// A ring that has once grown long would otherwise go on to memory that has left the processor's cache.
+    pub fn rewind_local(&mut self) {
+        debug_assert!(self.local.is_empty());
+        self.local.clear();
+    }
+
     pub fn effects(&mut self) -> Drain<'_, Effect> {
         self.effects.drain(..)
     }

@@ -38,5 +38,6 @@ impl Worker {
                 self.dispatch(input);
             }
         }
+        self.ctx.router.rewind_local();
     }
 }

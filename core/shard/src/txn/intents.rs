@@ -41,7 +41,7 @@ const STALLED_AFTER: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Intents {
-    pub(super) open: HashMap<Attempt, Intent>,
+    pub(super) open: HashMap<Attempt, Box<Intent>>,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
     unlogged: VecDeque<(BatchId, Attempt, Timestamp)>,
     /// At the last sweep, an inherited intent had yet to lose patience with its anchor.
@@ -232,11 +232,11 @@ impl Intents {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Attempt, &Intent)> {
-        self.open.iter()
+        self.open.iter().map(|(attempt, intent)| (attempt, &**intent))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Intent> {
-        self.open.values()
+        self.open.values().map(|intent| &**intent)
     }
 
     /// The attempts whose intents are chosen.
@@ -350,7 +350,7 @@ impl Intents {
         ctx.locks.grant(&holder, &requests, arrived);
         // An inherited intent has already stood through an election.
         let suspect_at = arrived + ctx.tuning.coordinator_timeout / 4;
-        let intent = Intent {
+        let intent = Box::new(Intent {
             anchor: txn_meta.anchor,
             participant,
             plan,
@@ -370,7 +370,7 @@ impl Intents {
             lookup: None,
             commit: None,
             wait: None,
-        };
+        });
         self.open.entry(attempt).insert_entry(intent).into_mut()
     }
 
@@ -408,7 +408,7 @@ impl Intents {
     pub(super) fn discard_intent(
         &mut self,
         attempt: Attempt,
-        intent: Intent,
+        intent: Box<Intent>,
         ctx: &mut TxnContext,
     ) {
         begin_resolution(ctx.outbox);
@@ -418,7 +418,7 @@ impl Intents {
     pub(super) fn release_intent(
         &mut self,
         attempt: Attempt,
-        intent: Intent,
+        intent: Box<Intent>,
         ctx: &mut TxnContext,
     ) {
         ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });

@@ -56,6 +56,8 @@ impl Requester {
     }
 }
 
+/// It is boxed, since it is passed on at each stage, and its place in a table would seldom be in the
+/// processor's cache.
 pub struct Job {
     from: Address,
     deadline: Instant,
@@ -119,8 +121,8 @@ impl Job {
         plan: Plan,
         arrival: Arrival,
         clock: &Clock,
-    ) -> Job {
-        Job {
+    ) -> Box<Job> {
+        Box::new(Job {
             from,
             deadline,
             attempt,
@@ -134,7 +136,7 @@ impl Job {
             wait: None,
             is_queued: false,
             sleeps_on: None,
-        }
+        })
     }
 
     /// Whether it keeps its keys after it has run.

@@ -36,7 +36,7 @@ enum Next {
 
 impl Leader {
     /// Takes a job as far as it can go: to its end, or back among the parked.
-    pub(super) fn advance(&mut self, mut job: Job, clock: &mut Clock) {
+    pub(super) fn advance(&mut self, mut job: Box<Job>, clock: &mut Clock) {
         let _activity = job.enter(&self.cache);
         CpuCost::ShardAttempt.count();
         job.stop_sleeping(&mut self.locks);
@@ -188,7 +188,12 @@ impl Leader {
 
     /// Evaluates it, and logs the result if there is room. Any number of jobs may wake at once.
     #[inline]
-    fn evaluate(&mut self, job: Job, Loaded { swept, is_sizeable }: Loaded, clock: &mut Clock) {
+    fn evaluate(
+        &mut self,
+        job: Box<Job>,
+        Loaded { swept, is_sizeable }: Loaded,
+        clock: &mut Clock,
+    ) {
         let open = self.entry_size();
         if open.is_full() {
             coverage::reached("a job wakes to a full batch");

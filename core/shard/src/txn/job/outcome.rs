@@ -28,7 +28,7 @@ use crate::{
 impl Leader {
     pub(super) fn run(
         &mut self,
-        mut job: Job,
+        mut job: Box<Job>,
         mut evaluation: Evaluation,
         lifetimes: Lifetimes,
         clock: &mut Clock,
@@ -39,7 +39,7 @@ impl Leader {
         if matches!(job.task, Task::Prepare(_)) {
             self.history.note_if_unrecordable(job.attempt, &job.plan, &evaluation, context!(self));
         }
-        let Job { from, attempt, task, plan, requests, arrived, .. } = job;
+        let Job { from, attempt, task, plan, requests, arrived, .. } = *job;
         let message = match task {
             Task::Prepare(Prepare { txn_meta, participant, far_id, tied }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
@@ -189,7 +189,7 @@ impl Leader {
         Ok(done)
     }
 
-    pub(super) fn refuse(&mut self, mut job: Job, refusal: Refusal, clock: &mut Clock) {
+    pub(super) fn refuse(&mut self, mut job: Box<Job>, refusal: Refusal, clock: &mut Clock) {
         job.leave_queues(&mut self.locks);
         let refusal = if job.is_too_old(&self.txn_records) { Refusal::TooOld } else { refusal };
         self.counters.count_refusal(&refusal);

@@ -29,7 +29,7 @@ const HOT_REMINDER: u16 = 8;
 #[derive(Default)]
 pub struct Jobs {
     /// The job that is advancing is not among these.
-    pub(super) parked: HashMap<Attempt, Job>,
+    pub(super) parked: HashMap<Attempt, Box<Job>>,
     /// Jobs whose coordinators are to be told then, if they are still waiting for a lock.
     notices_due: VecDeque<(Instant, Attempt)>,
     rank: ShardRank,
@@ -50,11 +50,11 @@ impl Jobs {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Attempt, &Job)> {
-        self.parked.iter()
+        self.parked.iter().map(|(attempt, job)| (attempt, &**job))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Job> {
-        self.parked.values()
+        self.parked.values().map(|job| &**job)
     }
 
     /// What this attempt's job waits for, if it has one that waits for anything but a lock.
@@ -62,8 +62,9 @@ impl Jobs {
         self.parked.get(&attempt)?.wait
     }
 
-    pub(super) fn park(&mut self, job: Job, wait: Wait) {
-        self.parked.insert(job.attempt, Job { wait: Some(wait), ..job });
+    pub(super) fn park(&mut self, mut job: Box<Job>, wait: Wait) {
+        job.wait = Some(wait);
+        self.parked.insert(job.attempt, job);
     }
 
     /// When [`Jobs::send_wait_notices`] next has anything to do.
@@ -74,12 +75,12 @@ impl Jobs {
     /// Parks a job until the first lock that it cannot have changes, unless it is to be refused.
     pub(super) fn wait(
         &mut self,
-        mut job: Job,
+        mut job: Box<Job>,
         conflict: Conflict,
         clock: &Clock,
         intents: &Intents,
         ctx: &mut TxnContext,
-    ) -> Option<(Job, Refusal)> {
+    ) -> Option<(Box<Job>, Refusal)> {
         let (now, waiter) = (clock.now(), job.waiter());
         self.report_hot_keys(&job, true, ctx);
         if !job.is_queued {
@@ -106,7 +107,7 @@ impl Jobs {
         None
     }
 
-    pub(super) fn sleep(&mut self, mut job: Job, place: usize, ctx: &mut TxnContext) {
+    pub(super) fn sleep(&mut self, mut job: Box<Job>, place: usize, ctx: &mut TxnContext) {
         let (request, waiter, attempt) = (&job.requests[place], job.waiter(), job.attempt);
         ctx.locks.get_mut(&request.lock).expect("it is queued there").sleep(waiter, request);
         let counter = (request.mode == Mode::Delegated).then(|| request.lock.clone());
