@@ -351,14 +351,31 @@ fn bad_name(name: &[u8]) -> Malformed {
 /// When the UUIDv7 that ends this ID was made, if one does, in its usual hyphenated form.
 pub fn made_at(id: &[u8]) -> Option<UnixMillis> {
     const FORM: &[u8; 36] = b"tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
-    id.last_chunk::<36>()?.iter().zip(FORM).try_fold(0, |time, (&byte, &form)| {
-        match (form, char::from(byte).to_digit(16)) {
-            (b't', Some(digit)) => Some(time << 4 | UnixMillis::from(digit)),
-            (b'x', Some(_)) | (b'v', Some(8..=11)) => Some(time),
-            (b'-' | b'7', _) if byte == form => Some(time),
-            _ => None,
+    const NO_DIGIT: u8 = 16;
+    const DIGITS: [u8; 256] = {
+        let (mut digits, mut byte) = ([NO_DIGIT; 256], b'0');
+        while byte <= b'f' {
+            if let Some(digit) = (byte as char).to_digit(16) {
+                digits[byte as usize] = digit as u8;
+            }
+            byte += 1;
         }
-    })
+        digits
+    };
+    // The digits are random, so a branch on whether each is a letter would often be mispredicted.
+    let (mut time, mut fits) = (0, true);
+    for (&byte, &form) in id.last_chunk::<36>()?.iter().zip(FORM) {
+        let digit = DIGITS[usize::from(byte)];
+        fits &= match form {
+            b't' | b'x' => digit != NO_DIGIT,
+            b'v' => matches!(digit, 8..=11),
+            _ => byte == form,
+        };
+        if form == b't' {
+            time = time << 4 | UnixMillis::from(digit);
+        }
+    }
+    fits.then_some(time)
 }
 
 #[cfg(test)]

@@ -52,8 +52,8 @@ impl Blob {
         let Some(&length) = LENGTHS.get(source.len()) else {
             return Blob(Repr::Shared(source.into()));
         };
-        let mut bytes = [0; INLINE];
-        bytes[..source.len()].copy_from_slice(source);
+        let words = words_of(source).map(u64::to_le_bytes);
+        let bytes = *words.as_flattened().first_chunk().expect("three words are longer");
         Blob(Repr::Inline(Inline { bytes, length }))
     }
 
@@ -63,6 +63,27 @@ impl Blob {
             Repr::Inline(_) => 0,
             Repr::Shared(bytes) => bytes.len() + 2 * size_of::<usize>(),
         }
+    }
+}
+
+/// Fewer than 24 bytes, padded with zeros. A call to `memcpy` would store them in overlapping pieces,
+/// and the blob could not be moved until those had reached the cache.
+#[inline]
+fn words_of(bytes: &[u8]) -> [u64; 3] {
+    let length = bytes.len();
+    let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it is so long"));
+    let half = |at: usize| {
+        u64::from(u32::from_le_bytes(*bytes[at..].first_chunk().expect("it is so long")))
+            << (8 * at)
+    };
+    let byte = |at: usize| u64::from(bytes[at]) << (8 * at);
+    let last = || word(length - 8) >> 8 >> (8 * (7 - length % 8));
+    match length {
+        16.. => [word(0), word(8), last()],
+        8.. => [word(0), last(), 0],
+        4.. => [half(0) | half(length - 4), 0, 0],
+        1.. => [byte(0) | byte(length / 2) | byte(length - 1), 0, 0],
+        0 => [0; 3],
     }
 }
 
@@ -185,6 +206,18 @@ mod tests {
         for text in &texts {
             assert_eq!(*Blob::new(text), **text);
             assert!(texts.iter().all(|it| (Blob::new(it) == Blob::new(text)) == (it == text)));
+        }
+    }
+}
+
+#[test]
+fn a_blob_of_any_length_keeps_its_bytes_and_is_padded_with_zeros() {
+    let source: [u8; 40] = std::array::from_fn(|place| 200 + place as u8);
+    for length in 0..source.len() {
+        let blob = Blob::new(&source[..length]);
+        assert_eq!(*blob, source[..length]);
+        if let Repr::Inline(Inline { bytes, .. }) = blob.0 {
+            assert!(bytes[length..].iter().all(|&byte| byte == 0));
         }
     }
 }

@@ -22,6 +22,9 @@ use crate::{
 
 /// A count or length with more digits than this is taken for garbage.
 const MAX_DIGITS: usize = 9;
+/// No command of about this size has too many arguments or bytes.
+const SHORT_COMMAND_BYTES: usize = 4 << 10;
+const _: () = assert!(SHORT_COMMAND_BYTES < crate::limits::MAX_ARGUMENTS);
 
 pub enum Frame<'a> {
     /// A name and its arguments.
@@ -87,7 +90,9 @@ impl Parser {
                 State::Broken(why) => return Some(Frame::Broken(why)),
                 State::Start => self.read_count(),
                 State::Line => self.read_line(),
-                State::Length { left } => self.read_length(left),
+                State::Length { left } => {
+                    self.read_short_arguments(left).or_else(|| self.read_length(left))
+                }
                 State::Body { length, left } => self.read_body(length, left),
             };
             let Some(next) = next else {
@@ -195,6 +200,33 @@ impl Parser {
             Ok(count) => State::Length { left: count as usize },
             Err(()) => State::Broken("invalid multibulk length"),
         })
+    }
+
+    /// Takes the next arguments in one loop, while each is whole and under 100 bytes, and the command is
+    /// too small to break a limit. All else is left to the states below.
+    #[inline]
+    fn read_short_arguments(&mut self, expected: usize) -> Option<State> {
+        let (command, mut left) = (&self.buffer[self.start..], expected);
+        let mut at = self.cursor - self.start;
+        while left > 0 && at < SHORT_COMMAND_BYTES && self.oversized.is_none() {
+            let (start, length) = match command[at..] {
+                [b'$', units @ b'0'..=b'9', b'\r', b'\n', ..] => (at + 4, units - b'0'),
+                [b'$', tens @ b'0'..=b'9', units @ b'0'..=b'9', b'\r', b'\n', ..] => {
+                    (at + 5, (tens - b'0') * 10 + (units - b'0'))
+                }
+                _ => break,
+            };
+            let end = start + usize::from(length);
+            if command.get(end..end + 2) != Some(b"\r\n") {
+                break;
+            }
+            self.spans.push(start..end);
+            (at, left) = (end + 2, left - 1);
+        }
+        self.cursor = self.start + at;
+        let next =
+            if left == 0 { State::Complete { inline: false } } else { State::Length { left } };
+        (left < expected).then_some(next)
     }
 
     fn read_length(&mut self, left: usize) -> Option<State> {
