@@ -228,7 +228,7 @@ impl Intents {
     }
 
     pub fn get(&self, attempt: &Attempt) -> Option<&Intent> {
-        self.open.get(attempt)
+        self.open.get(attempt).map(|intent| &**intent)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Attempt, &Intent)> {

@@ -36,7 +36,7 @@ impl Intents {
         for attempt in self.starting_at(at) {
             coverage::reached("split: an intent is carried");
             let Intent { participant, holder, requests, plan, emptied, .. } =
-                self.open.remove(&attempt).expect("it was just found");
+                *self.open.remove(&attempt).expect("it was just found");
             ctx.outbox.log(Change::Delete { row: row_keys::CARRIED });
             ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
             if emptied.is_some() {
