@@ -55,6 +55,11 @@ pub enum Mail {
 }
 
 impl Mail {
+    /// How many messages it holds.
+    pub fn count(&self) -> usize {
+        if let Mail::Parcel(parcel) = self { parcel.count() } else { 1 }
+    }
+
     pub fn input(&self) -> Option<&Input> {
         if let Mail::Input(input) = self { Some(input) } else { None }
     }

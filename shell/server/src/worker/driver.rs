@@ -315,7 +315,7 @@ impl Driver {
     }
 
     fn handle_mail(&mut self, now: Instant) {
-        self.pacer.count(self.mail.len());
+        self.pacer.count(self.mail.iter().map(Mail::count).sum());
         self.worker.notice_standstill(self.dispatcher.node.now());
         let (mut rest, mut fetched) = (self.mail.drain(..), 0);
         while rest.len() > 0 {

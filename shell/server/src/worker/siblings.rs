@@ -77,9 +77,7 @@ impl Siblings {
                     if unread >= BUSY_MAILBOX {
                         shed(mail, unread);
                     }
-                    let count =
-                        |mail: &Mail| if let Mail::Parcel(it) = mail { it.count() } else { 1 };
-                    let added = mail.iter().map(count).sum();
+                    let added = mail.iter().map(Mail::count).sum();
                     waiting.append(mail);
                     added
                 });
