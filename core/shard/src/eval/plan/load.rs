@@ -121,8 +121,9 @@ impl Plan {
         outbox: &mut Outbox,
     ) -> Result<(), Wait> {
         if self.progress.is_none() && self.is_small_and_loaded(cache) {
-            return Ok(());
-        }
+ // A new ID's receipt is never in memory, and counts towards no limit.
+ let load = |id| cache.load(id, Part::Head, blocked_request, outbox);
+ return Wait::for_loads(self.receipt.is_some_and(load).into()); }
         let mut progress = self.progress.take().unwrap_or_default();
         let mut loader = Loader { plan: self, progress: &mut progress, memo: None };
         let loaded = loader.load(blocked_request, limits, cache, outbox);
@@ -181,7 +182,7 @@ impl Plan {
     fn is_small_and_loaded(&self, cache: &Cache) -> bool {
         let mut bytes = 0;
         self.steps.len() <= LOAD_BATCH_ROWS.get()
-            && self.keys().all(|id| cache[id].has(&Part::Head))
+            && self.keys.iter().all(|&id| cache[id].has(&Part::Head))
             && self.steps_with_keys().all(|(step, id)| {
                 let key = &cache[id];
                 match Need::of(&step.op) {
