@@ -454,7 +454,10 @@ impl Cache {
         is_idle
     }
 
-    /// Whether there is anything to [forget](Cache::forget).
+    /// How many commits are remembered.
+ pub fn recent_commits(&self) -> usize { self.commits.len() }
+
+ /// Whether there is anything to [forget](Cache::forget).
     pub fn has_history(&self) -> bool {
         !self.commits.is_empty() || !self.discarded.is_empty()
     }
