@@ -284,7 +284,9 @@ impl Driver {
         loop {
             let disk = &self.dispatcher.node.disk;
             self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
-            for effect in self.worker.effects() {
+            let effects = self.worker.effects();
+ for effect in effects.as_slice() { if let Effect::Answer(ticket, _) = effect { self.dispatcher.times.prefetch(*ticket); } }
+ for effect in effects {
                 self.dispatcher.dispatch(effect, &mut self.clients, now);
             }
             if !self.take_calls(now) {

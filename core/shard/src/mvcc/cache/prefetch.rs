@@ -12,10 +12,12 @@ use tallyport_model::{
 };
 
 use super::{Cache, index::NameHash};
-use crate::{Leader, ids::KeyId, mvcc::fields::Fields, row_keys::Space};
+use crate::{Leader, ids::KeyId, mvcc::fields::Fields, row_keys::Space, txn::intents::Intent};
 
 /// More keys than this would not all stay in the nearest cache until they were used.
 const MOST_KEYS: usize = 48;
+/// The same for the locks of one intent.
+const MOST_LOCKS: usize = 4;
 /// How many commits lie between two of the loads that come before one is forgotten.
 const COMMITS_APART: usize = 6;
 
@@ -26,6 +28,8 @@ pub struct Prefetch<'a> {
     keys: SmallVec<[(&'a Cache, NameHash, bool); MOST_KEYS]>,
     /// Those that have been found, or that an intent has pinned.
     found: SmallVec<[(&'a Cache, KeyId, bool); MOST_KEYS]>,
+/// The intents whose locks are about to be released.
+intents: SmallVec<[(&'a Leader, &'a Intent); MOST_KEYS]>,
 }
 
 impl<'a> Prefetch<'a> {
@@ -36,20 +40,27 @@ impl<'a> Prefetch<'a> {
 
     /// Adds the first keys of a message that this leader is about to receive.
     pub fn add_message(&mut self, leader: &'a Leader, message: &ToShard) {
-        let steps: &[Step] = match message {
+        let id = match message {
+  ToShard::Prepare { id, .. } => id.as_ref(),
+  ToShard::Decide(decide) => decide.idempotency_key.as_ref().map(|key| &key.id),
+  _ => None,
+ };
+ id.into_iter().for_each(|id| leader.cache.receipts.prefetch(NameHash::of(id)));
+ let steps: &[Step] = match message {
             ToShard::Prepare { steps, .. }
             | ToShard::Read { steps, .. }
             | ToShard::ReadBatch { steps, .. } => steps,
             ToShard::Decide(decide) => &decide.steps,
             ToShard::Resolve { attempt, .. } if let Some(intent) = leader.intents.get(attempt) => {
-                let room = MOST_KEYS - self.keys.len() - self.found.len();
+                self.intents.push((leader, intent)); let room = MOST_KEYS - self.keys.len() - self.found.len();
                 for id in intent.prefetch().take(room) {
                     leader.cache.keys.prefetch(id);
                     self.found.push((&leader.cache, id, true));
                 }
                 return;
             }
-            _ => return,
+            ToShard::Resolved { attempt, .. } if let Some((record, _)) = leader.txn_records.record(*attempt) => { return prefetch(record); }
+ _ => return,
         };
         for run in steps[..steps.len().min(MOST_KEYS)].chunk_by(|a, b| a.key == b.key) {
             let Step { key, op, .. } = &run[0];
@@ -76,9 +87,11 @@ impl<'a> Prefetch<'a> {
         }
         for &(cache, id, uses_fields) in &self.found {
             if uses_fields && let Fields::Packed(pairs) = &cache[id].fields {
-                pairs.prefetch();
-            }
-        }
+                pairs.prefetch(); } }
+ for (leader, intent) in &self.intents {
+   let requests = intent.requests.iter().take(MOST_LOCKS);
+   requests.filter_map(|request| leader.locks.get(&request.lock)).for_each(prefetch);
+ }
     }
 }
 
