@@ -429,15 +429,18 @@ impl Coordinator {
     }
 
     /// Starts to bring the call that this message is for into the processor's cache.
- #[inline]
- pub fn prefetch(&self, message: &ToCoordinator) {
-   if let ToCoordinator::Prepared { attempt, .. } | ToCoordinator::Decided { attempt, .. } | ToCoordinator::ReceiptLogged { attempt } = *message
-     && let Some(&index) = self.current.get(&attempt.into()) {
-     tallyport_model::prefetch(&self.calls[index]);
-   }
- }
+    #[inline]
+    pub fn prefetch(&self, message: &ToCoordinator) {
+        if let ToCoordinator::Prepared { attempt, .. }
+        | ToCoordinator::Decided { attempt, .. }
+        | ToCoordinator::ReceiptLogged { attempt } = *message
+            && let Some(&index) = self.current.get(&attempt.into())
+        {
+            tallyport_model::prefetch(&self.calls[index]);
+        }
+    }
 
- fn wake_calls_awaiting(&mut self, shard: GroupId, clock: &mut Clock) {
+    fn wake_calls_awaiting(&mut self, shard: GroupId, clock: &mut Clock) {
         let waiting = &mut self.awaiting_leader[usize::from(shard.0)];
         if waiting.is_empty() || self.context.routes.silence(shard, clock.now()) > Duration::ZERO {
             return;

@@ -336,7 +336,8 @@ fn value(output: &Output, replies: &mut Replies) {
         Output::String(text) => replies.bulk(&**text),
         Output::Fields(pairs) => {
             replies.map(pairs.len());
-            pairs.prefetch(); pairs.iter().for_each(|(name, value)| replies.entry(name, value));
+            pairs.prefetch();
+            pairs.iter().for_each(|(name, value)| replies.entry(name, value));
         }
         Output::Reply(reply) => replies.transcribe(reply),
         Output::Delegated(_) => replies.error("ERR a shard gave an unfinished value"),

@@ -11,10 +11,11 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, Instant, NodeId, SlotRange, TimeLeft,
+    Address, Blob, Clock, Instant, NodeId, SlotRange, Threshold, TimeLeft,
     codec::Malformed,
     consistency::Consistency,
-    coverage, Threshold, cpu_cost::CpuCost,
+    coverage,
+    cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
     rows::{MAX_ENTRY_BYTES, Query, Row},
@@ -104,8 +105,8 @@ pub struct Leader {
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
     next_sweep: Instant,
-/// When a busy shard next frees old versions and records, which would be too many for one sweep.
-next_collection: Option<Instant>,
+    /// When a busy shard next frees old versions and records, which would be too many for one sweep.
+    next_collection: Option<Instant>,
     /// When the open batch is to be taken even if nobody is waiting for it.
     batch_due: Option<Instant>,
 }
@@ -174,7 +175,8 @@ impl Leader {
             receipt_allowance: Default::default(),
             is_shedding: false,
             counters: Counters::default(),
-            next_sweep: now, next_collection: None,
+            next_sweep: now,
+            next_collection: None,
             batch_due: None,
         };
         for (name, row) in &rows {
@@ -343,16 +345,18 @@ impl Leader {
             self.cache.forget(now, self.tuning.undo_log);
             self.cache.trim(cache::SWEEP_STEPS);
             self.admit_loads(clock);
-            self.wake_waiters(clock); }
- if self.next_collection.take_if(|due| *due <= now).is_some() {
-   coverage::reached("a busy shard collects between two sweeps");
-   self.txn_records.collect_old_pages(now, &self.tuning, &mut self.outbox);
-   self.cache.forget(now, self.tuning.undo_log);
- }
- if self.cache.recent_commits() >= MANY_COMMITS.get() {
-   self.next_collection.get_or_insert(now + self.tuning.sweep / COLLECTIONS_PER_SWEEP);
- }
- self.serve_reservations(clock); if self.batch_due.take_if(|due| *due <= now).is_some() {
+            self.wake_waiters(clock);
+        }
+        if self.next_collection.take_if(|due| *due <= now).is_some() {
+            coverage::reached("a busy shard collects between two sweeps");
+            self.txn_records.collect_old_pages(now, &self.tuning, &mut self.outbox);
+            self.cache.forget(now, self.tuning.undo_log);
+        }
+        if self.cache.recent_commits() >= MANY_COMMITS.get() {
+            self.next_collection.get_or_insert(now + self.tuning.sweep / COLLECTIONS_PER_SWEEP);
+        }
+        self.serve_reservations(clock);
+        if self.batch_due.take_if(|due| *due <= now).is_some() {
             self.outbox.expedite(self.outbox.open_batch());
         }
     }
@@ -372,7 +376,9 @@ impl Leader {
         let at_once = (self.is_room_awaited() && !self.batch_is_full()).then_some(Instant(0));
         let (expiry_index, never) = (self.cache.expiry_index.deadline(), Instant(u64::MAX));
         let dues = [
-            sweep, self.next_collection, at_once,
+            sweep,
+            self.next_collection,
+            at_once,
             self.log_queue.deadline(),
             self.turn_budget.deadline(),
             expiry_index,

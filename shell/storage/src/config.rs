@@ -6,6 +6,8 @@ pub(crate) const MIB: u64 = 1 << 20;
 
 const MEMORY_PER_FETCHER: usize = 96 << 20;
 const MEMORY_PER_HISTORY_READER: usize = 96 << 20;
+/// Three replicas apply each purchase, for up to a sixth of what it costs the workers.
+const WORKERS_PER_ENGINE_WRITER: u16 = 4;
 const DEFAULT_RESERVE: u64 = 1024 * MIB;
 /// The reserve holds this many write buffers: what has yet to be flushed, and one compaction.
 const BUFFERS_IN_RESERVE: u64 = 8;
@@ -82,6 +84,11 @@ impl Config {
             log_budget: self.log_budget.min(reserve.max(16 * MIB)),
             ..self.clone()
         }
+    }
+
+    /// How many threads apply checkpoints.
+    pub(crate) fn engine_writers(&self) -> usize {
+        self.workers.div_ceil(WORKERS_PER_ENGINE_WRITER).into()
     }
 
     /// How many threads read old log entries. Each keeps two copies of the last write that it read.

@@ -6,7 +6,7 @@
 //! | thread | module | what it does |
 //! |---|---|---|
 //! | log writer | `log` | writes all that is queued with one write and one fsync (group commit) |
-//! | engine writer | `engine` | applies checkpoints, and has a second thread that reads snapshots |
+//! | engine writers | `engine` | apply checkpoints, and each has a second thread that reads snapshots |
 //! | readers, fetchers | `reader` | load the rows that missed the cache, and old log entries |
 //! | history readers | `history_reader` | load pages of the change log, no faster than workers take them |
 //! | prefetcher | `reader` | loads rows that no request is waiting for |
@@ -100,7 +100,8 @@ pub const LOG_THREAD: &str = "disk-log";
 pub struct Disk {
     // Fields drop in order: the queues close, so the threads end, and then the files close.
     log_jobs: Producer<Vec<log::Job>>,
-    engine_jobs: Sender<(Requester, engine::Job)>,
+    /// Each group has one of these, so its jobs stay in order.
+    engine_jobs: Vec<Sender<(Requester, engine::Job)>>,
     reads: Producer<(Requester, reader::Job)>,
     /// Fetches have their own threads, since raft-engine keeps a whole write in memory for each thread.
     fetches: Producer<(Requester, reader::Job)>,
@@ -213,7 +214,8 @@ impl Disk {
         // Declared before the queues, so that they close first if a thread fails to start.
         let mut threads = Threads { shared: shared.clone(), handles: Vec::new() };
         let (log_jobs, log_queue) = queue::new();
-        let (engine_jobs, engine_queue) = unbounded();
+        let (engine_jobs, engine_queues): (Vec<_>, Vec<_>) =
+            (0..config.engine_writers()).map(|_| unbounded()).unzip();
         let (reads, read_queue) = queue::new();
         let (fetches, fetch_queue) = queue::new();
         let (history_reads, history_queue) = queue::new();
@@ -224,9 +226,10 @@ impl Disk {
         threads.spawn("log", move |shared| {
             log_writer.run(shared, &log_queue, &log_maintenance_tasks)
         })?;
-        threads.spawn("engine", move |shared| {
-            engine::write(shared, &engine_queue, &maintenance_tasks)
-        })?;
+        let count = engine_queues.len();
+        for (queue, tasks) in engine_queues.into_iter().zip(repeat_n(maintenance_tasks, count)) {
+            threads.spawn("engine", move |shared| engine::write(shared, &queue, &tasks))?;
+        }
         threads.spawn("maint", move |shared| maintenance::run(shared, &maintenance_queue))?;
         if !config.is_damaged {
             let stop = stop.clone();
@@ -325,7 +328,8 @@ impl Disk {
                 Job::Drop
             }
         };
-        send(&self.engine_jobs, (requester, job));
+        let writer = usize::from(requester.group.0) % self.engine_jobs.len();
+        send(&self.engine_jobs[writer], (requester, job));
     }
 
     /// Says that a worker is dealing with this event. Large pages of history are loaded only as fast

@@ -16,7 +16,12 @@ impl Worker {
         let (mut prefetch, mut count) = (Prefetch::default(), 0);
         for input in inputs.take(Worker::PREFETCH_INPUTS) {
             count += 1;
- if let Some(Input::Envelope(Envelope { message: Message::Coordinator(reply), .. })) = input { self.ctx.coordinator_host.coordinator.prefetch(reply); }
+            if let Some(Input::Envelope(Envelope {
+                message: Message::Coordinator(reply), ..
+            })) = input
+            {
+                self.ctx.coordinator_host.coordinator.prefetch(reply);
+            }
             if let Some(Input::Envelope(Envelope { to, message, .. })) = input
                 && let (Endpoint::Group(shard), Message::Shard(message)) = (to.endpoint, message)
                 && let Some(leader) = self.replica_set.get(shard).and_then(Replica::shard_leader)

@@ -455,9 +455,11 @@ impl Cache {
     }
 
     /// How many commits are remembered.
- pub fn recent_commits(&self) -> usize { self.commits.len() }
+    pub fn recent_commits(&self) -> usize {
+        self.commits.len()
+    }
 
- /// Whether there is anything to [forget](Cache::forget).
+    /// Whether there is anything to [forget](Cache::forget).
     pub fn has_history(&self) -> bool {
         !self.commits.is_empty() || !self.discarded.is_empty()
     }

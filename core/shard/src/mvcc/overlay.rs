@@ -107,17 +107,21 @@ impl Overlay {
                 Output::Fields(self.pairs(key))
             }
             // One search of the hash tells both whether the field was there and how much it took.
- Op::Set { field: Some(name), value } => {
-   let was = self.get(key, field)?;
-   let (is_new, growth) = (was.is_none(), Growth::of(name, was, Some(value)));
-   self.grow_by_row(growth, FieldKey::of(name.clone()), Some(value.clone()));
-   flag(is_new)
- }
- Op::Delete { field: Some(name) } => {
-   let growth = self.get(key, field)?.map(|was| Growth::of(name, Some(was), None));
-   flag(growth.map(|it| self.grow_by_row(it, FieldKey::of(name.clone()), None)).is_some())
- }
- Op::Set { value, .. } => {
+            Op::Set { field: Some(name), value } => {
+                let was = self.get(key, field)?;
+                let (is_new, growth) = (was.is_none(), Growth::of(name, was, Some(value)));
+                self.grow_by_row(growth, FieldKey::of(name.clone()), Some(value.clone()));
+                flag(is_new)
+            }
+            Op::Delete { field: Some(name) } => {
+                let growth = self.get(key, field)?.map(|was| Growth::of(name, Some(was), None));
+                flag(
+                    growth
+                        .map(|it| self.grow_by_row(it, FieldKey::of(name.clone()), None))
+                        .is_some(),
+                )
+            }
+            Op::Set { value, .. } => {
                 let existed = self.exists(key, field)?;
                 self.replace(key, field, value.clone());
                 flag(!existed)

@@ -437,11 +437,16 @@ impl TxnRecords {
                 for resolve in stored.record.resolves(stored.attempt, false) {
                     coverage::reached("a Resolve is sent again");
                     outbox.send_after(stored.batch, resolve);
-                    sent += 1; } } }
- self.collect_old_pages(now, tuning, outbox); }
+                    sent += 1;
+                }
+            }
+        }
+        self.collect_old_pages(now, tuning, outbox);
+    }
 
- /// Collects some of the pages that are finished and old enough.
- pub fn collect_old_pages(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) { let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.gc_delay <= now;
+    /// Collects some of the pages that are finished and old enough.
+    pub fn collect_old_pages(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
+        let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.gc_delay <= now;
         for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {
             let Some((_, number)) = self.awaiting_gc.pop_front_if(is_collectable) else { break };
             self.pages

@@ -58,12 +58,14 @@ impl RequestTimes {
     }
 
     /// Starts to bring what [`RequestTimes::finish`] will read into the processor's cache.
- #[inline]
- pub fn prefetch(&self, ticket: Ticket) {
-   if let Some(&(_, place)) = self.in_flight.get(&ticket) { tallyport_model::prefetch(&self.started[place]); }
- }
+    #[inline]
+    pub fn prefetch(&self, ticket: Ticket) {
+        if let Some(&(_, place)) = self.in_flight.get(&ticket) {
+            tallyport_model::prefetch(&self.started[place]);
+        }
+    }
 
- pub fn note_stages(&mut self, ticket: Ticket, stages: StageTimes) {
+    pub fn note_stages(&mut self, ticket: Ticket, stages: StageTimes) {
         self.stages = Some((ticket, stages));
     }
 

@@ -285,8 +285,12 @@ impl Driver {
             let disk = &self.dispatcher.node.disk;
             self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
             let effects = self.worker.effects();
- for effect in effects.as_slice() { if let Effect::Answer(ticket, _) = effect { self.dispatcher.times.prefetch(*ticket); } }
- for effect in effects {
+            for effect in effects.as_slice() {
+                if let Effect::Answer(ticket, _) = effect {
+                    self.dispatcher.times.prefetch(*ticket);
+                }
+            }
+            for effect in effects {
                 self.dispatcher.dispatch(effect, &mut self.clients, now);
             }
             if !self.take_calls(now) {

@@ -1,4 +1,4 @@
-//! The engine's writer is the only thread that changes rows, so it orders each group's writes and snapshots.
+//! An engine's writer is the only thread that changes its groups' rows, so it orders their writes and snapshots.
 
 use std::{sync::Arc, thread};
 

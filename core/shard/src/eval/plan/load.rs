@@ -121,9 +121,10 @@ impl Plan {
         outbox: &mut Outbox,
     ) -> Result<(), Wait> {
         if self.progress.is_none() && self.is_small_and_loaded(cache) {
- // A new ID's receipt is never in memory, and counts towards no limit.
- let load = |id| cache.load(id, Part::Head, blocked_request, outbox);
- return Wait::for_loads(self.receipt.is_some_and(load).into()); }
+            // A new ID's receipt is never in memory, and counts towards no limit.
+            let load = |id| cache.load(id, Part::Head, blocked_request, outbox);
+            return Wait::for_loads(self.receipt.is_some_and(load).into());
+        }
         let mut progress = self.progress.take().unwrap_or_default();
         let mut loader = Loader { plan: self, progress: &mut progress, memo: None };
         let loaded = loader.load(blocked_request, limits, cache, outbox);

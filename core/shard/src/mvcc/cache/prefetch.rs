@@ -28,8 +28,8 @@ pub struct Prefetch<'a> {
     keys: SmallVec<[(&'a Cache, NameHash, bool); MOST_KEYS]>,
     /// Those that have been found, or that an intent has pinned.
     found: SmallVec<[(&'a Cache, KeyId, bool); MOST_KEYS]>,
-/// The intents whose locks are about to be released.
-intents: SmallVec<[(&'a Leader, &'a Intent); MOST_KEYS]>,
+    /// The intents whose locks are about to be released.
+    intents: SmallVec<[(&'a Leader, &'a Intent); MOST_KEYS]>,
 }
 
 impl<'a> Prefetch<'a> {
@@ -41,26 +41,31 @@ impl<'a> Prefetch<'a> {
     /// Adds the first keys of a message that this leader is about to receive.
     pub fn add_message(&mut self, leader: &'a Leader, message: &ToShard) {
         let id = match message {
-  ToShard::Prepare { id, .. } => id.as_ref(),
-  ToShard::Decide(decide) => decide.idempotency_key.as_ref().map(|key| &key.id),
-  _ => None,
- };
- id.into_iter().for_each(|id| leader.cache.receipts.prefetch(NameHash::of(id)));
- let steps: &[Step] = match message {
+            ToShard::Prepare { id, .. } => id.as_ref(),
+            ToShard::Decide(decide) => decide.idempotency_key.as_ref().map(|key| &key.id),
+            _ => None,
+        };
+        id.into_iter().for_each(|id| leader.cache.receipts.prefetch(NameHash::of(id)));
+        let steps: &[Step] = match message {
             ToShard::Prepare { steps, .. }
             | ToShard::Read { steps, .. }
             | ToShard::ReadBatch { steps, .. } => steps,
             ToShard::Decide(decide) => &decide.steps,
             ToShard::Resolve { attempt, .. } if let Some(intent) = leader.intents.get(attempt) => {
-                self.intents.push((leader, intent)); let room = MOST_KEYS - self.keys.len() - self.found.len();
+                self.intents.push((leader, intent));
+                let room = MOST_KEYS - self.keys.len() - self.found.len();
                 for id in intent.prefetch().take(room) {
                     leader.cache.keys.prefetch(id);
                     self.found.push((&leader.cache, id, true));
                 }
                 return;
             }
-            ToShard::Resolved { attempt, .. } if let Some((record, _)) = leader.txn_records.record(*attempt) => { return prefetch(record); }
- _ => return,
+            ToShard::Resolved { attempt, .. }
+                if let Some((record, _)) = leader.txn_records.record(*attempt) =>
+            {
+                return prefetch(record);
+            }
+            _ => return,
         };
         for run in steps[..steps.len().min(MOST_KEYS)].chunk_by(|a, b| a.key == b.key) {
             let Step { key, op, .. } = &run[0];
@@ -87,11 +92,13 @@ impl<'a> Prefetch<'a> {
         }
         for &(cache, id, uses_fields) in &self.found {
             if uses_fields && let Fields::Packed(pairs) = &cache[id].fields {
-                pairs.prefetch(); } }
- for (leader, intent) in &self.intents {
-   let requests = intent.requests.iter().take(MOST_LOCKS);
-   requests.filter_map(|request| leader.locks.get(&request.lock)).for_each(prefetch);
- }
+                pairs.prefetch();
+            }
+        }
+        for (leader, intent) in &self.intents {
+            let requests = intent.requests.iter().take(MOST_LOCKS);
+            requests.filter_map(|request| leader.locks.get(&request.lock)).for_each(prefetch);
+        }
     }
 }
 
