@@ -18,7 +18,8 @@ use tempfile::TempDir;
 
 /// Only a hang takes this long.
 const TIMEOUT: Duration = Duration::from_secs(120);
-const WORKERS: u16 = 2;
+/// Enough for the engine to have two writers.
+const WORKERS: u16 = 5;
 pub const LOG_BUDGET: u64 = 2 << 20;
 
 pub struct Harness {
