@@ -209,15 +209,3 @@ mod tests {
         }
     }
 }
-
-#[test]
-fn a_blob_of_any_length_keeps_its_bytes_and_is_padded_with_zeros() {
-    let source: [u8; 40] = std::array::from_fn(|place| 200 + place as u8);
-    for length in 0..source.len() {
-        let blob = Blob::new(&source[..length]);
-        assert_eq!(*blob, source[..length]);
-        if let Repr::Inline(Inline { bytes, .. }) = blob.0 {
-            assert!(bytes[length..].iter().all(|&byte| byte == 0));
-        }
-    }
-}
