@@ -11,9 +11,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, Instant, NodeId, SlotRange, TimeLeft,
+    Address, Blob, Clock, Instant, NodeId, SlotRange, Threshold, TimeLeft,
     codec::Malformed,
     consistency::Consistency,
+    coverage,
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
@@ -51,6 +52,11 @@ use crate::{
         reservations::Reservations,
     },
 };
+
+/// A shard that remembers so many commits frees the old ones in this many parts, since every read on its
+/// worker waits meanwhile.
+const MANY_COMMITS: Threshold = Threshold::new(2048, 64);
+const COLLECTIONS_PER_SWEEP: u32 = 8;
 
 /// One shard's state machine, from its leader's election until the next.
 ///
@@ -99,6 +105,8 @@ pub struct Leader {
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
     next_sweep: Instant,
+    /// When a busy shard next frees old versions and records, which would be too many for one sweep.
+    next_collection: Option<Instant>,
     /// When the open batch is to be taken even if nobody is waiting for it.
     batch_due: Option<Instant>,
 }
@@ -168,6 +176,7 @@ impl Leader {
             is_shedding: false,
             counters: Counters::default(),
             next_sweep: now,
+            next_collection: None,
             batch_due: None,
         };
         for (name, row) in &rows {
@@ -342,6 +351,14 @@ impl Leader {
             self.admit_loads(clock);
             self.wake_waiters(clock);
         }
+        if self.next_collection.take_if(|due| *due <= now).is_some() {
+            coverage::reached("a busy shard collects between two sweeps");
+            self.txn_records.collect_old_pages(now, &self.tuning, &mut self.outbox);
+            self.cache.forget(now, self.tuning.undo_log);
+        }
+        if self.cache.recent_commits() >= MANY_COMMITS.get() {
+            self.next_collection.get_or_insert(now + self.tuning.sweep / COLLECTIONS_PER_SWEEP);
+        }
         self.serve_reservations(clock);
         if self.batch_due.take_if(|due| *due <= now).is_some() {
             self.outbox.expedite(self.outbox.open_batch());
@@ -365,6 +382,7 @@ impl Leader {
         let (expiry_index, never) = (self.cache.expiry_index.deadline(), Instant(u64::MAX));
         let dues = [
             sweep,
+            self.next_collection,
             at_once,
             self.log_queue.deadline(),
             self.turn_budget.deadline(),

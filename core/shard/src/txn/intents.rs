@@ -17,7 +17,7 @@ use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant, Slot, Timestamp,
     activity::Action,
     codec::{self, Malformed},
-    coverage,
+    coverage, prefetch,
     protocol::{Attempt, Commit, TxnMeta},
     rows::Change,
     step::{Op, Step, Test, UnixMillis},
@@ -27,7 +27,7 @@ use super::context::TxnContext;
 use crate::{
     Tuning,
     eval::plan::Plan,
-    ids::BatchId,
+    ids::{BatchId, KeyId},
     locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Mode, Owner},
     mvcc::{cache::Cache, header::Value, key::Key},
     outbox::Outbox,
@@ -41,7 +41,7 @@ const STALLED_AFTER: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Intents {
-    pub(super) open: HashMap<Attempt, Intent>,
+    pub(super) open: HashMap<Attempt, Box<Intent>>,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
     unlogged: VecDeque<(BatchId, Attempt, Timestamp)>,
     /// At the last sweep, an inherited intent had yet to lose patience with its anchor.
@@ -124,6 +124,14 @@ impl Intent {
     /// Whether it has counted, listed or flushed all of the shard's keys.
     pub fn spans_shard(&self) -> bool {
         crate::keyspace::steps::keyspace_ops(&self.plan.steps).next().is_some()
+    }
+
+    /// Starts to fetch what resolving it will read, and returns its keys.
+    #[inline]
+    pub fn prefetch(&self) -> impl Iterator<Item = KeyId> {
+        prefetch(&*self.plan.steps);
+        prefetch(&*self.requests);
+        self.plan.keys()
     }
 
     /// Whether it may change this key.
@@ -222,15 +230,15 @@ impl Intents {
     }
 
     pub fn get(&self, attempt: &Attempt) -> Option<&Intent> {
-        self.open.get(attempt)
+        self.open.get(attempt).map(|intent| &**intent)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Attempt, &Intent)> {
-        self.open.iter()
+        self.open.iter().map(|(attempt, intent)| (attempt, &**intent))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Intent> {
-        self.open.values()
+        self.open.values().map(|intent| &**intent)
     }
 
     /// The attempts whose intents are chosen.
@@ -344,7 +352,7 @@ impl Intents {
         ctx.locks.grant(&holder, &requests, arrived);
         // An inherited intent has already stood through an election.
         let suspect_at = arrived + ctx.tuning.coordinator_timeout / 4;
-        let intent = Intent {
+        let intent = Box::new(Intent {
             anchor: txn_meta.anchor,
             participant,
             plan,
@@ -364,7 +372,7 @@ impl Intents {
             lookup: None,
             commit: None,
             wait: None,
-        };
+        });
         self.open.entry(attempt).insert_entry(intent).into_mut()
     }
 
@@ -402,7 +410,7 @@ impl Intents {
     pub(super) fn discard_intent(
         &mut self,
         attempt: Attempt,
-        intent: Intent,
+        intent: Box<Intent>,
         ctx: &mut TxnContext,
     ) {
         begin_resolution(ctx.outbox);
@@ -412,7 +420,7 @@ impl Intents {
     pub(super) fn release_intent(
         &mut self,
         attempt: Attempt,
-        intent: Intent,
+        intent: Box<Intent>,
         ctx: &mut TxnContext,
     ) {
         ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });

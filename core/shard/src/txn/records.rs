@@ -441,6 +441,11 @@ impl TxnRecords {
                 }
             }
         }
+        self.collect_old_pages(now, tuning, outbox);
+    }
+
+    /// Collects some of the pages that are finished and old enough.
+    pub fn collect_old_pages(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
         let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.gc_delay <= now;
         for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {
             let Some((_, number)) = self.awaiting_gc.pop_front_if(is_collectable) else { break };
