@@ -75,10 +75,10 @@ impl KeyCount {
         self.held.take_if(|(_, until)| *until <= now).map(|(info, _)| info)
     }
 
-    /// Parsers expect all three numbers, though the last two are not counted.
+    /// Parsers expect all three numbers. No shard knows the last two, so they are -1.
     pub fn field(&self, now: Instant) -> InfoField {
         let shown = self.latest.filter(|&(at, keys)| keys > 0 && now - at < MAX_AGE);
-        let value = shown.map(|(_, keys)| format!("keys={keys},expires=0,avg_ttl=0"));
+        let value = shown.map(|(_, keys)| format!("keys={keys},expires=-1,avg_ttl=-1"));
         InfoField { section: "Keyspace", name: "db0", value: value.unwrap_or_default() }
     }
 }
