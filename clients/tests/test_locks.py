@@ -11,10 +11,10 @@ import pytest
 from rig import BUILT
 
 PROGRAMS = {
-    "python": ([sys.executable, "main.py"], ["redis-py"], ["fixed-window", "sliding-window-counter"]),
+    "python": ([sys.executable, "main.py"], ["redis-py"], ["fixed-window", "moving-window", "sliding-window-counter"]),
     "node": (["node", "main.js"], ["redlock"], ["rate-limiter-flexible"]),
     "go": (["./main"], ["redsync", "redislock"], ["redis_rate"]),
-    "java": (["java", "-cp", "lib/*:.", "Main"], ["SpinLock"], ["Bucket4j", "RRateLimiter"]),
+    "java": (["java", "-cp", "lib/*:.", "Main"], ["SpinLock", "RLock"], ["Bucket4j", "RRateLimiter"]),
 }
 
 

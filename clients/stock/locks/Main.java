@@ -1,6 +1,7 @@
 import io.github.bucket4j.BucketConfiguration;
 import io.github.bucket4j.redis.jedis.Bucket4jJedis;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.redisson.Redisson;
 import org.redisson.api.RateType;
 import org.redisson.config.Config;
@@ -32,6 +33,15 @@ public class Main {
       boolean first = lock.tryLockAsync(1).get(), second = lock.tryLockAsync(2).get();
       lock.unlockAsync(1).get();
       print("SpinLock", first, second, lock.tryLockAsync(2).get());
+
+      // The waiter sleeps for as long as the lease lasts, unless the release is published to it.
+      var ordinary = redisson.getLock("ordinary");
+      first = ordinary.tryLockAsync(0, 1, TimeUnit.HOURS, 1).get();
+      second = ordinary.tryLockAsync(2).get();
+      var waiter = ordinary.tryLockAsync(60, 60, TimeUnit.SECONDS, 2);
+      Thread.sleep(300);
+      ordinary.unlockAsync(1).get();
+      print("RLock", first, second, waiter.get());
     } finally {
       redisson.shutdown();
     }

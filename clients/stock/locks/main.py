@@ -13,6 +13,6 @@ first.release()
 print("redis-py", *map(int, [*held, second.acquire()]))
 
 storage = limits.storage.RedisStorage(f"redis://127.0.0.1:{port}")
-for name in ("fixed-window", "sliding-window-counter"):
+for name in ("fixed-window", "moving-window", "sliding-window-counter"):
     strategy = limits.strategies.STRATEGIES[name]
     print(name, *(int(strategy(storage).hit(limits.parse("2/hour"), name)) for _ in range(3)))

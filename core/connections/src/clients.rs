@@ -26,11 +26,12 @@ mod large_requests;
 mod memory;
 mod notices;
 mod rotation;
+mod subscribers;
 pub mod turn;
 
 use std::{
     cmp::Reverse,
-    collections::BinaryHeap,
+    collections::{BinaryHeap, VecDeque},
     io,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -54,6 +55,7 @@ use self::{
 use crate::{
     ClientLoad, Stream,
     spool::Progress,
+    subscriptions::Delivery,
     tickets::key_of,
     wire::{Spools, Wire},
 };
@@ -105,6 +107,8 @@ pub struct Clients<S> {
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     pending_unpins: Vec<Request>,
     key_count: key_count::KeyCount,
+    deliveries: VecDeque<Delivery>,
+    delivered_in_turn: usize,
     large_requests: LargeRequests,
     /// The connection that holds the node's one large page, if it is here, and since which turn.
     large_page: Option<(usize, Option<Instant>)>,
@@ -141,6 +145,8 @@ impl<S: Stream> Clients<S> {
             large_requests: LargeRequests::new(large_budget),
             large_page: None,
             key_count: Default::default(),
+            deliveries: VecDeque::new(),
+            delivered_in_turn: 0,
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,
             slots: SlotMap::even(Slot::COUNT),
@@ -357,7 +363,10 @@ impl<S: Stream> Clients<S> {
 
     /// Whether some connection has more to do without any further event.
     pub fn is_busy(&self) -> bool {
-        !self.to_flush.is_empty() || self.may_have_calls() || self.has_notices()
+        !self.to_flush.is_empty()
+            || self.may_have_calls()
+            || self.has_notices()
+            || !self.deliveries.is_empty()
     }
 
     /// When some replies or a large command will have waited for long enough, or a look is due.
@@ -408,6 +417,7 @@ impl<S: Stream> Clients<S> {
     fn close(&mut self, key: usize) {
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
         self.connections[key].stop_waiting(&self.load);
+        self.drop_subscriptions(key);
         if self.connections[key].has_large_page {
             self.release_large_page();
         }

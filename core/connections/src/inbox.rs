@@ -5,17 +5,22 @@ use std::sync::{
     atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use tallyport_model::request::Ticket;
+use tallyport_model::{Instant, request::Ticket};
 use tallyport_redis::{ClientsCall, ClientsFound};
+
+use crate::subscriptions::Delivery;
 
 pub(crate) enum Notice {
     /// The blocking pop of the connection with this key has come to the head of a queue.
     FirstInLine(usize),
     /// It goes round the workers, and ends at the one whose client has asked.
     Survey(Ticket, Box<ClientsCall>, ClientsFound),
+    Deliver(Delivery),
+    /// The node has missed a message that was published no later than this.
+    Gap(Instant),
 }
 
-/// One worker's notices. Each stands for a connection that is waiting, which bounds them.
+/// One worker's notices. Deliveries are bounded by their bytes, and the others by the connections and the peers.
 #[derive(Default)]
 pub(crate) struct Inbox {
     notices: Mutex<Vec<Notice>>,

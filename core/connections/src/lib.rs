@@ -17,6 +17,7 @@ mod load;
 pub mod pipe;
 pub mod spool;
 mod stream;
+mod subscriptions;
 pub mod tickets;
 mod waiters;
 mod wire;

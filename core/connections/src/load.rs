@@ -11,6 +11,7 @@ use tallyport_redis::RefusalMarks;
 use crate::{
     inbox::{Inbox, Notice},
     spool::{Job, Spooler},
+    subscriptions::Subscriptions,
     waiters::Waiters,
 };
 
@@ -28,6 +29,11 @@ pub struct ClientLoad {
     pub rejected: AtomicU64,
     /// How many commands have been taken up.
     pub commands: AtomicU64,
+    /// How many subscribers have been closed because they could not be given every message.
+    pub subscribers_closed: AtomicU64,
+    pub(crate) subscriptions: Mutex<Subscriptions>,
+    /// What the messages that have yet to be given to subscribers will add to their output.
+    pub(crate) undelivered: AtomicUsize,
     pub(crate) max_buffered: usize,
     pub(crate) has_large_page: AtomicBool,
     pub(crate) spooler: Spooler,
@@ -52,6 +58,9 @@ impl ClientLoad {
                 accepted: AtomicU64::new(0),
                 rejected: AtomicU64::new(0),
                 commands: AtomicU64::new(0),
+                subscribers_closed: AtomicU64::new(0),
+                subscriptions: Mutex::default(),
+                undelivered: AtomicUsize::new(0),
                 max_buffered,
                 has_large_page,
                 spooler,

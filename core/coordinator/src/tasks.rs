@@ -92,6 +92,8 @@ impl Task {
             Request::Unpin(_)
             | Request::Outages
             | Request::ScriptTime { .. }
+            | Request::PubSub(_)
+            | Request::Publishing(..)
             | Request::ForCluster(..)
             | Request::Continuation { .. } => {
                 unreachable!("the coordinator answers these without a task")

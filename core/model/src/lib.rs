@@ -30,8 +30,8 @@ pub use diagnostics::{activity, event, request_stage};
 pub use messages::{
     control,
     envelope::{Address, Endpoint, Envelope, Message},
-    health, leader_transfer, link, placement, protocol, quorum_recovery, read_batch, replication,
-    transport,
+    health, leader_transfer, link, placement, protocol, pubsub, quorum_recovery, read_batch,
+    replication, transport,
 };
 pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
 pub use txn::{key_scan, request, step};

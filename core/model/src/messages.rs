@@ -7,6 +7,7 @@ pub mod leader_transfer;
 pub mod link;
 pub mod placement;
 pub mod protocol;
+pub mod pubsub;
 pub mod quorum_recovery;
 pub mod read_batch;
 pub mod replication;

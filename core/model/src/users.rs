@@ -37,7 +37,7 @@ pub struct User {
     pub may_write: bool,
     /// Whether the user may manage the cluster and its users.
     pub is_admin: bool,
-    /// The keys to which the user has access.
+    /// The keys and the channels to which the user has access.
     pub keys: Vec<KeyPattern>,
 }
 
@@ -50,6 +50,13 @@ pub struct KeyPattern {
     pub read: bool,
     /// Whether the keys may be written.
     pub write: bool,
+}
+
+impl KeyPattern {
+    /// One that gives no right on keys stands for channels instead. If it is empty, it stands for none.
+    pub fn is_for_channels(&self) -> bool {
+        !self.read && !self.write
+    }
 }
 
 impl User {

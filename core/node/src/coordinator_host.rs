@@ -10,6 +10,7 @@ use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot, SlotMap,
     placement::ShardMap,
     protocol::{RequestId, ToCoordinator, ToShard},
+    pubsub,
     request::{Answer, Request, Ticket},
     wall_time,
 };
@@ -22,6 +23,7 @@ use crate::{
     },
     leader_acks::LocalAcks,
     lifetime_check::LifetimeCheck,
+    pubsub::{Publisher, Receiver},
     router::Router,
 };
 
@@ -33,6 +35,8 @@ pub(crate) struct CoordinatorHost {
     pub lifetime_check: LifetimeCheck,
     pub congestion: CongestionControl,
     script_time: ScriptTime,
+    publisher: Publisher,
+    pub receiver: Receiver,
     pub local_acks: LocalAcks,
     /// The requests for those, between being made and being answered.
     ack_requests: Vec<(GroupId, RequestId)>,
@@ -84,6 +88,8 @@ impl CoordinatorHost {
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             congestion: CongestionControl::default(),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
+            publisher: Publisher::new(endpoint, incarnation),
+            receiver: Receiver::default(),
             local_acks: LocalAcks::default(),
             ack_requests: Vec::new(),
             node: config.node,
@@ -98,6 +104,7 @@ impl CoordinatorHost {
     pub fn set_map(&mut self, map: &Arc<ShardMap>) {
         let slots = self.slots.insert(map.slots()).clone();
         self.coordinator.set_routes(Arc::new(Routes { map: map.clone(), slots, node: self.node }));
+        self.publisher.set_map(map);
         self.map = Some(map.clone());
     }
 
@@ -124,7 +131,13 @@ impl CoordinatorHost {
         self.is_draining
     }
 
-    pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+    pub fn submit(&mut self, ticket: Ticket, mut request: Request, router: &mut Router) {
+        if Publisher::has_part_in(&request) {
+            let Some(rest) = self.publisher.submit(ticket, request, router.now(), router) else {
+                return;
+            };
+            request = rest;
+        }
         if let Some(work) = ScriptTime::wanted_by(&request) {
             return self.script_time.submit(ticket, work, router);
         }
@@ -134,6 +147,20 @@ impl CoordinatorHost {
         };
         if let Some(request) = ready {
             self.admit(ticket, request, router);
+        }
+    }
+
+    pub fn receive_pubsub(&mut self, from: Address, message: pubsub::Message, router: &mut Router) {
+        match message {
+            pubsub::Message::Round { id, ops, unconfirmed } => {
+                if let Some(reply) = self.receiver.serve(id, &ops, unconfirmed, router.now()) {
+                    router.send(self.endpoint, from, Message::PubSub(Box::new(reply)));
+                }
+            }
+            pubsub::Message::Served(id, outputs) => {
+                self.publisher.receive(from.node, id, Some(outputs), router)
+            }
+            pubsub::Message::Busy(id) => self.publisher.receive(from.node, id, None, router),
         }
     }
 
@@ -168,7 +195,7 @@ impl CoordinatorHost {
 
     /// Stops the requests that were let in under rights which may be gone.
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
-        self.lifetime_check.revoke(&is_revoked, router);
+        self.lifetime_check.revoke(&is_revoked);
         for ticket in self.congestion.withdraw(&is_revoked) {
             self.refuse(ticket, router);
         }
@@ -177,7 +204,7 @@ impl CoordinatorHost {
 
     fn refuse(&mut self, ticket: Ticket, router: &mut Router) {
         self.coordinator.count_refusal();
-        router.emit(Effect::Answer(ticket, Answer::Overloaded));
+        self.publisher.answer(ticket, Answer::Overloaded, router);
     }
 
     pub fn receive(
@@ -208,6 +235,7 @@ impl CoordinatorHost {
 
     pub fn tick(&mut self, router: &mut Router) {
         self.script_time.tick(router);
+        self.publisher.tick(router);
         self.coordinator.set_grace(router.grace());
         let queueing = router.lateness_meter.queueing(router.now());
         self.congestion.advance(queueing, self.coordinator.running(), router.now());
@@ -222,12 +250,19 @@ impl CoordinatorHost {
 
     pub fn deadline(&self) -> Option<Instant> {
         let others = self.lifetime_check.deadline().into_iter().chain(self.script_time.deadline());
-        others.chain(self.coordinator.deadline()).chain(self.congestion.deadline()).min()
+        others
+            .chain(self.publisher.deadline())
+            .chain(self.coordinator.deadline())
+            .chain(self.congestion.deadline())
+            .min()
     }
 
     /// Passes the coordinator's effects to the router, and starts the requests for which its answers make room.
     pub fn route_effects(&mut self, router: &mut Router) {
         self.answer_pending_locates(router);
+        for (ticket, answer) in self.lifetime_check.refusals.drain(..) {
+            self.publisher.answer(ticket, answer, router);
+        }
         loop {
             self.coordinator.send_reads(&mut router.clock);
             self.pass_on_effects(router);
@@ -272,7 +307,7 @@ impl CoordinatorHost {
                 coordinator::Effect::Event(event) => router.record(event),
                 coordinator::Effect::Answer { ticket, answer } => {
                     self.congestion.note_answer(ticket);
-                    router.emit(Effect::Answer(ticket, answer));
+                    self.publisher.answer(ticket, answer, router);
                 }
             }
         }

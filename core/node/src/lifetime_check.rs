@@ -19,7 +19,7 @@ use tallyport_model::{
     wall_time::{self, Witnesses},
 };
 
-use crate::{Effect, router::Router};
+use crate::router::Router;
 
 /// Another clock may be this far ahead. A node takes a reading for its own time if drift explains
 /// the difference, so a healthy cluster needs some allowance.
@@ -29,6 +29,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct LifetimeCheck {
     endpoint: Endpoint,
     timeout: Duration,
+    /// The answers that its host has yet to pass on.
+    pub refusals: Vec<(Ticket, Answer)>,
     /// In order of arrival. Each waits for at most `timeout`, and its connection bounds their size.
     held: Vec<Held>,
     /// Each write has the next token, and a question has that of the last write before it. They
@@ -55,9 +57,9 @@ struct Held {
 
 impl LifetimeCheck {
     pub fn new(endpoint: Endpoint, timeout: Duration, seed: u64) -> LifetimeCheck {
-        let (held, next_question, before_leap) = Default::default();
+        let (refusals, held, next_question, before_leap) = Default::default();
         let last_token = seed >> 1;
-        LifetimeCheck { endpoint, timeout, held, last_token, next_question, before_leap }
+        LifetimeCheck { endpoint, timeout, refusals, held, last_token, next_question, before_leap }
     }
 
     pub fn len(&self) -> usize {
@@ -132,7 +134,7 @@ impl LifetimeCheck {
             // One that has only just come here spent its time elsewhere.
             let has_waited = now - late.since >= self.timeout / 2;
             let answer = if has_waited { Answer::Unavailable } else { Answer::Overloaded };
-            router.emit(Effect::Answer(late.ticket, answer));
+            self.refusals.push((late.ticket, answer));
         }
         self.next_question = self.held.first().map(|_| now + RETRY_INTERVAL);
         if self.held.is_empty() {
@@ -177,16 +179,16 @@ impl LifetimeCheck {
         let reached = router.clock.agreed_wall(now).earliest;
         for wrong in self.held.extract_if(.., |it| it.token <= token && is_behind(it, reached)) {
             coverage::reached("a lifetime counts from a time that had long passed");
-            router.emit(Effect::Answer(wrong.ticket, Answer::Unavailable));
+            self.refusals.push((wrong.ticket, Answer::Unavailable));
         }
         self.next_question = self.next_question.filter(|_| !self.held.is_empty());
         confirmed
     }
 
     /// Refuses the writes that were let in under rights which may be gone.
-    pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
+    pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool) {
         for revoked in self.held.extract_if(.., |it| is_revoked(it.ticket)) {
-            router.emit(Effect::Answer(revoked.ticket, Answer::Overloaded));
+            self.refusals.push((revoked.ticket, Answer::Overloaded));
         }
     }
 }

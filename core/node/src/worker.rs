@@ -332,6 +332,11 @@ impl Worker {
         self.ctx.coordinator_host.local_acks = crate::leader_acks::LocalAcks::new(table);
     }
 
+    /// Gives it its node's subscribers. Until then it has none.
+    pub fn set_subscribers(&mut self, subscribers: std::sync::Arc<dyn crate::Subscribers>) {
+        self.ctx.coordinator_host.receiver.subscribers = Some(subscribers);
+    }
+
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
     pub fn set_cache_allowance(&mut self, bytes: usize) {
         self.cache_allowance = bytes;
@@ -599,6 +604,9 @@ impl Worker {
                 });
                 let answer = placement::Message::KnownCommits { run, intents: ended.collect() };
                 ctx.router.send(to.endpoint, from, Message::Placement(Box::new(answer)));
+            }
+            (Endpoint::Coordinator(_), Endpoint::Coordinator(_), Message::PubSub(message)) => {
+                ctx.coordinator_host.receive_pubsub(from, *message, &mut ctx.router);
             }
             // For the supervisor's parts.
             (sender, Endpoint::Agent, Message::Placement(message))

@@ -4,6 +4,7 @@
 //! arguments. So a new command cannot forget to be checked, or name its keys wrongly, and a new
 //! kind of call does not compile until it has a rule here.
 
+pub mod channels;
 pub mod rules;
 
 use std::{
@@ -51,8 +52,13 @@ pub struct Policy {
 #[derive(Default)]
 pub struct CompiledPatterns(Mutex<BTreeMap<String, Patterns>>);
 
-/// One user's key patterns for each [`Right`].
-type Patterns = Arc<[Vec<Pattern>; 2]>;
+type Patterns = Arc<UserPatterns>;
+
+struct UserPatterns {
+    /// For each [`Right`].
+    keys: [Vec<Pattern>; 2],
+    channels: Vec<Pattern>,
+}
 
 impl CompiledPatterns {
     fn of(&self, name: &str, user: &User) -> Patterns {
@@ -189,6 +195,7 @@ impl Access {
         self.unchecked = user.is_admin
             && reaches_all(&user, Right::Read)
             && reaches_all(&user, Right::Write)
+            && channels::globs(&user).any(|glob| glob == b"*")
             && !(self.policy.provisional || self.policy.require_ids);
         let patterns = self.policy.compiled.of(&name, &user);
         self.login = Some(Login { name, proven, user, patterns });
@@ -239,7 +246,8 @@ impl Access {
     /// done for it. What passes must still be [permitted](Access::permit) step by step.
     pub fn screen<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>) -> Result {
         let Some(login) = self.login.as_ref().filter(|_| !self.unchecked) else { return Ok(()) };
-        let reaches = |key| login.patterns.iter().flatten().any(|pattern| pattern.matches(key));
+        let reaches =
+            |key| login.patterns.keys.iter().flatten().any(|pattern| pattern.matches(key));
         let forbidden = keys.find(|key| !reaches(key));
         forbidden.map_or(Ok(()), |key| Err(login.lacks(&format!("access the {} key", quote(key)))))
     }
@@ -254,6 +262,9 @@ impl Access {
         match call {
             Call::Verify { .. } | Call::Request(Request::Unpin(_)) => Ok(()),
             Call::InfoFields | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
+            Call::Subscriptions { topics, is_adding } => {
+                self.permit_subscriptions(topics.iter().filter(|_| *is_adding))
+            }
             Call::Topology => Ok(login().map(drop)?),
             Call::SlowLog(SlowLogCall::Settings) => Ok(login().map(drop)?),
             // The node may have joined by the time that the call is served, and the first password
@@ -318,6 +329,11 @@ impl Access {
             Request::Continuation { request, .. } | Request::ForCluster(_, request) => {
                 self.examine_request(login, request)
             }
+            Request::PubSub(ops) => ops.iter().try_for_each(|op| login.may_do(op)),
+            Request::Publishing(ops, request) => {
+                ops.iter().try_for_each(|op| login.may_do(op))?;
+                self.examine_request(login, request)
+            }
             Request::Outcome { id } => login.may_settle(id),
             Request::Peek { id } => login.may(Right::Read, id),
         }
@@ -363,7 +379,7 @@ impl Login {
     }
 
     fn may(&self, right: Right, key: &[u8]) -> Result {
-        if self.patterns[right as usize].iter().any(|pattern| pattern.matches(key)) {
+        if self.patterns.keys[right as usize].iter().any(|pattern| pattern.matches(key)) {
             return Ok(());
         }
         let verb = if let Right::Read = right { "read" } else { "write" };
@@ -388,7 +404,8 @@ fn compile_patterns(user: &User) -> Patterns {
     let compile = |right| {
         patterns(user, right).filter_map(|pattern| Pattern::new(&pattern.glob).ok()).collect()
     };
-    Arc::new([Right::Read, Right::Write].map(compile))
+    let channels = channels::globs(user).filter_map(|glob| Pattern::new(glob).ok()).collect();
+    Arc::new(UserPatterns { keys: [Right::Read, Right::Write].map(compile), channels })
 }
 
 fn reaches_all(user: &User, right: Right) -> bool {
@@ -407,6 +424,6 @@ mod tests {
 
         let mut next = Policy::clone(&policy);
         Arc::make_mut(next.users.by_name.get_mut(DEFAULT_USER).unwrap()).keys.clear();
-        assert!(patterns(&Arc::new(next)).iter().all(Vec::is_empty));
+        assert!(patterns(&Arc::new(next)).keys.iter().all(Vec::is_empty));
     }
 }

@@ -5,6 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use tallyport_model::{
     Blob, Instant, Timestamp,
     placement::Topology,
+    pubsub::Topic,
     request::{Answer, Request},
     request_stage::StageTimes,
 };
@@ -58,6 +59,13 @@ pub enum Call {
     InfoFields,
     /// `CLIENT LIST`, `KILL` or `UNBLOCK`. Wants [`Response::Clients`], which the table of connections gives.
     Clients(Box<ClientsCall>),
+    /// Wants [`Response::Done`], which the table of connections gives once it has made the change.
+    Subscriptions {
+        /// The channels or patterns.
+        topics: Vec<Topic>,
+        /// Whether the session subscribes to them, or unsubscribes.
+        is_adding: bool,
+    },
     /// `SLOWLOG`, or `CONFIG` on its settings. Wants [`Response::SlowLog`].
     SlowLog(SlowLogCall),
     /// `AUTH`: which of these hashes is the password's? Wants [`Response::Verified`].
@@ -88,6 +96,8 @@ pub enum Response {
     InfoFields(Vec<InfoField>),
     /// The connections that a filter has chosen.
     Clients(ClientsFound),
+    /// The subscriptions have been changed.
+    Done,
     /// What the node's slow log says.
     SlowLog(SlowLogResponse),
     /// The hash that the password matches, if there is one.

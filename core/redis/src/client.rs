@@ -5,6 +5,7 @@ pub mod listing;
 pub mod modes;
 pub mod multi;
 pub mod read_modify_write;
+mod subscriptions;
 
 use std::net::SocketAddr;
 
@@ -12,6 +13,7 @@ use slab::Slab;
 use tallyport_model::{
     Blob, Instant, SlotMap,
     control::{ControlRequest, Pin},
+    pubsub::Topic,
     request::{Outcome, Request},
     step::{Op, Writes},
 };
@@ -23,7 +25,7 @@ use crate::{
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
     },
-    commands::{client::ClientsReply, listing_guard, scans},
+    commands::{client::ClientsReply, listing_guard, pubsub::PubSubReply, scans},
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     plan::scripts::{Scripts, Setting},
@@ -41,6 +43,9 @@ pub struct Client {
     pub address: Option<SocketAddr>,
     pub connected_at: Instant,
     pub modes: modes::Modes,
+    pub subscriptions: subscriptions::Subscriptions,
+    /// How much memory the node has left for its clients, if it has said.
+    pub room: Option<usize>,
     /// The command that was run or started last, or the first of a batch.
     pub command: &'static str,
     /// When the node read that command.
@@ -94,6 +99,11 @@ pub enum Awaited {
     /// The time, for `CLIENT INFO`.
     ClientInfo,
     Clients(ClientsReply),
+    PubSub(PubSubReply),
+    /// The names to confirm, and whether they are being added.
+    Subscriptions(Vec<Topic>, bool),
+    /// The removal of all subscriptions, after which `RESET` goes on.
+    Reset,
     SlowLog,
     /// `CONFIG GET`, with the names of the settings that it matched.
     Settings(Vec<&'static str>),
@@ -279,7 +289,10 @@ fn confine(request: Request, pin: Pin) -> Result<Request> {
         Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
         Request::KeyScan(scope) => Ok(Request::KeyScanPinned(pin, scope)),
         Request::Control { control: ControlRequest::Retain(None), .. } => Ok(request),
-        Request::ScriptTime { .. } => Ok(request),
+        Request::ScriptTime { .. } | Request::PubSub(_) => Ok(request),
+        Request::Publishing(ops, request) => {
+            Ok(Request::Publishing(ops, Box::new(confine(*request, pin)?)))
+        }
         _ if is_for_library(&request) => Ok(request),
         // A block that has read first only asks that its keys be unchanged, and in a snapshot they are.
         Request::Write { steps, idempotency_key: None }

@@ -15,6 +15,7 @@ mod introspection;
 mod keys;
 pub mod listing_guard;
 mod lists;
+pub mod pubsub;
 mod random_key;
 pub mod scans;
 pub mod scripts;

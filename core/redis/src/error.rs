@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use crate::limits::{
     MAX_ARGUMENTS, MAX_BLOCK_COMMANDS, MAX_CLAUSES, MAX_COMPARISONS, MAX_CONFIG_PATTERNS,
     MAX_ID_BYTES, MAX_KEY_BYTES, MAX_LISTED_KEYS, MAX_REQUEST_BYTES, MAX_SEARCHED_WILDCARD_BYTES,
-    MAX_VALUE_BYTES,
+    MAX_SUBSCRIPTIONS, MAX_VALUE_BYTES,
 };
 
 /// Why a command did not go on.
@@ -113,6 +113,7 @@ pub enum Limit {
     Comparisons,
     Id,
     Listing,
+    Subscriptions,
     /// The node had no memory for it in time.
     Memory,
 }
@@ -132,6 +133,9 @@ impl From<Limit> for Error {
             ),
             Limit::Patterns => ("too many patterns", MAX_CONFIG_PATTERNS, "patterns"),
             Limit::Listing => ("too many keys, so use SCAN", MAX_LISTED_KEYS as usize, "keys"),
+            Limit::Subscriptions => {
+                ("too many subscriptions", MAX_SUBSCRIPTIONS, "on a connection")
+            }
             Limit::Name => ("name too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Value => ("value too large", MAX_VALUE_BYTES >> 20, "MiB"),
             Limit::Request => ("request too large", MAX_REQUEST_BYTES >> 20, "MiB"),

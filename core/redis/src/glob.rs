@@ -57,6 +57,7 @@ impl Pattern {
         Ok(pattern)
     }
 
+    /// Whether all of the name fits.
     pub fn matches(&self, mut name: &[u8]) -> bool {
         if !name.split_off(..self.prefix.len()).is_some_and(|start| fits(&self.prefix, start)) {
             return false;

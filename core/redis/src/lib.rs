@@ -48,6 +48,7 @@ pub use api::{
 pub use client::listing::{ClientAction, ClientFilter, ClientsCall, ClientsFound};
 pub use commands::history::json::line as transaction_json;
 pub use commands::scripts::calls::evaluate_script;
+pub use glob::Pattern;
 pub use reply::outcome::explain;
 pub use resends::{RefusalMarks, ResendDetector};
 pub use script_cache::ScriptCache;

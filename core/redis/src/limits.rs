@@ -27,6 +27,10 @@ pub const MAX_CONFIG_PATTERNS: usize = 64;
 pub const MAX_SLOW_LOG_ENTRIES: i64 = 1024;
 /// With more keys than this in the cluster, `KEYS` and `FLUSHALL` are refused.
 pub const MAX_LISTED_KEYS: u32 = 50_000;
+/// `PUBSUB CHANNELS` is refused if a node has subscribers of more channels than this.
+pub const MAX_LISTED_CHANNELS: usize = 50_000;
+/// A connection may subscribe to this many channels and patterns.
+pub const MAX_SUBSCRIPTIONS: usize = 20_000;
 /// A scan with a greater `COUNT` is given this one.
 pub const MAX_SCAN_COUNT: u32 = 10_000;
 /// A longer transaction ID is refused.

@@ -1,5 +1,6 @@
 //! The makings of a request: its steps, its ID and its fingerprint, each checked against its limit.
 
+pub mod publications;
 mod questions;
 pub mod read_phase;
 pub mod scripts;

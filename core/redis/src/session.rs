@@ -15,6 +15,7 @@ mod flow_control;
 mod listing;
 mod overload;
 mod pipeline;
+mod pubsub;
 mod refusals;
 mod resume;
 mod shedding;
@@ -148,7 +149,9 @@ impl Session {
     /// Returns whether the user has kept every right, so that its calls in flight may go on.
     pub fn change_policy(&mut self, policy: Arc<Policy>) -> bool {
         let has_kept_rights = self.client.access.renew(policy);
+        let may_listen = self.client.access.permit_subscriptions(self.client.subscriptions.iter());
         self.client.closing |= has_kept_rights.is_err();
+        self.client.closing |= may_listen.is_err();
         has_kept_rights.unwrap_or(false)
     }
 

@@ -83,6 +83,7 @@ impl Harness {
                 serial: 0,
             }),
             Call::Clients(_) => Response::Clients(Default::default()),
+            Call::Subscriptions { .. } => Response::Done,
             Call::InfoFields => Response::InfoFields(Vec::new()),
         }
     }

@@ -68,6 +68,7 @@ impl Harness {
                 }),
                 Call::SlowLog(_) => Response::Refused("ERR there is no log".into()),
                 Call::Clients(_) => Response::Clients(Default::default()),
+                Call::Subscriptions { .. } => Response::Done,
                 Call::InfoFields => Response::InfoFields(vec![]),
             };
             self.session.respond(id, response);
@@ -126,7 +127,15 @@ impl Harness {
             Request::KeyScan(_) => {
                 Answer::KeyScan(KeyScan { names: vec!["a".into()], ..KeyScan::default() })
             }
-            Request::Continuation { request, .. } => return self.answer((**request).clone()),
+            Request::PubSub(ops) => {
+                return Answer::Snapshot {
+                    at: Timestamp(0),
+                    outputs: vec![Output::Integer(0); ops.len()],
+                };
+            }
+            Request::Continuation { request, .. } | Request::Publishing(_, request) => {
+                return self.answer((**request).clone());
+            }
         };
         self.writes.push(request);
         answer

@@ -112,6 +112,7 @@ pub fn run_once(
             Ok(mut worker) => {
                 worker.set_giant_gate(giant_gate.clone());
                 worker.set_ack_table(ack_table.clone());
+                worker.set_subscribers(shared.clients.clone());
                 drivers.push(Driver::new(shared.clone(), index, worker, receiver)?);
             }
             Err(error) => return Ok(Some(Stop::Foreign(format!("the node's record ({error})")))),

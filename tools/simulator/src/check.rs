@@ -270,7 +270,7 @@ impl<'a> Replay<'a> {
         let Some((heard, answer)) = &call.heard else { return Ok(()) };
         match (answer, &call.request) {
             _ if is_refused_as_large(call) => Ok(()),
-            (Answer::Snapshot { .. }, Request::ScriptTime { .. }) => Ok(()),
+            (Answer::Snapshot { .. }, Request::ScriptTime { .. } | Request::PubSub(_)) => Ok(()),
             (Answer::Snapshot { at, outputs }, Request::Read(steps)) => {
                 self.moment_of_read(number, steps, *at, outputs)?;
                 self.check_keyspace_recency(number, *at)?;

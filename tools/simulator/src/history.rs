@@ -253,7 +253,7 @@ impl History {
         let (mut memo, may_be_too_large) =
             (Blob::default(), matches!(request, Request::MergedRead(_)));
         match request {
-            Request::Continuation { request, .. } => {
+            Request::Continuation { request, .. } | Request::Publishing(_, request) => {
                 return self.send_for(request, exchanges, now, slowest_clock);
             }
             Request::Read(steps)

@@ -1,12 +1,14 @@
-//! Clients that wait for each other during a storm: the producers and consumers of [queues].
+//! Clients that wait for each other during a storm: the producers and consumers of [queues], and
+//! the publishers and subscribers of [channels].
 //!
 //! They need all of a node's workers, and may wait for longer than a statement, so they have
 //! [servers](server) of their own. Their requests are calls in the history like any others.
 
+mod channels;
 mod queues;
 mod server;
 
-use self::{queues::Queues, server::Servers};
+use self::{channels::Channels, queues::Queues, server::Servers};
 use crate::{
     promise::{Verdict, ensure},
     rng::{millis, seconds},
@@ -16,8 +18,9 @@ use crate::{
 impl Run {
     pub fn run_messaging_storm(&mut self) -> Verdict {
         let (mut servers, mut queues) = (Servers::default(), Queues::new(&mut self.rng));
+        let mut channels = Channels::default();
         self.begin_storm();
-        while self.cluster.now < self.storm_until || !queues.is_idle() {
+        while self.cluster.now < self.storm_until || !queues.is_idle() || !channels.is_idle() {
             let is_playing = self.cluster.now < self.storm_until;
             ensure!(
                 self.cluster.now < self.storm_until + seconds(60),
@@ -25,10 +28,18 @@ impl Run {
                 "a client still waits"
             );
             queues.act(is_playing, &mut servers, self)?;
+            channels.act(is_playing, &mut servers, self)?;
             servers.drive(self)?;
             self.pass(millis(3))?;
         }
         self.recover()?;
+        // Nodes must learn what they have missed, and a write whose node has died may still land.
+        for _ in 0..100 {
+            servers.drive(self)?;
+            channels.act(false, &mut servers, self)?;
+            self.pass(millis(50))?;
+        }
+        channels.audit()?;
         queues.audit(self)
     }
 }

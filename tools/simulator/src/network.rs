@@ -79,6 +79,7 @@ impl Kind {
             Message::Placement(_)
             | Message::Health(_)
             | Message::WallTime(_)
+            | Message::PubSub(_)
             | Message::SyncCheck(_) => Kind::Placement,
         }
     }

@@ -67,6 +67,8 @@ pub(super) struct Connection<S> {
     pub arriving: Option<Arriving>,
     /// Whether it is counted in the table's count of those that are pipelining.
     pub is_pipelining: bool,
+    /// Since when it has had some subscription, if it has any.
+    pub subscribed_at: Instant,
     /// Set while a blocking pop waits.
     place: Option<Box<Place>>,
 }
@@ -92,6 +94,7 @@ impl<S: Stream> Connection<S> {
             has_large_page: false,
             arriving: None,
             is_pipelining: false,
+            subscribed_at: Instant(0),
             place: None,
             wire,
             session,
@@ -155,6 +158,7 @@ impl<S: Stream> Connection<S> {
     pub fn is_idle(&self, now: Instant) -> bool {
         let Connection { wire, session, .. } = self;
         !session.is_waiting()
+            && session.subscriptions().next().is_none()
             && session.output().is_empty()
             && session.is_between_commands()
             && !wire.has_spooled_output()

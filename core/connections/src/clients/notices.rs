@@ -26,6 +26,8 @@ impl<S: Stream> Clients<S> {
                     self.schedule_flush(key)
                 }
                 Notice::FirstInLine(_) => {}
+                Notice::Deliver(delivery) => self.deliveries.push_back(delivery),
+                Notice::Gap(at) => self.close_subscribers(at),
                 Notice::Survey(ticket, call, found) => self.survey(ticket, call, found, now),
             }
         }

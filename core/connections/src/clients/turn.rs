@@ -81,6 +81,7 @@ impl<S: Stream> Clients<S> {
         now: Instant,
     ) -> bool {
         self.take_notices(now);
+        self.deliver_messages();
         if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
             self.slots = slots.clone();
         }
@@ -124,6 +125,17 @@ impl<S: Stream> Clients<S> {
         let (ticket, call) = match call {
             Call::Clients(call) => {
                 self.pass_survey_on(ticket, call, Default::default());
+                return false;
+            }
+            Call::Subscriptions { topics, is_adding } => {
+                let response =
+                    self.change_subscriptions(tickets::key_of(ticket), &topics, is_adding, now);
+                // What was published before an unsubscription comes before its reply.
+                if !is_adding {
+                    self.take_notices(now);
+                    self.deliver_messages();
+                }
+                self.respond(ticket, response);
                 return false;
             }
             Call::InfoFields if self.wants_key_count(ticket) && worker.slots().is_some() => {
@@ -298,6 +310,7 @@ impl<S: Stream> Clients<S> {
         let mut to_flush = std::mem::take(&mut self.to_flush);
         to_flush.drain(..).for_each(|key| self.flush_one(key, now));
         self.to_flush = to_flush;
+        self.delivered_in_turn = 0;
         if self.commands > 0 {
             self.load.commands.fetch_add(std::mem::take(&mut self.commands), Relaxed);
         }

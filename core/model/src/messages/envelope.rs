@@ -7,7 +7,7 @@ use crate::{
     link::{self, RelayPath},
     placement,
     protocol::{ToCoordinator, ToShard},
-    replication, sync_clock, wall_time,
+    pubsub, replication, sync_clock, wall_time,
 };
 
 /// The sender or the receiver of a message.
@@ -128,6 +128,8 @@ pub enum Message {
     WallTime(wall_time::Message),
     /// Whether the disks of a cluster that has started are from one moment.
     SyncCheck(Box<sync_clock::Message>),
+    /// What clients publish, on its way to the subscribers of each node.
+    PubSub(Box<pubsub::Message>),
 }
 
 impl Envelope {

@@ -200,6 +200,7 @@ impl Message {
             Message::Coordinator(ToCoordinator::Read { .. } | ToCoordinator::ReadBatch { .. }) => {
                 true
             }
+            Message::PubSub(_) => true,
             Message::Shard(ToShard::Decide(decide)) => decide.participants.is_empty(),
             _ => false,
         }

@@ -8,6 +8,7 @@ use crate::{
     control::{ControlRequest, ControlResponse, Pin},
     history::{HistoryAnswer, HistoryRequest},
     key_scan::{KeyScan, Scope},
+    pubsub::PubSubOp,
     step::{Output, Step, StepError},
 };
 
@@ -87,6 +88,11 @@ pub enum Request {
         /// See [`MAX_SCRIPT_WORK`](crate::step::MAX_SCRIPT_WORK).
         work: u64,
     },
+    /// Has every node do these with its subscribers. It is answered as a read is, with an output for each.
+    PubSub(Vec<PubSubOp>),
+    /// A request whose messages are published if it succeeds, before it is answered. One that only
+    /// finds the receipt of another copy publishes nothing.
+    Publishing(Vec<PubSubOp>, Box<Request>),
     /// A request whose time has been running since `begun`, because its command arrived then.
     Continuation {
         /// When the request's deadline began to run.

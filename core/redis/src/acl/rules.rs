@@ -61,10 +61,12 @@ pub enum Rule {
         /// True for `nopass`, and false for `resetpass`.
         needs_none: bool,
     },
-    /// Allows the keys that match a pattern.
+    /// Allows the keys or the channels that match a pattern.
     AddKeys(KeyPattern),
     /// `resetkeys`: allows no keys.
     ResetKeys,
+    /// `resetchannels`: allows no channels.
+    ResetChannels,
     /// Gives or takes those of the three rights that are named.
     Rights {
         /// Whether the named rights are given or taken.
@@ -142,7 +144,11 @@ impl Rule {
             }
             Rule::AddKeys(pattern) if user.keys.contains(pattern) => {}
             Rule::AddKeys(pattern) => user.keys.push(pattern.clone()),
-            Rule::ResetKeys => user.keys.clear(),
+            Rule::ResetKeys => user.keys.retain(KeyPattern::is_for_channels),
+            Rule::ResetChannels => {
+                user.keys.retain(|pattern| !pattern.is_for_channels());
+                user.keys.push(KeyPattern { glob: Blob::default(), read: false, write: false });
+            }
             &Rule::Rights { given, read, write, admin } => {
                 let held = [&mut user.may_read, &mut user.may_write, &mut user.is_admin];
                 let named = held.into_iter().zip([read, write, admin]).filter(|(_, named)| *named);
@@ -159,7 +165,7 @@ fn at_most(limit: usize, count: usize, what: &str) -> std::result::Result<(), St
     if count > limit { Err(format!("ERR too many {what}: the limit is {limit}")) } else { Ok(()) }
 }
 
-/// `None` is a rule about something that Tallyport does not have, such as channels.
+/// `None` is a rule about commands that every user may send.
 fn parse(word: &[u8]) -> std::result::Result<Option<Rule>, String> {
     if word.len() > MAX_CREDENTIAL_BYTES {
         return Err(format!("the limit is {MAX_CREDENTIAL_BYTES} bytes"));
@@ -183,9 +189,10 @@ fn parse(word: &[u8]) -> std::result::Result<Option<Rule>, String> {
         b"+@read" | b"-@read" => rights(true, false, false),
         b"+@write" | b"-@write" => rights(false, true, false),
         b"+@admin" | b"-@admin" => rights(false, false, true),
-        b"+@connection" | b"+@transaction" | b"allchannels" | b"resetchannels" | [b'&', ..] => {
-            return Ok(None);
-        }
+        b"+@connection" | b"+@transaction" => return Ok(None),
+        b"allchannels" => keys(b"*", false, false)?,
+        b"resetchannels" => Rule::ResetChannels,
+        [b'&', ..] => keys(&word[1..], false, false)?,
         [b'>', _, ..] => Rule::AddPassword(Password(word[1..].into())),
         [b'<', _, ..] => Rule::RemovePassword(Password(word[1..].into())),
         [b'#', ..] => Rule::AddHash(text(&word[1..])),

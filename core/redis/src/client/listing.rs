@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt::Write};
 
-use tallyport_model::{Blob, Instant};
+use tallyport_model::{Blob, Instant, pubsub::Namespace};
 
 use super::Client;
 
@@ -57,12 +57,15 @@ impl Client {
                 self.address.is_some_and(|own| own.to_string().as_bytes() == &**it)
             })
             && user.as_ref().is_none_or(|it| self.access.user_name().map(str::as_bytes) == Some(it))
-            && kind.is_none_or(|it| it == "normal")
+            && kind.is_none_or(|it| {
+                it == if self.subscriptions.is_empty() { "normal" } else { "pubsub" }
+            })
     }
 
     /// Its line, with those of Redis's fields that mean something here.
     pub fn describe(&self, is_blocked: bool, input: usize, memory: usize, now: Instant) -> String {
         let flags = [
+            (!self.subscriptions.is_empty(), 'P'),
             (self.block.open, 'x'),
             (is_blocked, 'b'),
             (self.modes.tracking.is_some(), 't'),
@@ -78,6 +81,9 @@ impl Client {
             ("idle", (now - self.read_at.max(self.connected_at)).as_secs().to_string()),
             ("flags", if flags.is_empty() { "N".into() } else { flags }),
             ("db", "0".into()),
+            ("sub", self.subscriptions.count(Namespace::Channel).to_string()),
+            ("psub", self.subscriptions.count(Namespace::Pattern).to_string()),
+            ("ssub", self.subscriptions.count(Namespace::ShardChannel).to_string()),
             (
                 "multi",
                 if self.block.open {

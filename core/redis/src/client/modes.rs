@@ -45,10 +45,10 @@ impl Modes {
 impl Client {
     /// Notes what the current command's uncollected call reads.
     pub fn track_reads(&mut self) {
-        let modes = &mut self.modes;
+        let (modes, Some(Call::Request(request))) = (&mut self.modes, &self.call) else { return };
+        let request = if let Request::Publishing(_, inner) = request { inner } else { request };
         if modes.tracks_next()
-            && let Some(Call::Request(Request::Read(steps) | Request::Write { steps, .. })) =
-                &self.call
+            && let Request::Read(steps) | Request::Write { steps, .. } = request
         {
             modes
                 .read_keys

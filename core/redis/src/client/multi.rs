@@ -8,12 +8,13 @@ use std::ops::Range;
 
 use tallyport_model::{
     Blob, Timestamp, codec,
+    pubsub::Topic,
     request::{IdempotencyKey, MAX_RECEIPT_BYTES, Request},
     step::{Op, Reason, Step, StepError},
 };
 
 use crate::{
-    commands::scans,
+    commands::{pubsub, scans},
     error::{Error, Limit, Result},
     limits::MAX_BLOCK_COMMANDS,
     plan::{Compile, Fingerprint, Plan},
@@ -41,6 +42,8 @@ pub struct Block {
     pub starts_listing: bool,
     /// One of its commands runs or names a script.
     pub has_script: bool,
+    /// The channels on which its commands publish.
+    pub channels: Vec<Topic>,
     /// The watches, and then the commands.
     pub plan: Plan,
     pub reply_formats: Vec<ReplyFormat>,
@@ -135,6 +138,9 @@ impl Block {
             Err(Error::Deferred) => {
                 self.plan.steps.truncate(place);
                 self.starts_listing |= self.id.is_none() && scans::starts_listing(name, arguments);
+                if let Some(namespace) = pubsub::published_in(name) {
+                    self.channels.push(pubsub::topic(namespace, &arguments[0])?);
+                }
                 self.defer(compile, arguments);
             }
             reply_format => self.reply_formats.push(reply_format?),

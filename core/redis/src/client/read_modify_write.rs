@@ -104,6 +104,12 @@ impl ReadModifyWrite {
             (Response::Answer(answer), _) if let Some(purpose) = purpose => {
                 self.tell_scripts(purpose, answer)?;
             }
+            (Response::Answer(Answer::Snapshot { outputs, .. }), _)
+                if self.has_uncounted_channels() =>
+            {
+                self.read_phase().publications.tell(&outputs);
+                self.read_phase().rewind();
+            }
             (Response::Answer(Answer::Outdated), _) => {
                 self.plan.scripts().into_iter().for_each(|scripts| scripts.run_here = true);
                 coverage::reached("a read-modify-write starts again");
@@ -200,6 +206,14 @@ impl ReadModifyWrite {
     fn restart(&mut self, moment: Moment) {
         let draws_first = self.plan.draws_first();
         let mut read_phase = Box::new(ReadPhase::new(moment, self.block.open, draws_first));
+        if let Some(earlier) = &mut self.plan.read_phase {
+            read_phase.publications.receivers = std::mem::take(&mut earlier.publications.receivers);
+            read_phase.publications.stamp = earlier.publications.stamp;
+        }
+        // Only the first moment is this command's own.
+        read_phase.publications.stamp.get_or_insert(
+            moment.wall.0 ^ moment.serial.rotate_left(8) ^ moment.now.0.rotate_left(32),
+        );
         read_phase.scripts = self.scripts.take().or_else(|| self.plan.read_phase.take()?.scripts);
         let read_phase = Some(read_phase);
         (self.plan, self.done, self.copied) = (Plan { read_phase, ..Plan::default() }, 0, 0);
@@ -207,6 +221,11 @@ impl ReadModifyWrite {
 
     fn proceed(mut self: Box<Self>) -> Result<Next> {
         match self.compile() {
+            Err(_) if self.has_uncounted_channels() => {
+                let others = std::mem::take(&mut self.block.channels);
+                self.read_phase().publications.uncounted.extend(others);
+                Ok(Next::Ask(self.read_phase().publications.question(), self))
+            }
             Err((number, error)) => match self.read_phase().take_question() {
                 Some(question) => self.ask(question, None),
                 // This says nothing of the block, so it must not become its ID's outcome.
@@ -229,6 +248,12 @@ impl ReadModifyWrite {
             Ok(Exec::Ask(request, reply_formats)) => {
                 let ending = self.ending(reply_formats);
                 self.ask(request, Some(ending))
+            }
+            Ok(Exec::Trivial(reply_formats))
+                if !self.read_phase().publications.messages.is_empty() =>
+            {
+                let ending = self.ending(reply_formats);
+                self.ask(Request::PubSub(Vec::new()), Some(ending))
             }
             Ok(Exec::Trivial(mut reply_formats)) if !self.block.open => {
                 Ok(Next::Reply(reply_formats.remove(0)))
@@ -312,8 +337,15 @@ impl ReadModifyWrite {
 
     fn ask(mut self: Box<Self>, mut request: Request, ending: Option<Ending>) -> Result<Next> {
         self.contention.reserve_for(&mut request, ending.is_some());
+        if ending.is_some() {
+            request = self.read_phase().publications.attach(request);
+        }
         self.ending = ending;
         Ok(Next::Ask(request, self))
+    }
+
+    fn has_uncounted_channels(&self) -> bool {
+        self.plan.read_phase.as_ref().is_some_and(|it| !it.publications.uncounted.is_empty())
     }
 
     fn read_phase(&mut self) -> &mut ReadPhase {

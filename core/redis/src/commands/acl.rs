@@ -68,8 +68,11 @@ fn describe(user: &User, replies: &mut Replies) {
     replies.bulk("passwords");
     list(user.passwords.iter(), replies);
     replies.entry("commands", rights(user));
-    replies.entry("keys", user.keys.iter().map(pattern).collect::<Vec<_>>().join(" "));
-    replies.entry("channels", "");
+    let keys = user.keys.iter().filter(|it| !it.is_for_channels()).map(pattern);
+    replies.entry("keys", keys.collect::<Vec<_>>().join(" "));
+    let channels =
+        crate::acl::channels::globs(user).map(|glob| format!("&{}", String::from_utf8_lossy(glob)));
+    replies.entry("channels", channels.collect::<Vec<_>>().join(" "));
     replies.bulk("selectors");
     replies.array(0);
 }
@@ -90,9 +93,11 @@ fn rights(user: &User) -> String {
 
 fn pattern(KeyPattern { glob, read, write }: &KeyPattern) -> String {
     let reach = match (read, write) {
-        (true, true) => "",
-        (true, false) => "%R",
-        (false, _) => "%W",
+        (true, true) => "~",
+        (true, false) => "%R~",
+        (false, true) => "%W~",
+        (false, false) if glob.is_empty() => "resetchannels",
+        (false, false) => "&",
     };
-    format!("{reach}~{}", String::from_utf8_lossy(glob))
+    format!("{reach}{}", String::from_utf8_lossy(glob))
 }

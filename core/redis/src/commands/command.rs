@@ -95,7 +95,8 @@ impl Command {
     /// Its keys as the cluster-mode port reports them. An ID stands for all of a transaction's keys,
     /// so that a client lets the transaction cross slots.
     pub fn routing_keys(&self) -> Keys {
-        if self.starts_with_id() || self.name == "txid" { Keys::First } else { self.keys }
+        let is_routed = matches!(self.name, "txid" | "spublish" | "ssubscribe" | "sunsubscribe");
+        if self.starts_with_id() || is_routed { Keys::First } else { self.keys }
     }
 
     /// The arguments of a command that has compiled, with each keyword spelt as in the usage line.

@@ -32,7 +32,7 @@ pub const COMMANDS: &[Command] = &[
         "Chooses RESP2 or RESP3, and describes the server.",
     ),
     Command::new("auth", -2, Keys::None, Alone(auth)).doc("[username] password", "Logs in."),
-    Command::new("reset", 1, Keys::None, Control(reset))
+    Command::new("reset", 1, Keys::None, Control(|client, _| reset(client)))
         .doc("", "Makes the connection as it was when new."),
     Command::new("quit", -1, Keys::None, Control(quit)).doc("", "Closes the connection."),
 ];
@@ -150,7 +150,11 @@ pub fn printable(what: &str, name: &[u8]) -> Result<Blob> {
     }
 }
 
-fn reset(client: &mut Client, _: Arguments) -> Result {
+pub fn reset(client: &mut Client) -> Result {
+    if !client.subscriptions.is_empty() {
+        let topics = client.subscriptions.iter().cloned().collect();
+        return client.call(Call::Subscriptions { topics, is_adding: false }, Awaited::Reset);
+    }
     client.block = Block::default();
     client.access = Access::new(client.access.policy().clone());
     client.name = Blob::default();

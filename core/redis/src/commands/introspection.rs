@@ -70,6 +70,8 @@ fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
         _ if keys == Keys::Counted => &["readonly", "movablekeys"],
         Run::Read(_) if keys == Keys::OfScript => &["readonly", "noscript", "movablekeys"],
         _ if keys == Keys::OfScript => &["noscript", "movablekeys"],
+        _ if command.name.ends_with("publish") => &["pubsub", "fast"],
+        _ if command.name.ends_with("subscribe") => &["pubsub", "noscript", "no_multi"],
         Run::Read(_) => &["readonly"],
         Run::Write(_) => &["write"],
         Run::Alone(_) => &["no_multi"],

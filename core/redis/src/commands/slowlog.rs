@@ -45,7 +45,9 @@ const HELP: [&str; 11] = [
 impl RequestSummary {
     pub(crate) fn new(client: &Client, request: &Request, address: Option<SocketAddr>) -> Self {
         let (id, steps) = match request {
-            Request::Continuation { request, .. } => return Self::new(client, request, address),
+            Request::Continuation { request, .. } | Request::Publishing(_, request) => {
+                return Self::new(client, request, address);
+            }
             Request::Write { steps, idempotency_key } => {
                 (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), &steps[..])
             }

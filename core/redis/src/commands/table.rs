@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use super::{
     acl, async_requests, blocking, client, cluster,
     command::{Command, CommandTable, Family, Keys, Run::Alone},
-    connection, expiry, hashes, history, introspection, keys, lists, scans, scripts, server, sets,
-    slowlog, snapshots, sorted_sets, strings, transactions,
+    connection, expiry, hashes, history, introspection, keys, lists, pubsub, scans, scripts,
+    server, sets, slowlog, snapshots, sorted_sets, strings, transactions,
 };
 
 pub static TABLE: LazyLock<CommandTable> = LazyLock::new(|| CommandTable::new(FAMILIES));
@@ -29,6 +29,7 @@ const FAMILIES: &[Family] = &[
     ("generic", keys::COMMANDS),
     ("generic", expiry::COMMANDS),
     ("generic", scans::COMMANDS),
+    ("pubsub", pubsub::COMMANDS),
     ("scripting", scripts::COMMANDS),
     ("connection", connection::COMMANDS),
     ("connection", client::COMMANDS),

@@ -8,7 +8,7 @@
 
 use tallyport_model::request::{Answer, Request};
 
-use super::scripts::Scripts;
+use super::{publications::Publications, scripts::Scripts};
 use crate::{
     api::Moment,
     error::{Error, Result},
@@ -22,6 +22,7 @@ pub struct ReadPhase {
     pub draws_first: bool,
     /// Missing for a command that a script has called.
     pub scripts: Option<Box<Scripts>>,
+    pub publications: Publications,
     /// What the current command has been told, and how much of that it has asked for on this run.
     answers: Vec<Answer>,
     asked: usize,
@@ -39,6 +40,7 @@ impl ReadPhase {
             is_in_block,
             draws_first,
             scripts: None,
+            publications: Publications::default(),
             answers: Vec::new(),
             asked: 0,
             answer_bytes: 0,
@@ -69,7 +71,7 @@ impl ReadPhase {
     /// About the memory of what has been read: the answers, and the steps' names and values.
     pub fn memory(&self) -> usize {
         let scripts = self.scripts.as_ref().map_or(0, |it| it.memory());
-        self.answer_bytes + self.spent.0 + self.spent.1 + scripts
+        self.answer_bytes + self.spent.0 + self.spent.1 + scripts + self.publications.memory()
     }
 
     /// The answer to the command's next question. If there is none yet, the question is kept.

@@ -5,6 +5,7 @@
 
 use tallyport_model::{
     Blob, codec,
+    pubsub::unstamped,
     request::{Answer, Outcome},
     step::{Output, Reason, StepError, Stop},
 };
@@ -61,7 +62,9 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
 /// The reply to `TXN` and `OUTCOME`. A block's memo has its reply formats, and a `TXN`'s at most a note.
 pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
     match outcome {
-        Outcome::Committed { outputs, memo } if memo.is_empty() || note(outcome).is_some() => {
+        Outcome::Committed { outputs, memo }
+            if unstamped(memo).is_empty() || note(outcome).is_some() =>
+        {
             committed(replies);
             ReplyFormat::Values(outputs.len()).reply(outputs, replies);
         }
@@ -90,7 +93,7 @@ pub fn memo_of_note(text: &[u8]) -> Blob {
 /// The note of a `TXN` that has committed with one.
 pub fn note(outcome: &Outcome) -> Option<&[u8]> {
     let Outcome::Committed { memo, .. } = outcome else { return None };
-    memo.strip_prefix(&[0])
+    unstamped(memo).strip_prefix(&[0])
 }
 
 /// Why a transaction aborted, as clients are told, and the clause or command at fault.
@@ -159,7 +162,7 @@ fn command_at_fault(fault: &StepError) -> Option<u32> {
 
 fn recall(memo: &[u8], outputs: &[Output]) -> Result<Vec<ReplyFormat>> {
     // This must not pass for a refusal: the transaction did commit.
-    let reply_formats: Vec<_> = codec::decode(memo)
+    let reply_formats: Vec<_> = codec::decode(unstamped(memo))
         .map_err(|_| "UNKNOWN this node is too old to read the ID's outcome; ask another")?;
     check_fit(&reply_formats, outputs)?;
     Ok(reply_formats)

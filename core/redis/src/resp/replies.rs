@@ -113,6 +113,17 @@ impl Replies {
         self.audible = None;
     }
 
+    pub fn even_if_muted(&mut self, write: impl FnOnce(&mut Replies)) {
+        self.drop_muted();
+        write(self);
+        self.audible = self.audible.map(|_| self.unsent().len());
+    }
+
+    /// How much has been written behind a stream.
+    pub fn stream_backlog(&self) -> usize {
+        if self.stream.is_some() { self.buffer.len() } else { 0 }
+    }
+
     pub fn is_muted(&self) -> bool {
         self.audible.is_some()
     }

@@ -289,6 +289,10 @@ impl Session {
 pub(super) fn must_be_fresh(call: &Call) -> bool {
     match call {
         Call::Request(Request::History(it)) => matches!(**it, HistoryRequest::Configure(_)),
+        Call::Request(Request::PubSub(ops)) => ops.iter().any(|op| op.publishes()),
+        Call::Request(Request::Publishing(_, request)) => {
+            !matches!(**request, Request::Write { idempotency_key: Some(_), .. })
+        }
         Call::Request(request) => matches!(
             request,
             Request::Write { idempotency_key: None, .. }

@@ -5,7 +5,9 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use super::{Session, blocked::Blocked, calls::must_be_fresh, pipeline::Source};
+use super::{
+    Session, blocked::Blocked, calls::must_be_fresh, pipeline::Source, pubsub::answer_listener,
+};
 use crate::{
     acl::NOT_LOGGED_IN,
     api::Response,
@@ -14,6 +16,7 @@ use crate::{
         async_requests,
         command::{Command, Run},
         connection::BEFORE_LOGIN,
+        pubsub::{self, PubSubReply},
         table::TABLE,
     },
     error::{Error, Limit, Result},
@@ -85,6 +88,10 @@ impl Session {
         }
         self.parser.consume();
         self.command_count += 1;
+        if matches!(client.awaited, Some(Awaited::PubSub(PubSubReply::Receivers(_)))) {
+            self.gather_publications();
+        }
+        let client = &mut self.client;
         let end = self.arrivals.received() - self.parser.backlog() as u64;
         client.read_at = self.arrivals.read_at(end);
         self.arrivals.note_command(self.current.end, client.read_at);
@@ -154,8 +161,16 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
     }
     client.command = command.name;
     let arguments = words.skip(1);
+    if client.only_listens()
+        && let Some(result) = answer_listener(client, command.name, arguments)
+    {
+        return result;
+    }
     let _activity = activity::enter_command(command.name, arguments.len());
     match (dispatch(client, command, arguments), command.run) {
+        (Err(Error::Deferred), _) if let Some(namespace) = pubsub::published_in(command.name) => {
+            pubsub::publish_alone(client, namespace, arguments)
+        }
         (
             Err(Error::Deferred),
             Run::Read(compile) | Run::Write(compile) | Run::Constant(compile),

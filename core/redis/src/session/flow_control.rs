@@ -53,6 +53,7 @@ impl Session {
     /// that outgrows it is dropped, and answered `OVERLOADED`. A small block always fits.
     pub fn limit_block_growth(&mut self, bytes: usize) {
         let most = self.block_bytes().saturating_add(bytes);
+        self.client.room = Some(bytes);
         self.client.block_allowance = Some(most.max(BUFFER_BYTES));
     }
 
@@ -113,6 +114,7 @@ impl Session {
             + self.exec_bytes()
             + async_requests.memory()
             + self.blocked.as_ref().map_or(0, |blocked| blocked.memory())
+            + self.client.subscriptions.memory()
             + self.refusals.memory()
             + self.held.memory();
         self.parser.memory() + self.arrivals.memory() + replies.memory() + commands

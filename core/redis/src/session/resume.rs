@@ -8,7 +8,9 @@ use tallyport_model::{
 use crate::{
     api::{Call, Response, SlowLogResponse},
     client::{Awaited, Client, read_modify_write::Next},
-    commands::{client, cluster, connection, history, listing_guard, server, slowlog, snapshots},
+    commands::{
+        client, cluster, connection, history, listing_guard, pubsub, server, slowlog, snapshots,
+    },
     error::{Limit, Result},
     reply::{
         ReplyFormat,
@@ -27,6 +29,14 @@ impl Client {
             }
             (Awaited::LogIn(login), Response::Refused(line)) => {
                 connection::conclude(self, *login, Err(line.into()))?;
+            }
+            (Awaited::PubSub(format), response) => pubsub::reply(format, response, replies)?,
+            (Awaited::Subscriptions(topics, is_adding), Response::Done) => {
+                self.note_subscriptions(topics, is_adding)
+            }
+            (Awaited::Reset, Response::Done) => {
+                self.subscriptions = Default::default();
+                connection::reset(self)?;
             }
             (awaited, Response::Refused(line)) => {
                 if let Awaited::Watch(_) = awaited {

@@ -25,6 +25,7 @@ mod operating;
 mod pipelines;
 mod placement;
 mod pressure;
+mod pubsub;
 mod recovery;
 mod runbook;
 mod scrub;

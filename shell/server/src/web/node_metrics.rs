@@ -22,6 +22,7 @@ fn node_metrics(
         ("Server", "worker_threads", node.config.threads.into()),
         ("Clients", "connected_clients", node.clients.total_connections() as u64),
         ("Clients", "blocked_clients", node.clients.blocked.load(Relaxed) as u64),
+        ("Clients", "total_subscribers_closed", node.clients.subscribers_closed.load(Relaxed)),
         ("Clients", "requests_in_flight", sum(|metrics| metrics.in_flight)),
         ("Memory", "maxmemory", node.config.memory as u64),
         ("Memory", "used_memory_rss", memory::resident().unwrap_or(0) as u64),

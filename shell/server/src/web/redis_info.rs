@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use tallyport_model::pubsub::Namespace;
 use tallyport_redis::InfoField;
 
 use crate::{resources::memory, shared::Shared, system};
@@ -28,6 +29,8 @@ pub fn fields(node: &Shared) -> impl Iterator<Item = InfoField> {
         ("Stats", "rejected_connections", node.clients.rejected.load(Relaxed).to_string()),
         ("Stats", "total_commands_processed", node.clients.commands.load(Relaxed).to_string()),
         ("Stats", "instantaneous_ops_per_sec", (rate as u64).to_string()),
+        ("Stats", "pubsub_channels", node.clients.topics(Namespace::Channel).to_string()),
+        ("Stats", "pubsub_patterns", node.clients.topics(Namespace::Pattern).to_string()),
         // No key is ever evicted.
         ("Stats", "evicted_keys", "0".into()),
     ]

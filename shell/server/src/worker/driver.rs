@@ -437,7 +437,9 @@ impl Host for Dispatcher {
             }
             Call::Topology => Response::Topology(worker.topology(now).map(Box::new)),
             Call::SlowLog(call) => Response::SlowLog(self.node.slow_log.serve(call)),
-            Call::Clients(_) => unreachable!("the table of connections answers it"),
+            Call::Clients(_) | Call::Subscriptions { .. } => {
+                unreachable!("the table of connections answers it")
+            }
             Call::InfoFields => Response::InfoFields(web::info_fields(&self.node)),
         })
     }

@@ -12,7 +12,7 @@ use tallyport_model::{
 use super::server::{Connection, Servers};
 use crate::{
     promise::{Promise, Verdict, ensure},
-    rng::{SeededRng, seconds},
+    rng::SeededRng,
     run::Run,
     statement::Reply,
     steps::answered,
@@ -104,8 +104,6 @@ impl Queues {
     }
 
     pub fn audit(mut self, run: &mut Run) -> Verdict {
-        // A write whose node has died may still land.
-        run.pass(seconds(3))?;
         let read = KEYS.map(|key| answered(&key.into(), List::op(&ListStep::Slice(0, -1))));
         let mut lists = Vec::new();
         run.eventually(|run| {

@@ -112,6 +112,7 @@ impl Server {
         let (load, jobs) = ClientLoad::new(workers, 32 << 20);
         let (load, mut disk, policy) = (Arc::new(load), MemoryDisk::new(jobs), Arc::default());
         disk.room = 0;
+        process.threads.iter_mut().for_each(|it| it.worker.set_subscribers(load.clone()));
         let table = |worker| Clients::new(load.clone(), worker, Arc::clone(&policy), 2048);
         Server {
             clock_origin: process.clock.origin,

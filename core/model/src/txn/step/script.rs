@@ -183,6 +183,8 @@ pub enum ScriptEnd {
     Listing(Scope),
     /// It needs the [time](Script::agreed), and was not told it.
     NeedsTime,
+    /// It publishes on this channel, which only a session can do, once it has counted the receivers.
+    Publishes(crate::pubsub::Topic),
 }
 
 /// A place in the queue for a key, or for one field, of a command that has found it changed.

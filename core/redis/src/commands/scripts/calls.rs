@@ -1,9 +1,12 @@
 //! Runs a script, and turns each command that it calls into steps. Leaders and sessions both use this.
 
+use std::collections::BTreeMap;
+
 use tallyport_lua::{Call, Commands, Failure, Halt, Input, MAX_MEMORY_BYTES};
 use tallyport_model::{
     Instant, Timestamp,
     key_scan::{KeyScan, Scope},
+    pubsub::{Namespace, PubSubOp, Topic},
     request::{Answer, Request},
     step::{
         Expansion, Op, Output, ReadOp, Reason, Script, ScriptEnd, ScriptOp, Step, TryStep, Writes,
@@ -16,6 +19,7 @@ use crate::{
     api::Moment,
     commands::{
         command::{Keys, Run},
+        pubsub,
         table::TABLE,
     },
     error::{Error, Limit, NO_AGREED_TIME, NO_ID, Result},
@@ -29,6 +33,7 @@ use crate::{
 const WORK_PER_CALL: usize = 60;
 const WORK_PER_STEP: usize = 60;
 const BYTES_PER_UNIT: usize = 16;
+const READ_ONLY: &str = "ERR Write commands are not allowed from read-only scripts.";
 
 /// The [`Evaluator`](tallyport_model::step::Evaluator) for a shard's leader.
 pub fn evaluate_script(
@@ -37,22 +42,35 @@ pub fn evaluate_script(
     work: &mut u64,
     try_step: &mut TryStep,
 ) -> Expansion {
-    expand(script, position, work, try_step, &[])
+    expand(script, position, work, try_step, &[], None).0
 }
 
 /// The same with the scans of keys that have been made so far. A step whose output the script is waiting
-/// for is left answered, and the caller must give each [`Op::Unchanged`] its timestamp.
+/// for is left answered, and the caller must give each [`Op::Unchanged`] its timestamp. It also returns
+/// what the script publishes.
 pub fn expand(
     script: &Script,
     position: u32,
     work: &mut u64,
     try_step: &mut TryStep,
     key_scans: &[(Scope, KeyScan)],
-) -> Expansion {
+    receivers: Option<&BTreeMap<Topic, i64>>,
+) -> (Expansion, Vec<PubSubOp>) {
     let rights = script.user.as_deref().map(|(name, user)| Rights::of(name, user));
     let (steps, end) = (Vec::with_capacity(16), None);
-    let mut calls =
-        Calls { script, position, try_step, key_scans, rights, steps, end, count: 0, work: 0 };
+    let mut calls = Calls {
+        script,
+        position,
+        try_step,
+        key_scans,
+        receivers,
+        messages: Vec::new(),
+        rights,
+        steps,
+        end,
+        count: 0,
+        work: 0,
+    };
     let input = Input { keys: &script.keys, arguments: &script.arguments, seed: script.seed };
     let end = match tallyport_lua::run(&script.source, &input, work, &mut calls) {
         Ok(reply) => match reply.strip_prefix(b"-").filter(|_| script.is_in_block) {
@@ -76,7 +94,7 @@ pub fn expand(
         Err(Failure::Halt(Halt::Time)) => ScriptEnd::TooSlow,
         Err(Failure::Halt(Halt::Call)) => calls.end.expect("a call that ends the run says why"),
     };
-    Expansion { steps: calls.steps, end }
+    (Expansion { steps: calls.steps, end }, calls.messages)
 }
 
 struct Calls<'a, 'b> {
@@ -84,6 +102,9 @@ struct Calls<'a, 'b> {
     position: u32,
     try_step: &'a mut TryStep<'b>,
     key_scans: &'a [(Scope, KeyScan)],
+    /// The channels whose receivers have been counted. A leader has none, and cannot publish.
+    receivers: Option<&'a BTreeMap<Topic, i64>>,
+    messages: Vec<PubSubOp>,
     rights: Option<Rights>,
     steps: Vec<Step>,
     /// Set by a call that the script cannot go on from.
@@ -112,6 +133,13 @@ impl Calls<'_, '_> {
     fn run(&mut self, call: &Call, replies: &mut Replies) -> Result {
         let words = Arguments::new(call.bytes, call.spans);
         let (compile, keys, is_write) = self.resolve(words)?;
+        if keys == Keys::None
+            && let Some(namespace) =
+                TABLE.find(&words[0]).and_then(|(_, it)| pubsub::published_in(it.name))
+        {
+            replies.integer(self.publish(namespace, words.skip(1), call.is_blind)?);
+            return Ok(());
+        }
         let (reply_format, steps) = self.compile(compile, keys, words.skip(1))?;
         let is_blind = call.is_blind && is_write;
         let Some(outputs) =
@@ -126,6 +154,27 @@ impl Calls<'_, '_> {
             reply_format.reply(&outputs, replies);
         }
         Ok(())
+    }
+
+    /// Keeps a message for after the commit, and returns the count of its receivers.
+    fn publish(
+        &mut self,
+        namespace: Namespace,
+        arguments: Arguments,
+        is_blind: bool,
+    ) -> Result<i64> {
+        if self.script.writes == Writes::ReadOnly {
+            return Err(READ_ONLY.into());
+        }
+        let channel = pubsub::topic(namespace, &arguments[0])?;
+        let message = PubSubOp::Publish(channel.clone(), arguments[1].into());
+        self.rights.iter().try_for_each(|rights| rights.may_do(&message))?;
+        let count =
+            self.receivers.and_then(|it| it.get(&channel).copied().or(is_blind.then_some(0)));
+        let count = count.ok_or_else(|| self.stop(ScriptEnd::Publishes(channel)))?;
+        self.work += WORK_PER_STEP + message.size() / BYTES_PER_UNIT;
+        self.messages.push(message);
+        Ok(count)
     }
 
     fn stop(&mut self, end: ScriptEnd) -> Error {
@@ -150,9 +199,7 @@ impl Calls<'_, '_> {
             (Run::Write(compile), Writes::Allowed) if is_allowed => {
                 Ok((compile, command.keys, true))
             }
-            (Run::Write(_), Writes::ReadOnly) => {
-                Err("ERR Write commands are not allowed from read-only scripts.".into())
-            }
+            (Run::Write(_), Writes::ReadOnly) => Err(READ_ONLY.into()),
             (Run::Write(_), Writes::NeedId) => Err(NO_ID.into()),
             _ => Err("ERR This Redis command is not allowed from script".into()),
         }

@@ -14,7 +14,7 @@ use tallyport_model::{
 use super::calls;
 use crate::{
     error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW},
-    plan::{Plan, scripts::Purpose},
+    plan::{Plan, read_phase::ReadPhase, scripts::Purpose},
     reply::ReplyFormat,
 };
 
@@ -24,7 +24,9 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         return end_with(ScriptOp::Reply("_\r\n".into()), script, plan);
     }
     let position = plan.position;
-    let scripts = plan.scripts()?;
+    let ReadPhase { scripts, publications, .. } =
+        plan.read_phase.as_deref_mut().ok_or(Error::Deferred)?;
+    let scripts = scripts.as_deref_mut().ok_or(Error::Deferred)?;
     if scripts.allowance > SHORT_SCRIPT_WORK && !scripts.has_time {
         return Err(ask_for_time(scripts.allowance, plan));
     }
@@ -33,8 +35,14 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let (allowance, snapshot) = (scripts.allowance, scripts.snapshots.entry(position).or_default());
     let (mut work_left, mut replay) = (allowance.saturating_sub(spent), snapshot.replay());
     let try_step = &mut |step: &Step| replay.try_step(step);
-    let Expansion { mut steps, end } =
-        calls::expand(script, position, &mut work_left, try_step, &snapshot.key_scans);
+    let (Expansion { mut steps, end }, messages) = calls::expand(
+        script,
+        position,
+        &mut work_left,
+        try_step,
+        &snapshot.key_scans,
+        Some(&publications.receivers),
+    );
     let tried = replay.steps;
 
     let seen = steps.iter().filter(|step| step.answered || step.validates());
@@ -50,6 +58,11 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
             scripts.allowance = MAX_SCRIPT_WORK.min(4 * allowance);
             Err(ask_for_time(scripts.allowance, plan))
         }
+        ScriptEnd::Publishes(channel) => {
+            publications.uncounted.push(channel);
+            scripts.has_time = false;
+            Err(Error::Deferred)
+        }
         ScriptEnd::NeedsTime => Err(NO_AGREED_TIME.into()),
         ScriptEnd::TooSlow => Err(SCRIPT_TOO_SLOW.into()),
         ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) if script.is_in_block => {
@@ -59,6 +72,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
             Err(String::from_utf8_lossy(&text).into_owned().into())
         }
         ScriptEnd::Reply(reply) => {
+            publications.messages.extend(messages);
             for step in &mut steps {
                 if let Op::Unchanged { since } = &mut step.op {
                     *since = snapshot.at;

@@ -150,7 +150,10 @@ impl Leader {
                 if is_elsewhere || is_costly { None } else { trial.run(step, cache) }
             };
             let expansion = evaluator(script, step.position, &mut work_left, &mut try_step);
-            is_elsewhere |= matches!(expansion.end, ScriptEnd::Listing(_) | ScriptEnd::NeedsTime);
+            is_elsewhere |= matches!(
+                expansion.end,
+                ScriptEnd::Listing(_) | ScriptEnd::NeedsTime | ScriptEnd::Publishes(_)
+            );
             is_costly |= expansion.end == ScriptEnd::TooSlow;
             if is_elsewhere || is_costly {
                 break;

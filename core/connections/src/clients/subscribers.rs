@@ -1,0 +1,90 @@
+//! Gives published messages to a worker's subscribers, and closes any that cannot be given them all.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tallyport_model::{Instant, Threshold, coverage, pubsub::Topic};
+use tallyport_redis::{Response, limits::BUFFER_BYTES};
+
+use super::Clients;
+use crate::{Stream, inbox::lock, subscriptions::Delivery};
+
+/// About how much is delivered in one turn.
+const BYTES_PER_TURN: Threshold = Threshold::new(1 << 20, 200);
+/// A subscriber is closed if it has left this much untaken.
+const MAX_UNSENT_BYTES: usize = 16 << 20;
+
+impl<S: Stream> Clients<S> {
+    pub(super) fn change_subscriptions(
+        &mut self,
+        key: usize,
+        topics: &[Topic],
+        is_adding: bool,
+        now: Instant,
+    ) -> Response {
+        let mut subscriptions = lock(&self.load.subscriptions);
+        if !is_adding {
+            topics.iter().for_each(|topic| subscriptions.remove(topic, self.worker, key));
+        } else if let Err(line) = subscriptions.add(topics, self.worker, key) {
+            return Response::Refused(line);
+        } else if self.connections[key].session.subscriptions().next().is_none() {
+            self.connections[key].subscribed_at = now;
+        }
+        Response::Done
+    }
+
+    pub(super) fn drop_subscriptions(&self, key: usize) {
+        for topic in self.connections[key].session.subscriptions() {
+            lock(&self.load.subscriptions).remove(topic, self.worker, key);
+        }
+    }
+
+    /// Closes those that were subscribers at this time.
+    pub(super) fn close_subscribers(&mut self, at: Instant) {
+        let subscribers =
+            self.connections.iter().filter(|(_, it)| it.session.subscriptions().next().is_some());
+        for key in
+            Vec::from_iter(subscribers.filter(|(_, it)| it.subscribed_at <= at).map(|(key, _)| key))
+        {
+            coverage::reached("connections: a subscriber is closed after a gap");
+            self.close_subscriber(key);
+        }
+    }
+
+    fn close_subscriber(&mut self, key: usize) {
+        self.load.subscribers_closed.fetch_add(1, Relaxed);
+        self.close(key);
+    }
+
+    pub(super) fn deliver_messages(&mut self) {
+        while let Some(mut delivery) = self.deliveries.pop_front() {
+            for &key in delivery.receivers.clone().range(delivery.next_key..) {
+                if self.delivered_in_turn >= BYTES_PER_TURN.get() {
+                    delivery.next_key = key;
+                    return self.deliveries.push_front(delivery);
+                }
+                self.delivered_in_turn += delivery.bytes_each();
+                self.deliver(&delivery, key);
+            }
+            self.load.undelivered.fetch_sub(delivery.bytes(), Relaxed);
+        }
+    }
+
+    fn deliver(&mut self, delivery: &Delivery, key: usize) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let unsent = connection.session.output().len().max(connection.session.stream_backlog());
+        if !connection.session.deliver(&delivery.subscription, &delivery.channel, &delivery.message)
+        {
+            return;
+        }
+        // Subscribers that do not read must not take the memory that other clients' commands need.
+        let is_memory_short = || self.load.buffered.load(Relaxed) > self.load.max_buffered / 2;
+        if unsent > MAX_UNSENT_BYTES
+            || connection.wire.has_spooled_output()
+            || unsent > BUFFER_BYTES && connection.is_backed_up && is_memory_short()
+        {
+            self.close_subscriber(key);
+            return self.report_buffered();
+        }
+        self.schedule_flush(key);
+    }
+}

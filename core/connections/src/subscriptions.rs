@@ -1,0 +1,179 @@
+//! Which of a node's connections have subscribed to what. Any worker looks a message's receivers up here,
+//! and leaves a [`Delivery`] for each worker that has some.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use tallyport_model::{
+    Blob, Instant,
+    pubsub::{Namespace, PubSubOp, Topic},
+    step::{Output, Reason},
+};
+use tallyport_node::Subscribers;
+use tallyport_redis::{
+    Pattern,
+    limits::{MAX_LISTED_CHANNELS, MAX_VALUE_BYTES},
+};
+
+use crate::{
+    ClientLoad,
+    inbox::{Notice, lock},
+};
+
+/// Every message is matched against all of a node's patterns.
+const MAX_PATTERNS: usize = 1024;
+/// Publishers are held back while undelivered messages would take this fraction of the clients' memory.
+const UNDELIVERED_DIVISOR: usize = 16;
+
+/// The keys of some connections, by worker. Deliveries share each set, which is copied if it changes meanwhile.
+type Audience = BTreeMap<u16, Arc<BTreeSet<usize>>>;
+
+#[derive(Default)]
+pub(crate) struct Subscriptions {
+    by_namespace: [BTreeMap<Blob, Audience>; 3],
+    compiled: BTreeMap<Blob, Pattern>,
+}
+
+/// One message for the subscribers that one worker has of one channel or pattern.
+pub(crate) struct Delivery {
+    pub subscription: Topic,
+    pub channel: Blob,
+    pub message: Blob,
+    pub receivers: Arc<BTreeSet<usize>>,
+    /// Those with lower keys have been given it.
+    pub next_key: usize,
+}
+
+impl Delivery {
+    /// About what it adds to each receiver's output, with the cost of doing so.
+    pub fn bytes_each(&self) -> usize {
+        size_of::<Delivery>()
+            + self.subscription.name.len()
+            + self.channel.len()
+            + self.message.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes_each() * self.receivers.len()
+    }
+}
+
+impl Subscriptions {
+    /// Adds all of a connection's new subscriptions, or none.
+    pub fn add(&mut self, topics: &[Topic], worker: u16, key: usize) -> Result<(), String> {
+        let is_new_pattern = |it: &&Topic| {
+            it.namespace == Namespace::Pattern && !self.compiled.contains_key(&it.name)
+        };
+        let new = Vec::from_iter(topics.iter().filter(is_new_pattern));
+        if self.compiled.len() + new.len() > MAX_PATTERNS {
+            return Err(format!(
+                "ERR too many patterns: the limit is {MAX_PATTERNS} different ones on a node"
+            ));
+        }
+        let compiled = new
+            .into_iter()
+            .map(|it| Pattern::new(&it.name).map(|pattern| (it.name.clone(), pattern)));
+        self.compiled.extend(compiled.collect::<Result<Vec<_>, _>>().map_err(|it| it.into_text())?);
+        for Topic { namespace, name } in topics {
+            let audience = self.by_namespace[*namespace as usize].entry(name.clone()).or_default();
+            Arc::make_mut(audience.entry(worker).or_default()).insert(key);
+        }
+        Ok(())
+    }
+
+    pub fn remove(&mut self, Topic { namespace, name }: &Topic, worker: u16, key: usize) {
+        let names = &mut self.by_namespace[*namespace as usize];
+        let Some(audience) = names.get_mut(name) else { return };
+        audience.entry(worker).and_modify(|keys| _ = Arc::make_mut(keys).remove(&key));
+        audience.retain(|_, keys| !keys.is_empty());
+        if audience.is_empty() {
+            names.remove(name);
+            if *namespace == Namespace::Pattern {
+                self.compiled.remove(name);
+            }
+        }
+    }
+
+    fn audience(&self, topic: &Topic) -> impl Iterator<Item = (&u16, &Arc<BTreeSet<usize>>)> {
+        self.by_namespace[topic.namespace as usize].get(&topic.name).into_iter().flatten()
+    }
+
+    fn count(&self, topic: &Topic) -> i64 {
+        self.audience(topic).map(|(_, keys)| keys.len() as i64).sum()
+    }
+
+    /// The channel itself, and then the patterns that match it.
+    fn matching(&self, channel: &Topic) -> impl Iterator<Item = Topic> {
+        let patterns = self.compiled.iter().filter(|(_, pattern)| {
+            channel.namespace == Namespace::Channel && pattern.matches(&channel.name)
+        });
+        let patterns =
+            patterns.map(|(name, _)| Topic { namespace: Namespace::Pattern, name: name.clone() });
+        [channel.clone()].into_iter().chain(patterns)
+    }
+
+    fn names(&self, like: &Topic) -> Option<Output> {
+        let all = Some(&self.by_namespace[like.namespace as usize])
+            .filter(|it| it.len() <= MAX_LISTED_CHANNELS)?;
+        let pattern = Pattern::new(&like.name).ok()?;
+        let names = Vec::from_iter(all.keys().filter(|name| pattern.matches(name)));
+        let fits = names.iter().map(|name| name.len()).sum::<usize>() <= MAX_VALUE_BYTES;
+        fits.then(|| Output::Fields(names.iter().map(|name| (&name[..], &[][..])).collect()))
+    }
+}
+
+impl ClientLoad {
+    /// How many different names of one kind have subscribers on this node.
+    pub fn topics(&self, namespace: Namespace) -> usize {
+        lock(&self.subscriptions).by_namespace[namespace as usize].len()
+    }
+
+    fn publish(&self, subscriptions: &Subscriptions, channel: &Topic, message: &Blob) -> i64 {
+        let mut count = 0;
+        for topic in subscriptions.matching(channel) {
+            for (&worker, receivers) in subscriptions.audience(&topic) {
+                let delivery = Delivery {
+                    subscription: topic.clone(),
+                    channel: channel.name.clone(),
+                    message: message.clone(),
+                    receivers: receivers.clone(),
+                    next_key: 0,
+                };
+                count += receivers.len() as i64;
+                self.undelivered.fetch_add(delivery.bytes(), Relaxed);
+                self.notify(worker, Notice::Deliver(delivery));
+            }
+        }
+        count
+    }
+}
+
+impl Subscribers for ClientLoad {
+    fn serve(&self, ops: &[PubSubOp]) -> Option<Vec<Output>> {
+        if self.undelivered.load(Relaxed) > self.max_buffered / UNDELIVERED_DIVISOR {
+            return None;
+        }
+        let serve = |op: &PubSubOp| {
+            let subscriptions = lock(&self.subscriptions);
+            Output::Integer(match op {
+                PubSubOp::Publish(channel, message) => {
+                    self.publish(&subscriptions, channel, message)
+                }
+                PubSubOp::Receivers(channel) => {
+                    subscriptions.matching(channel).map(|it| subscriptions.count(&it)).sum()
+                }
+                PubSubOp::Subscribers(topic) => subscriptions.count(topic),
+                PubSubOp::Names(like) => {
+                    return subscriptions.names(like).unwrap_or(Output::Failed(Reason::TooLarge));
+                }
+            })
+        };
+        Some(ops.iter().map(serve).collect())
+    }
+
+    fn note_gap(&self, at: Instant) {
+        (0..self.connections.len() as u16).for_each(|worker| self.notify(worker, Notice::Gap(at)));
+    }
+}

@@ -1,0 +1,336 @@
+//! Holds a transaction's messages until it commits, and sends all that its worker publishes to every node.
+//!
+//! One round is in flight at a time, and the next takes what has gathered meanwhile. A round waits for
+//! every node that answered the one before, so a dead node delays only one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_model::{
+    Address, Blob, Endpoint, HashMap, Instant, NodeId, Threshold, Timestamp, coverage,
+    placement::ShardMap,
+    pubsub::{Message, PubSubOp, RoundId},
+    request::{Answer, Outcome, Request, Ticket},
+    step::Output,
+};
+
+use crate::{Effect, router::Router};
+
+/// A round takes no further op once it has so many, or so many bytes.
+const ROUND_OPS: Threshold = Threshold::new(256, 2);
+const ROUND_BYTES: usize = 256 << 10;
+/// Further requests are refused while this much is waiting.
+const MAX_WAITING_BYTES: usize = 4 << 20;
+/// A round is sent again after this long, and then at intervals that double up to the second.
+const FIRST_RESEND: Duration = Duration::from_millis(10);
+const LONGEST_RESEND: Duration = Duration::from_millis(80);
+/// A node that has said nothing of a round for this long is not waited for until it speaks again.
+const SILENCE: Duration = Duration::from_millis(400);
+/// Such a node is sent an empty round this often, from which it learns what it has missed.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A request waits for its rounds for this long, and at most until the second has passed since it began.
+const PATIENCE: Duration = Duration::from_secs(1);
+const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
+
+pub(crate) struct Publisher {
+    endpoint: Endpoint,
+    /// The latest round that has begun.
+    id: RoundId,
+    peers: BTreeMap<NodeId, Peer>,
+    uncommitted: HashMap<Ticket, Uncommitted>,
+    queue: VecDeque<(JobId, PubSubOp)>,
+    /// The size of the ops in those two.
+    waiting_bytes: usize,
+    jobs: BTreeMap<JobId, Job>,
+    round: Option<Round>,
+    /// The latest round that published anything, and when it ended.
+    last_published: Option<(u64, Instant)>,
+    probe_at: Option<Instant>,
+}
+
+struct Peer {
+    is_silent: bool,
+    /// The latest round that it has served.
+    answered: u64,
+    /// As `last_published`, of those that this node has not answered.
+    unconfirmed: Option<(u64, Instant)>,
+}
+
+struct Uncommitted {
+    ops: Vec<PubSubOp>,
+    memo: Blob,
+    begun: Instant,
+}
+
+/// When a request must be answered, and its ticket.
+type JobId = (Instant, Ticket);
+
+/// A request whose ops are queued or in flight. They are sent even if it is answered first.
+struct Job {
+    ops: usize,
+    outputs: Vec<Output>,
+    /// The answer of its transaction, if it has one.
+    answer: Option<Answer>,
+}
+
+struct Round {
+    ops: Arc<Vec<PubSubOp>>,
+    outputs: Vec<(JobId, Output)>,
+    /// The nodes that have yet to answer, and until when each is waited for.
+    unanswered: BTreeMap<NodeId, Instant>,
+    began: Instant,
+    resend_at: Instant,
+}
+
+impl Publisher {
+    pub fn new(endpoint: Endpoint, sender: u64) -> Publisher {
+        let (peers, uncommitted, queue, waiting_bytes, jobs, round, last_published, probe_at) =
+            Default::default();
+        let id = RoundId { sender, number: 0 };
+        Publisher {
+            endpoint,
+            id,
+            peers,
+            uncommitted,
+            queue,
+            waiting_bytes,
+            jobs,
+            round,
+            last_published,
+            probe_at,
+        }
+    }
+
+    pub fn set_map(&mut self, map: &ShardMap) {
+        self.peers.retain(|node, _| map.members.contains_key(node));
+        for &node in map.members.keys() {
+            // It may have had subscribers before this worker heard of it.
+            self.peers.entry(node).or_insert_with(|| {
+                self.probe_at = self.last_published.map(|(_, at)| at).or(self.probe_at);
+                Peer { is_silent: false, answered: 0, unconfirmed: self.last_published }
+            });
+        }
+    }
+
+    #[inline]
+    pub fn has_part_in(request: &Request) -> bool {
+        match request {
+            Request::Continuation { request, .. } => Publisher::has_part_in(request),
+            request => matches!(request, Request::PubSub(_) | Request::Publishing(..)),
+        }
+    }
+
+    /// Takes its part of a request, and returns what is left for the coordinator.
+    pub fn submit(
+        &mut self,
+        ticket: Ticket,
+        request: Request,
+        begun: Instant,
+        router: &mut Router,
+    ) -> Option<Request> {
+        let is_behind = self.waiting_bytes > MAX_WAITING_BYTES
+            || self.queue.front().is_some_and(|((due, _), _)| *due <= router.now())
+            || router.now() + SILENCE > begun + ANSWER_WITHIN;
+        match request {
+            Request::Continuation { begun, is_pipelined, request } => {
+                let request = Box::new(self.submit(ticket, *request, begun, router)?);
+                return Some(Request::Continuation { begun, is_pipelined, request });
+            }
+            _ if self.peers.is_empty() => router.emit(Effect::Answer(ticket, Answer::Unavailable)),
+            _ if is_behind => router.emit(Effect::Answer(ticket, Answer::Overloaded)),
+            Request::PubSub(ops) => self.enqueue(ticket, ops, None, begun, router),
+            Request::Publishing(ops, request) if matches!(*request, Request::PubSub(_)) => {
+                self.enqueue(ticket, ops, Some(snapshot(Vec::new())), begun, router);
+            }
+            Request::Publishing(ops, request) => {
+                let memo = match &*request {
+                    Request::Write { idempotency_key: Some(key), .. } => key.memo.clone(),
+                    _ => Blob::default(),
+                };
+                self.waiting_bytes += size(&ops);
+                self.uncommitted.insert(ticket, Uncommitted { ops, memo, begun });
+                return Some(*request);
+            }
+            request => return Some(request),
+        }
+        None
+    }
+
+    /// Passes on an answer of the coordinator's, after any messages that were waiting for it.
+    #[inline]
+    pub fn answer(&mut self, ticket: Ticket, answer: Answer, router: &mut Router) {
+        if !self.uncommitted.is_empty()
+            && let Some(Uncommitted { ops, memo: own, begun }) = self.uncommitted.remove(&ticket)
+        {
+            self.waiting_bytes -= size(&ops);
+            let has_succeeded = match &answer {
+                Answer::Final(Outcome::Committed { memo, .. }) => *memo == own,
+                Answer::Snapshot { outputs, .. } => {
+                    !outputs.iter().any(|it| matches!(it, Output::Failed(_)))
+                }
+                _ => false,
+            };
+            if has_succeeded {
+                return self.enqueue(ticket, ops, Some(answer), begun, router);
+            }
+        }
+        router.emit(Effect::Answer(ticket, answer));
+    }
+
+    fn enqueue(
+        &mut self,
+        ticket: Ticket,
+        ops: Vec<PubSubOp>,
+        answer: Option<Answer>,
+        begun: Instant,
+        router: &Router,
+    ) {
+        let id = ((router.now() + PATIENCE).min(begun + ANSWER_WITHIN), ticket);
+        self.jobs.insert(id, Job { ops: ops.len(), outputs: Vec::new(), answer });
+        self.waiting_bytes += size(&ops);
+        self.queue.extend(ops.into_iter().map(|op| (id, op)));
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let next = match &self.round {
+            Some(round) => Some(round.resend_at),
+            None if self.queue.is_empty() => self.probe_at,
+            None => Some(Instant(0)),
+        };
+        self.jobs.first_key_value().map(|((due, _), _)| *due).into_iter().chain(next).min()
+    }
+
+    pub fn tick(&mut self, router: &mut Router) {
+        let now = router.now();
+        if let Some(round) =
+            self.round.take_if(|it| it.unanswered.values().all(|&until| until <= now))
+        {
+            self.end_round(round, router);
+        }
+        while let Some(late) = self.jobs.first_entry().filter(|it| it.key().0 <= now) {
+            let ((_, ticket), job) = late.remove_entry();
+            router.emit(Effect::Answer(ticket, job.answer.unwrap_or(Answer::Unknown)));
+        }
+        if self.round.is_none() && self.deadline().is_some_and(|due| due <= now) {
+            self.begin_round(now);
+        }
+        let Some(round) = self.round.as_mut().filter(|round| round.resend_at <= now) else {
+            return;
+        };
+        round.resend_at = now + (now - round.began).clamp(FIRST_RESEND, LONGEST_RESEND);
+        for (&node, _) in round.unanswered.iter().filter(|(_, until)| **until >= now) {
+            let unconfirmed = self.peers.get(&node).and_then(|peer| peer.unconfirmed);
+            let unconfirmed =
+                unconfirmed.map(|(number, at)| (number, (now - at).as_millis() as u32));
+            let message =
+                Box::new(Message::Round { id: self.id, ops: round.ops.clone(), unconfirmed });
+            router.send(
+                self.endpoint,
+                Address { node, endpoint: self.endpoint },
+                tallyport_model::Message::PubSub(message),
+            );
+        }
+    }
+
+    fn begin_round(&mut self, now: Instant) {
+        let (mut ops, mut outputs, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while ops.len() < ROUND_OPS.get()
+            && bytes < ROUND_BYTES
+            // A listing goes through all of a node's names.
+            && !matches!(ops.last(), Some(PubSubOp::Names(_)))
+            && let Some((job, op)) = self.queue.pop_front()
+        {
+            bytes += op.size();
+            outputs.push((job, Output::Integer(0)));
+            ops.push(op);
+        }
+        self.waiting_bytes -= bytes;
+        let asked = self.peers.iter().filter(|(_, peer)| !ops.is_empty() || peer.needs_probe());
+        let unanswered = asked
+            .map(|(&node, peer)| (node, if peer.is_silent { now } else { now + SILENCE }))
+            .collect();
+        self.id.number += 1;
+        self.round =
+            Some(Round { ops: Arc::new(ops), outputs, unanswered, began: now, resend_at: now });
+    }
+
+    fn end_round(&mut self, round: Round, router: &mut Router) {
+        for node in round.unanswered.keys() {
+            self.peers.entry(*node).and_modify(|peer| peer.is_silent = true);
+        }
+        if round.ops.iter().any(PubSubOp::publishes) {
+            self.last_published = Some((self.id.number, router.now()));
+            for peer in self.peers.values_mut().filter(|peer| peer.answered < self.id.number) {
+                coverage::reached("a message is published without some node's answer");
+                peer.unconfirmed = self.last_published;
+            }
+        }
+        self.probe_at =
+            self.peers.values().any(Peer::needs_probe).then(|| router.now() + PROBE_INTERVAL);
+        for (id, output) in round.outputs {
+            let Some(job) = self.jobs.get_mut(&id) else { continue };
+            job.outputs.push(output);
+            if job.outputs.len() == job.ops
+                && let Some(job) = self.jobs.remove(&id)
+            {
+                router.emit(Effect::Answer(id.1, job.answer.unwrap_or(snapshot(job.outputs))));
+            }
+        }
+    }
+
+    /// Takes a node's outputs for a round, or the news that it is too busy to give any yet.
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        id: RoundId,
+        outputs: Option<Vec<Output>>,
+        router: &mut Router,
+    ) {
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| id.sender == self.id.sender) else {
+            return;
+        };
+        peer.is_silent = false;
+        let round =
+            self.round.as_mut().filter(|it| id == self.id && it.unanswered.contains_key(&from));
+        let Some(outputs) = outputs else {
+            return round
+                .into_iter()
+                .for_each(|it| _ = it.unanswered.insert(from, router.now() + SILENCE));
+        };
+        peer.answered = peer.answered.max(id.number);
+        peer.unconfirmed.take_if(|(number, _)| *number <= id.number);
+        if let Some(round) = round {
+            round.unanswered.remove(&from);
+            round.outputs.iter_mut().zip(outputs).for_each(|((_, sum), output)| add(sum, output));
+        }
+        self.tick(router);
+    }
+}
+
+impl Peer {
+    fn needs_probe(&self) -> bool {
+        self.is_silent || self.unconfirmed.is_some()
+    }
+}
+
+fn add(sum: &mut Output, output: Output) {
+    *sum = match (&*sum, output) {
+        (Output::Failed(_), _) => return,
+        (Output::Integer(a), Output::Integer(b)) => Output::Integer(a.saturating_add(b)),
+        (Output::Fields(a), Output::Fields(b)) => {
+            Output::Fields(BTreeSet::from_iter(a.iter().chain(b.iter())).into_iter().collect())
+        }
+        (_, output) => output,
+    };
+}
+
+fn size(ops: &[PubSubOp]) -> usize {
+    ops.iter().map(PubSubOp::size).sum()
+}
+
+fn snapshot(outputs: Vec<Output>) -> Answer {
+    Answer::Snapshot { at: Timestamp(0), outputs }
+}
