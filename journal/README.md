@@ -18,6 +18,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
 | [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |
 | [lists](decisions/lists.md) | A row for each position, and blocking pops that poll. |
+| [pubsub](decisions/pubsub.md) | Messages go to every node, after the commit, and touch no shard. |
 | [redis-tools](decisions/redis-tools.md) | `INFO` counts keys without waiting long, and tracking invalidates each key as it is read. |
 | [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |

@@ -8,7 +8,7 @@ Exporters found none of their lines in `INFO`, and a client that caches could no
 |---|---|
 | The keys of the shards that this node leads. | It is free, but it disagrees with `DBSIZE` on a server that calls itself standalone, and jumps at each election. |
 | A `DBSIZE` for each `INFO`. | ioredis sends `INFO` as it connects, so in a failover every reconnection would wait for the lost shard. |
-| **One count at a time on each worker, a millisecond apart for each shard, and waited for for 0.1 s.** | Chosen. Keys with an expiry are not counted, since no shard keeps that number. |
+| **One count at a time on each worker, a millisecond apart for each shard, and waited for for 0.1 s.** | Chosen. Keys with an expiry are not counted, since no shard keeps that number. Parsers need `expires` and `avg_ttl` to be there, so they are -1. At first they were 0, which passed for a true count. |
 
 | tracking | |
 |---|---|

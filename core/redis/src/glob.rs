@@ -57,6 +57,13 @@ impl Pattern {
         Ok(pattern)
     }
 
+    /// About the most memory that this text can take once it is compiled.
+    pub fn memory_for(text: &[u8]) -> usize {
+        let searches = memchr::memchr_iter(b'*', text).count().saturating_sub(1);
+        let table = searches.min(1) * size_of::<[Positions; 256]>();
+        table + searches * size_of::<(Search, Finder)>() + 2 * text.len() * size_of::<ByteSet>()
+    }
+
     /// Whether all of the name fits.
     pub fn matches(&self, mut name: &[u8]) -> bool {
         if !name.split_off(..self.prefix.len()).is_some_and(|start| fits(&self.prefix, start)) {

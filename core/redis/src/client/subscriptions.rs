@@ -7,6 +7,7 @@ use tallyport_model::pubsub::{Namespace, Topic};
 use super::Client;
 use crate::{
     error::{Limit, Result},
+    glob::Pattern,
     limits::MAX_SUBSCRIPTIONS,
     resp::Protocol,
 };
@@ -23,7 +24,10 @@ pub struct Subscriptions {
 }
 
 fn size(topic: &Topic) -> usize {
-    OVERHEAD_BYTES + topic.name.len()
+    let is_pattern = topic.namespace == Namespace::Pattern;
+    OVERHEAD_BYTES
+        + topic.name.len()
+        + if is_pattern { Pattern::memory_for(&topic.name) } else { 0 }
 }
 
 impl Subscriptions {
@@ -120,5 +124,19 @@ impl Client {
             parts.iter().for_each(|part| replies.bulk(part));
         });
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pattern_needs_room_for_what_it_compiles_to() {
+        let admits = |namespace| {
+            let topic = Topic { namespace, name: [b'a'; 4000][..].into() };
+            Subscriptions::default().admit(&[topic], Some(100_000)).is_ok()
+        };
+        assert!(admits(Namespace::Channel) && !admits(Namespace::Pattern));
     }
 }
