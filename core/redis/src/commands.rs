@@ -17,6 +17,7 @@ pub mod listing_guard;
 mod lists;
 pub mod pubsub;
 mod random_key;
+mod restore;
 pub mod scans;
 pub mod scripts;
 pub mod server;

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use tallyport_model::step::MAX_COPY_FIELDS;
+
 use crate::limits::{
     MAX_ARGUMENTS, MAX_BLOCK_COMMANDS, MAX_CLAUSES, MAX_COMPARISONS, MAX_CONFIG_PATTERNS,
     MAX_ID_BYTES, MAX_KEY_BYTES, MAX_LISTED_KEYS, MAX_REQUEST_BYTES, MAX_SEARCHED_WILDCARD_BYTES,
@@ -114,6 +116,7 @@ pub enum Limit {
     Id,
     Listing,
     Subscriptions,
+    Restored,
     /// The node had no memory for it in time.
     Memory,
 }
@@ -135,6 +138,9 @@ impl From<Limit> for Error {
             Limit::Listing => ("too many keys, so use SCAN", MAX_LISTED_KEYS as usize, "keys"),
             Limit::Subscriptions => {
                 ("too many subscriptions", MAX_SUBSCRIPTIONS, "on a connection")
+            }
+            Limit::Restored => {
+                ("key too large to restore", MAX_COPY_FIELDS, "fields, members or elements")
             }
             Limit::Name => ("name too large", MAX_KEY_BYTES >> 10, "KiB"),
             Limit::Value => ("value too large", MAX_VALUE_BYTES >> 20, "MiB"),

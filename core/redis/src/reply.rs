@@ -121,6 +121,8 @@ pub enum ReplyFormat {
     /// A reply in RESP3, such as that of a script which ran in its session.
     Script(Blob),
     List(ListReply),
+    /// As `Ok`, for a command whose guard is that its key is missing.
+    Restored,
 }
 
 #[cfg(test)]
@@ -149,6 +151,7 @@ impl ReplyFormat {
         match self {
             ReplyFormat::Ok | ReplyFormat::Pong | ReplyFormat::Echo(_) => 0,
             ReplyFormat::Nil
+            | ReplyFormat::Restored
             | ReplyFormat::Integer(_)
             | ReplyFormat::Time(_)
             | ReplyFormat::Script(_)
@@ -175,7 +178,7 @@ impl ReplyFormat {
             return replies.error(self.error(reason));
         }
         match self {
-            ReplyFormat::Ok => replies.ok(),
+            ReplyFormat::Ok | ReplyFormat::Restored => replies.ok(),
             ReplyFormat::Pong => replies.status("PONG"),
             ReplyFormat::Echo(text) => replies.bulk(&**text),
             ReplyFormat::Value
@@ -302,7 +305,10 @@ impl ReplyFormat {
                 .into()
             }
             Reason::Fenced => "ERR the ID was fenced by OUTCOME".into(),
-            // The only guard that a Redis command makes is that a key exists.
+            Reason::Guard if *self == ReplyFormat::Restored => {
+                "BUSYKEY Target key name already exists.".into()
+            }
+            // The only other guard that a Redis command makes is that a key exists.
             Reason::Guard => "ERR no such key".into(),
             Reason::Error => "ERR an argument was out of range, or a limit was passed".into(),
             Reason::Watch | Reason::Outdated => "ERR a condition did not hold".into(),

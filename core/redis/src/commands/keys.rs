@@ -11,6 +11,7 @@ use super::{
         Run::{Read, Write},
     },
     expiry,
+    restore::restore,
 };
 use crate::{
     error::{Error, Result, SYNTAX},
@@ -38,6 +39,10 @@ pub const COMMANDS: &[Command] = &[
         .doc("source destination", "Moves a key, unless the destination exists."),
     Command::new("copy", -3, Keys::FirstTwo, Write(copy))
         .doc("source destination [DB index] [REPLACE]", "Copies a key, with its expiry."),
+    Command::new("restore", -4, Keys::First, Write(restore)).doc(
+        "key ttl payload [REPLACE] [ABSTTL] [IDLETIME seconds | FREQ frequency]",
+        "Makes a key from what Redis's DUMP has returned.",
+    ),
     Command::new("memory", -2, Keys::Second, Read(memory))
         .doc("USAGE key [SAMPLES count]", "Returns the bytes of a key's name and contents."),
 ];

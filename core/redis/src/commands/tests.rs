@@ -98,6 +98,9 @@ fn examples_with_keywords() -> Vec<String> {
         examples.extend(["NX", "XX GT", "LT"].map(|options| format!("{name} gt 5 {options}")));
     }
     examples.extend(["SCRIPT LOAD a()", "SCRIPT EXISTS load"].map(String::from));
+    let payload = r#""\x00\x00\x09\x00\x8d\x69\x0d\x8c\x5b\xf9\xc1\x6b""#;
+    let restore = |options| format!("RESTORE replace 0 {payload} {options}");
+    examples.extend(["REPLACE ABSTTL IDLETIME 5", "FREQ 5"].map(restore));
     for name in ["FLUSHALL", "FLUSHDB", "SCRIPT FLUSH"] {
         examples.extend(["ASYNC", "SYNC"].map(|mode| format!("{name} {mode}")));
     }

@@ -13,6 +13,7 @@ mod cluster_mode;
 mod commands;
 mod copies;
 mod crashes;
+mod dumped_keys;
 mod fleet;
 mod harness;
 mod history;

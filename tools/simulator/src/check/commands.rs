@@ -101,6 +101,10 @@ impl Model {
                 self.values.values_mut().for_each(|value| *value = Value::Missing);
                 Ok(Reply::ok())
             }
+            ("RESTORE", [key, _forever, _the_one_set, _replace]) => {
+                self.put(key, Value::Set(["a", "1", "bb"].map(Blob::from).into()));
+                Ok(Reply::ok())
+            }
             ("PERSIST", [key]) => Ok(self.expire(key, None)),
             ("RENAME", _) => self.apply_across_keys(name, arguments).map(|_| Reply::ok()),
             _ => self.apply_across_keys(name, arguments).map(Reply::Integer),

@@ -26,6 +26,9 @@ pub struct Style {
     toggles_order: bool,
 }
 
+/// The set of `a`, `1` and `bb`, as Redis dumps it.
+const DUMPED_SET: &[u8] = b"\x02\x03\x02bb\x01a\xc0\x01\x09\0\x77\x7c\xab\x5e\xbf\xe7\x9d\x8b";
+
 impl Style {
     pub fn draw(rng: &mut SeededRng, features: Features) -> Style {
         let optional: [(bool, MakeCommand); 4] = [
@@ -289,7 +292,8 @@ impl Workload {
             10 => ("DEL", vec![a]),
             11 => ("HSET", vec![a, member, value]),
             12 => ("SCARD", vec![a]),
-            _ => ("SADD", vec![a, member]),
+            13 => ("SADD", vec![a, member]),
+            _ => ("RESTORE", vec![a, "0".into(), DUMPED_SET.into(), "REPLACE".into()]),
         };
         Command { name, arguments }
     }
