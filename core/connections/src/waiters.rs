@@ -14,6 +14,8 @@ type Seat = (u16, usize);
 #[derive(Default)]
 pub(crate) struct Waiters {
     arrivals: u64,
+    /// How many wait for the feed, and so for no key.
+    consumers: usize,
     queues: HashMap<AwaitedKey, BTreeMap<u64, Seat>>,
 }
 
@@ -28,6 +30,7 @@ pub(crate) struct Place {
 impl Waiters {
     pub fn join(&mut self, command: u64, keys: Vec<AwaitedKey>, seat: Seat) -> Place {
         self.arrivals += 1;
+        self.consumers += usize::from(keys.is_empty());
         for key in &keys {
             self.queues.entry(key.clone()).or_default().insert(self.arrivals, seat);
         }
@@ -39,11 +42,13 @@ impl Waiters {
         Standing {
             is_behind: place.keys.iter().map(is_behind).collect(),
             polled_keys: self.queues.len() / workers,
+            consumers: self.consumers,
         }
     }
 
     /// Returns those that have become first.
     pub fn leave(&mut self, place: Place) -> Vec<Seat> {
+        self.consumers -= usize::from(place.keys.is_empty());
         let mut promoted = Vec::new();
         for key in &place.keys {
             let Some(queue) = self.queues.get_mut(key) else { continue };

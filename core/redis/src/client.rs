@@ -25,7 +25,9 @@ use crate::{
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
     },
-    commands::{client::ClientsReply, listing_guard, pubsub::PubSubReply, scans},
+    commands::{
+        client::ClientsReply, history::feed::Consumer, listing_guard, pubsub::PubSubReply, scans,
+    },
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     plan::scripts::{Scripts, Setting},
@@ -117,8 +119,10 @@ pub enum Awaited {
     NewRetention(u32),
     /// The shards' retention, which should be this if it was set.
     Retention(Option<u32>),
-    /// `HISTORY` or `CHANGES`, with the retention period that every shard should have if it was set.
+    /// `HISTORY`, with the retention period that every shard should have if it was set.
     History(Option<u32>),
+    /// A page of the feed, or the time to ask for one.
+    Changes(Box<Consumer>),
 }
 
 /// The subcommands of `CLUSTER` that describe the topology.

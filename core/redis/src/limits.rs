@@ -23,6 +23,8 @@ pub const MAX_COMPARISONS: usize = 8;
 pub const MAX_SEARCHED_WILDCARD_BYTES: usize = 128;
 /// A `CONFIG GET` with more patterns is refused.
 pub const MAX_CONFIG_PATTERNS: usize = 64;
+/// So is a `CHANGES`, since each is matched against every key of every page.
+pub const MAX_FEED_PATTERNS: usize = 16;
 /// `slowlog-max-len` may be set to this at most.
 pub const MAX_SLOW_LOG_ENTRIES: i64 = 1024;
 /// With more keys than this in the cluster, `KEYS` and `FLUSHALL` are refused.

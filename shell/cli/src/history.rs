@@ -72,6 +72,9 @@ pub struct ChangesArgs {
     /// Print only the Ith of N shares of the feed, counted from 0 or from 1
     #[arg(long, value_name = "I/N", value_parser = part)]
     part: Option<(u16, u16)>,
+    /// Print only the transactions that changed a key like this, such as 'wallet:*'; may be repeated
+    #[arg(long = "match", value_name = "PATTERN")]
+    patterns: Vec<OsString>,
     #[command(flatten)]
     host: Hosts,
 }
@@ -165,13 +168,16 @@ pub fn changes(args: ChangesArgs) -> Result<()> {
     ignore_closed_output(print_changes(args))
 }
 
-fn print_changes(ChangesArgs { since, after, follow, part, host }: ChangesArgs) -> Result<()> {
+fn print_changes(
+    ChangesArgs { since, after, follow, part, patterns, host }: ChangesArgs,
+) -> Result<()> {
     let (mut client, mut output) = (host.follow()?.client(), io::stdout().lock());
     let mut start = after.map(|it| ("AFTER", it)).or(since.map(|it| ("SINCE", it)));
     let (mut end, mut has_begun) = (None, false);
     loop {
         let mut command = redis::cmd("CHANGES");
         command.arg(&start).arg(part.map(|(index, count)| ("PART", index, count)));
+        command.arg(Vec::from_iter(patterns.iter().map(|it| ("MATCH", it.as_bytes()))));
         let (next, lines, head): (String, Vec<String>, String) = match client.insist(&command) {
             // A follower that has begun waits out any outage, since it would only resume here.
             Err(error @ (Error::Unreachable { .. } | Error::Unsettled { .. }))

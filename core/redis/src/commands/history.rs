@@ -1,14 +1,14 @@
 //! `HISTORY` and `CHANGES`: a key's past, and the feed of all committed transactions.
 
+pub mod feed;
 pub mod json;
 
 use tallyport_model::{
     history::{
-        Cursor, HistoryAnswer, HistoryRequest, HistoryStatus, KeyCursor, KeyQuery, Partition,
-        Position, Start, Transaction,
+        Cursor, HistoryAnswer, HistoryRequest, HistoryStatus, KeyCursor, KeyQuery, Position,
+        Transaction,
     },
     request::{Answer, Request},
-    step::UnixMillis,
 };
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
@@ -25,8 +25,8 @@ pub const COMMANDS: &[Command] = &[
         "(KEY key [BEFORE cursor] [COUNT count] | ENABLE seconds | DISABLE | STATUS)",
         "Returns the transactions that changed a key, or turns history on or off.",
     ),
-    Command::new("changes", -1, Keys::None, Alone(changes)).doc(
-        "[AFTER cursor | SINCE time | NOW] [PART index count]",
+    Command::new("changes", -1, Keys::None, Alone(feed::changes)).doc(
+        "[AFTER cursor | SINCE time | NOW] [PART index count] [MATCH pattern]... [BLOCK milliseconds]",
         "Returns the next committed transactions, whole and in order.",
     ),
 ];
@@ -81,37 +81,6 @@ fn key_query(arguments: Arguments) -> Result<KeyQuery> {
         }
     }
     Ok(query)
-}
-
-fn changes(client: &mut Client, arguments: Arguments) -> Result {
-    let (mut start, mut partition) = (None, Partition::WHOLE);
-    let mut words = arguments.iter();
-    while let Some(option) = words.next() {
-        let mut operand = || words.next().ok_or(SYNTAX);
-        match (&option.to_ascii_lowercase()[..], start) {
-            (b"after", None) => {
-                start = Some(Start::After(Cursor::parse(operand()?).ok_or(BAD_CURSOR)?));
-            }
-            (b"since", None) => start = Some(Start::Since(parse_time(operand()?)?)),
-            (b"now", None) => start = Some(Start::Now),
-            (b"part", _) => partition = parse_partition(operand()?, operand()?)?,
-            _ => return Err(SYNTAX.into()),
-        }
-    }
-    ask(client, HistoryRequest::Changes(start.unwrap_or(Start::Oldest), partition))
-}
-
-fn parse_time(text: &[u8]) -> Result<UnixMillis> {
-    let time = str::from_utf8(text).ok().and_then(|text| text.parse::<jiff::Timestamp>().ok());
-    let time = time.map(jiff::Timestamp::as_millisecond).or_else(|| integer(text).ok());
-    Ok(time.ok_or("ERR invalid time: write it as 2027-01-01T10:00:00Z, or in Unix milliseconds")?)
-}
-
-fn parse_partition(index: &[u8], count: &[u8]) -> Result<Partition> {
-    match (integer(index)?.try_into(), integer(count)?.try_into()) {
-        (Ok(index), Ok(count @ 1..)) if index <= count => Ok(Partition { index, count }),
-        _ => Err("ERR invalid part: number the N parts from 0 to N-1, or from 1 to N".into()),
-    }
 }
 
 pub fn reply(client: &mut Client, period: Option<u32>, answer: Answer) -> Result {

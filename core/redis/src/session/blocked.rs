@@ -4,6 +4,8 @@
 //! ever less often, and tries the pop again once one of them exists.
 //! So no election, move or split can make it miss an element.
 //! Each look and each try has the time of a new command.
+//!
+//! A [consumer of the feed](Consumer) waits by the same calls, though it stands in no line.
 
 use std::time::Duration;
 
@@ -21,6 +23,7 @@ use crate::{
     commands::{
         blocking,
         command::{Command, Run},
+        history::feed::Consumer,
     },
     error::Result,
     plan::Plan,
@@ -38,7 +41,7 @@ const PAUSE_PER_KEY: Duration = Duration::from_micros(500);
 const MAX_QUEUED_KEYS: usize = 64;
 /// A timer cannot be cancelled, so none is set further ahead than this.
 const LONGEST_SLEEP: Duration = Duration::from_secs(10);
-const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
+pub const UNBLOCKED: &str = "UNBLOCKED client unblocked via CLIENT UNBLOCK";
 const ENDED: &str = "UNAVAILABLE the connection is closing; this command had no effect";
 
 /// A key, with the type code of the collection that a pop wants there.
@@ -51,6 +54,8 @@ pub struct Standing {
     pub is_behind: Vec<bool>,
     /// About how many keys this worker polls.
     pub polled_keys: usize,
+    /// How many consumers of the feed wait on this node.
+    pub consumers: usize,
 }
 
 pub struct Blocked {
@@ -112,27 +117,42 @@ impl Blocked {
 }
 
 impl Session {
-    /// If a blocking pop has found nothing and is unanswered, the offset in the input at which it ends.
+    #[inline]
+    pub(super) fn consumer(&self) -> Option<&Consumer> {
+        if let Some(Awaited::Changes(consumer)) = &self.client.awaited {
+            Some(consumer)
+        } else {
+            None
+        }
+    }
+
+    /// If a blocking command has found nothing and is unanswered, the offset in the input at which it ends.
     #[inline]
     pub fn blocked_command(&self) -> Option<u64> {
+        if let Some(consumer) = self.consumer() {
+            return consumer.has_found_nothing().then_some(self.current.end);
+        }
         let blocked = self.blocked.as_ref()?;
         (blocked.since.is_some() || !matches!(blocked.state, State::Trying))
             .then_some(self.current.end)
     }
 
-    /// Makes that pop give up, and says whether there was one.
+    /// Makes that command give up, and says whether there was one.
     pub fn unblock(&mut self, with_error: bool) -> bool {
+        if let Some(Awaited::Changes(consumer)) = &mut self.client.awaited {
+            return consumer.unblock(with_error);
+        }
         self.blocked.as_mut().is_some_and(|blocked| blocked.unblocked.replace(with_error).is_none())
     }
 
-    /// The keys for which that pop stands in line.
+    /// The keys for which that command stands in line.
     pub fn awaited_keys(&self) -> Vec<AwaitedKey> {
         let Some(blocked) = &self.blocked else { return Vec::new() };
         let keys = blocked.keys_and_timeout().0.iter().take(MAX_QUEUED_KEYS);
         keys.map(|key| (key.into(), blocked.kind.type_code())).collect()
     }
 
-    /// Lets a blocking pop look at its keys if that is due, and returns when to call this again. It must
+    /// Lets a blocking command look again if that is due, and returns when to call this again. It must
     /// also be called after each response, and whenever the pop's standing has improved.
     pub fn review_blocked(
         &mut self,
@@ -140,6 +160,17 @@ impl Session {
         standing: &Standing,
         now: Instant,
     ) -> Option<Instant> {
+        if let Some(Awaited::Changes(consumer)) = &mut self.client.awaited {
+            if is_ending || self.client.closing {
+                consumer.unblock(false);
+            }
+            let due = consumer.review(&mut self.client.call, standing.consumers, now);
+            if self.client.call.is_some() {
+                self.arrivals.renew(now);
+                self.needs_poll = true;
+            }
+            return due;
+        }
         let blocked = self.blocked.as_mut()?;
         blocked.is_abandoned |= is_ending || self.client.closing;
         let since = *blocked.since.get_or_insert(now);

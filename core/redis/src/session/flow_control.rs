@@ -114,6 +114,7 @@ impl Session {
             + self.exec_bytes()
             + async_requests.memory()
             + self.blocked.as_ref().map_or(0, |blocked| blocked.memory())
+            + self.consumer().map_or(0, |consumer| consumer.memory())
             + self.client.subscriptions.memory()
             + self.refusals.memory()
             + self.held.memory();

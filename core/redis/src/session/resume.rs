@@ -99,6 +99,9 @@ impl Client {
             (Awaited::History(period), Response::Answer(answer)) => {
                 history::reply(self, period, answer)?
             }
+            (Awaited::Changes(consumer), Response::Answer(answer)) => {
+                consumer.resume(self, answer)?
+            }
             (Awaited::Locate, Response::Location(location)) => {
                 server::reply_to_locate(location, replies)?;
             }

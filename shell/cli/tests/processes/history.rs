@@ -158,3 +158,41 @@ fn a_user_sees_only_the_keys_that_it_may_read() {
         session.expect(refused, "-NOPERM");
     }
 }
+
+#[test]
+fn a_consumer_waits_for_the_keys_that_it_names() {
+    let (cluster, mut session) = start(1, "1h");
+    let mut consumer = Session::open(cluster.host(0));
+    let id = consumer.ask("CLIENT ID");
+    let await_consumer = |session: &mut Session| {
+        eventually("a wait", || {
+            session.ask("INFO clients").contains("blocked_clients:1").then_some(())
+        })
+    };
+    // A look that a starved node refuses ends the wait with an empty page.
+    let mut wait_for = |pattern: &str| {
+        eventually("a transaction or an error", || {
+            let reply = consumer.ask(&format!("CHANGES MATCH {pattern} BLOCK 0"));
+            (!reply.contains(" [] ")).then_some(reply)
+        })
+    };
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| wait_for("inv:*"));
+        await_consumer(&mut session);
+        session.ask("TXN gift ADD wallet:ann 5");
+        session.ask("TXN sale ADD wallet:ann -1 HSET inv:ann sword 1");
+        let page = waiting.join().unwrap();
+        assert!(
+            page.contains("sale") && page.contains("wallet:ann") && !page.contains("gift"),
+            "{page}"
+        );
+    });
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| wait_for("none"));
+        let unblock = format!("CLIENT UNBLOCK {} ERROR", &id[1..]);
+        eventually("an end of the wait", || (session.ask(&unblock) == ":1").then_some(()));
+        assert!(waiting.join().unwrap().starts_with("-UNBLOCKED"));
+    });
+    let feed = lines(&cluster, "changes --match inv:* --match none");
+    assert_eq!(Vec::from_iter(feed.iter().map(|line| text(line, "id"))), ["sale"]);
+}

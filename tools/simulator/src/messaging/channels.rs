@@ -31,6 +31,7 @@ const FORMS: [&str; 9] = [
 struct Message {
     publisher: usize,
     must_fail: bool,
+    writes: bool,
     /// The last reply to each copy of its commands.
     replies: Vec<Reply>,
     copies: usize,
@@ -74,6 +75,13 @@ impl Channels {
         self.publishers.iter().all(|it| it.awaited.is_empty() || it.connection.is_closed())
     }
 
+    /// How many messages have been sent, and which are known to have been written to a key too.
+    pub fn writes(&self) -> (usize, impl Iterator<Item = usize>) {
+        let is_written =
+            |it: &usize| self.messages[*it].writes && self.messages[*it].was_published();
+        (self.messages.len(), (0..self.messages.len()).filter(is_written))
+    }
+
     pub fn act(&mut self, is_playing: bool, servers: &mut Servers, run: &mut Run) -> Verdict {
         if is_playing {
             self.reconnect(servers, run);
@@ -101,6 +109,7 @@ impl Channels {
                 self.messages.push(Message {
                     publisher: number,
                     must_fail,
+                    writes: FORMS[form].to_lowercase().contains("set"),
                     replies: Vec::new(),
                     copies,
                 });
