@@ -191,6 +191,20 @@ fn count_replies(mut bytes: &[u8]) -> usize {
     replies
 }
 
+/// `CLIENT INFO` says how much its connection holds, which does depend on how the input was split.
+/// This gives the lines of replies without those two numbers, and so without that reply's length.
+fn without_memory(replies: &str) -> Vec<String> {
+    let mut lines = Vec::from_iter(replies.split("\r\n").map(String::from));
+    for at in 1..lines.len() {
+        if lines[at].contains(" omem=") {
+            let is_kept = |word: &&str| !word.starts_with("omem=") && !word.starts_with("tot-mem=");
+            lines[at] = Vec::from_iter(lines[at].split(' ').filter(is_kept)).join(" ");
+            lines[at - 1].truncate(1);
+        }
+    }
+    lines
+}
+
 fn one_of(words: &'static str) -> impl Strategy<Value = Vec<u8>> {
     select(words.split_whitespace().collect::<Vec<_>>()).prop_map(Vec::from)
 }
@@ -252,7 +266,7 @@ proptest! {
             && commands.get(answered - 1).is_some_and(|words| words[0] == b"auth")
             && chunked.session.is_finished();
         prop_assert!(answered == commands.len() || was_closed, "{answered} replies");
-        prop_assert_eq!(dribbled.text(), chunked.text());
+        prop_assert_eq!(without_memory(&dribbled.text()), without_memory(&chunked.text()));
         prop_assert_eq!(dribbled.effects(), chunked.effects());
     }
 
@@ -270,7 +284,7 @@ proptest! {
         let bytes = pieces.concat();
         let (whole, chunked) = (Harness::run(&bytes, &[bytes.len()]), Harness::run(&bytes, &sizes));
         count_replies(&chunked.replies);
-        prop_assert_eq!(whole.text(), chunked.text());
+        prop_assert_eq!(without_memory(&whole.text()), without_memory(&chunked.text()));
         prop_assert!(chunked.most_buffered < 16 * bytes.len() + 2 * chunked.replies.len() + 4096);
     }
 
