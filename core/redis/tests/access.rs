@@ -163,7 +163,7 @@ fn a_forbidden_read_does_not_spoil_its_neighbours_in_a_pipeline() {
 #[test]
 fn a_listed_user_reads_as_the_rules_that_make_it() {
     let mut harness = Harness::with("%R~a ~b &* +@all -@write >other <pw >pw !other");
-    assert!(harness.say("ACL LIST").contains("user ann on #pw %R~a ~b -@all +@read +@admin $"));
+    assert!(harness.say("ACL LIST").contains("user ann on #pw %R~a ~b &* -@all +@read +@admin $"));
     for bad in ["+get", "~[ab]", "secret", ">1 >2 >3 >4"] {
         let reply = harness.say(&format!("ACL SETUSER ann off {bad}"));
         assert!(reply.starts_with("-ERR") && !reply.contains("secret"), "{reply}");

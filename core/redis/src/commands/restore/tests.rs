@@ -83,7 +83,10 @@ fn a_short_payload_cannot_unpack_past_the_limits() {
     let inflating = |kind: u8, start: &[u8], copies: usize| {
         let lzf = [&[start.len() as u8 - 1], start, &[0xe0, 0xff, 1].repeat(copies)].concat();
         let length = |count: usize| [&[0x80][..], &(count as u32).to_be_bytes()].concat();
-        decode(&[vec![kind], length(lzf.len()), length(start.len() + 264 * copies), lzf].concat())
+        decode(
+            &[vec![kind, 0xc3], length(lzf.len()), length(start.len() + 264 * copies), lzf]
+                .concat(),
+        )
     };
     assert_eq!(inflating(0, b"ab", 3).unwrap().0, made_by("SET ab*397"));
     assert_eq!(inflating(0, b"ab", 4000), Err(Limit::Value.into()));
