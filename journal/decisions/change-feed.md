@@ -140,3 +140,9 @@ The simulator judges every page by itself, against the replay of the true commit
 | `history_late_index` | not at first | 14 |
 | `history_deletion_index` | yes | 59 |
 | `history_awaits_intents` | yes | 5 |
+
+## A filter and a wait
+
+`MATCH` and `BLOCK` are done by the session, which asks for pages as a client would. The other options were weighed and not built.
+A filter at the shards would save reading, but a shard cannot tell whether some other part of a transaction matches. A leader that wakes consumers would be prompter, but elections, moves and splits would each have to carry its list of them.
+Each look seals every shard's log, so a node's waiting consumers share 200 looks a second.

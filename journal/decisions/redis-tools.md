@@ -19,3 +19,7 @@ Exporters found none of their lines in `INFO`, and a client that caches could no
 A table of connections that all workers share would make `CLIENT LIST` simple, but every command would then write to shared memory. The message costs the other commands nothing.
 
 A block of 10,000 `SET`s, `ZADD`s, `RPUSH`es or `INCR`s took 0.04 to 0.08 s from redis-py, in single runs on three nodes and two cores. One of 10,000 `RENAME`s ran out of time, since each reads first.
+
+**`RESTORE`** is decoded in the session, into the steps that would have made the key, so no shard knows of it. Without `REPLACE` it has a guard. Reading first would have made each one of a pipeline run alone.
+The one crate for LZF that was looked at is deprecated, so those twenty lines are ours. LZF can grow 88 times, so what a payload holds is charged as the steps of a `COPY` are.
+140 keys of five types and seven sizes, dumped by Redis 6.2.6, 7.0.15 and 8.8.0 and Valkey 9.1.0, all read back the same.

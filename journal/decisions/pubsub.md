@@ -1,0 +1,16 @@
+# Publishing after the commit
+
+**Conclusion.** A worker holds a transaction's messages until it has committed, and then sends them to every node. Only its own node knows of a subscription. The options were weighed by reading the code, and only the chosen ones were built.
+
+Redisson's ordinary lock waits for a message, and a market wants to tell a seller of a sale. Neither may hear of a transaction that then aborts.
+
+| how a message finds its subscribers | |
+|---|---|
+| A channel belongs to a shard, whose leader keeps leases of the nodes that subscribe. | It would grow with the cluster. But every election, move and split would close subscribers, and a pattern would need a lease from every shard. |
+| Messages are logged, and nodes follow the feed. | None would be lost, but each would cost a sync, and one lost shard would stop them all. |
+| **Each worker sends numbered rounds to all nodes.** | Chosen. A node that finds a round missing closes its subscribers. More nodes carry no more messages. |
+
+A `PUBLISH` answers how many received it, and a receipt or a script needs that before the commit. So the receivers are counted first, which costs a block one more round.
+A resend gets the same outcome as the copy that committed, so each copy stamps its receipt, and only the one that finds its own stamp publishes.
+
+At first a subscription was charged only for its name. A pattern compiles to 32 bytes for each of its own, so a node's 1,024 patterns could have held 128 MiB unseen.
