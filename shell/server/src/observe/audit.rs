@@ -123,6 +123,7 @@ fn describe_rule(rule: &Rule) -> String {
         Rule::RemovePassword(_) | Rule::RemoveHash(_) => "<(redacted)".into(),
         Rule::ResetPasswords { needs_none: true } => "nopass".into(),
         Rule::ResetPasswords { needs_none: false } => "resetpass".into(),
+        Rule::AddKeys(it) if it.is_for_channels() => format!("&{}", it.glob.escape_ascii()),
         Rule::AddKeys(keys) => {
             let only = match (keys.read, keys.write) {
                 (true, false) => "%R",
@@ -132,6 +133,7 @@ fn describe_rule(rule: &Rule) -> String {
             format!("{only}~{}", keys.glob.escape_ascii())
         }
         Rule::ResetKeys => "resetkeys".into(),
+        Rule::ResetChannels => "resetchannels".into(),
         &Rule::Rights { given, read, write, admin } => {
             let sign = if given { '+' } else { '-' };
             let rights = [(read, "read"), (write, "write"), (admin, "admin")].into_iter();
