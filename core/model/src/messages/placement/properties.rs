@@ -18,6 +18,10 @@ pub enum Property {
     Cells(super::Cells),
     /// Which forms of messages and stored data may be used.
     ClusterVersion(crate::version::ClusterVersion),
+    /// The splits that have begun.
+    Splits(super::Splits),
+    /// An operator chose the number of shards, for a cluster of so many nodes.
+    ShardsChosenFor(u16),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.
