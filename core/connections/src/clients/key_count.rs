@@ -15,13 +15,17 @@ use tallyport_redis::{InfoField, Response};
 const PATIENCE: Duration = Duration::from_millis(100);
 /// The time between two counts.
 const INTERVAL_PER_SHARD: Duration = Duration::from_millis(1);
-/// No older count is shown.
+/// With more shards than this, it grows with their square, since more nodes then count too.
+const FEW_SHARDS: u32 = 32;
+const MAX_INTERVAL: Duration = Duration::from_secs(300);
+/// A count is shown for this long after the next is due.
 const MAX_AGE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct KeyCount {
+    /// A count, and when the next was due.
     latest: Option<(Instant, i64)>,
-    asked_at: Option<Instant>,
+    due_at: Option<Instant>,
     /// The ticket of the read in flight.
     read: Option<Ticket>,
     /// The `INFO` that waits for it, and until when.
@@ -37,15 +41,13 @@ impl KeyCount {
         slots: &SlotMap,
         now: Instant,
     ) -> Option<Request> {
-        let interval = INTERVAL_PER_SHARD * slots.shard_count().into();
-        if self.read.is_some()
-            || self.held.is_some()
-            || self.asked_at.is_some_and(|at| now < at + interval)
-        {
+        let shards = u32::from(slots.shard_count());
+        let interval = MAX_INTERVAL.min(INTERVAL_PER_SHARD * shards * (shards / FEW_SHARDS).max(1));
+        if self.read.is_some() || self.held.is_some() || self.due_at.is_some_and(|at| now < at) {
             return None;
         }
-        (self.asked_at, self.read, self.held) =
-            (Some(now), Some(read), Some((info, now + PATIENCE)));
+        (self.due_at, self.read, self.held) =
+            (Some(now + interval), Some(read), Some((info, now + PATIENCE)));
         let count =
             |key| Step { key, op: Op::Keyspace(KeyspaceOp::Count), position: 1, answered: true };
         Some(Request::Read(
@@ -61,7 +63,7 @@ impl KeyCount {
         if let Response::Answer(Answer::Snapshot { outputs, .. }) = response {
             let count =
                 |it: &Output| if let Output::Integer(count) = it { Some(*count) } else { None };
-            self.latest = self.asked_at.zip(outputs.iter().map(count).sum()).or(self.latest);
+            self.latest = self.due_at.zip(outputs.iter().map(count).sum()).or(self.latest);
         }
         self.held = self.held.map(|(info, _)| (info, Instant(0)));
     }
@@ -77,7 +79,7 @@ impl KeyCount {
 
     /// Parsers expect all three numbers. No shard knows the last two, so they are -1.
     pub fn field(&self, now: Instant) -> InfoField {
-        let shown = self.latest.filter(|&(at, keys)| keys > 0 && now - at < MAX_AGE);
+        let shown = self.latest.filter(|&(at, keys)| keys > 0 && now < at + MAX_AGE);
         let value = shown.map(|(_, keys)| format!("keys={keys},expires=-1,avg_ttl=-1"));
         InfoField { section: "Keyspace", name: "db0", value: value.unwrap_or_default() }
     }
