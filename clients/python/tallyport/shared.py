@@ -6,7 +6,7 @@ import redis
 
 # These change a connection for good. A pipeline holds its connection until its block has ended,
 # so it may send the others.
-LASTING = {"ASYNC", "AUTH", "CLIENT", "HELLO", "QUIT", "RESET", "SNAPSHOT"}
+LASTING = {"ASYNC", "AUTH", "CLIENT", "HELLO", "QUIT", "RESET", "SNAPSHOT", "SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"}
 OF_BLOCKS = {"DISCARD", "EXEC", "MULTI", "TXID", "UNWATCH", "WATCH"}
 LOST_WATCH = "the connection that held the WATCH was lost, so the block was not sent"
 

@@ -14,7 +14,8 @@ import type { Key, Outcome, Transaction, Value } from "./transaction.js";
 
 const NOT_FINAL = /^(UNAVAILABLE|OVERLOADED|UNKNOWN)\b/;
 /** These would change the connection for all its callers, or give one caller another's reply. */
-const UNSHAREABLE = /^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH)$/i;
+const UNSHAREABLE =
+  /^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH|[PS]?SUBSCRIBE)$/i;
 
 export interface ClientOptions extends ConnectionOptions {
   /** How long to go on resending a request. The default is 30,000. */

@@ -26,8 +26,20 @@ const SKIP_DURATION: Duration = Duration::from_secs(5);
 /// The prefixes of temporary errors, which describe one node at one moment and not the request.
 const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
 /// The commands that change what later ones on their connection do.
-const STATEFUL: [&str; 9] =
-    ["ASYNC", "AUTH", "CLIENT", "HELLO", "MULTI", "QUIT", "RESET", "SNAPSHOT", "WATCH"];
+const STATEFUL: [&str; 12] = [
+    "ASYNC",
+    "AUTH",
+    "CLIENT",
+    "HELLO",
+    "MULTI",
+    "QUIT",
+    "RESET",
+    "SNAPSHOT",
+    "WATCH",
+    "SUBSCRIBE",
+    "PSUBSCRIBE",
+    "SSUBSCRIBE",
+];
 
 /// A blocking client for one cluster. It connects when it is first used.
 pub struct Client {
