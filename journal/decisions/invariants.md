@@ -306,3 +306,7 @@ A fifth read every change to an existing test from e05b7ab to 88d49ff, and plant
 | Seven mutants were reworded | As strict: each takes out the same rule, and a story fails for each. |
 | Rigs share `Change::apply`; the simulator adds `StrictOrder`, `PEEK` and a race, and never excuses `Stop::Foreign` | As strict or stricter. The workload's checks only moved. |
 | Tests of users failed on a starved machine | No test was changed. The [system was](../bugs/simulator/first-seeds.md#on-a-busy-node-no-password-could-be-changed). |
+
+## Sorted sets, scripts and pub/sub
+
+Their 13 rules were taken out with 80 seeds each. Twelve were noticed, by 1 to 37 seeds, and five of those by a short test too. Nothing noticed `script_retry_reads_again`, so it now has a test of its own.

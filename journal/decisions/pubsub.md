@@ -14,3 +14,17 @@ A `PUBLISH` answers how many received it, and a receipt or a script needs that b
 A resend gets the same outcome as the copy that committed, so each copy stamps its receipt, and only the one that finds its own stamp publishes.
 
 At first a subscription was charged only for its name. A pattern compiles to 32 bytes for each of its own, so a node's 1,024 patterns could have held 128 MiB unseen.
+
+## Measurements
+
+Three nodes of a `quick` build, Redis 7.0.15 and their clients shared two cores of a busy machine, so these are rough. Each was run three times, in turn. Fifty callers published, and one subscriber listened on another node.
+
+| | Tallyport | Redis |
+|---|--:|--:|
+| a lone message's median delay, ms | 0.28, 0.21, 0.11 | 0.07, 0.07, 0.04 |
+| 50 bytes, thousands a second | 34, 35, 50 | 47, 66, 72 |
+| the same in pipelines of 32 | 442, 546, 725 | 443, 660, 593 |
+| 20 KB, thousands a second | 16, 14, 30 | 26, 40, 39 |
+
+500 subscribers that read nothing were sent messages of 500 KB. All were closed, and their node peaked at 299 of its 512 MiB.
+In one run, six callers committed 8,352 blocks that published, while one node was paused and another killed. No subscriber saw a gap or a repeat, and a consumer that waited on the feed had each block once. The publishers' own node fails only in the simulator.

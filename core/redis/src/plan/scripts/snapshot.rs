@@ -118,3 +118,29 @@ impl Snapshot {
         places
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_that_takes_another_step_on_a_key_is_told_nothing_more_of_that_key() {
+        let steps = |amount| {
+            let (add, get) = (Op::Add { field: None, amount }, Op::Get { field: None });
+            [("a", add), ("a", get.clone()), ("b", get)].map(|(key, op)| Step {
+                key: key.into(),
+                op,
+                position: 1,
+                answered: true,
+            })
+        };
+        let (mut snapshot, outputs) = (Snapshot::default(), [5, 5, 9].map(Output::Integer));
+        snapshot.replace(steps(5).into(), outputs.to_vec(), Timestamp(1));
+        let run = |amount| {
+            let mut replay = snapshot.replay();
+            steps(amount).map(|step| replay.try_step(&step))
+        };
+        assert_eq!(run(5), outputs.map(Some));
+        assert_eq!(run(6), [None, None, Some(Output::Integer(9))]);
+    }
+}
