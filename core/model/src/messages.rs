@@ -11,5 +11,6 @@ pub mod pubsub;
 pub mod quorum_recovery;
 pub mod read_batch;
 pub mod replication;
+pub mod room;
 pub mod split;
 pub mod transport;

@@ -265,6 +265,9 @@ impl Leader {
             ToShard::Control { request_id, control } => {
                 self.handle_control(Caller { from, request_id }, *control, clock)
             }
+            ToShard::RoomWanted(demand) => {
+                self.jobs.lines.ask(from, *demand, now, txn_context!(self))
+            }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
             ToShard::ReceiptWanted { attempt } => self.confirm_receipt(attempt, from, now),
             ToShard::CheckReceipt { attempt, asker, id } => {
@@ -325,6 +328,7 @@ impl Leader {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
             self.sweep_jobs(clock);
+            self.jobs.lines.sweep(now, txn_context!(self));
             self.readers.sweep(now, txn_context!(self));
             self.answer_open_pins(clock);
             self.sweep_pins(clock);
@@ -350,6 +354,7 @@ impl Leader {
             && self.locks.is_empty()
             && self.delegated_sums.is_empty()
             && self.jobs.is_empty()
+            && self.jobs.lines.is_empty()
             && self.readers.is_empty()
             && self.pins.is_empty()
             && self.txn_records.is_idle()
@@ -464,6 +469,17 @@ impl Leader {
     /// would start again. This ends within two seconds in which its log works.
     pub fn is_timing_an_anchor(&self) -> bool {
         self.intents.is_timing_an_anchor()
+    }
+
+    /// The batches whose loose keys it would drop if anybody wanted them. A successor that gave their
+    /// anchors the full time again would keep the next request waiting for most of its own.
+    pub fn stranded_batches(&self) -> Vec<Attempt> {
+        self.intents.stranded_batches()
+    }
+
+    /// Takes its predecessor's [stranded batches](Leader::stranded_batches).
+    pub fn note_stranded(&mut self, attempts: &[Attempt]) {
+        self.intents.shorten_patience(attempts, &self.tuning);
     }
 
     /// Whether this attempt is waiting here for anything but a lock, and has yet to run.

@@ -18,6 +18,8 @@ const RANK_UNIT: Threshold = Threshold::new(32, 1);
 /// A shard keeps a key's rank for one or two such periods after that key was last wanted. Each
 /// change in the order aborts the attempts in flight, so a stall or a lull must not cause one.
 const RANK_PERIOD: Duration = Duration::from_secs(10);
+/// A new leader needs this long to learn how hot its keys are.
+const LEARNING_TIME: Duration = Duration::from_secs(2);
 
 /// One key's requests in the current window and in those before.
 #[derive(Default)]
@@ -33,14 +35,24 @@ pub struct ContentionRate {
 impl ContentionRate {
     /// Counts one request. Returns its number in this window, and the rate a second.
     pub fn count(&mut self, now: Instant) -> (u16, u32) {
-        let window = (now.0 / WINDOW.as_nanos() as u64) as u32;
+        let window = window_at(now);
         // A job that waited for a load is counted late, and belongs to the current window.
         if window > self.window {
             self.begin_window(window);
         }
         self.requests = self.requests.saturating_add(1);
-        let per_window = u32::from(self.requests.max(self.requests_before));
-        (self.requests, per_window * WINDOWS_A_SECOND)
+        (self.requests, self.rate(now))
+    }
+
+    /// The rate a second, without counting a request.
+    #[inline]
+    pub fn rate(&self, now: Instant) -> u32 {
+        let per_window = match window_at(now).saturating_sub(self.window) {
+            0 => self.requests.max(self.requests_before),
+            1 => self.requests,
+            _ => 0,
+        };
+        u32::from(per_window) * WINDOWS_A_SECOND
     }
 
     /// The logarithm of the key's rate. It changes only when the rate has clearly left its range,
@@ -68,6 +80,10 @@ impl ContentionRate {
     }
 }
 
+fn window_at(now: Instant) -> u32 {
+    (now.0 / WINDOW.as_nanos() as u64) as u32
+}
+
 /// The shard's place in the order of locks, which is the rank of its hottest key.
 ///
 /// Keys cannot each have their own place, because an attempt locks all of its keys in a shard at once.
@@ -78,12 +94,17 @@ pub struct ShardRank {
     /// The highest rank of any key that was wanted in this period, and in the one before.
     highest: LockRank,
     highest_before: LockRank,
+    /// When a key was first wanted, and whether that was [`LEARNING_TIME`] ago.
+    began: Option<Instant>,
+    is_settled: bool,
+    has_changed: bool,
 }
 
 impl ShardRank {
     /// Notes that a key of this rank is wanted, and returns the shard's rank.
     #[inline]
     pub fn update(&mut self, key_rank: LockRank, now: Instant) -> LockRank {
+        let before = self.get();
         let period = now.0 / RANK_PERIOD.as_nanos() as u64;
         if period > self.period {
             let highest = std::mem::take(&mut self.highest);
@@ -91,7 +112,19 @@ impl ShardRank {
             self.period = period;
         }
         self.highest = self.highest.max(key_rank);
-        self.highest.max(self.highest_before)
+        self.is_settled |= now >= *self.began.get_or_insert(now) + LEARNING_TIME;
+        self.has_changed |= self.get() != before;
+        self.get().0
+    }
+
+    /// The shard's rank, and whether its leader has had time to learn it.
+    pub fn get(&self) -> (LockRank, bool) {
+        (self.highest.max(self.highest_before), self.is_settled)
+    }
+
+    /// Whether either of those has changed since this was last asked.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
     }
 }
 
