@@ -19,7 +19,7 @@ use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, SlotMap,
     codec,
-    control::{ControlRequest, ControlResponse, RestorePhase},
+    control::{ControlRequest, ControlResponse},
     coverage,
     cpu_cost::CpuCost,
     protocol::{Commit, RequestId, Status, ToCoordinator, ToShard},
@@ -748,13 +748,13 @@ impl Coordinator {
 /// Whether it would give a shard an entry that no client could have stored there. A shard does not
 /// know which slots are its own.
 fn is_invalid_fill(request: &Request, slots: &SlotMap) -> bool {
-    let Request::Control { shard, control: ControlRequest::Restore(_, RestorePhase::Fill(all)) } =
-        request
-    else {
+    let Request::Control { shard, control: ControlRequest::Restore(_, phase) } = request else {
         return false;
     };
     let is_only = |home| shard.map_or(slots.shard_count() == 1, |asked| asked == home);
+    let (all, items) = phase.contents();
     !all.iter().all(|entry| entry.is_valid() && is_only(slots.owner(entry.slot())))
+        || !items.iter().all(|item| item.is_valid() && is_only(slots.owner_of_key(item.name())))
 }
 
 /// What a request counts for against `max_request_bytes`.
@@ -771,7 +771,10 @@ fn bulk_of(request: &Request) -> usize {
         Request::Control { control, .. } => {
             codec::encoded_size(control)
                 + match control {
-                    ControlRequest::Restore(_, RestorePhase::Fill(all)) => size_of_val(&all[..]),
+                    ControlRequest::Restore(_, phase) => {
+                        let (entries, items) = phase.contents();
+                        size_of_val(entries) + size_of_val(items)
+                    }
                     ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
                         size_of_val(&steps[..])
                     }

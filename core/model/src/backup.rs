@@ -16,13 +16,14 @@
 
 mod fetch;
 mod roll_forward;
+pub mod standby;
 mod timeline;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::{
     fetch::PageFetch,
-    roll_forward::RollForward,
+    roll_forward::{Delta, Patch, Patches, RollForward},
     timeline::{Dated, Doubt, Timeline, UNKNOWN_TIME},
 };
 use crate::{

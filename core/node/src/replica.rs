@@ -493,6 +493,7 @@ impl Replica {
                 leading.open_intents = shard.open_intents as u64;
                 leading.oldest_intent = shard.oldest_intent;
                 leading.split = shard.split;
+                leading.restoring = shard.restoring;
             }
             leading
         });

@@ -199,6 +199,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
                 status.stalled.push(StalledShard { shard: group.0, leader, cause, why });
             }
             (shard.leader, shard.requests) = (index_of(&leader), leading.requests);
+            status.restoring = status.restoring.into_iter().chain(leading.restoring).min();
             let oldest_ms = leading.oldest_intent.as_millis() as u64;
             shard.intents = IntentStatus { open: leading.open_intents, oldest_ms };
         }

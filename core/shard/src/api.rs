@@ -199,6 +199,8 @@ pub struct Report {
     pub counters: Counters,
     /// The IDs of the latest backups, each with the time of its latest checkpoint.
     pub backups: Vec<(u64, tallyport_model::step::UnixMillis)>,
+    /// Set while a restore keeps the shard shut.
+    pub restoring: Option<tallyport_model::backup::standby::Restoring>,
     /// How far the shard has split, and where it could.
     pub split: SplitReport,
 }

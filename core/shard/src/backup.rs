@@ -4,3 +4,4 @@ mod check;
 pub mod pin;
 pub mod pinned_read;
 pub mod restore;
+mod standby;

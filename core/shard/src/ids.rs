@@ -51,6 +51,8 @@ pub enum LoadFor {
     RestoreInspection,
     /// The check of its rows afterwards.
     RestoreCheck,
+    /// The next chunk that a standby applies.
+    StagedChunk,
     /// The query about history at this index.
     HistoryQuery(u32),
     HistoryGc,

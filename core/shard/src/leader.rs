@@ -23,7 +23,11 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Report, Standby, Tuning,
-    backup::{pin::Pins, pinned_read::PinnedReads, restore::Restoration},
+    backup::{
+        pin::Pins,
+        pinned_read::PinnedReads,
+        restore::{Restoration, RestoreTarget},
+    },
     context::{Caller, context},
     history::History,
     ids::{BatchId, LoadId, RoundId},
@@ -317,7 +321,13 @@ impl Leader {
             self.wake_waiters(clock);
         }
         let (parked_jobs, batch_is_full) = (self.jobs.len(), self.batch_is_full());
-        self.expirer.poll_index(parked_jobs, batch_is_full, &self.pins, clock, context!(self));
+        // A standby's keys expire when those of the cluster that it follows do.
+        let is_busy = batch_is_full || self.restoration.is_under_way();
+        self.expirer.poll_index(parked_jobs, is_busy, &self.pins, clock, context!(self));
+        if self.restoration.deadline().is_some_and(|due| due <= now) {
+            let target = RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };
+            self.restoration.tick(target, context!(self));
+        }
         self.receipt_gc.tick(clock, &mut self.outbox);
         self.history.tick(clock, context!(self));
         self.tick_split(clock);
@@ -370,6 +380,7 @@ impl Leader {
             self.receipt_gc.deadline(),
             self.history.deadline(),
             self.split_deadline(),
+            self.restoration.deadline(),
             self.batch_due,
             self.locks.next_wound_due(),
             self.jobs.deadline(),
@@ -485,6 +496,7 @@ impl Leader {
             cached_bytes: self.cache.bytes(),
             counters: self.counters,
             backups: self.history.backups.list(),
+            restoring: self.restoration.summary(),
             split: self.split_report(now),
         }
     }

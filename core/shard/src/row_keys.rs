@@ -26,6 +26,7 @@
 //! 3 time head                  the key with that head expires then
 //! 4 bucket time number         a page of the change log
 //! 5 cursor length key !bucket  that bucket of the change log has a record of the key
+//! 6 number                     a chunk of changes that a standby has yet to apply
 //! ```
 //!
 //! The first byte is a [`Prefix`]. Everything under 0 is read once, on election. The rest is read when it is wanted.
@@ -38,7 +39,7 @@ use smallvec::SmallVec;
 use tallyport_model::{
     Blob, Slot, SlotRange, Timestamp,
     codec::Malformed,
-    control::{ControlRequest, RestorePhase},
+    control::ControlRequest,
     history::{ShardQuery, TimeBucket},
     key_scan::Cursor,
     protocol::{Attempt, ToShard},
@@ -72,6 +73,7 @@ pub const CARRIED: &[u8] = &[LEDGER, 34];
 /// It is a name for the attempt zero, so every other reader of the log passes over it.
 pub const RESOLUTION: &[u8] = &[LEDGER, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 pub const EXPIRIES: &[u8] = &[Prefix::Expiries as u8];
+pub const STAGED: &[u8] = &[Prefix::Staged as u8];
 const HISTORY_INDEX: &[u8] = &[Prefix::HistoryIndex as u8];
 /// At least what a page of history takes in the log, besides its items.
 pub const HISTORY_PAGE_OVERHEAD: usize = 32;
@@ -187,9 +189,7 @@ pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
             ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
                 (&steps[..], None)
             }
-            ControlRequest::Restore(_, RestorePhase::Fill(entries)) => {
-                return entries.iter().all(|it| can_hold(&it.name));
-            }
+            ControlRequest::Restore(_, phase) => return phase.names().all(can_hold),
             ControlRequest::History(ShardQuery::Key(query)) => return can_hold(&query.key),
             _ => return true,
         },
@@ -280,9 +280,14 @@ pub fn parse_expiry(name: &[u8]) -> Result<(UnixMillis, &[u8]), Malformed> {
     Ok((UnixMillis::from_be_bytes(*at), parse_head(head)?.1))
 }
 
-/// Whether a row belongs to the change log, and so to no key.
+pub fn staged(chunk: u32) -> RowName {
+    join(&[STAGED, &chunk.to_be_bytes()])
+}
+
+/// Whether a row belongs to the shard's change log, or to the part of another cluster's that a standby
+/// has staged, and so to no key.
 pub fn is_history(name: &[u8]) -> bool {
-    name.starts_with(HISTORY_PAGES) || name.starts_with(HISTORY_INDEX)
+    name.starts_with(HISTORY_PAGES) || name.starts_with(HISTORY_INDEX) || name.starts_with(STAGED)
 }
 
 /// What the names of a bucket's pages start with.

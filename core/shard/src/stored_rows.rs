@@ -30,6 +30,7 @@ fn the_names_of_rows_match_their_golden_bytes() {
         ("a page of history", row_keys::history_page(TimeBucket(3), 1 << 41, 5)),
         ("an index row of history", row_keys::history_index(&key, TimeBucket(3))),
         ("the slots given away", row_keys::OWNERSHIP.into()),
+        ("a staged chunk", row_keys::staged(5)),
         ("a handover", row_keys::HANDOVER.into()),
         ("the chunks received", row_keys::RECEIVED.into()),
         ("a split's tally", row_keys::TALLY.into()),

@@ -1,9 +1,11 @@
-//! `tallyport backup` and `tallyport restore`. [`tallyport_model::backup`] explains the protocol.
+//! `tallyport backup`, `restore` and `promote`. [`tallyport_model::backup`] explains the protocol.
 //!
 //! | module | subject |
 //! |---|---|
 //! | [`create`] | copying the shards' pages, and then their changes |
 //! | [`restore`](mod@restore), [`replay`] | filling a cluster, and reading a backup as of one moment |
+//! | [`follow`], [`promote`](mod@promote), [`standby`] | keeping a standby up to date, opening it, and what both ask of it |
+//! | [`settings`] | the users and periods that a backup holds |
 //! | [`moment`] | choosing that moment, from a time or a cursor |
 //! | [`format`](mod@format), [`legacy`] | the files of a backup, and those of older formats |
 //! | [`store`] | a directory, or a bucket of S3-compatible storage |
@@ -12,14 +14,18 @@
 
 mod cluster;
 mod create;
+mod follow;
 mod format;
 mod jobs;
 mod legacy;
 mod moment;
 mod pace;
 mod patience;
+mod promote;
 mod replay;
 mod restore;
+mod settings;
+mod standby;
 mod store;
 
 use clap::value_parser;
@@ -27,6 +33,7 @@ use tallyport_model::step::UnixMillis;
 
 pub use self::{
     create::{BackupArgs, Partial, backup},
+    promote::{PromoteArgs, promote},
     restore::{RestoreArgs, restore},
 };
 use crate::options::Hosts;
@@ -38,6 +45,12 @@ struct ClusterArgs {
     /// How many shards to copy at once
     #[arg(long, default_value = "4", value_parser = value_parser!(u8).range(1..))]
     jobs: u8,
+}
+
+/// The time up to which a standby has everything, and how long ago that is by this machine's clock.
+pub fn describe_lag(time: UnixMillis) -> String {
+    let lag = jiff::Timestamp::now().as_millisecond().saturating_sub(time).max(0);
+    format!("as of {}, {:.1} s behind", format_time(time), lag as f64 / 1e3)
 }
 
 /// The time in RFC 3339, as `--until` takes it.

@@ -66,8 +66,10 @@ enum Command {
     Salvage(salvage::Args),
     /// Copy one snapshot of the whole cluster, outcomes included, while it goes on serving
     Backup(backup::BackupArgs),
-    /// Put a backup into an empty cluster of any size
+    /// Put a backup into an empty cluster of any size, or keep a standby close behind a continuous one
     Restore(backup::RestoreArgs),
+    /// End a standby's following, and open it for reads and writes
+    Promote(backup::PromoteArgs),
     /// Turn the record of committed transactions on or off, or list those that changed a key
     #[command(subcommand)]
     History(history::HistoryCommand),
@@ -126,6 +128,7 @@ fn run(command: Command) -> Result<()> {
         Command::Salvage(args) => salvage::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::Promote(args) => backup::promote(args),
         Command::History(command) => history::history(command),
         Command::Changes(args) => history::changes(args),
         Command::Workload(args) => tallyport_workload::run(*args),

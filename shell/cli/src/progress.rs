@@ -18,6 +18,13 @@ impl Progress {
         Progress { spinner, last_line: (Instant::now(), String::new()) }
     }
 
+    /// For a step that is usually quick, and comes again and again.
+    pub fn show_if_slow(&mut self, what: String) {
+        if self.spinner.elapsed() >= LINE_INTERVAL {
+            self.show(what);
+        }
+    }
+
     pub fn show(&mut self, what: String) {
         if !self.spinner.is_hidden() {
             self.spinner.set_message(what);

@@ -3,9 +3,12 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
-use tallyport_model::placement::{DEFAULT_REPLICAS, NodeStatus, Role, StalledShard, Status};
+use tallyport_model::{
+    backup::standby::Restoring,
+    placement::{DEFAULT_REPLICAS, NodeStatus, Role, StalledShard, Status},
+};
 
-use crate::{admin::Admin, certs::renewal::expiry_warning, options::Host};
+use crate::{admin::Admin, backup::describe_lag, certs::renewal::expiry_warning, options::Host};
 
 /// With more nodes than this, only those that need attention are listed.
 const LIST_ALL_UP_TO: usize = 50;
@@ -47,6 +50,14 @@ fn describe(status: &Status, out: &mut impl Write) -> io::Result<()> {
     let Status { verdict, shards, intents, map, nodes, .. } = status;
     writeln!(out, "{verdict}")?;
     let Some(cluster) = &status.cluster else { return Ok(()) };
+    match status.restoring {
+        Some(Restoring::Filling) => writeln!(out, "serves nobody until its restore has finished")?,
+        Some(Restoring::StandbyAsOf(time)) => {
+            writeln!(out, "is a STANDBY, and serves nobody until `tallyport promote`")?;
+            writeln!(out, "has the data {}", describe_lag(time))?;
+        }
+        None => {}
+    }
     match status.tolerates {
         _ if shards.unavailable > 0 => {
             writeln!(out, "can take no more failures: some shards are down")

@@ -3,8 +3,6 @@
 //! It starts again only if a shard splits before it has the lease. What it would restore at several moments is given to the
 //! [checker](crate::check), which compares that with the true history.
 
-use std::mem;
-
 use tallyport_model::{
     GroupId, SlotMap, Timestamp,
     backup::{ExcludedShards, Export, Lease, LeaseGrant, RollForward, ShardCopy, changes_request},
@@ -19,7 +17,7 @@ use tallyport_model::{
 use crate::{
     promise::{Promise, Verdict, Violation},
     rng::{Time, millis, seconds},
-    run::Run,
+    run::{Action, Run},
     workload::feed::LONG_RETENTION,
 };
 
@@ -309,12 +307,41 @@ impl Run {
     /// Makes one more checkpoint and ends the leases. Returns the states at the earliest moment, at
     /// a random one, and at the latest.
     pub fn finish_backup(&mut self, mut backup: Backup) -> Result<[RestoredState; 3], Violation> {
-        let mut last = backup.checkpoint;
+        self.end_backup(&mut backup)
+    }
+
+    /// Follows a storm and the checks after it. Returns the backup's earliest state, its changes with
+    /// each key's in order, and a random moment and the latest.
+    pub fn back_up_one_more_storm(
+        &mut self,
+    ) -> Result<(RestoredState, Vec<Transaction>, [Timestamp; 2]), Violation> {
+        let mut backup = self.new_backup();
+        self.await_checkpoint(&mut backup)?;
+        self.begin_storm();
+        if self.cluster.setup.features.splits {
+            self.schedule(millis(0), Action::Split);
+        }
+        self.follow_until(&mut backup, self.storm_until)?;
+        self.recover()?;
+        self.conclude()?;
+        // The checkpoint that is under way was chosen before the last commits.
+        self.await_checkpoint(&mut backup)?;
+        let [first, middle, last] = self.end_backup(&mut backup)?;
+        let changes = backup.shards.into_iter().flat_map(|shard| shard.changes).collect();
+        Ok((first, changes, [middle.at, last.at]))
+    }
+
+    fn await_checkpoint(&mut self, backup: &mut Backup) -> Verdict {
+        let last = backup.checkpoint;
         self.eventually_copied(|run| {
-            run.follow_until(&mut backup, run.cluster.now + millis(300))?;
-            let is_same = mem::replace(&mut last, backup.checkpoint) == backup.checkpoint;
-            Ok(is_same.then(|| "the backup reaches no checkpoint".into()))
-        })?;
+            run.follow_until(backup, run.cluster.now + millis(300))?;
+            Ok((last == backup.checkpoint).then(|| "the backup reaches no checkpoint".into()))
+        })
+    }
+
+    fn end_backup(&mut self, backup: &mut Backup) -> Result<[RestoredState; 3], Violation> {
+        self.await_checkpoint(backup)?;
+        let last = backup.checkpoint;
         // The requests in flight must not renew the leases after they have been cut short.
         self.pass(seconds(4))?;
         let request = Request::Control { shard: None, control: backup.lease(1) };

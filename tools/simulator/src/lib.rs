@@ -14,7 +14,7 @@
 //! | `fault_kinds`, `faults` | the faults that are injected, at random or one at a time |
 //! | `history`, `check`, `feed_audit`, `budgets`, `promise` | what clients saw, and whether the promises allow it |
 //! | `measure` | how many round trips, messages and packets a request costs |
-//! | `overload`, `disaster`, `backup`, `restore`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
+//! | `overload`, `disaster`, `backup`, `restore`, `standby`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
 
 mod backup;
 mod bandwidth;
@@ -47,6 +47,7 @@ mod scripts;
 mod sessions;
 mod setup;
 mod splits;
+mod standby;
 mod statement;
 mod steps;
 mod trace;

@@ -16,7 +16,7 @@ use tallyport_model::{
 use crate::{
     backup::RestoredState,
     cluster::Cluster,
-    promise::Verdict,
+    promise::{Verdict, Violation},
     rng::{seconds, wall_time},
     run::Run,
     trace::{Trace, say},
@@ -43,7 +43,7 @@ impl Run {
     }
 
     /// Only the clients and their history outlive the old cluster.
-    fn replace_cluster(&mut self, at: Timestamp) {
+    pub fn replace_cluster(&mut self, at: Timestamp) {
         let trace = mem::replace(&mut self.cluster.trace, Trace::new(None));
         let new = Run::with_features(self.rng.bits(), Some(self.cluster.setup.features), trace);
         let Run { cluster: old, mut workload, .. } = mem::replace(self, new);
@@ -59,7 +59,7 @@ impl Run {
     }
 
     /// Does what `tallyport restore` does once it has claimed every shard.
-    fn fill(
+    pub fn fill(
         &mut self,
         RestoredState { mut entries, retention_cutoff, .. }: RestoredState,
     ) -> Verdict {
@@ -80,7 +80,21 @@ impl Run {
         Ok(())
     }
 
-    fn restore_stage(&mut self, shard: Option<GroupId>, phase: RestorePhase) -> Verdict {
+    pub fn restore_stage(&mut self, shard: Option<GroupId>, phase: RestorePhase) -> Verdict {
+        let is_done = |response: &ControlResponse| {
+            matches!(response, ControlResponse::Done | ControlResponse::Restored).then_some(())
+        };
+        self.repeat_phase(shard, phase, is_done).map(drop)
+    }
+
+    /// Sends a phase until `accept` makes something of every response, and returns that.
+    pub fn repeat_phase<T>(
+        &mut self,
+        shard: Option<GroupId>,
+        phase: RestorePhase,
+        accept: impl Fn(&ControlResponse) -> Option<T>,
+    ) -> Result<Vec<T>, Violation> {
+        let mut accepted = None;
         let request =
             Request::Control { shard, control: ControlRequest::Restore(BACKUP_ID, phase) };
         self.eventually(|run| {
@@ -95,12 +109,12 @@ impl Run {
             }
             let machine = run.rng.pick(&running);
             let answer = run.call(machine, request.clone())?;
-            let is_done = |response: &ControlResponse| {
-                matches!(response, ControlResponse::Done | ControlResponse::Restored)
-            };
-            let done = matches!(&answer, Some(Answer::Control(all)) if all.iter().all(is_done));
-            Ok((!done).then(|| format!("restoring {shard:?} gets {answer:?}")))
-        })
+            if let Some(Answer::Control(all)) = &answer {
+                accepted = all.iter().map(&accept).collect();
+            }
+            Ok(accepted.is_none().then(|| format!("restoring {shard:?} gets {answer:?}")))
+        })?;
+        Ok(accepted.expect("there was no complaint"))
     }
 }
 

@@ -172,7 +172,10 @@ impl Run {
             check::nothing_is_unknown(&self.cluster.history, whole_since)?;
         }
         if self.rng.chance(0.15) {
-            self.restore_into_a_new_cluster()?;
+            match self.cluster.setup.features.backup && self.rng.chance(0.7) {
+                true => self.fail_over_to_a_standby()?,
+                false => self.restore_into_a_new_cluster()?,
+            }
             self.conclude()?;
         }
         Ok(())

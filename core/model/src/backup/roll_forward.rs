@@ -9,8 +9,11 @@
 //!
 //! Only the net changes are held in memory. The pages pass through.
 
+mod patches;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use self::patches::{Delta, Patch, Patches};
 use crate::{
     Blob, Timestamp,
     codec::Malformed,
@@ -195,12 +198,16 @@ impl ValueChange {
         }
         let amounts = self.adds.iter().filter(is_missed).map(|(_, amount)| *amount);
         let Some(amount) = amounts.reduce(i128::saturating_add) else { return Ok(base) };
-        let sum = base.as_deref().map_or(Some(0), integer);
-        let sum = sum.and_then(|sum| i64::try_from(amount.saturating_add(sum.into())).ok());
-        let sum =
-            sum.ok_or_else(|| Malformed::new("an add does not fit the value that it changes"))?;
-        Ok(Some(sum.to_string().as_str().into()))
+        add_to(base.as_deref(), amount).map(Some)
     }
+}
+
+/// A counter after an add. It is 0 if it is missing.
+fn add_to(counter: Option<&[u8]>, amount: i128) -> Result<Blob, Malformed> {
+    let sum = counter.map_or(Some(0), integer);
+    let sum = sum.and_then(|sum| i64::try_from(amount.saturating_add(sum.into())).ok());
+    sum.map(Blob::from)
+        .ok_or_else(|| Malformed::new("an add does not fit the value that it changes"))
 }
 
 impl CurrentKey {

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, Slot, Timestamp,
-    backup::{ExcludedShards, Export, Lease, LeaseGrant},
+    backup::{
+        ExcludedShards, Export, Lease, LeaseGrant,
+        standby::{Item, Origin, RestoreReport, StandbyOrder},
+    },
     collections::{CollectionKind, FieldKey, MAX_ROW_NAME_BYTES},
     history::{Epoch, Piece, PieceRequest, Position, Selection, ShardQuery, ShardReport},
     key_scan::{MAX_NAME_BYTES, Scope},
@@ -142,6 +145,38 @@ pub enum RestorePhase {
         /// The backup's cutoff. IDs made before it stay expired.
         retention_cutoff: UnixMillis,
     },
+    /// Give a [report](ControlResponse::Restoring) of your latest restore, whatever its ID.
+    Report,
+    /// As `Claim`, and remember which moment is being restored.
+    Begin(Origin),
+    /// As `Fill`, and remember how far that has come.
+    FillFrom {
+        /// The backup's shard that the entries come from.
+        source: u16,
+        /// With these, you have all that is yours of so many of its first entries.
+        through: u64,
+        /// What to write.
+        entries: Vec<Entry>,
+    },
+    /// It comes after `Finish`, if the [`Origin`] says that the shard is to stand by.
+    Standby(StandbyOrder),
+}
+
+impl RestorePhase {
+    /// The entries and the items that it brings.
+    pub fn contents(&self) -> (&[Entry], &[Item]) {
+        match self {
+            RestorePhase::Fill(entries) | RestorePhase::FillFrom { entries, .. } => (entries, &[]),
+            RestorePhase::Standby(StandbyOrder::Stage(chunk)) => (&[], &chunk.items),
+            _ => (&[], &[]),
+        }
+    }
+
+    /// The keys and IDs that it would write.
+    pub fn names(&self) -> impl Iterator<Item = &Blob> {
+        let (entries, items) = self.contents();
+        entries.iter().map(|entry| &entry.name).chain(items.iter().map(Item::name))
+    }
 }
 
 /// How long the outcomes of transactions are kept under their IDs.
@@ -195,6 +230,8 @@ pub enum ControlResponse {
     Invalid,
     /// The answer to an `ExportPiece`: the page without its entries, and a piece of those.
     PagePiece(Box<Page>, Box<Piece>),
+    /// How far a restore or a standby has come.
+    Restoring(Box<RestoreReport>),
 }
 
 /// A part of one shard's contents at a pinned snapshot.

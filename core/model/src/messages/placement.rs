@@ -517,6 +517,8 @@ pub struct LeaderStatus {
     pub stall: Option<StallCause>,
     /// How far the shard has split, and where it could.
     pub split: SplitReport,
+    /// Set while a restore keeps the shard shut.
+    pub restoring: Option<crate::backup::standby::Restoring>,
 }
 
 /// The likeliest reason why a group that has a leader commits nothing.

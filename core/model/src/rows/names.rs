@@ -16,17 +16,20 @@ pub enum Prefix {
     HistoryPages = 4,
     /// The index from keys to those pages.
     HistoryIndex = 5,
+    /// The changes that a standby has yet to apply.
+    Staged = 6,
 }
 
 impl Prefix {
     /// Each in the place that its byte gives it.
-    pub const ALL: [Prefix; 6] = [
+    pub const ALL: [Prefix; 7] = [
         Prefix::Ledger,
         Prefix::Data,
         Prefix::Receipts,
         Prefix::Expiries,
         Prefix::HistoryPages,
         Prefix::HistoryIndex,
+        Prefix::Staged,
     ];
 
     /// The prefix of this name, unless no shard would give a row that name.

@@ -104,6 +104,7 @@ impl Group {
             oldest_intent: Duration::from_millis(self.open_intents),
             stall: None,
             split: Default::default(),
+            restoring: None,
         }
     }
 }

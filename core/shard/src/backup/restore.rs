@@ -4,13 +4,16 @@
 //! until it is told that every shard has been filled. So an interrupted restore shows no client
 //! half of a backup. Entries are plain puts, so any of them may come again, and the cure for an
 //! interruption is to run the same restore once more. A shard [checks](super::check) what it was
-//! given before it serves.
+//! given before it serves, or before it [stands by](super::standby).
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Instant, Timestamp,
+    backup::standby::{
+        Origin, PROMOTION, RestoreNotes, RestoreReport, Restoring, StandbyOrder, StandbyState,
+    },
     codec::{self, Malformed},
     collections::CollectionKind,
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
@@ -18,7 +21,11 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use super::{check::Check, pin::Pins};
+use super::{
+    check::Check,
+    pin::Pins,
+    standby::{self, Replayer},
+};
 use crate::{
     Effect,
     context::{Caller, Context},
@@ -43,16 +50,23 @@ enum State {
     Finished,
     /// It comes between `Filling` and `Finished`.
     Checking(Box<Check>),
+    /// It comes between `Checking` and `Finished`, in a standby cluster.
+    StandingBy,
 }
 
 #[cfg(test)]
-tallyport_golden::stored_types!(State);
+tallyport_golden::stored_types!(State, RestoreNotes);
 
 /// How far a restore has come in this shard.
 #[derive(Default)]
 pub struct Restoration {
     /// The backup's ID, and how far it has come.
     mark: Option<(u64, State)>,
+    /// They follow the mark in its row, unless they are empty.
+    notes: RestoreNotes,
+    /// The last batch that holds that row.
+    logged_in: BatchId,
+    replayer: Replayer,
     /// The last batch that holds entries or the claim. No key is written in a later one.
     filled_in: BatchId,
     inspection: Option<Inspection>,
@@ -77,19 +91,29 @@ pub struct RestoreTarget<'a> {
 struct Inspection {
     caller: Caller,
     /// The backup to claim the shard for, if it proves empty.
-    claim: Option<u64>,
+    claim: Option<(u64, Option<Origin>)>,
     /// The batch that was open when the engine was asked.
     batch: BatchId,
 }
 
 impl Restoration {
-    pub fn recover(&mut self, row: &[u8]) -> Result<(), Malformed> {
-        codec::decode(row).map(|mark| self.mark = mark)
+    pub fn recover(&mut self, mut row: &[u8]) -> Result<(), Malformed> {
+        self.mark = codec::take(&mut row)?;
+        self.notes = if row.is_empty() { RestoreNotes::default() } else { codec::decode(row)? };
+        Ok(())
     }
 
     #[inline]
     pub fn is_under_way(&self) -> bool {
-        matches!(self.mark, Some((_, State::Claimed | State::Filling | State::Checking(_))))
+        matches!(
+            self.mark,
+            Some((_, State::Claimed | State::Filling | State::Checking(_) | State::StandingBy))
+        )
+    }
+
+    pub fn summary(&self) -> Option<Restoring> {
+        let standby = self.notes.standby.map(|it| Restoring::StandbyAsOf(it.applied.time));
+        self.is_under_way().then(|| standby.unwrap_or(Restoring::Filling))
     }
 
     /// Whether clients' requests are to be refused.
@@ -108,11 +132,29 @@ impl Restoration {
         ctx: &mut Context,
     ) {
         let state = self.mark.clone().filter(|(id, _)| *id == backup).map(|(_, state)| state);
+        let (phase, filled) = match phase {
+            RestorePhase::FillFrom { source, through, entries } => {
+                (RestorePhase::Fill(entries), Some((source, through)))
+            }
+            phase => (phase, None),
+        };
         let report = match (phase, state) {
-            (_, Some(State::Finished)) => ControlResponse::Restored,
-            (RestorePhase::Inspect | RestorePhase::Claim, Some(_)) => ControlResponse::Done,
+            (RestorePhase::Standby(order), Some(State::StandingBy)) => {
+                return self.obey(caller, backup, order, target, ctx);
+            }
+            (RestorePhase::Report | RestorePhase::Standby(_), _) => {
+                return self.report(caller, ctx.outbox);
+            }
+            (RestorePhase::FillFrom { .. }, _) => unreachable!("it has become a Fill"),
+            (_, Some(State::Finished | State::StandingBy)) => ControlResponse::Restored,
+            (RestorePhase::Inspect | RestorePhase::Claim | RestorePhase::Begin(_), Some(_)) => {
+                ControlResponse::Done
+            }
             (RestorePhase::Inspect, None) => return self.inspect(caller, None, ctx),
-            (RestorePhase::Claim, None) => return self.inspect(caller, Some(backup), ctx),
+            (RestorePhase::Claim, None) => return self.inspect(caller, Some((backup, None)), ctx),
+            (RestorePhase::Begin(origin), None) => {
+                return self.inspect(caller, Some((backup, Some(origin))), ctx);
+            }
             (RestorePhase::Cancel, Some(State::Claimed)) => self.log_mark(None, ctx.outbox),
             (RestorePhase::Cancel, _) | (_, None) => ControlResponse::Occupied,
             (RestorePhase::Fill(_), _) if ctx.disk_is_full => ControlResponse::Full,
@@ -125,6 +167,10 @@ impl Restoration {
                 ctx.txn_records.note_commit(at);
                 entries.into_iter().for_each(|entry| write_entry(entry, at, ctx.outbox));
                 self.filled_in = ctx.outbox.open_batch();
+                if let Some((source, through)) = filled {
+                    let known = self.notes.filled.entry(source).or_default();
+                    *known = through.max(*known);
+                }
                 self.log_mark(Some((backup, State::Filling)), ctx.outbox)
             }
             (RestorePhase::Finish { .. }, _)
@@ -143,7 +189,12 @@ impl Restoration {
                     return;
                 }
                 target.receipt_gc.raise(retention_cutoff, ctx.outbox);
-                self.log_mark(Some((backup, State::Finished)), ctx.outbox)
+                let origin = self.notes.origin.filter(|origin| origin.follows);
+                self.notes.filled.clear();
+                self.notes.standby =
+                    origin.map(|it| StandbyState { applied: it.mark, ..StandbyState::default() });
+                let next = if origin.is_some() { State::StandingBy } else { State::Finished };
+                self.log_mark(Some((backup, next)), ctx.outbox)
             }
             (finish @ RestorePhase::Finish { .. }, Some(state)) => {
                 if !matches!(state, State::Checking(_)) {
@@ -164,6 +215,91 @@ impl Restoration {
             }
         };
         ctx.outbox.send_after(ctx.outbox.open_batch(), caller.reply(report));
+    }
+
+    /// Carries out an order to a standby, as far as it can be just now.
+    fn obey(
+        &mut self,
+        caller: Caller,
+        backup: u64,
+        order: StandbyOrder,
+        target: RestoreTarget,
+        ctx: &mut Context,
+    ) {
+        let (mut state, mut next) = (self.standby(), State::StandingBy);
+        match order {
+            _ if self.replayer.is_stuck => {
+                return ctx.outbox.send(caller.reply(ControlResponse::Invalid));
+            }
+            StandbyOrder::Fence { epoch, cycles } => {
+                (state.epoch, state.cycles) = (epoch, cycles).max((state.epoch, state.cycles));
+            }
+            StandbyOrder::Stage(chunk)
+                if ctx.disk_is_full || codec::encoded_size(&chunk) > MAX_CHANGE_BYTES =>
+            {
+                return ctx.outbox.send(caller.reply(ControlResponse::Full));
+            }
+            StandbyOrder::Stage(_) if target.batch_is_full => return,
+            StandbyOrder::Stage(chunk) => self.replayer.stage(&chunk, &mut state, ctx.outbox),
+            StandbyOrder::Apply(to) => {
+                if let Some(round) = state.round.as_mut().filter(|it| it.is_whole && it.to == to) {
+                    round.next.get_or_insert((0, 0));
+                }
+            }
+            StandbyOrder::Open(at) => {
+                // Receipts have gone past the cache, so the engine must have them all.
+                let has_receipts =
+                    self.replayer.applied_in <= ctx.cache.stored() && ctx.has_stored_inherited();
+                if (state.epoch, state.applied) == (PROMOTION, at)
+                    && state.round.is_none_or(|round| round.next.is_none())
+                    && has_receipts
+                    && ctx.cache.forget_receipts()
+                {
+                    standby::discard(&mut state, ctx.outbox);
+                    next = State::Finished;
+                }
+            }
+        }
+        if self.notes.standby.replace(state) != Some(state) || next == State::Finished {
+            self.log_mark(Some((backup, next)), ctx.outbox);
+        }
+        self.report(caller, ctx.outbox);
+    }
+
+    fn report(&self, caller: Caller, outbox: &mut Outbox) {
+        let id = self.mark.as_ref().map(|(id, _)| *id);
+        let report = RestoreReport { id, is_shut: self.is_under_way(), notes: self.notes.clone() };
+        let reply = caller.reply(ControlResponse::Restoring(report.into()));
+        outbox.send_confirmed(self.logged_in, reply);
+    }
+
+    fn standby(&self) -> StandbyState {
+        self.notes.standby.expect("the shard stands by")
+    }
+
+    /// When [`Restoration::tick`] is next needed.
+    #[inline]
+    pub fn deadline(&self) -> Option<Instant> {
+        self.replayer.deadline(self.notes.standby.as_ref()?)
+    }
+
+    /// Applies some more of a standby's round.
+    pub fn tick(&mut self, target: RestoreTarget, ctx: &mut Context) {
+        let mut state = self.standby();
+        self.replayer.advance(&mut state, target, ctx);
+        if self.notes.standby.replace(state) != Some(state) {
+            self.log(ctx.outbox);
+        }
+    }
+
+    /// Takes the rows for a [`LoadFor::StagedChunk`].
+    pub fn chunk_loaded(&mut self, rows: &[Row]) -> Result<(), Malformed> {
+        self.replayer.chunk_loaded(rows, &self.standby())
+    }
+
+    /// A key has been loaded for a standby's round.
+    pub fn note_key_loaded(&mut self) {
+        self.replayer.note_loaded();
     }
 
     fn load_for_check(&mut self, outbox: &mut Outbox) {
@@ -194,14 +330,14 @@ impl Restoration {
         };
         self.mark = Some((backup, State::Checking(check.into())));
         if !batch_is_full {
-            outbox.put(row_keys::RESTORATION, &self.mark);
+            self.log(outbox);
         }
         self.has_progressed = true;
         self.load_for_check(outbox);
         Ok(self.finish.take_if(|_| !self.is_loading))
     }
 
-    fn inspect(&mut self, caller: Caller, claim: Option<u64>, ctx: &mut Context) {
+    fn inspect(&mut self, caller: Caller, claim: Option<(u64, Option<Origin>)>, ctx: &mut Context) {
         if self.is_plainly_occupied(ctx.cache) {
             ctx.outbox.send(caller.reply(ControlResponse::Occupied));
         } else if self.inspection.is_none() {
@@ -229,7 +365,7 @@ impl Restoration {
             return ctx.outbox.send(caller.reply(ControlResponse::Occupied));
         }
         // Only a claim has to be sure that the shard stays empty.
-        if let Some(backup) = claim {
+        if let Some((backup, origin)) = claim {
             pins.release_all(ctx);
             // A later batch may hold a receipt that the engine's answer missed.
             if !is_idle || batch != ctx.outbox.open_batch() {
@@ -237,6 +373,7 @@ impl Restoration {
                 return;
             }
             (self.filled_in, self.drains_until) = (batch, now);
+            self.notes = RestoreNotes { origin, ..RestoreNotes::default() };
             self.log_mark(Some((backup, State::Claimed)), ctx.outbox);
         }
         ctx.outbox.send_after(batch, caller.reply(ControlResponse::Done));
@@ -247,14 +384,25 @@ impl Restoration {
     }
 
     fn log_mark(&mut self, mark: Option<(u64, State)>, outbox: &mut Outbox) -> ControlResponse {
-        outbox.put(row_keys::RESTORATION, &mark);
+        if mark.is_none() {
+            self.notes = RestoreNotes::default();
+        }
         self.mark = mark;
+        self.log(outbox);
         ControlResponse::Done
+    }
+
+    fn log(&mut self, outbox: &mut Outbox) {
+        match self.notes == RestoreNotes::default() {
+            true => outbox.put(row_keys::RESTORATION, &self.mark),
+            false => outbox.put(row_keys::RESTORATION, &(&self.mark, &self.notes)),
+        }
+        self.logged_in = outbox.open_batch();
     }
 }
 
 /// Logs the rows of one entry of a backup. They bypass the cache.
-fn write_entry(entry: Entry, at: Timestamp, outbox: &mut Outbox) {
+pub(super) fn write_entry(entry: Entry, at: Timestamp, outbox: &mut Outbox) {
     let space = if entry.is_receipt() { Space::Receipts } else { Space::Data };
     let head = row_keys::head(space, entry.slot(), &entry.name);
     let meta = |kind, expires: Option<UnixMillis>| KeyMeta {

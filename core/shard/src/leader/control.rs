@@ -2,9 +2,9 @@
 
 use tallyport_model::{
     Clock, Instant, Slot,
-    backup::Export,
+    backup::{Export, standby::StandbyOrder},
     codec::Malformed,
-    control::{ControlRequest, ControlResponse, Pin, PinId},
+    control::{ControlRequest, ControlResponse, Pin, PinId, RestorePhase},
     history::{PieceRequest, ShardQuery},
     rows::Row,
 };
@@ -76,8 +76,11 @@ impl Leader {
             ControlRequest::Restore(backup, phase) => {
                 let target =
                     RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };
+                let is_question = matches!(phase, RestorePhase::Report);
+                let was_under_way = self.restoration.is_under_way();
+                let may_open = matches!(phase, RestorePhase::Standby(StandbyOrder::Open(_)));
                 self.restoration.handle(caller, backup, phase, target, ctx);
-                if self.restoration.is_under_way() {
+                if self.restoration.is_under_way() && !is_question || was_under_way && may_open {
                     self.history.restart(clock, &mut self.outbox);
                 }
             }
@@ -225,6 +228,7 @@ impl Leader {
             }
             LoadFor::Split(load) => self.split_loaded(load, &rows, clock),
             LoadFor::HistoryGc => self.history.gc_loaded(rows, clock, context!(self)),
+            LoadFor::StagedChunk => self.restoration.chunk_loaded(&rows),
             LoadFor::RestoreCheck => {
                 let batch_is_full = self.batch_is_full();
                 let waiting = self.restoration.checked(&rows, batch_is_full, &mut self.outbox)?;

@@ -14,6 +14,7 @@ impl Leader {
             BlockedRequest::Reader(request_id) => self.resume_reader(request_id, clock),
             BlockedRequest::Intent(attempt) => self.intent_loaded(attempt, clock),
             BlockedRequest::PinnedRead(index) => self.run_pinned_read(Some(index), clock.now()),
+            BlockedRequest::Standby => self.restoration.note_key_loaded(),
             BlockedRequest::Nobody => {}
         }
     }

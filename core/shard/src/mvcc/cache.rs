@@ -63,6 +63,8 @@ pub enum BlockedRequest {
     Intent(Attempt),
     /// It loads from its pin, and so only ever waits for a later turn.
     PinnedRead(u32),
+    /// The changes that a standby cluster is applying.
+    Standby,
     /// The key is loaded in case it will be wanted.
     Nobody,
 }
@@ -432,6 +434,13 @@ impl Cache {
     /// Whether any receipt is in memory, as all are that the engine may lack.
     pub fn has_receipts(&self) -> bool {
         self.receipts.keys().any(|id| self[id].value != Value::Missing)
+    }
+
+    /// Forgets every receipt, since others have been written past the cache. Returns whether it could.
+    pub fn forget_receipts(&mut self) -> bool {
+        let idle: Vec<_> = self.receipts.keys().filter(|&id| self.may_evict(&self[id])).collect();
+        idle.into_iter().for_each(|id| self.evict(id));
+        self.receipts.keys().next().is_none()
     }
 
     /// Forgets every key, unless one is in use, because the engine now holds `key_count` others.

@@ -22,7 +22,7 @@ pub fn slot_of(row: &[u8]) -> Option<Slot> {
     match Prefix::of(row)? {
         Prefix::Data | Prefix::Receipts => row_keys::slot_in(row),
         Prefix::Expiries => row_keys::slot_in(row.get(row_keys::expiry(0, &[]).len()..)?),
-        Prefix::Ledger | Prefix::HistoryPages | Prefix::HistoryIndex => None,
+        Prefix::Ledger | Prefix::HistoryPages | Prefix::HistoryIndex | Prefix::Staged => None,
     }
 }
 

@@ -6,7 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tallyport_client::{Client, Error, Members, redis};
+use tallyport_client::{
+    Client, Error, Members,
+    redis::{self, FromRedisValue},
+};
 use tallyport_model::{
     GroupId,
     backup::PageFetch,
@@ -23,6 +26,11 @@ use super::{
 
 /// How long a client resends by itself, before the command looks at its deadline.
 const RETRY_PERIOD: Duration = Duration::from_secs(2);
+
+/// Why a request has failed for good.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}; see `tallyport status`")]
+pub struct Unanswered(pub Error);
 
 pub struct Cluster {
     /// Every request names it, since another cluster may come to answer at the same addresses.
@@ -49,8 +57,33 @@ impl Cluster {
 
     /// Sends a request to one shard, until it responds. Every such request is idempotent.
     pub fn send(&self, shard: usize, control: ControlRequest) -> Result<ControlResponse> {
-        let command = self.command(Some(GroupId(shard as u16)), &control);
+        self.send_again(shard, &control)
+    }
+
+    /// As [`Cluster::send`], for a request that its caller keeps.
+    pub fn send_again(&self, shard: usize, control: &ControlRequest) -> Result<ControlResponse> {
+        let command = self.command(Some(GroupId(shard as u16)), control);
         response_of(shard, self.send_until_answered(|_| command.clone())?)
+    }
+
+    /// Sends an ordinary command that is idempotent, until it is answered.
+    pub fn ask<T: FromRedisValue>(&self, command: &redis::Cmd) -> Result<T> {
+        self.try_until_answered(|client, _| client.insist(command))
+    }
+
+    /// Sends a request to one shard, and then a command to the node that passed it on. That node has
+    /// thus just shown that it belongs to this cluster, and that its users are not out of date.
+    pub fn send_and_ask<T: FromRedisValue>(
+        &self,
+        shard: usize,
+        control: ControlRequest,
+        command: &redis::Cmd,
+    ) -> Result<(ControlResponse, T)> {
+        let request = self.command(Some(GroupId(shard as u16)), &control);
+        let (reply, answer): (Vec<u8>, T) = self.try_until_answered(|client, _| {
+            Ok((client.insist(&request)?, client.call(command)?))
+        })?;
+        Ok((response_of(shard, decode_responses(&reply)?)?, answer))
     }
 
     /// As [`Cluster::send`], for a request that moves data. Each try is made anew, from the most bytes
@@ -116,16 +149,25 @@ impl Cluster {
         &self,
         mut next_try: impl FnMut(bool) -> redis::Cmd,
     ) -> Result<Vec<ControlResponse>> {
-        let (mut command, mut deadline) = (next_try(false), Instant::now() + TIMEOUT);
+        let reply: Vec<u8> =
+            self.try_until_answered(|client, has_failed| client.insist(&next_try(has_failed)))?;
+        decode_responses(&reply)
+    }
+
+    fn try_until_answered<T>(
+        &self,
+        mut next_try: impl FnMut(&mut Client, bool) -> Result<T, Error>,
+    ) -> Result<T> {
+        let (mut has_failed, mut deadline) = (false, Instant::now() + TIMEOUT);
         loop {
             if self.patience.has_run_out() {
                 bail!(Stopped);
             }
             let answered_at = || self.answered_at.lock().expect("no holder panics");
-            let error = match self.with_client(|client| client.insist::<Vec<u8>>(&command)) {
+            let error = match self.with_client(|client| next_try(client, has_failed)) {
                 Ok(reply) => {
                     *answered_at() = Instant::now();
-                    return decode_responses(&reply);
+                    return Ok(reply);
                 }
                 Err(error @ (Error::Unreachable { .. } | Error::Unsettled { .. })) => error,
                 Err(error) => return Err(add_advice(error)),
@@ -142,7 +184,7 @@ impl Cluster {
                 eprintln!("... {error}; still trying");
                 deadline = Instant::now() + TIMEOUT;
             }
-            command = next_try(true);
+            has_failed = true;
         }
     }
 
@@ -182,6 +224,6 @@ fn add_advice(error: Error) -> anyhow::Error {
     if error.is_lockout() {
         anyhow!("{error}; give an admin's --user, and its password by --password-file")
     } else {
-        anyhow!("{error}; see `tallyport status`")
+        Unanswered(error).into()
     }
 }

@@ -48,6 +48,7 @@ use super::{
     jobs::{Semaphore, Stage},
     legacy,
     patience::{Patience, Stopped, TIMEOUT},
+    settings::Settings,
     store::{Outage, Store, Version},
 };
 use crate::{
@@ -110,6 +111,8 @@ struct Backup {
     manifest: Mutex<(Manifest, Instant)>,
     /// The manifest's file. It has its own lock, so that leases are renewed while the storage is slow.
     stored: Mutex<Option<Version>>,
+    /// The users and settings that were last written, and the name of their file.
+    settings: Mutex<Option<(Settings, String)>>,
     /// When any job last got a page.
     paged_at: Mutex<Instant>,
 }
@@ -172,10 +175,19 @@ impl Backup {
             let shards =
                 (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
             let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
-            let (shards, (checkpoints, seals, pasts, splits)) =
+            let (shards, (checkpoints, seals, pasts, splits, settings)) =
                 (shards.collect(), Default::default());
-            let mut manifest =
-                Manifest { id, cluster, shards, changes, checkpoints, seals, pasts, splits };
+            let mut manifest = Manifest {
+                id,
+                cluster,
+                shards,
+                changes,
+                checkpoints,
+                seals,
+                pasts,
+                splits,
+                settings,
+            };
             manifest.set_slots(overview.slots.clone());
             manifest
         });
@@ -186,7 +198,11 @@ impl Backup {
             crate::shards::list(&missing)
         );
 
+        let read =
+            |name: &String| format::read_file(&store, id, name).map(|it| (it.0, name.clone()));
+        let settings = Mutex::new(manifest.settings.as_ref().map(read).transpose()?);
         let backup = Backup {
+            settings,
             cluster,
             store,
             jobs: args.cluster.jobs,
@@ -371,6 +387,7 @@ impl Backup {
     /// Copies every shard's changes up to now, and then says so in the manifest.
     fn make_checkpoint(&self) -> Result<()> {
         let stage = &Stage::new("copied changes of", self.jobs, None);
+        let settings = self.copy_settings()?;
         let (checkpoint, latest_wall) = self.read_clocks(stage)?;
         let open = OpenSegment { series: self.manifest().0.changes.clone(), ..Default::default() };
         let open = Mutex::new(open);
@@ -405,8 +422,25 @@ impl Backup {
         self.save(|manifest| {
             manifest.checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
             manifest.changes = changes.clone();
+            manifest.settings = Some(settings.clone());
             manifest.pasts.extend(&pasts, checkpoint.at);
         })
+    }
+
+    /// Writes the users and settings if they have changed, and returns the name of their file.
+    fn copy_settings(&self) -> Result<String> {
+        let written = &mut *self.settings.lock().expect("no holder panics");
+        let mut settings = Settings::of(&self.cluster, self.shards()[0])?;
+        if let Some((earlier, name)) = written {
+            settings = settings.after(earlier);
+            if settings == *earlier {
+                return Ok(name.clone());
+            }
+        }
+        let name = format!("settings-{:016x}", random());
+        self.write_file(&name, &settings)?;
+        *written = Some((settings, name.clone()));
+        Ok(name)
     }
 
     /// Renews the leases, and chooses a checkpoint above every page and every acknowledged commit.

@@ -4,6 +4,7 @@
 //! manifest.json                    which files belong to the backup, and what they cover
 //! shard-00007-000000002-WRITER     the third file of shard 7's pages
 //! changes-000000041-WRITER         the 42nd segment of the changes of all shards
+//! settings-RANDOM                  the users and settings, once for each state that they have had
 //! PARTIAL                          only if shards were left out: says so to whoever lists the files
 //! ```
 //!
@@ -11,6 +12,8 @@
 //! backup can be stopped, or read, at any moment. Each run of the command has its own `WRITER` number,
 //! and never overwrites the files of another. A file begins with a checksum that is seeded with its
 //! name and the backup's ID, so one that is changed, renamed or from another backup is noticed.
+
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -64,6 +67,9 @@ pub struct Manifest {
     /// began have changes and seals, and their pages are an ancestor's. It is stored after the rest.
     #[serde(skip)]
     pub splits: Option<SlotMap>,
+    /// The file that has the users and settings as of the latest checkpoint. It too is stored after the rest.
+    #[serde(skip)]
+    pub settings: Option<String>,
 }
 
 #[cfg(test)]
@@ -131,13 +137,21 @@ struct ManifestFile<T> {
     backup: T,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     splits: Option<SlotMap>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    settings: Option<String>,
 }
 
-fn encode_manifest(version: u64, backup: &impl Serialize, splits: &Option<SlotMap>) -> Vec<u8> {
+fn encode_manifest(
+    version: u64,
+    backup: &impl Serialize,
+    splits: &Option<SlotMap>,
+    settings: &Option<String>,
+) -> Vec<u8> {
     let mut encoded = codec::encode(backup);
     splits.iter().for_each(|slots| codec::encode_into(slots, &mut encoded));
-    let contents =
-        ManifestFile { version, checksum: xxh3_64(&encoded), backup, splits: splits.clone() };
+    settings.iter().for_each(|name| codec::encode_into(name, &mut encoded));
+    let (splits, settings) = (splits.clone(), settings.clone());
+    let contents = ManifestFile { version, checksum: xxh3_64(&encoded), backup, splits, settings };
     serde_json::to_vec(&contents).expect("it has only numbers, text and lists")
 }
 
@@ -151,7 +165,7 @@ fn decode_manifest_file<T: Serialize + DeserializeOwned>(
     text: &[u8],
 ) -> Result<ManifestFile<T>> {
     let file = serde_json::from_slice::<ManifestFile<T>>(text).ok();
-    file.filter(|it| encode_manifest(version, &it.backup, &it.splits) == text)
+    file.filter(|it| encode_manifest(version, &it.backup, &it.splits, &it.settings) == text)
         .with_context(damaged_manifest)
 }
 
@@ -163,7 +177,7 @@ pub fn shard_series(shard: usize) -> String {
 impl Series {
     /// Adds a file, and returns its name.
     pub fn push(&mut self, series: &str, writer: u32) -> String {
-        let number = self.writers.iter().map(|(_, count)| count).sum();
+        let number = self.count();
         match self.writers.last_mut() {
             Some((last, count)) if *last == writer => *count += 1,
             _ => self.writers.push((writer, 1)),
@@ -172,9 +186,39 @@ impl Series {
     }
 
     pub fn names(&self, series: &str) -> Vec<String> {
-        let writers =
-            self.writers.iter().flat_map(|&(writer, count)| (0..count).map(move |_| writer));
-        (0..).zip(writers).map(|(number, writer)| file_name(series, number, writer)).collect()
+        self.names_from(series, 0)
+    }
+
+    /// The names of the files from this number on.
+    pub fn names_from(&self, series: &str, first: u64) -> Vec<String> {
+        let of_writer = |(writer, numbers): (u32, Range<u64>)| {
+            (numbers.start.max(first)..numbers.end).map(move |it| file_name(series, it, writer))
+        };
+        self.runs().flat_map(of_writer).collect()
+    }
+
+    pub fn count(&self) -> u64 {
+        self.writers.iter().map(|(_, count)| count).sum()
+    }
+
+    /// Who wrote the last of so many files, if there are so many. It is 0 for none.
+    pub fn last_writer(&self, count: u64) -> Option<u32> {
+        let Some(last) = count.checked_sub(1) else { return Some(0) };
+        self.runs().find(|(_, numbers)| numbers.contains(&last)).map(|(writer, _)| writer)
+    }
+
+    /// Forgets all but so many files. Their size is then only an upper bound.
+    pub fn truncate(&mut self, count: u64) {
+        let kept = self.runs().filter(|(_, numbers)| numbers.start < count);
+        self.writers = kept.map(|(writer, it)| (writer, it.end.min(count) - it.start)).collect();
+    }
+
+    /// Each writer in turn, with the numbers of its files.
+    fn runs(&self) -> impl Iterator<Item = (u32, Range<u64>)> {
+        self.writers.iter().scan(0, |next, &(writer, count)| {
+            *next += count;
+            Some((writer, *next - count..*next))
+        })
     }
 }
 
@@ -189,14 +233,14 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode_manifest(VERSION, self, &self.splits)
+        encode_manifest(VERSION, self, &self.splits, &self.settings)
     }
 
     pub fn decode(text: &[u8]) -> Result<Manifest> {
         let version = version_of(text)?;
         ensure!(version == VERSION, "its format is {version}, and this release writes {VERSION}");
-        let ManifestFile { backup, splits, .. } = decode_manifest_file(VERSION, text)?;
-        Ok(Manifest { splits, ..backup })
+        let ManifestFile { backup, splits, settings, .. } = decode_manifest_file(VERSION, text)?;
+        Ok(Manifest { splits, settings, ..backup })
     }
 
     /// Which shard owned which slots, when the backup last asked.
@@ -257,9 +301,14 @@ pub fn encode_file(id: u64, name: &str, value: &impl Serialize) -> Vec<u8> {
     [&checksum(id, name, &body)[..], &body].concat()
 }
 
+/// A file that the manifest names is not there.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is missing")]
+pub struct Missing(String);
+
 /// Reads one file of the backup with this ID, and returns it with its size.
 pub fn read_file<T: DeserializeOwned>(store: &Store, id: u64, name: &str) -> Result<(T, usize)> {
-    let contents = store.read(name)?.with_context(|| format!("{store}/{name} is missing"))?;
+    let contents = store.read(name)?.ok_or_else(|| Missing(format!("{store}/{name}")))?;
     let parts = contents.split_first_chunk();
     let body = parts.filter(|(stored, body)| **stored == checksum(id, name, body));
     let value = body.and_then(|(_, body)| codec::decode(body).ok());

@@ -98,7 +98,17 @@ pub fn upgrade_manifest(text: &[u8]) -> Result<Manifest> {
         _ => return Manifest::decode(text),
     };
     let pasts = Fingerprints::unknown_through(checkpoints.map_or(Timestamp(0), |[_, it]| it.at));
-    Ok(Manifest { id, cluster, shards, changes, checkpoints, seals, pasts, splits: None })
+    Ok(Manifest {
+        id,
+        cluster,
+        shards,
+        changes,
+        checkpoints,
+        seals,
+        pasts,
+        splits: None,
+        settings: None,
+    })
 }
 
 impl LegacyBackup {
@@ -125,6 +135,7 @@ impl LegacyBackup {
             seals: Vec::new(),
             pasts: Fingerprints::default(),
             splits: None,
+            settings: None,
             id: *id,
             cluster: None,
             shards: (0..).zip(files).map(shard).collect(),

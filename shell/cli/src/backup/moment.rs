@@ -149,7 +149,7 @@ fn position_of(
 }
 
 /// The same cursor as the feed gives, unless the backup is partial or of an older format.
-fn cursor_after(reader: &Reader, position: Position) -> Cursor {
+pub fn cursor_after(reader: &Reader, position: Position) -> Cursor {
     let manifest = &reader.manifest;
     let cluster = manifest.cluster.as_ref().and_then(|id| u64::from_str_radix(id, 16).ok());
     manifest.pasts.cursor_after(ClusterId(cluster.unwrap_or(0)), position)
@@ -177,6 +177,7 @@ impl Summary {
 impl Search<'_> {
     fn run(reader: &Reader, floor: Position, until: Option<UnixMillis>) -> Result<Search<'_>> {
         let stage = Stage::new("checked", reader.jobs, Some(reader.manifest.bytes()));
+        reader.settings()?;
         reader.check_pages(&stage)?;
         let (names, first_late) = (reader.manifest.changes.names(CHANGES), Mutex::default());
         let summarize = |number: usize| {

@@ -5,16 +5,17 @@
 
 use std::{
     collections::BTreeMap,
+    ops::RangeFrom,
     sync::{
         Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tallyport_model::{
     Slot, Timestamp,
-    backup::RollForward,
+    backup::{RollForward, standby::Mark},
     control::Entry,
     history::{Position, Transaction},
 };
@@ -23,12 +24,13 @@ use super::{
     format::{self, Checkpoint, MANIFEST, Manifest, Pages, Segment},
     jobs::Stage,
     legacy::{self, LegacyBackup},
-    moment::Moment,
+    moment::{Moment, cursor_after},
+    settings::Settings,
     store::Store,
 };
 
 /// How many segments are in memory at once.
-const SEGMENTS_AT_ONCE: usize = 8;
+pub const SEGMENTS_AT_ONCE: usize = 8;
 
 /// A finished backup.
 pub struct Reader {
@@ -40,9 +42,11 @@ pub struct Reader {
     pub jobs: u8,
 }
 
-/// Where entries go. A thread makes one, adds entries in any order, and flushes it.
+/// Where entries go. A thread makes one for a shard of the backup, adds some of its entries, and flushes it.
 pub trait Sink {
-    fn add(&mut self, entry: Entry) -> Result<()>;
+    /// `place` counts that shard's entries from 0. A restore that goes on relies on their order being
+    /// the same for the same moment, even in a later release.
+    fn add(&mut self, place: u64, entry: Entry) -> Result<()>;
     fn flush(self) -> Result<()>;
 }
 
@@ -56,6 +60,7 @@ pub struct Totals {
 struct ShardReplay {
     roll_forward: RollForward,
     outcomes: u64,
+    places: RangeFrom<u64>,
 }
 
 impl Reader {
@@ -69,6 +74,57 @@ impl Reader {
             legacy.as_ref().map_or_else(|| legacy::upgrade_manifest(&text), |it| it.manifest())?;
         let checkpoints = manifest.checkpoints.context("the backup is unfinished")?;
         Ok(Reader { store, manifest, checkpoints, legacy, jobs })
+    }
+
+    /// Reads the manifest again, since the backup may have grown.
+    pub fn refresh(&mut self) -> Result<()> {
+        let text = self.store.read(MANIFEST)?;
+        let text = text.with_context(|| format!("{}/{MANIFEST} has gone", self.store))?;
+        self.manifest = legacy::upgrade_manifest(&text)?;
+        self.checkpoints = self.manifest.checkpoints.context("the backup is unfinished")?;
+        self.check_followable()
+    }
+
+    pub fn check_followable(&self) -> Result<()> {
+        ensure!(self.manifest.warning().is_none(), "a PARTIAL backup cannot be followed");
+        let has_seals = self.manifest.seals.len() >= self.manifest.shards.len();
+        ensure!(has_seals, "a backup of this old format cannot be followed; take a new one");
+        Ok(())
+    }
+
+    /// The latest checkpoint.
+    pub fn mark(&self) -> Mark {
+        let ([_, Checkpoint { at, time, retention_cutoff }], changes) =
+            (self.checkpoints, &self.manifest.changes);
+        let (backup, segments) = (self.manifest.id, changes.count());
+        let writer = changes.last_writer(segments).expect("there are so many");
+        let (cluster, past) =
+            (cursor_after(self, Position::end_of(at)).cluster.0, self.past_at(at));
+        Mark { at, time, retention_cutoff, backup, segments, writer, cluster, past }
+    }
+
+    /// What tells the cluster's history up to this timestamp from one that older disks have had.
+    pub fn past_at(&self, at: Timestamp) -> u64 {
+        cursor_after(self, Position::end_of(at)).past
+    }
+
+    /// Whether that was one of this backup's checkpoints.
+    pub fn has(&self, mark: Mark) -> bool {
+        mark.backup == self.manifest.id
+            && mark.at <= self.checkpoints[1].at
+            && self.manifest.changes.last_writer(mark.segments) == Some(mark.writer)
+    }
+
+    /// Makes it the backup as it was at a checkpoint that it [has](Reader::has).
+    pub fn rewind(&mut self, Mark { at, time, retention_cutoff, segments, .. }: Mark) {
+        self.checkpoints[1] = Checkpoint { at, time, retention_cutoff };
+        self.manifest.changes.truncate(segments);
+    }
+
+    /// Backups of earlier formats have none.
+    pub fn settings(&self) -> Result<Option<Settings>> {
+        let read = |name: &String| format::read_file(&self.store, self.manifest.id, name);
+        Ok(self.manifest.settings.as_ref().map(read).transpose()?.map(|(settings, _)| settings))
     }
 
     /// Checks every byte of the shards' pages.
@@ -85,7 +141,7 @@ impl Reader {
         moment: &Moment,
         memory: u64,
         verb: &'static str,
-        new_sink: impl Fn() -> S + Sync,
+        new_sink: impl Fn(usize) -> S + Sync,
     ) -> Result<Totals> {
         let keys_by_slot = (0..Slot::COUNT).map(|_| AtomicU64::new(0)).collect();
         let totals = Totals { keys_by_slot, outcomes: AtomicU64::new(0) };
@@ -103,7 +159,7 @@ impl Reader {
             stage.run(pass.len(), "shards", |place| {
                 let (shard, replay) = &pass[place];
                 let replay = &mut replay.lock().expect("no holder panics");
-                self.replay_pages(*shard, replay, &totals, &stage, new_sink())
+                self.replay_pages(*shard, replay, &totals, &stage, new_sink(*shard))
             })?;
             stage = Stage::new(verb, self.jobs, None);
         }
@@ -113,7 +169,7 @@ impl Reader {
     fn begin(&self, shard: usize) -> Mutex<ShardReplay> {
         let files = self.manifest.shards[shard].as_ref().expect("the shard is not left out");
         let roll_forward = RollForward::new(files.copy.copied_at.clone());
-        Mutex::new(ShardReplay { roll_forward, outcomes: 0 })
+        Mutex::new(ShardReplay { roll_forward, outcomes: 0, places: 0.. })
     }
 
     fn replay_segments<S: Sink>(
@@ -122,7 +178,7 @@ impl Reader {
         last: Position,
         pass: &BTreeMap<usize, Mutex<ShardReplay>>,
         stage: &Stage,
-        new_sink: impl Fn() -> S + Sync,
+        new_sink: impl Fn(usize) -> S + Sync,
     ) -> Result<()> {
         let segments =
             stage.run(names.len(), "segments", |it| self.read_segment(&names[it], stage))?;
@@ -137,11 +193,11 @@ impl Reader {
             let next = by_shard.lock().expect("no holder panics").pop_first();
             let (shard, parts) = next.expect("there is one for each job");
             let (mut replay, mut sink) =
-                (pass[&shard].lock().expect("no holder panics"), new_sink());
+                (pass[&shard].lock().expect("no holder panics"), new_sink(shard));
             for part in parts.into_iter().filter(|part| part.position <= last) {
                 if let Some(outcome) = replay.roll_forward.add_change(part) {
                     replay.outcomes += 1;
-                    sink.add(outcome)?;
+                    sink.add(replay.places.next().expect("it has no end"), outcome)?;
                 }
             }
             sink.flush()
@@ -152,7 +208,7 @@ impl Reader {
     fn replay_pages(
         &self,
         shard: usize,
-        ShardReplay { roll_forward, outcomes }: &mut ShardReplay,
+        ShardReplay { roll_forward, outcomes, places }: &mut ShardReplay,
         totals: &Totals,
         stage: &Stage,
         mut sink: impl Sink,
@@ -163,7 +219,7 @@ impl Reader {
                 if entry.is_key() {
                     totals.keys_by_slot[usize::from(entry.slot().0)].fetch_add(1, Relaxed);
                 }
-                sink.add(entry)
+                sink.add(places.next().expect("it has no end"), entry)
             })
         };
         let misfit = || format!("the changes of shard {shard} do not fit its pages");

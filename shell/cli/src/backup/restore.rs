@@ -1,14 +1,20 @@
 //! Restoring a backup: check all of it, claim every shard, fill them, and only then let them serve.
 //!
-//! Every phase is idempotent, so the same command finishes a restore that was interrupted.
+//! Every phase is idempotent, so the same command finishes a restore that was interrupted. Each shard
+//! logs which moment it is being given and how much of that it has, so the second run sends only the rest.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::atomic::Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use tallyport_client::Members;
 use tallyport_model::{
-    Slot, SlotMap, codec,
+    Slot, SlotMap,
+    backup::standby::{Origin, RestoreReport},
+    codec,
     control::{ControlRequest, ControlResponse, Entry, RestorePhase},
     history::Cursor,
 };
@@ -17,11 +23,13 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{
     ClusterArgs,
     cluster::Cluster,
+    follow::follow,
     format_time,
     jobs::Stage,
     moment::{self, Moment, Until},
     patience::Patience,
     replay::{Reader, Sink, Totals},
+    standby,
     store::Store,
 };
 use crate::admin::Admin;
@@ -43,6 +51,13 @@ pub struct RestoreArgs {
     /// transaction with this cursor [default: the latest in the backup]
     #[arg(long, value_name = "TIME|CURSOR", value_parser = until)]
     until: Option<Until>,
+    /// Make the cluster a standby: keep it shut, and go on giving it the backup's changes until
+    /// `tallyport promote`
+    #[arg(long, conflicts_with_all = ["until", "check", "allow_partial"])]
+    follow: bool,
+    /// Leave the cluster's users, its retention period and its history as they are
+    #[arg(long)]
+    data_only: bool,
     /// Only check that the backup is whole and can be restored, which needs no cluster
     #[arg(long)]
     check: bool,
@@ -63,27 +78,22 @@ fn until(text: &str) -> Result<Until, &'static str> {
 }
 
 pub fn restore(args: RestoreArgs) -> Result<()> {
-    let refused = || format!("nothing was restored from {}", args.from.display());
     // Checking a large backup takes long enough for --host to be gone afterwards.
     let members = (!args.check).then(|| args.cluster.host.follow()).transpose()?;
-    // A second run would begin again, so a restore waits for its bucket as long as it takes.
+    // A second run would check every file again, so a restore waits for its bucket as long as it takes.
     let patience = Patience::new(!args.check);
     let store = Store::open(args.from.clone()).map(|store| store.with_patience(patience));
-    let reader = store.and_then(|it| Reader::open(it, args.cluster.jobs)).with_context(refused)?;
-    let moment = moment::choose(&reader, args.until).with_context(refused)?;
-    let warning = reader.manifest.warning();
-    if let Some(warning) = &warning {
-        println!("{warning}");
-        ensure!(
-            args.allow_partial,
-            "the backup is undamaged but PARTIAL; give --allow-partial to use it"
-        );
-    }
+    let reader =
+        store.and_then(|it| Reader::open(it, args.cluster.jobs)).with_context(|| refusal(&args))?;
     if let Some(members) = members {
-        return restore_moment(&args, members, &reader, &moment);
+        let mut admin = Admin::with_retries(members.client());
+        let cluster = Cluster::new(members, &admin.status()?, Patience::new(args.follow));
+        return restore_into(&args, &cluster, &mut admin, reader);
     }
-    let totals = reader.replay(&moment, args.buffer.0, "replayed", || Discard)?;
-    let state = if warning.is_some() { "undamaged but PARTIAL" } else { "whole" };
+    let moment = check(&args, &reader)?;
+    let totals = reader.replay(&moment, args.buffer.0, "replayed", |_| Discard)?;
+    let is_partial = reader.manifest.warning().is_some();
+    let state = if is_partial { "undamaged but PARTIAL" } else { "whole" };
     println!("{} is {state}: {}", reader.store, describe(&reader, &moment, &totals));
     if let [first, latest] = reader.checkpoints
         && first.time < latest.time
@@ -95,33 +105,83 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     Ok(())
 }
 
+fn refusal(args: &RestoreArgs) -> String {
+    format!("nothing was restored from {}", args.from.display())
+}
+
+/// Checks every byte of the backup, and finds the moment to restore.
+fn check(args: &RestoreArgs, reader: &Reader) -> Result<Moment> {
+    let moment = moment::choose(reader, args.until).with_context(|| refusal(args))?;
+    if let Some(warning) = reader.manifest.warning() {
+        println!("{warning}");
+        ensure!(
+            args.allow_partial,
+            "the backup is undamaged but PARTIAL; give --allow-partial to use it"
+        );
+    }
+    Ok(moment)
+}
+
+/// Goes on from wherever an earlier run has left the cluster.
+fn restore_into(
+    args: &RestoreArgs,
+    cluster: &Cluster,
+    admin: &mut Admin,
+    mut reader: Reader,
+) -> Result<()> {
+    if args.follow {
+        reader.check_followable().with_context(|| refusal(args))?;
+    }
+    let reports = standby::reports(cluster)?;
+    let begun = reports.iter().filter(|it| it.is_shut).find_map(|it| it.notes.origin);
+    match begun.map(|origin| origin.follows) {
+        Some(true) => {
+            ensure!(args.follow, "the cluster is a standby; give --follow, or promote it")
+        }
+        Some(false) => ensure!(!args.follow, "the cluster's restore began without --follow"),
+        None => {}
+    }
+    if args.follow && reports.iter().all(|it| it.notes.standby.is_some()) {
+        return follow(cluster, slots_of(admin, reports.len())?, reader, !args.data_only);
+    }
+    if let Some(Origin { mark, .. }) =
+        begun.filter(|it| args.until.is_none() && reader.has(it.mark))
+    {
+        println!("... going on with the restore as of {}", format_time(mark.time));
+        reader.rewind(mark);
+    }
+    let slots = restore_moment(args, cluster, admin, &reader, &check(args, &reader)?)?;
+    if args.follow { follow(cluster, slots, reader, !args.data_only) } else { Ok(()) }
+}
+
+/// Returns how the cluster is divided.
 fn restore_moment(
     args: &RestoreArgs,
-    members: Members,
+    cluster: &Cluster,
+    admin: &mut Admin,
     reader: &Reader,
     moment: &Moment,
-) -> Result<()> {
-    let mut admin = Admin::with_retries(members.client());
-    let status = admin.status()?;
-    let cluster = Cluster::new(members, &status, Patience::new(false));
-    let (target, is_filled) = Target::claim(cluster, restore_id(reader, moment), &mut admin)?;
-    let unfinished = || {
-        let until = args.until.map(|_| "").unwrap_or(" (if the backup has not grown meanwhile)");
-        format!(
-            "the restore is unfinished, and the cluster serves nobody until the same command is \
-             run again{until}"
-        )
-    };
+) -> Result<SlotMap> {
+    let origin = args.until.is_none().then(|| Origin { mark: reader.mark(), follows: args.follow });
+    let id = restore_id(reader, moment, args.follow);
+    let (target, is_filled) = Target::claim(cluster, id, origin, admin)?;
+    let unfinished = || "the restore is unfinished, and the cluster serves nobody until the same command is run again";
 
     // Fill the shards, and then let each serve once it has the expected number of keys.
     let totals = match is_filled {
-        true => reader.replay(moment, args.buffer.0, "counted", || Discard),
-        false => reader.replay(moment, args.buffer.0, "restored", || Filler::new(&target)),
+        true => reader.replay(moment, args.buffer.0, "counted", |_| Discard),
+        false => reader.replay(moment, args.buffer.0, "restored", |it| Filler::new(&target, it)),
     };
+    if let skipped @ 1.. = target.skipped.load(Relaxed) {
+        println!("... {skipped} entries were there already, and were not sent again");
+    }
     let (totals, shards) = (totals.with_context(unfinished)?, target.slots.shard_count());
     let mut keys = vec![0; shards.into()];
     for (slot, count) in (0..Slot::COUNT).map(Slot).zip(&totals.keys_by_slot) {
         keys[usize::from(target.slots.owner(slot).0)] += count.load(Relaxed);
+    }
+    if let Some(settings) = reader.settings()?.filter(|_| !args.data_only && !is_filled) {
+        settings.give_to(cluster, args.follow).with_context(unfinished)?;
     }
     let retention_cutoff = moment.retention_cutoff;
     let finish = |it| target.send(it, RestorePhase::Finish { keys: keys[it], retention_cutoff });
@@ -130,12 +190,15 @@ fn restore_moment(
     drop(stage);
     println!("restored {} into {shards} shards", describe(reader, moment, &totals));
     moment.edges.iter().for_each(|edges| println!("{edges}"));
-    Ok(())
+    Ok(target.slots)
 }
 
 /// Each state of a backup has its own ID, so that a cluster is never filled with parts of two.
-fn restore_id(reader: &Reader, moment: &Moment) -> u64 {
+fn restore_id(reader: &Reader, moment: &Moment, follows: bool) -> u64 {
     let id = reader.manifest.id;
+    if follows {
+        return xxh3_64_with_seed(&codec::encode(&reader.mark()), id);
+    }
     moment.last_change.map_or(id, |last| xxh3_64_with_seed(&codec::encode(&last), id))
 }
 
@@ -148,15 +211,33 @@ fn describe(reader: &Reader, moment: &Moment, totals: &Totals) -> String {
 }
 
 /// A cluster whose shards have been claimed for one restore.
-struct Target {
-    cluster: Cluster,
+struct Target<'a> {
+    cluster: &'a Cluster,
     id: u64,
     slots: SlotMap,
+    /// What each shard had when this run began, and how many entries that has saved sending.
+    reports: Vec<RestoreReport>,
+    skipped: AtomicU64,
 }
 
-impl Target {
+/// A shard that has been claimed does not split until it serves.
+fn slots_of(admin: &mut Admin, shards: usize) -> Result<SlotMap> {
+    let slots = admin.overview()?.slots.as_of(shards as u16);
+    ensure!(
+        usize::from(slots.shard_count()) == shards,
+        "a shard has just split; run the same command again"
+    );
+    Ok(slots)
+}
+
+impl<'a> Target<'a> {
     /// Claims every shard, unless an earlier run of this command has filled them all. Says which.
-    fn claim(cluster: Cluster, id: u64, admin: &mut Admin) -> Result<(Target, bool)> {
+    fn claim(
+        cluster: &'a Cluster,
+        id: u64,
+        origin: Option<Origin>,
+        admin: &mut Admin,
+    ) -> Result<(Target<'a>, bool)> {
         let send_to_all = |phase| cluster.send_to_all(ControlRequest::Restore(id, phase));
         let mut responses = send_to_all(RestorePhase::Inspect)?;
         let is_restored = |response: &ControlResponse| *response == ControlResponse::Restored;
@@ -167,19 +248,16 @@ impl Target {
         // No shard is finished until all are filled.
         let is_filled = responses.iter().any(is_restored);
         if !is_filled && !responses.contains(&ControlResponse::Occupied) {
-            responses = send_to_all(RestorePhase::Claim)?;
+            responses = send_to_all(origin.map_or(RestorePhase::Claim, RestorePhase::Begin))?;
         }
         if responses.contains(&ControlResponse::Occupied) {
             send_to_all(RestorePhase::Cancel)?;
             bail!(NOT_EMPTY);
         }
-        // A shard that has been claimed does not split until it has been restored.
-        let slots = admin.overview()?.slots.as_of(responses.len() as u16);
-        ensure!(
-            usize::from(slots.shard_count()) == responses.len(),
-            "a shard has just split; run the same command again"
-        );
-        Ok((Target { cluster, id, slots }, is_filled))
+        let (reports, skipped) = (standby::reports(cluster)?, AtomicU64::new(0));
+        let slots = slots_of(admin, responses.len())?;
+        ensure!(reports.iter().all(|it| it.id == Some(id)), NOT_EMPTY);
+        Ok((Target { cluster, id, slots, reports, skipped }, is_filled))
     }
 
     fn send(&self, shard: usize, phase: RestorePhase) -> Result<()> {
@@ -189,12 +267,18 @@ impl Target {
     }
 
     /// Sends a batch, in as many requests as the links between nodes need.
-    fn fill(&self, shard: usize, mut entries: &[Entry]) -> Result<()> {
+    fn fill(&self, shard: usize, source: u16, batch: &Batch) -> Result<()> {
+        let mut entries = &batch.entries[..];
         while !entries.is_empty() {
             let mut sent = 0;
             let response = self.cluster.send_paced(shard, |limit| {
                 sent = limit.map_or(entries.len(), |limit| count_within(entries, limit as usize));
-                ControlRequest::Restore(self.id, RestorePhase::Fill(entries[..sent].to_vec()))
+                let through = if sent == entries.len() { batch.through } else { 0 };
+                let entries = entries[..sent].to_vec();
+                ControlRequest::Restore(
+                    self.id,
+                    RestorePhase::FillFrom { source, through, entries },
+                )
             })?;
             if is_done(shard, response)? {
                 entries = &entries[sent..];
@@ -229,26 +313,32 @@ fn count_within(entries: &[Entry], limit: usize) -> usize {
 
 /// Gathers entries into a batch for each of the target's shards.
 struct Filler<'a> {
-    target: &'a Target,
+    target: &'a Target<'a>,
+    /// The backup's shard that the entries come from.
+    source: u16,
     batches: BTreeMap<usize, Batch>,
 }
 
-impl Filler<'_> {
-    fn new(target: &Target) -> Filler<'_> {
-        Filler { target, batches: BTreeMap::new() }
+impl<'a> Filler<'a> {
+    fn new(target: &'a Target, source: usize) -> Filler<'a> {
+        Filler { target, source: source as u16, batches: BTreeMap::new() }
     }
 }
 
 impl Sink for Filler<'_> {
-    fn add(&mut self, entry: Entry) -> Result<()> {
+    fn add(&mut self, place: u64, entry: Entry) -> Result<()> {
         let shard = usize::from(self.target.slots.owner(entry.slot()).0);
-        let full = self.batches.entry(shard).or_default().add(entry);
-        full.map_or(Ok(()), |entries| self.target.fill(shard, &entries))
+        if self.target.reports[shard].notes.filled.get(&self.source).is_some_and(|it| place < *it) {
+            self.target.skipped.fetch_add(1, Relaxed);
+            return Ok(());
+        }
+        let full = self.batches.entry(shard).or_default().add(place, entry);
+        full.map_or(Ok(()), |batch| self.target.fill(shard, self.source, &batch))
     }
 
     fn flush(self) -> Result<()> {
         let mut batches = self.batches.into_iter();
-        batches.try_for_each(|(shard, it)| self.target.fill(shard, &it.entries))
+        batches.try_for_each(|(shard, it)| self.target.fill(shard, self.source, &it))
     }
 }
 
@@ -257,18 +347,21 @@ impl Sink for Filler<'_> {
 struct Batch {
     entries: Vec<Entry>,
     bytes: usize,
+    /// The place after the last entry's.
+    through: u64,
 }
 
 impl Batch {
     /// Returns the earlier entries if this one does not fit beside them. A node takes no order with
     /// more than [`MAX_ORDER_STRUCTURE_BYTES`](tallyport_model::control::MAX_ORDER_STRUCTURE_BYTES),
     /// and one outcome may need most of that.
-    fn add(&mut self, entry: Entry) -> Option<Vec<Entry>> {
+    fn add(&mut self, place: u64, entry: Entry) -> Option<Batch> {
         let bytes = codec::encoded_size(&entry);
         let fits = self.entries.len() < FILL_ENTRIES && self.bytes + bytes <= FILL_BYTES;
-        let full = (!fits && !self.entries.is_empty()).then(|| std::mem::take(self).entries);
+        let full = (!fits && !self.entries.is_empty()).then(|| std::mem::take(self));
         self.entries.push(entry);
         self.bytes += bytes;
+        self.through = place + 1;
         full
     }
 }
@@ -276,7 +369,7 @@ impl Batch {
 struct Discard;
 
 impl Sink for Discard {
-    fn add(&mut self, _: Entry) -> Result<()> {
+    fn add(&mut self, _: u64, _: Entry) -> Result<()> {
         Ok(())
     }
 
@@ -304,7 +397,8 @@ mod tests {
             Entry { name: "id".into(), content }
         };
         let (entries, mut batch) = ([250_000, 1, 170_000, 250_000].map(union_of), Batch::default());
-        let mut sent: Vec<_> = entries.iter().filter_map(|it| batch.add(it.clone())).collect();
+        let mut sent: Vec<_> =
+            entries.iter().filter_map(|it| batch.add(0, it.clone())).map(|it| it.entries).collect();
         sent.push(batch.entries);
         assert!(sent.concat() == entries);
         for order in sent.into_iter().map(RestorePhase::Fill).map(|it| codec::encode(&it)) {

@@ -37,6 +37,7 @@ mod slow_nodes;
 mod slowlog;
 mod sorted_sets;
 mod splits;
+mod standby;
 mod tls;
 mod upgrades;
 mod users;

@@ -13,6 +13,7 @@ use std::{
 
 use tallyport_model::{
     Instant,
+    backup::standby::{PROMOTION, StandbyOrder},
     control::{ControlRequest, RestorePhase},
     history::HistoryRequest,
     request::Request,
@@ -106,7 +107,11 @@ fn describe_request(request: &Request) -> Option<(&'static str, String)> {
             ControlRequest::Lease(_)
             | ControlRequest::Export(_)
             | ControlRequest::ExportPiece(..) => Some(("backup", String::new())),
-            ControlRequest::Restore(_, RestorePhase::Inspect) => None,
+            ControlRequest::Restore(_, RestorePhase::Inspect | RestorePhase::Report) => None,
+            ControlRequest::Restore(
+                _,
+                RestorePhase::Standby(StandbyOrder::Fence { epoch: PROMOTION, .. }),
+            ) => Some(("cluster", "promote".into())),
             ControlRequest::Restore(..) => Some(("restore", String::new())),
             _ => None,
         },

@@ -53,7 +53,11 @@ impl Family {
             Some(Prefix::Data) if stem_length(name).is_some() => Family::Contents,
             Some(Prefix::Data) => Family::Heads,
             Some(
-                Prefix::Receipts | Prefix::Expiries | Prefix::HistoryPages | Prefix::HistoryIndex,
+                Prefix::Receipts
+                | Prefix::Expiries
+                | Prefix::HistoryPages
+                | Prefix::HistoryIndex
+                | Prefix::Staged,
             ) => Family::Receipts,
             // No shard has such a row. It comes before or after all that shards have, and must lie so.
             None if name.is_empty() => Family::Ledger,

@@ -203,6 +203,9 @@ pub struct Status {
     /// The shards that are being split, in the order in which they will finish.
     #[serde(default)]
     pub splitting: Vec<SplittingShard>,
+    /// Set while a restore keeps any shard shut. It is that of the shard which is furthest behind.
+    #[serde(default)]
+    pub restoring: Option<crate::backup::standby::Restoring>,
 }
 
 impl Status {

@@ -39,6 +39,7 @@ fn moment_in(segments: &[&[(u64, UnixMillis)]], until: Until) -> Result<Moment> 
         checkpoints: Some(checkpoints),
         seals: Vec::new(),
         splits: None,
+        settings: None,
         pasts: Default::default(),
     };
     for (shard, parts) in segments.iter().enumerate() {

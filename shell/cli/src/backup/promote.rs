@@ -1,0 +1,98 @@
+//! `tallyport promote`: ending a standby's following, and opening it at one checkpoint.
+//!
+//! Every step is idempotent and the checkpoint is fixed by the fence, so the same command finishes a
+//! promotion that was interrupted.
+
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use tallyport_model::backup::standby::{PROMOTION, RestoreReport, StandbyOrder, StandbyState};
+
+use super::{
+    cluster::Cluster,
+    format_time,
+    patience::Patience,
+    standby::{ORDER_INTERVAL, Standby, reports},
+};
+use crate::{admin::Admin, options::Hosts, progress::Progress, values};
+
+#[derive(clap::Args)]
+pub struct PromoteArgs {
+    #[command(flatten)]
+    host: Hosts,
+    /// `restore --follow` may first bring what is left in the backup. Go on without that once it has
+    /// done nothing for this long
+    #[arg(long, value_name = "PERIOD", default_value = "3s", value_parser = values::duration)]
+    wait: Duration,
+    /// Do not wait for `restore --follow`, even if it is catching up
+    #[arg(long, conflicts_with = "wait")]
+    now: bool,
+}
+
+pub fn promote(args: PromoteArgs) -> Result<()> {
+    let members = args.host.follow()?;
+    let status = Admin::with_retries(members.client()).status()?;
+    let cluster = Cluster::new(members, &status, Patience::new(false));
+    let found = reports(&cluster).context("nothing was promoted")?;
+    let (id, states) = (found[0].id.unwrap_or_default(), states_in(&found)?);
+    if found.iter().all(|it| !it.is_shut) {
+        println!("it was promoted already, as of {}", format_time(states[0].applied.time));
+        return Ok(());
+    }
+    let is_drained = !args.now && await_follower(&cluster, states, args.wait)?;
+
+    let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };
+    let unfinished = "the promotion is unfinished";
+    let mark = standby.take_over().context(unfinished)?;
+    let open = || standby.order_all(StandbyOrder::Open(mark)).context(unfinished);
+    while open()?.iter().any(|it| it.is_shut) {
+        sleep(ORDER_INTERVAL);
+        standby.apply(mark).context(unfinished)?;
+    }
+    println!("promoted, with all that was acknowledged by {}", format_time(mark.time));
+    match is_drained {
+        true => println!("that is all that the backup had"),
+        false => println!("the backup may have more; `tallyport restore --check` shows its end"),
+    }
+    Ok(())
+}
+
+fn states_in(reports: &[RestoreReport]) -> Result<Vec<StandbyState>> {
+    match reports.iter().map(|it| it.notes.standby).collect() {
+        Some(states) => Ok(states),
+        None if reports.iter().any(|it| it.is_shut) => bail!(
+            "the cluster has only part of a backup; let `tallyport restore` fill it first, and run \
+             that again if it has stopped"
+        ),
+        None => bail!("the cluster is no standby; `tallyport restore --follow` makes one"),
+    }
+}
+
+/// Waits for as long as a follower gets on. Returns whether it has brought all that the backup had when
+/// this began.
+fn await_follower(
+    cluster: &Cluster,
+    mut states: Vec<StandbyState>,
+    wait: Duration,
+) -> Result<bool> {
+    let (first, mut changed_at, mut progress) = (states[0], Instant::now(), Progress::new());
+    while changed_at.elapsed() < wait && states.iter().all(|it| it.epoch != PROMOTION) {
+        // The cycle that was under way may have read the manifest before this began.
+        let needed = if states[0].epoch == first.epoch { first.cycles + 2 } else { 1 };
+        if states[0].cycles >= needed {
+            return Ok(true);
+        }
+        let time = format_time(states[0].applied.time);
+        progress
+            .show(format!("waiting for `restore --follow`, which is at {time}; --now does not"));
+        sleep(ORDER_INTERVAL);
+        let latest = states_in(&reports(cluster).context("nothing was promoted")?)?;
+        if latest != states {
+            (states, changed_at) = (latest, Instant::now());
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,107 @@
+//! What `restore --follow` and `promote` both ask of a standby's shards.
+//! [`tallyport_model::backup::standby`] explains the protocol.
+
+use std::{thread::sleep, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use tallyport_model::{
+    backup::standby::{Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState, settle},
+    control::{ControlRequest, ControlResponse, RestorePhase},
+};
+
+use super::cluster::Cluster;
+use crate::progress::Progress;
+
+/// How often the shards are asked whether they have carried out an order.
+pub const ORDER_INTERVAL: Duration = Duration::from_millis(50);
+const DIVERGED: &str = "the standby's shards have no moment in common, since one has lost part of \
+                        its log; restore the backup into a new cluster";
+
+/// Another command has taken the standby over.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Fenced {
+    #[error("the standby has been promoted")]
+    ByPromotion,
+    #[error("another run of the command has taken the standby over")]
+    ByFollower,
+}
+
+/// Each shard's account of its latest restore.
+pub fn reports(cluster: &Cluster) -> Result<Vec<RestoreReport>> {
+    let responses = cluster.send_to_all(ControlRequest::Restore(0, RestorePhase::Report))?;
+    responses.into_iter().enumerate().map(|(shard, it)| report_in(shard, it)).collect()
+}
+
+pub fn report_in(shard: usize, response: ControlResponse) -> Result<RestoreReport> {
+    match response {
+        ControlResponse::Restoring(report) => Ok(*report),
+        ControlResponse::Invalid => bail!(
+            "shard {shard} was given changes that do not fit its keys; restore the backup into a \
+             new cluster"
+        ),
+        other => bail!("shard {shard} answered {other:?}; use the release that the node runs"),
+    }
+}
+
+/// A standby, as the command with one epoch commands it.
+pub struct Standby<'a> {
+    pub cluster: &'a Cluster,
+    /// The ID of the restore that filled it.
+    pub id: u64,
+    pub epoch: u64,
+}
+
+impl Standby<'_> {
+    /// Shuts out every earlier follower, and brings all shards to one checkpoint.
+    pub fn take_over(&self) -> Result<Mark> {
+        let reports = self.order_all(StandbyOrder::Fence { epoch: self.epoch, cycles: 0 })?;
+        let states = reports.iter().map(|it| self.state_in(it)).collect::<Result<Vec<_>>>()?;
+        let mark = settle(&states).context(DIVERGED)?;
+        self.apply(mark).map(|()| mark)
+    }
+
+    /// Applies a round that is whole on every shard, and waits until all have done so.
+    pub fn apply(&self, to: Mark) -> Result<()> {
+        let mut progress = Progress::new();
+        loop {
+            let reports = self.order_all(StandbyOrder::Apply(to))?;
+            let mut left = 0;
+            for report in &reports {
+                let state = self.state_in(report)?;
+                if state.applied != to {
+                    let round = state.round.filter(|round| round.to == to).context(DIVERGED)?;
+                    left += 1 + round.chunks - round.next.context(DIVERGED)?.0;
+                }
+            }
+            if left == 0 {
+                return Ok(());
+            }
+            progress.show_if_slow(format!("applying changes, with {left} steps to go"));
+            sleep(ORDER_INTERVAL);
+        }
+    }
+
+    pub fn request(&self, order: StandbyOrder) -> ControlRequest {
+        ControlRequest::Restore(self.id, RestorePhase::Standby(order))
+    }
+
+    pub fn order_all(&self, order: StandbyOrder) -> Result<Vec<RestoreReport>> {
+        let responses = self.cluster.send_to_all(self.request(order))?;
+        responses.into_iter().enumerate().map(|(shard, it)| report_in(shard, it)).collect()
+    }
+
+    /// A shard's state, unless that is no longer this command's to change.
+    pub fn state_in(&self, report: &RestoreReport) -> Result<StandbyState> {
+        let state =
+            report.notes.standby.filter(|_| report.id == Some(self.id)).context(DIVERGED)?;
+        ensure!(
+            state.epoch >= self.epoch,
+            "a shard has lost part of its log; run the command again"
+        );
+        match state.epoch {
+            epoch if epoch == self.epoch => Ok(state),
+            PROMOTION => bail!(Fenced::ByPromotion),
+            _ => bail!(Fenced::ByFollower),
+        }
+    }
+}
