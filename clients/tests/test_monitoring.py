@@ -5,14 +5,15 @@ import re
 import subprocess
 from pathlib import Path
 
-from prometheus_client.parser import text_string_to_metric_families
+from prometheus_client import parser as older_parser
+from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
-from rig import eventually, is_open
+from rig import BINARY, eventually, is_open
 
 
 def scrape(cluster):
     families = list(text_string_to_metric_families(cluster.get("metrics")[1]))
-    assert all(family.type != "unknown" for family in families)
+    assert all(family.type != "unknown" and family.documentation for family in families)
     return [sample for family in families for sample in family.samples]
 
 
@@ -35,6 +36,18 @@ def test_metrics_count_exactly_what_happened(own_cluster):
     for series in ([it.value for it in buckets], [float(it.labels["le"]) for it in buckets]):
         assert series == sorted(series)
     assert buckets[-1].value == 30
+
+
+def test_metrics_give_the_release_and_the_latency_of_syncs_even_to_a_parser_of_the_older_format(cluster):
+    cluster.redis.set("synced", 1)
+    found = {sample.name: sample for sample in scrape(cluster)}
+    labels = found["tallyport_build_info"].labels
+    assert subprocess.check_output([BINARY, "--version"], text=True) == f"tallyport {labels['version']}\n"
+    assert re.fullmatch("[0-9a-f]{16}", labels["cluster_id"])
+    assert found["tallyport_sync_duration_seconds_count"].value > 0
+    assert found["tallyport_sync_duration_seconds_sum"].value > 0
+    older = older_parser.text_string_to_metric_families(cluster.get("metrics")[1])
+    assert {sample.name for family in older for sample in family.samples} >= set(found)
 
 
 def test_the_guide_names_every_metric(cluster):

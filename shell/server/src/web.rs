@@ -7,6 +7,7 @@
 //! | [`node_handle`] | how a page's thread reads the node, and sends it a request |
 //! | [`probes`] | whether the node is alive, can serve clients, and has caught up |
 //! | [`node_metrics`] | the node's metrics, for `INFO` and Prometheus |
+//! | [`prometheus`] | those metrics, their help and the histograms, as `/metrics` has them |
 //! | [`console_metrics`] | the metrics that a node sends to other nodes' consoles |
 //! | [`console`] | the cluster's overview, the lookup of an ID, and a key's history |
 
@@ -15,6 +16,7 @@ mod console_metrics;
 mod node_handle;
 mod node_metrics;
 mod probes;
+mod prometheus;
 mod redis_info;
 
 use std::{
@@ -35,7 +37,6 @@ use crate::{
     net::http::{self, Reply, Request},
 };
 
-const PROMETHEUS: &str = "text/plain; version=0.0.4; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 const INDEX: &str = include_str!("../console/index.html");
 const STYLE: &str = include_str!("../console/console.css");
@@ -118,9 +119,8 @@ fn page(
         "/health" => Ok(probes::health(node_handle)),
         "/serving" => probes::serving(node_handle),
         "/ready" => probes::ready(node_handle),
-        "/metrics" => {
-            node_handle.with_node(|node| Reply::found(PROMETHEUS, node_metrics::prometheus(node)))
-        }
+        "/metrics" => node_handle
+            .with_node(|node| Reply::found(prometheus::CONTENT_TYPE, prometheus::page(node))),
         "/api/overview" => console::overview(node_handle, cache),
         "/api/history" => console::history(node_handle, query, room),
         "/api/transaction" => console::transaction(node_handle, query),

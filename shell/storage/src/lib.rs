@@ -378,6 +378,11 @@ impl Disk {
         }
     }
 
+    /// How long the log's writes have taken, each with its sync. Reading it never waits for the disk.
+    pub fn sync_durations(&self) -> prometheus_client::metrics::histogram::Histogram {
+        self.shared.log.sync_durations.clone()
+    }
+
     /// Measures the disk for the metrics.
     pub fn usage(&self) -> Usage {
         let Shared { log, engine, space, directory, .. } = &*self.shared;

@@ -12,6 +12,7 @@ mod writer;
 
 use std::{ops::RangeInclusive, sync::RwLock};
 
+use prometheus_client::metrics::histogram::Histogram;
 use raft::eraftpb::{self, EntryType};
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
@@ -39,6 +40,8 @@ pub(crate) struct Log {
     store: raft_engine::Engine<files::Files>,
     /// Keeps a file from being reused while entries are read from it.
     purging: RwLock<()>,
+    /// The seconds that each write and its sync have taken.
+    pub sync_durations: Histogram,
 }
 
 /// A replica's hard state, and the range of entries that its log must hold.
@@ -90,6 +93,12 @@ fn digest(owner: u64, record: &[u8]) -> u64 {
 }
 
 impl Log {
+    fn new(store: raft_engine::Engine<files::Files>) -> Log {
+        // From 32 microseconds to 17 seconds.
+        let ceilings = (5..25).map(|power| f64::from(1 << power) / 1e6);
+        Log { store, purging: RwLock::default(), sync_durations: Histogram::new(ceilings) }
+    }
+
     /// Reads about `max_bytes` from the start of `range`, or nothing if that has been discarded.
     pub fn fetch(
         &self,

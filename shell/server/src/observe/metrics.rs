@@ -7,7 +7,8 @@ use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, GroupId, HashMap, Instant, placement::Participation, step::UnixMillis,
+    Blob, GroupId, HashMap, Instant, backup::standby::Restoring, placement::Participation,
+    step::UnixMillis,
 };
 use tallyport_node::{Counters, Latency, Report, ShardCounters, Worker};
 
@@ -46,9 +47,18 @@ pub struct WorkerMetrics {
     pub rates: Rates,
     /// For each backup that the led shards know of, the time of its latest checkpoint.
     pub backups: BTreeMap<u64, UnixMillis>,
+    /// That of the led shard which is furthest behind, if a restore keeps any shut.
+    pub restoring: Option<Restoring>,
 }
 
 impl WorkerMetrics {
+    /// The backups that any of these workers knows of.
+    pub fn backups_of(workers: &[WorkerMetrics]) -> BTreeMap<u64, UnixMillis> {
+        let mut all = WorkerMetrics::default();
+        workers.iter().for_each(|metrics| all.note_backups(metrics.backups.clone()));
+        all.backups
+    }
+
     pub fn note_backups(&mut self, backups: impl IntoIterator<Item = (u64, UnixMillis)>) {
         for (backup, time) in backups {
             let latest = self.backups.entry(backup).or_default();
@@ -130,6 +140,7 @@ impl MetricsPublisher {
                 latest.lookups += shard.counters.lookups.saturating_sub(old.lookups);
                 self.shard_counters.insert(replica.group, shard.counters);
                 latest.note_backups(shard.backups.iter().copied());
+                latest.restoring = latest.restoring.into_iter().chain(shard.restoring).min();
                 latest.waiting += shard.waiting as u64;
                 latest.cached_bytes += shard.cached_bytes as u64;
                 latest.open_intents += shard.open_intents as u64;

@@ -1,15 +1,14 @@
 //! A node's metrics, for `INFO` and `/metrics`. Reading them disturbs no worker, and they are at
 //! most a moment old. docs/operate/monitoring.md says what each one means.
 
-use std::{sync::atomic::Ordering::Relaxed, time::SystemTime};
+use std::sync::atomic::Ordering::Relaxed;
 
-use tallyport_node::Latency;
 use tallyport_redis::InfoField;
 
 use crate::{observe::metrics::WorkerMetrics, resources::memory, shared::Shared};
 
 /// Every metric, under its heading in `INFO`. Names that begin with `total_` only rise.
-fn node_metrics(
+pub fn node_metrics(
     node: &Shared,
     worker_metrics: &[WorkerMetrics],
 ) -> Vec<(&'static str, &'static str, u64)> {
@@ -98,50 +97,4 @@ pub fn info_fields(node: &Shared) -> Vec<InfoField> {
     }));
     info_fields.extend(super::redis_info::fields(node));
     info_fields
-}
-
-/// The same metrics and the latencies, in Prometheus's text format.
-pub fn prometheus(node: &Shared) -> String {
-    let worker_metrics = node.worker_metrics();
-    let mut text: String = node_metrics(node, &worker_metrics).into_iter().map(metric).collect();
-    let answers = || worker_metrics.iter().map(|metrics| &metrics.counters.answers);
-    text += &histogram("read", answers().map(|answers| &answers.read_latency).collect());
-    text += &histogram("write", answers().map(|answers| &answers.write_latency).collect());
-    text + &backup_ages(&worker_metrics)
-}
-
-/// One series for each backup, labelled with the ID that its manifest has.
-fn backup_ages(worker_metrics: &[WorkerMetrics]) -> String {
-    let mut all = WorkerMetrics::default();
-    worker_metrics.iter().for_each(|metrics| all.note_backups(metrics.backups.clone()));
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-    let name = "tallyport_backup_age_seconds";
-    let series = all.backups.iter().map(|(backup, &time)| {
-        format!("{name}{{backup=\"{backup}\"}} {:.3}\n", (now - time as f64 / 1e3).max(0.0))
-    });
-    series.fold(format!("# TYPE {name} gauge\n"), |text, line| text + &line)
-}
-
-fn metric((_, name, value): (&str, &str, u64)) -> String {
-    let (name, kind, value) = match (name.strip_prefix("total_"), name.strip_suffix("_ms")) {
-        (Some(counted), _) => (format!("{counted}_total"), "counter", value as f64),
-        (_, Some(timed)) => (format!("{timed}_seconds"), "gauge", value as f64 / 1e3),
-        _ => (name.to_owned(), "gauge", value as f64),
-    };
-    format!("# TYPE tallyport_{name} {kind}\ntallyport_{name} {value}\n")
-}
-
-/// Every other bucket is left out, since a server pays for each series on each node.
-fn histogram(kind: &str, parts: Vec<&Latency>) -> String {
-    let name = format!("tallyport_{kind}_duration_seconds");
-    let (mut text, mut count) = (format!("# TYPE {name} histogram\n"), 0);
-    for bucket in 0..Latency::BUCKETS {
-        count += parts.iter().map(|part| part.counts[bucket]).sum::<u64>();
-        if bucket % 2 == 1 && bucket < Latency::BUCKETS - 1 {
-            let ceiling = Latency::ceiling(bucket) as f64 / 1e6;
-            text += &format!("{name}_bucket{{le=\"{ceiling}\"}} {count}\n");
-        }
-    }
-    let sum = parts.iter().map(|part| part.total_micros).sum::<u64>() as f64 / 1e6;
-    format!("{text}{name}_bucket{{le=\"+Inf\"}} {count}\n{name}_sum {sum}\n{name}_count {count}\n")
 }

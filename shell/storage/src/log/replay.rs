@@ -89,7 +89,7 @@ pub(crate) fn recover_with(
         let detail = format!("{}: its status cannot be read, or it is no file", file.display());
         return Err(io::Error::other(detail).into());
     }
-    let log = Log { store: store?, purging: Default::default() };
+    let log = Log::new(store?);
 
     let trailer = match log.store.get(NODE, &secret).and_then(|trailer| Trailer::decode(&trailer)) {
         Some(trailer) => trailer,
@@ -149,7 +149,7 @@ pub(crate) fn create(
     let notifier = files.notifier.clone();
     let store =
         raft_engine::Engine::open_with_file_system(settings(config, path)?, Arc::new(files));
-    let log = Log { store: store.map_err(OpenError::from_library)?, purging: Default::default() };
+    let log = Log::new(store.map_err(OpenError::from_library)?);
     let mut writer = Writer::new(secret, sync_seq, config.log_budget);
     // Even a log with no record needs its trailer.
     writer.commit(&log, &notifier)?;

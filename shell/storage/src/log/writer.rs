@@ -186,7 +186,9 @@ impl Writer {
         let began = Instant::now();
         self.commit(&shared.log, &shared.notifier)?;
         count.into_iter().for_each(|count| counts.raise(SyncCounts::OWN, count));
-        self.was_last_write_slow = began.elapsed() >= SLOW_WRITE;
+        let took = began.elapsed();
+        shared.log.sync_durations.observe(took.as_secs_f64());
+        self.was_last_write_slow = took >= SLOW_WRITE;
         // This precedes the answers, so that the evidence never certifies a copy that lacks this write.
         let Ok(evidence) = &shared.evidence else { return Ok(()) };
         let failed = |error| DiskError::Failed(format!("cannot write to --run-dir: {error}"));
