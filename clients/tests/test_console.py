@@ -1,9 +1,11 @@
 """The console in a real browser. With SCREENSHOTS set to a directory, each scene is saved there."""
 
+import json
 import os
 import random
 import re
 import shutil
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,7 +15,7 @@ import redis
 from playwright.sync_api import expect, sync_playwright
 from tallyport import Client, Transaction
 
-from rig import PATIENCE, Cluster
+from rig import BINARY, PATIENCE, Cluster, eventually
 
 QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update"]
 HOSTILE = "<img src=x onerror=alert(1)>"
@@ -140,6 +142,42 @@ def test_it_works_behind_tls_and_a_login_as_the_python_client_does(browser):
             page.goto(cluster.consoles[0])
             expect(page.locator("#word")).to_have_text("Healthy")
             expect(look_up(page, order.id)).to_contain_text("Committed")
+
+
+def test_it_shows_versions_zones_a_backup_a_split_and_a_standby(own_cluster, browser, page):
+    page.goto(own_cluster.consoles[0])
+    release = subprocess.check_output([BINARY, "--version"], text=True).strip().removeprefix("tallyport ")
+    expect(page.locator("#releases td")).to_have_text([release, re.compile(r"\d+"), "3"])
+    expect(page.locator("#backups")).to_have_text("None has been taken.")
+    expect(page.locator("#zone-list")).to_have_text("No node has a --zone.")
+
+    folder, host = Path(own_cluster.dir, "backup"), ["--host", own_cluster.hosts[0]]
+    own_cluster.start([BINARY, "backup", "--follow", "--to", folder, *host])
+    expect(page.locator("#backups td").nth(1)).to_have_text(re.compile(r"^\d+ s ago$"))
+    name = json.loads((folder / "manifest.json").read_text())["backup"]["id"]
+    expect(page.locator("#backups td").first).to_have_text(str(name))
+    subprocess.run([BINARY, "split", "--key", "a", *host], check=True)
+    expect(page.locator("#shard-count")).to_contain_text("13 after 1 split")
+
+    own_cluster.kill(2)
+    own_cluster.commands[2] += ["--zone", "east"]
+    own_cluster.restart(2)
+    expect(page.locator("#zone-list tr").filter(has_text="east")).to_contain_text("1 of 1")
+    capture(page, "upkeep")
+
+    # A standby's split waits for its promotion, and so stays in sight.
+    with Cluster(nodes=1) as standby, browser.new_page() as other:
+        host = ["--host", standby.hosts[0]]
+        follower = standby.start([BINARY, "restore", "--follow", "--from", folder, *host])
+        other.goto(standby.consoles[0])
+        expect(other.locator("#sentence")).to_have_text(re.compile(r"a standby, \d+ s behind"))
+        standby.start([BINARY, "split", "--key", "a", *host])
+        expect(other.locator("#splits")).to_contain_text("or a restore to finish")
+        capture(other, "standby")
+        subprocess.run([BINARY, "promote", *host], check=True)
+        expect(other.locator("#shard-count")).to_contain_text("after 1 split")
+        expect(other.locator("#splits")).to_be_empty()
+        eventually(lambda: follower.poll() is not None)
 
 
 def inflate(overview, size, shards, down):

@@ -17,6 +17,10 @@ const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 const short = (n) => Number(n.toPrecision(2));
 const time = (ms) => (ms === null ? "–" : ms < 1000 ? `${short(ms)} ms` : `${short(ms / 1000)} s`);
 const most = (items, measure) => items.reduce((best, item) => Math.max(best, measure(item)), 0);
+function period(ms) {
+  const [unit, size] = [["d", 864e5], ["h", 36e5], ["min", 6e4]].find(([, each]) => ms >= 2 * each) ?? ["s", 1e3];
+  return `${Math.round(Math.max(0, ms) / size)} ${unit}`;
+}
 function bytes(n) {
   const power = Math.floor(Math.log2(n || 1) / 10);
   return `${short(n / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
@@ -42,7 +46,7 @@ function showVerdict(tone, word, sentence, margin) {
   document.title = `${word} · Tallyport`;
 }
 
-function showStatus({ status }) {
+function showStatus({ status, taken_ms }) {
   const [, word, sentence] = status.verdict.match(/(.*?): (.*)/);
   const serves = status.cluster && !status.shards.unavailable && !status.shards.stalled;
   const margin = status.tolerates
@@ -50,7 +54,10 @@ function showStatus({ status }) {
     : "One more failure could stop a shard";
   const hasLost = word === "DIVERGED" || status.nodes.some((node) => node.set_aside_files);
   const tone = hasLost ? "bad" : word === "HEALTHY" ? "good" : serves ? "warn" : "bad";
-  showVerdict(tone, word[0] + word.slice(1).toLowerCase(), sentence, serves ? margin : "");
+  const asOf = status.restoring?.standby_as_of;
+  const shut = asOf ? `a standby, ${period(taken_ms - asOf)} behind, that serves nobody until it is promoted` : "serves nobody until its restore has finished";
+  const said = !status.restoring ? sentence : word === "HEALTHY" ? shut : `${sentence}; ${shut}`;
+  showVerdict(tone, word[0] + word.slice(1).toLowerCase(), said, serves ? margin : "");
   $("cluster").textContent = status.cluster ? `cluster ${status.cluster}` : "";
 }
 
@@ -135,7 +142,7 @@ function showZones(nodes, busiest) {
   });
 }
 
-function showShards({ status, shards }) {
+function showShards({ status, shards, splits }) {
   const name = (node) => status.nodes[node].addr + (status.nodes[node].up ? "" : " (down)");
   const busiest = most(shards, (shard) => shard.rate);
   const cell = ({ condition, leader, replicas, rate, intents }, number) => ({
@@ -149,9 +156,43 @@ function showShards({ status, shards }) {
       ...replicas.map((node) => name(node) + (node === leader ? " leads" : "")),
     ],
   });
-  $("shard-count").textContent = `${count(shards.length)} · bolder is busier`;
+  $("shard-count").textContent = `${count(shards.length)}${splits.done ? ` after ${plural(splits.done, "split")}` : ""} · bolder is busier`;
+  const lines = splits.under_way.slice(0, FEW_ROWS).map(({ shard, at, doing }) => `Shard ${shard} is splitting at slot ${at}, and is ${doing}.`);
+  if (splits.under_way.length > FEW_ROWS) lines.push(`${count(splits.under_way.length)} splits are under way in all.`);
+  $("splits").replaceChildren(...lines.map((line) => el("p", "toned moving", line)));
   legend($("shard-legend"), SHARD_TONES, shards.map((shard) => shard.condition), SHARD_WORDS);
   mosaic($("shards"), shards.map(cell), 170);
+}
+
+function showZoneList({ status }) {
+  const zones = status.zones.some((zone) => zone.name) ? status.zones : [];
+  const row = ({ name, nodes, up, leaders, stops_shards, stops_map }) => [
+    el("span", `dot ${up === nodes ? "good" : up ? "warn" : "bad"}`, name || "(none)", status.leader_zones.includes(name) ? " (preferred)" : ""),
+    `${count(up)} of ${count(nodes)}`,
+    count(leaders),
+    stops_shards || stops_map ? el("span", "toned warn", stops_shards ? plural(stops_shards, "shard") : "the map") : "nothing",
+  ];
+  $("zone-margin").textContent = !zones.length ? "" : status.can_lose_any_zone ? "can lose any one" : "cannot spare every one";
+  table($("zone-list"), !zones.length && "No node has a --zone.", ["Zone", "Up", "Leads", "Its loss stops"], zones.map(row));
+}
+
+function showVersions({ status }) {
+  const { active, required } = status.version;
+  const releases = status.nodes.flatMap((node) => node.release ?? []);
+  const row = (name) => {
+    const running = releases.filter((release) => release.name === name);
+    return [el("span", "mono", name), most(running, (release) => release.speaks), count(running.length)];
+  };
+  const isUpgrading = releases.some((release) => release.speaks > active);
+  const note = required > active ? `Version ${required} is being finalized.` : isUpgrading && "An upgrade is not finalized, so any node can still go back.";
+  $("cluster-version").textContent = status.cluster ? `the cluster is at ${active}` : "";
+  table($("releases"), note, ["Release", "Speaks", "Nodes"], [...new Set(releases.map((release) => release.name))].toSorted().map(row));
+}
+
+function showBackups({ backups, taken_ms, status }) {
+  const row = ({ id, unix_ms }) => [el("span", "mono", id), `${period(taken_ms - unix_ms)} ago`];
+  const none = status.shards.unavailable ? "The shards that serve know of none." : "None has been taken.";
+  table($("backups"), !backups.length && none, ["ID", "Last checkpoint"], backups.toSorted((a, b) => b.unix_ms - a.unix_ms).map(row));
 }
 
 function showContention({ status, shards, hot_keys }) {
@@ -181,7 +222,8 @@ function showEvents({ events }) {
 }
 
 function show() {
-  if (latest) [showStatus, showCharts, showNodes, showShards, showContention, showEvents].forEach((part) => part(latest));
+  const parts = [showStatus, showCharts, showNodes, showShards, showZoneList, showVersions, showBackups, showContention, showEvents];
+  if (latest) parts.forEach((part) => part(latest));
 }
 
 /** A shard reports only a count, which starts again with each leader, so its rate is found here. */

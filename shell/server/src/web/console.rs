@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tallyport_model::{
     Blob, NodeId, codec,
     history::{Cursor, HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery, Position, Transaction},
-    placement::{AdminAnswer, AdminRequest, NodeStatus, Overview},
+    placement::{AdminAnswer, AdminRequest, NodeStatus, Overview, SplittingShard},
     request::{Answer, Outcome, Request},
     step::Output,
 };
@@ -25,7 +25,10 @@ use super::{console_metrics::ConsoleMetrics, node_handle::NodeHandle};
 use crate::{
     clients::console_requests::ConsoleResponse,
     net::http::Reply,
-    observe::{events::RecordedEvent, metrics::Rates},
+    observe::{
+        events::RecordedEvent,
+        metrics::{Rates, WorkerMetrics},
+    },
 };
 
 const JSON: &str = "application/json";
@@ -88,12 +91,13 @@ fn describe(
     ttl: Duration,
 ) -> Value {
     let mut total = Rates::default();
-    let mut events = Vec::new();
+    let (mut events, mut all) = (Vec::new(), WorkerMetrics::default());
     let console_metrics: Vec<_> = (console_metrics.iter().zip(&status.nodes))
         .map(|(encoded, node)| {
             // A node of another release may encode them differently, and is then shown without them.
             let metrics: ConsoleMetrics = codec::decode(encoded).ok()?;
             total.add(&metrics.rates);
+            all.note_backups(metrics.backups);
             events.extend(metrics.events.into_iter().map(|event| (node, event)));
             Some(json!({
                 "rates": rates(&metrics.rates),
@@ -107,6 +111,12 @@ fn describe(
         let shard = slots.owner_of_key(key).0;
         json!({"key": text(key), "heat": heat, "shard": shard})
     };
+    // JavaScript's numbers cannot hold an ID.
+    let backup = |(id, time): (u64, _)| json!({"id": id.to_string(), "unix_ms": time});
+    let split = |SplittingShard { shard, at, stage }: &SplittingShard| {
+        let doing = stage.map_or("waiting for a leader", |stage| stage.describe());
+        json!({"shard": shard, "at": at, "doing": doing})
+    };
     json!({
         "refresh_ms": ttl.as_millis() as u64,
         "taken_ms": SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
@@ -116,6 +126,11 @@ fn describe(
         "events": list_events(events, &status.nodes),
         "metrics": console_metrics,
         "shards": shards,
+        "splits": {
+            "done": slots.shard_count() - slots.formed_with(),
+            "under_way": status.splitting.iter().map(split).collect::<Vec<_>>(),
+        },
+        "backups": all.backups.into_iter().map(backup).collect::<Vec<_>>(),
     })
 }
 

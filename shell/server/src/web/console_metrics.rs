@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::codec;
+use tallyport_model::{codec, step::UnixMillis};
 use tallyport_node::Input;
 
 use crate::{
     mail::Mail,
-    observe::{events::RecordedEvent, metrics::Rates},
+    observe::{
+        events::RecordedEvent,
+        metrics::{Rates, WorkerMetrics},
+    },
     shared::Shared,
 };
 
@@ -24,6 +27,8 @@ pub struct ConsoleMetrics {
     pub disk_free: u64,
     pub disk_full: bool,
     pub events: Vec<RecordedEvent>,
+    /// The ID of each backup that its shards know of, and the time of its latest checkpoint.
+    pub backups: Vec<(u64, UnixMillis)>,
 }
 
 #[cfg(test)]
@@ -42,6 +47,7 @@ pub fn take_console_metrics(node: &Shared) {
         disk_free: disk.free_bytes,
         disk_full: worker_metrics.iter().any(|metrics| metrics.disk_full),
         events: node.events.recent(),
+        backups: WorkerMetrics::backups_of(&worker_metrics).into_iter().collect(),
     };
     node.mailbox(0)
         .send(Mail::Input(Input::ConsoleMetrics(codec::encode(&console_metrics).into())));
