@@ -323,6 +323,7 @@ impl Run {
         }
         self.follow_until(&mut backup, self.storm_until)?;
         self.recover()?;
+        self.is_history_leased = true;
         self.conclude()?;
         // The checkpoint that is under way was chosen before the last commits.
         self.await_checkpoint(&mut backup)?;

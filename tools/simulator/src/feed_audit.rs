@@ -56,7 +56,7 @@ impl Run {
         if let Some(refusal) = self.read_whole_feed()? {
             return Err(Promise::WholeFeed.broken(format!("the feed ends with {refusal:?}")));
         }
-        if self.rng.chance(0.7) {
+        if self.rng.chance(0.7) || self.is_history_leased {
             return Ok(());
         }
         self.configure_history(0)?;

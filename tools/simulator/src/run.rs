@@ -86,6 +86,8 @@ pub struct Run {
     pub has_lost_disk: bool,
     /// Whether a backup that is left alone during the calm keeps splits from ending.
     splits_may_wait: bool,
+    /// Whether a backup's lease outlasts the audit, and so keeps history that has been turned off.
+    pub is_history_leased: bool,
     /// Copies of disks as they once were.
     pub images: BTreeMap<usize, (NodeId, Contents)>,
     pub duplicate: Option<Duplicate>,
@@ -129,6 +131,7 @@ impl Run {
             may_lose_disk: false,
             has_lost_disk: false,
             splits_may_wait: false,
+            is_history_leased: false,
             images: BTreeMap::new(),
             duplicate: None,
             old_disks: Vec::new(),

@@ -38,5 +38,6 @@ mod script;
 mod shard;
 mod slow_log;
 mod sorted_sets;
+mod standbys;
 mod transferee;
 mod whole_keyspace;

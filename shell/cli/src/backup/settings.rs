@@ -82,7 +82,7 @@ impl Settings {
             // An open cluster has this user from the start, and it would open any other to everybody.
             let is_anyone = name == DEFAULT_USER && words.contains(&"nopass");
             match own.users.get(name) {
-                known if is_anyone || known == Some(rules) => {}
+                known if is_anyone || *name == caller || known == Some(rules) => {}
                 Some(_) if !may_change(name) => {
                     eprintln!("... user {name} keeps this cluster's own password and rights");
                 }
