@@ -373,7 +373,7 @@ impl Leader {
             at_once,
             self.log_queue.deadline(),
             self.turn_budget.deadline(),
-            expiry_index,
+            expiry_index.filter(|_| !self.restoration.is_under_way()),
             self.expirer.clocks.deadline(&self.outbox),
             self.polled.deadline(),
             self.reservations.deadline(),

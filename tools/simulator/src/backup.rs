@@ -316,6 +316,8 @@ impl Run {
         &mut self,
     ) -> Result<(RestoredState, Vec<Transaction>, [Timestamp; 2]), Violation> {
         let mut backup = self.new_backup();
+        // A split waits until its shard has heard of a checkpoint, which the next one tells it.
+        self.await_checkpoint(&mut backup)?;
         self.await_checkpoint(&mut backup)?;
         self.begin_storm();
         if self.cluster.setup.features.splits {
@@ -324,10 +326,11 @@ impl Run {
         self.follow_until(&mut backup, self.storm_until)?;
         self.recover()?;
         self.is_history_leased = true;
-        self.conclude()?;
+        self.make_last_calls()?;
         // The checkpoint that is under way was chosen before the last commits.
         self.await_checkpoint(&mut backup)?;
         let [first, middle, last] = self.end_backup(&mut backup)?;
+        self.judge()?;
         let changes = backup.shards.into_iter().flat_map(|shard| shard.changes).collect();
         Ok((first, changes, [middle.at, last.at]))
     }

@@ -208,9 +208,18 @@ impl Run {
     }
 
     pub fn conclude(&mut self) -> Verdict {
+        self.make_last_calls()?;
+        self.judge()
+    }
+
+    pub fn make_last_calls(&mut self) -> Verdict {
         self.await_expiries()?;
         self.cluster.end_disputes_about_time();
-        self.audit()?;
+        self.audit()
+    }
+
+    /// It writes nothing. No backup may hold a lease, whose countdown keeps changing the rows.
+    pub fn judge(&mut self) -> Verdict {
         self.await_cleanup()?;
         self.eventually(|run| Ok(run.cluster.stale_client_route()))?;
         self.eventually(|run| Ok(run.cluster.cache_over_budget()))
