@@ -99,7 +99,7 @@ fn histogram<'a>(
     parts: impl Iterator<Item = &'a Latency>,
 ) -> fmt::Result {
     let ceilings = (1..Latency::BUCKETS - 1).step_by(2).map(|it| Latency::ceiling(it) as f64 / 1e6);
-    let mut buckets: Vec<_> = ceilings.chain([f64::MAX]).map(|ceiling| (ceiling, 0)).collect();
+    let mut buckets: Vec<_> = ceilings.chain([f64::INFINITY]).map(|ceiling| (ceiling, 0)).collect();
     let mut micros = 0;
     for part in parts {
         part.counts.iter().enumerate().for_each(|(bucket, count)| buckets[bucket / 2].1 += count);
