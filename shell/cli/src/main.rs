@@ -7,8 +7,10 @@ mod certs;
 mod decommission;
 mod dev;
 mod history;
+mod import;
 mod init;
 mod log_queue;
+mod maintenance;
 mod node;
 mod options;
 mod placement;
@@ -50,6 +52,11 @@ enum Command {
     Replicas(placement::ReplicasArgs),
     /// Keep every shard's leader in these zones, for as long as they are up
     LeaderZones(placement::LeaderZonesArgs),
+    /// Exit with 0 only if every shard would keep a caught-up majority without these nodes
+    CanStop(maintenance::CanStopArgs),
+    /// Suspend --dead-after and rebalancing, while machines are stopped on purpose
+    #[command(subcommand)]
+    Maintenance(maintenance::MaintenanceCommand),
     /// Move everything off a node, and remove it from the cluster
     Decommission(decommission::Args),
     /// Divide the shard that holds a key in two, while it goes on serving
@@ -70,6 +77,8 @@ enum Command {
     Restore(backup::RestoreArgs),
     /// End a standby's following, and open it for reads and writes
     Promote(backup::PromoteArgs),
+    /// Copy the keys of a running Redis or Redis Cluster, and verify the copy
+    Import(import::Args),
     /// Turn the record of committed transactions on or off, or list those that changed a key
     #[command(subcommand)]
     History(history::HistoryCommand),
@@ -99,7 +108,7 @@ fn main() -> ExitCode {
     result.map_or_else(
         |error| {
             eprintln!("error: {error:#}");
-            match error.is::<backup::Partial>() {
+            match error.is::<backup::Partial>() || error.is::<import::Partial>() {
                 true => ExitCode::from(backup::Partial::EXIT_CODE),
                 false => ExitCode::FAILURE,
             }
@@ -120,6 +129,8 @@ fn run(command: Command) -> Result<()> {
         Command::Status(args) => status::run(args),
         Command::Replicas(args) => placement::replicas(args),
         Command::LeaderZones(args) => placement::leader_zones(args),
+        Command::CanStop(args) => maintenance::can_stop(args),
+        Command::Maintenance(command) => maintenance::maintenance(command),
         Command::Decommission(args) => decommission::run(args),
         Command::Split(args) => split::run(args),
         Command::Upgrade(command) => upgrade::run(command),
@@ -130,6 +141,7 @@ fn run(command: Command) -> Result<()> {
         Command::Restore(args) => backup::restore(args),
         Command::Promote(args) => backup::promote(args),
         Command::History(command) => history::history(command),
+        Command::Import(args) => import::run(args),
         Command::Changes(args) => history::changes(args),
         Command::Workload(args) => tallyport_workload::run(*args),
         Command::Certs(args) => certs::run(args),

@@ -25,6 +25,11 @@ impl Progress {
         }
     }
 
+    /// Hides the spinner while `print` writes a line that is to stay.
+    pub fn suspend(&self, print: impl FnOnce()) {
+        self.spinner.suspend(print);
+    }
+
     pub fn show(&mut self, what: String) {
         if !self.spinner.is_hidden() {
             self.spinner.set_message(what);
