@@ -58,6 +58,14 @@ groups:
           summary: No backup is up to date.
           runbook: docs/operate/backup.md
 
+      - alert: TallyportStandbyBehind
+        expr: max(tallyport_standby_lag_seconds) > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A standby has fallen behind, and a promotion would lose that much.
+          runbook: docs/operate/standby.md
+
       - alert: TallyportNodeSlow
         expr: max(tallyport_slow) > 0
         for: 10m

@@ -61,10 +61,11 @@ impl Collector for Reading {
         histogram(encoder, "read_duration_seconds", answers().map(|it| &it.read_latency))?;
         histogram(encoder, "write_duration_seconds", answers().map(|it| &it.write_latency))?;
 
-        let restoring = self.workers.iter().filter_map(|metrics| metrics.restoring).min();
-        if let Some(Restoring::StandbyAsOf(time)) = restoring {
-            begin(encoder, "standby_lag_seconds", MetricType::Gauge)?.encode_gauge(&age(time))?;
-        }
+        let lag = match self.workers.iter().filter_map(|metrics| metrics.restoring).min() {
+            Some(Restoring::StandbyAsOf(time)) => age(time),
+            _ => 0.0,
+        };
+        begin(encoder, "standby_lag_seconds", MetricType::Gauge)?.encode_gauge(&lag)?;
         let mut ages = begin(encoder, "backup_age_seconds", MetricType::Gauge)?;
         for (backup, time) in WorkerMetrics::backups_of(&self.workers) {
             ages.encode_family(&[("backup", backup)])?.encode_gauge(&age(time))?;
