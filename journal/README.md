@@ -55,6 +55,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [change-feed](decisions/change-feed.md) | A feed of whole transactions from each shard's own records, and a key's history with hardly any index. |
 | [pinned-snapshots](decisions/pinned-snapshots.md) | Holding one moment for hours, for audits. |
 | [continuous-backup](decisions/continuous-backup.md) | A backup that outlasts changes of leader, and restoring to a moment. |
+| [standby](decisions/standby.md) | A second cluster that follows a backup, and can be promoted without it. |
 | [cold-copies](decisions/cold-copies.md) | Reading ahead for a backup, and more jobs for a restore. |
 
 | commands | |
