@@ -17,7 +17,7 @@ use tallyport_model::{
     coverage,
     disk::{DiskOp, DiskRequest},
     leader_transfer::Cached,
-    protocol::ToShard,
+    protocol::{Attempt, ToShard},
     rows::{Query, Row},
     split, verify,
 };
@@ -44,6 +44,8 @@ pub(crate) struct LeaderState {
     views: BTreeMap<u64, u64>,
     /// The leader's loads, between being asked for and being tried.
     wanted: Vec<(shard::LoadId, Query)>,
+    /// The [stranded batches](Leader::stranded_batches) of a leader that is handing over to this replica.
+    pub stranded: Vec<Attempt>,
     /// The Raft term of this leadership.
     term: u64,
     /// How many of its entries were a child's. A leader that follows one counts its own from 1.
@@ -84,6 +86,7 @@ impl LeaderState {
             last_load: 0,
             views: BTreeMap::new(),
             wanted: Vec::new(),
+            stranded: Vec::new(),
             term: 0,
             earlier_batches: 0,
         }
@@ -187,6 +190,7 @@ impl LeaderState {
         let wait = standby.wait_to_succeed(&mut ctx.router.clock);
         self.machine = if wait.is_zero() {
             let mut leader = Leader::succeed(*standby, ctx.seeds.u64(..), &mut ctx.router.clock)?;
+            leader.note_stranded(&std::mem::take(&mut self.stranded));
             leader.set_node(ctx.router.node);
             if let Some(range) = ctx.division.first_range(self.group) {
                 leader.set_range(range);
