@@ -221,6 +221,9 @@ pub struct Status {
     /// Maintenance mode is on, so no node counts as dead.
     #[serde(default)]
     pub maintenance: bool,
+    /// Set while a restore keeps any shard shut. It is that of the shard which is furthest behind.
+    #[serde(default)]
+    pub restoring: Option<crate::backup::standby::Restoring>,
 }
 
 impl Status {
