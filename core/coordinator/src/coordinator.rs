@@ -19,7 +19,7 @@ use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, SlotMap,
     codec,
-    control::{ControlRequest, ControlResponse, RestorePhase},
+    control::{ControlRequest, ControlResponse},
     coverage,
     cpu_cost::CpuCost,
     protocol::{Commit, RequestId, Status, ToCoordinator, ToShard},
@@ -429,6 +429,18 @@ impl Coordinator {
         self.start_admitted(clock);
     }
 
+    /// Starts to bring the call that this message is for into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, message: &ToCoordinator) {
+        if let ToCoordinator::Prepared { attempt, .. }
+        | ToCoordinator::Decided { attempt, .. }
+        | ToCoordinator::ReceiptLogged { attempt } = *message
+            && let Some(&index) = self.current.get(&attempt.into())
+        {
+            tallyport_model::prefetch(&self.calls[index]);
+        }
+    }
+
     fn wake_calls_awaiting(&mut self, shard: GroupId, clock: &mut Clock) {
         let waiting = &mut self.awaiting_leader[usize::from(shard.0)];
         if waiting.is_empty() || self.context.routes.silence(shard, clock.now()) > Duration::ZERO {
@@ -749,13 +761,13 @@ impl Coordinator {
 /// Whether it would give a shard an entry that no client could have stored there. A shard does not
 /// know which slots are its own.
 fn is_invalid_fill(request: &Request, slots: &SlotMap) -> bool {
-    let Request::Control { shard, control: ControlRequest::Restore(_, RestorePhase::Fill(all)) } =
-        request
-    else {
+    let Request::Control { shard, control: ControlRequest::Restore(_, phase) } = request else {
         return false;
     };
     let is_only = |home| shard.map_or(slots.shard_count() == 1, |asked| asked == home);
+    let (all, items) = phase.contents();
     !all.iter().all(|entry| entry.is_valid() && is_only(slots.owner(entry.slot())))
+        || !items.iter().all(|item| item.is_valid() && is_only(slots.owner_of_key(item.name())))
 }
 
 /// What a request counts for against `max_request_bytes`.
@@ -772,7 +784,10 @@ fn bulk_of(request: &Request) -> usize {
         Request::Control { control, .. } => {
             codec::encoded_size(control)
                 + match control {
-                    ControlRequest::Restore(_, RestorePhase::Fill(all)) => size_of_val(&all[..]),
+                    ControlRequest::Restore(_, phase) => {
+                        let (entries, items) = phase.contents();
+                        size_of_val(entries) + size_of_val(items)
+                    }
                     ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
                         size_of_val(&steps[..])
                     }

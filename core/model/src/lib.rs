@@ -30,9 +30,9 @@ pub mod version;
 pub use diagnostics::{activity, event, request_stage};
 pub use messages::{
     control,
-    envelope::{Address, Endpoint, Envelope, Message},
-    health, leader_transfer, link, placement, protocol, quorum_recovery, read_batch, replication,
-    room, split, transport,
+    envelope::{Address, Endpoint, Envelope, FixedNodeId, Message},
+    health, leader_transfer, link, placement, protocol, pubsub, quorum_recovery, read_batch,
+    replication, room, split, transport,
 };
 pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
 pub use txn::{key_scan, request, step};
@@ -41,6 +41,7 @@ pub use types::{
     hashing::{ProcessSeed, seed_hash_tables},
     ids::{ClusterId, GroupId, NodeId, ReplicaId},
     overload::{OverloadDetector, TOLERABLE_WAIT},
+    prefetch::prefetch,
     pressure::Pressure,
     probe::Probe,
     script_pace::ScriptPace,

@@ -16,6 +16,7 @@ use tallyport_model::{
     placement::{self, Topology},
     protocol::{ToCoordinator, ToShard},
     request::Ticket,
+    transport,
     wall_time::Interval,
 };
 
@@ -117,6 +118,7 @@ impl Worker {
                 seeds,
                 leader_states_changed: false,
                 next_warmup_batch: now,
+                busy_share: 0.0,
                 supervisor,
             },
             memory,
@@ -128,8 +130,10 @@ impl Worker {
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.ctx.router.clock.advance(now);
         self.pressure_meter.note_input();
-        if let Some(input) = self.backlog.admit(input, &mut self.ctx.router.counters) {
+        if self.backlog.admits(&input) {
             self.dispatch(input);
+        } else if let Input::Envelope(envelope) = input {
+            self.backlog.hold(envelope, &mut self.ctx.router.counters);
         }
     }
 
@@ -215,6 +219,7 @@ impl Worker {
         self.pressure_meter.end_turn(began, ended);
         let utilization = self.pressure_meter.utilization();
         self.ctx.coordinator_host.congestion.utilization = utilization;
+        self.ctx.busy_share = self.pressure_meter.busy_share();
         self.packet_rate.advance(
             self.ctx.router.lateness_meter.queueing(ended),
             utilization,
@@ -332,6 +337,11 @@ impl Worker {
     /// from the other workers' followers.
     pub fn set_ack_table(&mut self, table: crate::AckTable) {
         self.ctx.coordinator_host.local_acks = crate::leader_acks::LocalAcks::new(table);
+    }
+
+    /// Gives it its node's subscribers. Until then it has none.
+    pub fn set_subscribers(&mut self, subscribers: std::sync::Arc<dyn crate::Subscribers>) {
+        self.ctx.coordinator_host.receiver.subscribers = Some(subscribers);
     }
 
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
@@ -604,6 +614,9 @@ impl Worker {
                 let answer = placement::Message::KnownCommits { run, intents: ended.collect() };
                 ctx.router.send(to.endpoint, from, Message::Placement(Box::new(answer)));
             }
+            (Endpoint::Coordinator(_), Endpoint::Coordinator(_), Message::PubSub(message)) => {
+                ctx.coordinator_host.receive_pubsub(from, *message, &mut ctx.router);
+            }
             // For the supervisor's parts.
             (sender, Endpoint::Agent, Message::Placement(message))
                 if sender == Endpoint::Agent
@@ -695,6 +708,7 @@ impl Worker {
                 self.fence.adopt(&view.map, &mut self.ctx.router);
                 self.client_routes.set_map(&view.map, self.ctx.router.now());
                 self.ctx.set_map(&view.map);
+                self.ctx.router.relay_table.patience = transport::patience(view.map.members.len());
                 self.scale_admission(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);

@@ -47,6 +47,9 @@ const PING_UNIT: Duration = Duration::from_millis(50);
 const ACTIVE_TTL: Duration = Duration::from_secs(2);
 /// A follower has work if it logs this many bytes a second. An idle shard map logs far fewer.
 const ACTIVE_LOG_RATE: u32 = 4096;
+/// Among more than so many nodes, any node has work only if it logs that many. Small nodes that share
+/// machines would otherwise spend more on pings than on requests.
+const LARGE_CLUSTER: (usize, u32) = (64, 256 << 10);
 /// A node watches this many neighbours of its own choice, and as many again at their request.
 const WATCHED: usize = 6;
 /// What a node said in a suspicion report is believed for this long.
@@ -249,7 +252,7 @@ impl SlowNodeDetector {
         }
         let begins_period = now >= self.period_ends;
         if begins_period {
-            self.period_ends = next_multiple(now, PERIOD);
+            self.period_ends = next_round(now);
             self.end_period(metrics, now);
             self.period_began = now;
             self.send_suspicion_reports(metrics, now);
@@ -257,13 +260,35 @@ impl SlowNodeDetector {
         self.send_pings(begins_period, now);
 
         let has_late_peer = self.watched().any(|peer| peer.history.was_late_recently());
-        if metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE || has_late_peer {
+        if self.has_work(metrics) || has_late_peer {
             self.active_until = now + ACTIVE_TTL;
         }
         self.next_ping = self.period_ends;
         if now < self.active_until {
-            let soon = next_multiple(now, PING_UNIT) + PING_UNIT * self.rng.u32(..2);
+            // In a late cluster these pings can be most of the load, so they wait for its grace too.
+            let soon = next_multiple(now + self.grace, PING_UNIT) + PING_UNIT * self.rng.u32(..2);
             self.next_ping = self.next_ping.min(soon);
+        }
+    }
+
+    fn is_cluster_large(&self) -> bool {
+        self.map.as_ref().is_some_and(|map| map.members.len() > LARGE_CLUSTER.0)
+    }
+
+    /// The delay that says nothing against a neighbour. Small nodes that share busy machines are late
+    /// in turn, although most are prompt in any one period.
+    fn chance_delay(&self, node: NodeId) -> Duration {
+        let others = self.peers.iter().filter(|&(&other, peer)| peer.watched && other != node);
+        match self.is_cluster_large() {
+            true => lateness::common_delay(others.map(|(_, peer)| &peer.history)).max(self.grace),
+            false => self.grace,
+        }
+    }
+
+    fn has_work(&self, metrics: NodeMetrics) -> bool {
+        match self.is_cluster_large() {
+            true => metrics.log_rate >= LARGE_CLUSTER.1,
+            false => metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE,
         }
     }
 
@@ -380,8 +405,10 @@ impl SlowNodeDetector {
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
             let finding = lateness::lateness(sample, &others, own_metrics, self.padded);
             // In a late cluster some neighbour is always far later than the rest, by chance.
-            let stands_out = |it: &Slowness| {
-                matches!(it.cause, Cause::Disk | Cause::Loss) || it.measured.get() > 2 * self.grace
+            let stands_out = |it: &Slowness| match it.cause {
+                Cause::Disk => true,
+                Cause::Loss => self.grace < PERIOD / 2,
+                _ => it.measured.get() > 2 * self.chance_delay(node),
             };
             (node, sample, finding.filter(stands_out))
         };
@@ -436,6 +463,11 @@ impl SlowNodeDetector {
         }
         self.distances = distances;
     }
+}
+
+/// When a node next probes its neighbours. Whatever else it asks them then shares those packets.
+pub fn next_round(now: Instant) -> Instant {
+    next_multiple(now, PERIOD)
 }
 
 fn next_multiple(now: Instant, unit: Duration) -> Instant {
