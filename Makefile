@@ -33,9 +33,10 @@ faults: unprofiled
 defects: unprofiled
 	scripts/defects $(DEFECTS)
 
-# Checks each promise of tools/PROMISES.md from outside, while nodes fail under load. It needs Go 1.26, and takes 13 minutes.
+# Checks each promise of tools/PROMISES.md from outside, while nodes fail under load. It needs Go 1.26, and takes 15 minutes on 32 cores.
+# NEXT names the release to upgrade to. Without it, a made-up one is built.
 audit: unprofiled
-	tools/audit/check $(BINARY) $(AUDIT)
+	next=$(or $(NEXT),$$(scripts/next-release)) && tools/audit/check $(BINARY) $(AUDIT) -next "$$next"
 
 # Every check. CI runs exactly this.
 test: setup

@@ -89,16 +89,14 @@ func (m *nemesis) rushFor(length time.Duration) (wait func()) {
 	return surge.Wait
 }
 
-// split may fail, since its node may die and a shard may have one slot. A run counts the shards at its end.
+// split may fail, since its node may die, and its shard may have one slot or too few requests. A run counts the shards at its end.
 func (l *ledger) split(via *node, key string, byLoad bool) {
-	args, start := []string{"split", "--host", via.addr, "--key", key}, now()
+	args := []string{"split", "--host", via.addr, "--key", key}
 	if byLoad {
 		args = append(args, "--by-load")
 	}
-	if _, err := tallyport(args...); err != nil {
+	if _, err := tallyport(args...); err != nil && !byLoad {
 		logf("%v", err)
-	} else {
-		logf("split the shard of %s in %.1f s", key, (now() - start).Seconds())
 	}
 }
 
@@ -139,14 +137,13 @@ func (m *nemesis) changeReplicas(count int) {
 	})
 	chaos.Wait()
 	m.awaitHealthy()
-	m.expectReplicas(count, opt.patience/3)
+	expectReplicas(count, opt.patience/3, m.shards)
 }
 
 // expectReplicas allows some time, because a shard that is moving has one replica more.
-func (c *cluster) expectReplicas(count int, within time.Duration) {
+func expectReplicas(count int, within time.Duration, shards func() []place) {
 	for end := now() + within; ; time.Sleep(200 * time.Millisecond) {
-		all, _ := c.places()
-		if all = slices.DeleteFunc(all, func(p place) bool { return len(p.replicas) == count }); len(all) == 0 || now() > end {
+		if all := slices.DeleteFunc(shards(), func(p place) bool { return len(p.replicas) == count }); len(all) == 0 || now() > end {
 			expect(len(all) == 0, "replica-count", "after `replicas %d`, LOCATE gives %v", count, all)
 			return
 		}

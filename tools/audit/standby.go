@@ -32,7 +32,7 @@ func startStandby(name string) *standby {
 		time.Sleep(upTo(r, 8*time.Second))
 		n := oneOf(r, s.nodes())
 		s.expectShut(n)
-		if ended := len(s.follower.err) > 0; !expect(!ended, "standby-follows", "`restore --follow` ended by itself; see %s-follower%d.log", name, runs) || r.IntN(4) == 0 {
+		if !s.expectFollower() || r.IntN(4) == 0 {
 			s.follower.signal(syscall.SIGKILL)
 			follow()
 			time.Sleep(time.Second) // so that it has learnt the members before its host dies
@@ -43,6 +43,10 @@ func startStandby(name string) *standby {
 		s.start(n)
 	})
 	return s
+}
+
+func (s *standby) expectFollower() bool {
+	return expect(len(s.follower.err) == 0, "standby-follows", "`restore --follow` ended by itself; see %s-follower*.log", s.name)
 }
 
 func (s *standby) expectShut(n *node) {
