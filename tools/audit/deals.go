@@ -121,7 +121,7 @@ func (l *ledger) newDeal(r *rand.Rand, kind string, home stall, d deal, announce
 	return t
 }
 
-func (l *ledger) anyDeal(r *rand.Rand, announce bool) *txn {
+func (l *ledger) anyDeal(r *rand.Rand) *txn {
 	at, kind, d := l.pickStalls(r), "deal", deal{block: true}
 	switch dice := r.IntN(1000); {
 	case dice < 3:
@@ -140,7 +140,7 @@ func (l *ledger) anyDeal(r *rand.Rand, announce bool) *txn {
 			kind = "doomed"
 		}
 	}
-	return l.newDeal(r, kind, at[0], d, announce && r.IntN(4) == 0)
+	return l.newDeal(r, kind, at[0], d, r.IntN(4) == 0)
 }
 
 // browseStalls reads by a block, a script, a pipeline or a pinned snapshot.

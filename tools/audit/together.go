@@ -15,7 +15,6 @@ import (
 // together has every feature in play at once. Shards split throughout, while the acts of operator.go follow each other.
 func together() func() string {
 	names := flag.String("acts", everyAct, "what happens, in this order")
-	without := flag.String("without", "", "leave out any of pubsub, filter and standby, with commas between")
 	think := flag.Duration("think", 40*time.Millisecond, "longest pause between a writer's transactions")
 	rate := flag.Int("surge", 5000, "requests a second in a rush for hot keys")
 	delay := flag.Duration("delay", 0, "added to every link between nodes, each way; it widens races")
@@ -24,7 +23,6 @@ func together() func() string {
 		if opt.nodes < 5 || slices.ContainsFunc(plan, func(name string) bool { return acts[name] == nil }) {
 			die("need -nodes 5 or more, and -acts from %s", everyAct)
 		}
-		with := func(feature string) bool { return !strings.Contains(*without, feature) }
 		c := startCluster("n", opt.nodes, opt.shards, true)
 		c.network.length.Store(int64(*delay))
 		feed := c.follow()
@@ -34,42 +32,34 @@ func together() func() string {
 		l.openStalls()
 		m := &nemesis{town: newTown(l), r: newRand("nemesis", 0), surgeRate: *rate}
 		news := &newsroom{ledger: l}
-		var sudden, planned *standby
-		if with("standby") {
-			await("the backup's snapshot", func() error {
-				return unless(bytes.Contains(feed.backup.printed(), []byte("backed up")), "see backup.log")
-			})
-			sudden, planned = startStandby("sudden"), startStandby("planned")
-		}
+		await("the backup's snapshot", func() error {
+			return unless(bytes.Contains(feed.backup.printed(), []byte("backed up")), "see backup.log")
+		})
+		sudden, planned := startStandby("sudden"), startStandby("planned")
 
 		stops := []func(){m.everydayLoad(16, 6, *think)}
 		keepUp := func(name string, count int, pause time.Duration, step func(*rand.Rand)) {
 			stops = append(stops, loops(name, count, func(r *rand.Rand) { step(r); time.Sleep(upTo(r, pause)) }))
 		}
-		keepUp("deal", 16, *think, func(r *rand.Rand) { l.submit(r, l.anyDeal(r, with("pubsub"))) })
+		keepUp("deal", 16, *think, func(r *rand.Rand) { l.submit(r, l.anyDeal(r)) })
 		keepUp("browse", 6, *think, l.browseStalls)
 		keepUp("errand", 6, 2**think, l.runErrands)
 		keepUp("scan", 1, time.Second, l.scanWallets)
 		keepUp("split", 1, 8*time.Second, func(r *rand.Rand) { l.split(oneOf(r, l.nodes()), oneOf(r, l.wallets), r.IntN(3) == 0) })
-		if with("pubsub") {
-			keepUp("publish", 2, *think, news.publish)
-			keepUp("listen", 4, *think, news.listen)
-		}
-		if with("filter") {
-			keepUp("filter", 1, 0, func(r *rand.Rand) { filter.step(oneOf(r, l.nodes())) })
-		}
+		keepUp("publish", 2, *think, news.publish)
+		keepUp("listen", 4, *think, news.listen)
+		keepUp("filter", 1, 0, func(r *rand.Rand) { filter.step(oneOf(r, l.nodes())) })
 		for _, name := range plan {
 			time.Sleep(time.Second)
 			logf("%s", name)
 			acts[name](m)
 			exercised(name)
 		}
-		if sudden != nil { // as if its follower were lost with the first region, amid trades
-			sudden.spare()
-			sudden.follower.signal(syscall.SIGKILL)
-			sudden.promote("--now")
-			stops = append(stops, planned.spare)
-		}
+		// One standby loses its follower with the first region, amid trades.
+		sudden.spare()
+		sudden.follower.signal(syscall.SIGKILL)
+		sudden.promote("--now")
+		stops = append(stops, planned.spare)
 		parallel(len(stops), func(i int) { stops[i]() })
 		m.awaitCalm()
 		kill(l.nodes()...)
@@ -88,23 +78,15 @@ func together() func() string {
 		l.checkCounters(&m.troubles)
 		enough("operations checked by Porcupine", l.checkRegisters(), 200)
 		m.checkAftermath()
-		if with("filter") {
-			filter.catchUp(c)
-		}
+		filter.catchUp(c)
 		lines, data := feed.check(l)
 		deals, jobs := l.checkDeals(lines, data), l.checkJobs(data)
 		l.checkScripts(data)
-		if with("filter") {
-			checkFilter(filter.lines, lines)
-		}
-		if with("pubsub") {
-			enough("messages heard", news.check(), 500)
-		}
-		if sudden != nil {
-			planned.promote()
-			planned.upTo = never // the backup made a last checkpoint, so nothing may be lost
-			parallel(2, func(i int) { []*standby{sudden, planned}[i].check(l, lines) })
-		}
+		checkFilter(filter.lines, lines)
+		enough("messages heard", news.check(), 500)
+		planned.promote()
+		planned.upTo = never // the backup made a last checkpoint, so nothing may be lost
+		parallel(2, func(i int) { []*standby{sudden, planned}[i].check(l, lines) })
 		enough("splits", splits, len(plan)/2)
 		enough("deals", deals, 100*len(plan))
 		enough("reads of stalls", len(l.reads["deal"]), 50*len(plan))
