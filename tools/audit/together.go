@@ -82,7 +82,7 @@ func together() func() string {
 		lines, data := feed.check(l)
 		deals, jobs := l.checkDeals(lines, data), l.checkJobs(data)
 		l.checkScripts(data)
-		checkFilter(filter.lines, lines)
+		l.checkFilter(filter.lines, lines)
 		enough("messages heard", news.check(), 500)
 		planned.promote()
 		planned.upTo = never // the backup made a last checkpoint, so nothing may be lost
@@ -115,10 +115,20 @@ func (l *ledger) scanWallets(r *rand.Rand) {
 	}
 }
 
-// checkFilter checks that the consumer with MATCH got just the lines that changed a board or an inventory, each of them whole.
-func checkFilter(got, feed []entry) {
+// checkFilter checks that the consumer with MATCH got the lines that changed a board or an inventory, each of them whole.
+// Any other line must be of a deal whose writes to a board cancelled out.
+func (l *ledger) checkFilter(got, feed []entry) {
+	shown, wrote := map[string]bool{}, map[string]bool{}
+	for _, e := range got {
+		shown[e.ID] = true
+	}
+	for _, t := range l.commits("deal") {
+		wrote[t.id] = slices.ContainsFunc(slices.Concat(t.detail.(deal).cmds...), func(word string) bool {
+			return word == "ZADD" || word == "ZINCRBY" || word == "ZRANGESTORE"
+		})
+	}
 	want := slices.DeleteFunc(slices.Clone(feed), func(e entry) bool {
-		return !slices.ContainsFunc(e.Changes, func(c change) bool { return strings.HasPrefix(c.Key, "board") || strings.HasPrefix(c.Key, "inv:") })
+		return !(shown[e.ID] && wrote[e.ID]) && !slices.ContainsFunc(e.Changes, func(c change) bool { return strings.HasPrefix(c.Key, "board") || strings.HasPrefix(c.Key, "inv:") })
 	})
 	expectSame("feed-match", "the filtered feed", got, want)
 	for i := 0; i < min(len(got), len(want)) && got[i].Cursor == want[i].Cursor; i++ {
