@@ -252,7 +252,8 @@ impl SlowNodeDetector {
         }
         let begins_period = now >= self.period_ends;
         if begins_period {
-            self.period_ends = next_round(now);
+            // Even these rounds take a tenth of a full network, so a late cluster skips up to two in three.
+            self.period_ends = next_round(now + (2 * self.grace).min(2 * PERIOD));
             self.end_period(metrics, now);
             self.period_began = now;
             self.send_suspicion_reports(metrics, now);
