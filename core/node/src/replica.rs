@@ -303,6 +303,7 @@ impl Replica {
         if let Some(leader) = self.leader_state.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
             if leader.deadline().is_some_and(|due| due <= now) {
+                leader.set_grace(ctx.router.grace());
                 leader.tick(&mut ctx.router.clock);
             }
         }

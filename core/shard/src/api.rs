@@ -90,6 +90,8 @@ pub struct Tuning {
     pub coordinator_timeout: Duration,
     /// How soon an unanswered Push, Lookup or Resolve is sent again.
     pub resend: Duration,
+    /// How much longer a Resolve waits for that, because the whole cluster is late. The node keeps it current.
+    pub grace: Duration,
     /// How long an anchor may ignore pushes before requests for the intent's keys are refused.
     pub stuck: Duration,
     /// How often all of the above are looked at.
@@ -150,6 +152,7 @@ impl Default for Tuning {
             lookup_delay: ms(1),
             coordinator_timeout: ms(1000),
             resend: ms(200),
+            grace: Duration::ZERO,
             stuck: ms(1500),
             sweep: ms(20),
             undo_log: ms(1000),

@@ -478,6 +478,11 @@ impl Leader {
         self.node = Some(node);
     }
 
+    /// Tells how much longer than usual another shard's answer should be awaited.
+    pub fn set_grace(&mut self, grace: std::time::Duration) {
+        self.tuning.grace = grace;
+    }
+
     /// How much memory cached keys and their recent versions may take.
     pub fn set_memory(&mut self, bytes: usize) {
         self.cache.budget = bytes;

@@ -397,7 +397,7 @@ impl TxnRecords {
         if !self.lines.is_empty() {
             outbox.log(Change::Create { row: &row_keys::page(self.open_page), value: &self.lines });
             self.awaiting_gc.push_back((now, self.open_page));
-            self.reminders.push_back((now + tuning.resend, self.open_page, 1));
+            self.reminders.push_back((now + tuning.resend + tuning.grace, self.open_page, 1));
             let owes = |number: &u64| {
                 self.pages.get(number).is_some_and(|page| page.unresolved_records > 0)
             };
@@ -428,7 +428,7 @@ impl TxnRecords {
             else {
                 continue;
             };
-            self.reminders.push_back((now + tuning.resend, number, round + 1));
+            self.reminders.push_back((now + tuning.resend + tuning.grace, number, round + 1));
             // Copies pile up behind a congested link, so they are sent with exponential backoff.
             if !round.is_power_of_two() && !round.is_multiple_of(MAX_BACKOFF) {
                 continue;
