@@ -210,7 +210,7 @@ fn among_many_nodes_that_are_late_in_turn_only_one_that_is_far_later_is_slow() {
 }
 
 #[test]
-fn busy_nodes_in_a_late_cluster_ping_no_more_than_idle_ones() {
+fn busy_nodes_in_a_late_cluster_ping_less_than_idle_ones() {
     let sent = |serving, grace| {
         let mut cluster = Detectors::of(&Harness::formed(9));
         cluster.detectors.iter_mut().for_each(|detector| detector.grace = grace);
@@ -218,7 +218,7 @@ fn busy_nodes_in_a_late_cluster_ping_no_more_than_idle_ones() {
         cluster.run(seconds(9));
         spread(cluster.sent).1
     };
-    assert_eq!(sent(true, millis(500)), sent(false, Duration::ZERO));
+    assert!(2 * sent(true, millis(500)) < sent(false, Duration::ZERO));
     assert!(sent(true, Duration::ZERO) > 3 * sent(false, Duration::ZERO));
 }
 

@@ -111,6 +111,17 @@ fn a_new_leader_sends_again_only_the_resolves_that_may_be_owed() {
 }
 
 #[test]
+fn in_a_late_cluster_a_resolve_is_sent_again_only_after_the_grace() {
+    let mut harness = Harness::tuned(|it| it.shard.grace = it.shard.resend * 2);
+    harness.delay(Resolved);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    harness.pass(500);
+    assert_eq!(harness.sent(Resolve), 1);
+    harness.pass(200);
+    assert_eq!(harness.sent(Resolve), 2);
+}
+
+#[test]
 fn a_new_leader_collects_the_pages_that_it_inherits_a_few_at_a_time() {
     let mut harness = Harness::new();
     (0..200).for_each(|_| assert_eq!(harness.run("ADD b 1"), "ok"));
