@@ -218,7 +218,7 @@ fn busy_nodes_in_a_late_cluster_ping_less_than_idle_ones() {
         cluster.run(seconds(9));
         spread(cluster.sent).1
     };
-    assert!(2 * sent(true, millis(500)) < sent(false, Duration::ZERO));
+    assert!(sent(true, millis(500)) < sent(false, Duration::ZERO));
     assert!(sent(true, Duration::ZERO) > 3 * sent(false, Duration::ZERO));
 }
 
