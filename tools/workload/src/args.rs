@@ -106,6 +106,9 @@ pub struct Options {
     /// peak: nothing but trades, and no reads
     #[arg(long, help_heading = "Traffic")]
     pub trades_only: bool,
+    /// peak: draw half of the players from those whose keys are in the first so many slots
+    #[arg(long, help_heading = "Traffic", value_name = "SLOTS", value_parser = value_parser!(u16).range(1..=16384))]
+    pub crowd: Option<u16>,
     /// drop, market: choose products or markets evenly, not by Zipf 1.0
     #[arg(long, help_heading = "Traffic")]
     pub even: bool,

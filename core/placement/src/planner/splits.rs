@@ -29,6 +29,8 @@ const FEW_NODES: usize = 3;
 const MIN_BUSY_RATE: u64 = 5000;
 /// How long a shard must have been too busy.
 const BUSY_FOR: Duration = Duration::from_secs(6);
+/// With few nodes, a split spreads work only among threads and is never undone, so a burst is not enough.
+const BUSY_FOR_WITH_FEW_NODES: Duration = Duration::from_secs(30);
 /// A shard's size includes the rows that it has given away until they are compacted.
 const SIZE_SETTLES_IN: Duration = Duration::from_secs(600);
 
@@ -119,10 +121,11 @@ impl Planner {
         let busy = busy
             .filter_map(|(parent, it)| Some(Split { parent, at: it.leading.split.load_median? }));
         let mut busy: Vec<_> = busy.collect();
+        let patience = if nodes > FEW_NODES as u64 { BUSY_FOR } else { BUSY_FOR_WITH_FEW_NODES };
         let since = &mut self.split_watch.busy_since;
         since.retain(|shard, _| busy.iter().any(|it| it.parent == *shard));
         busy.retain(|split| {
-            now - *since.entry(split.parent).or_insert(now) >= BUSY_FOR
+            now - *since.entry(split.parent).or_insert(now) >= patience
                 && slots.range(split.parent).is_some_and(|range| range.can_split_at(split.at))
         });
         busy

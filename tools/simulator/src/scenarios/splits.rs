@@ -148,7 +148,8 @@ fn a_busy_shard_is_divided_between_its_busy_keys() {
     let mut run = cluster(3);
     let names = (0..).map(|number| Blob::from(format!("busy:{number}").as_str()));
     let keys: Vec<_> = names.filter(|key| Slot::of(key) < Slot(200)).take(8).collect();
-    for _ in 0..12_000 {
+    for elapsed in 0..36_000 {
+        assert!(elapsed != 29_000 || run.cluster.slots().shard_count() == SHARDS);
         for key in &keys {
             let steps = vec![answered(key, Op::Get { field: None })];
             run.cluster.request(0, Request::Read(steps));

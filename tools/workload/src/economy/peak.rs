@@ -76,7 +76,7 @@ impl Economy for Peak {
     const PACE: Pace = Pace::open_loop(5);
 
     fn new(dataset: Dataset, options: &Options) -> Peak {
-        let players = Popularity::new(PLAYER, dataset.players, 0.6);
+        let players = Popularity::new(PLAYER, dataset.players, 0.6).with_crowd(options.crowd);
         Peak {
             dataset,
             players,

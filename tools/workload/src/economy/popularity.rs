@@ -3,6 +3,7 @@
 use rand::{Rng, rngs::SmallRng};
 use rand_distr::Zipf;
 use smallvec::SmallVec;
+use tallyport_model::Slot;
 
 use crate::tag::Tag;
 
@@ -11,15 +12,28 @@ pub struct Popularity {
     family: u8,
     count: u32,
     ranks: Zipf<f64>,
+    /// The accounts that share half of all draws evenly, if any do.
+    crowd: Vec<Tag>,
 }
 
 impl Popularity {
     pub fn new(family: u8, count: u32, exponent: f64) -> Popularity {
         let ranks = Zipf::new(f64::from(count), exponent).expect("a positive count and exponent");
-        Popularity { family, count, ranks }
+        Popularity { family, count, ranks, crowd: Vec::new() }
+    }
+
+    /// Gives half of all draws to the accounts in the first so many slots.
+    pub fn with_crowd(self, slots: Option<u16>) -> Popularity {
+        let Some(slots) = slots else { return self };
+        let is_in_crowd = |account: &Tag| Slot::of(&account.braced()) < Slot(slots);
+        let crowd = Tag::all(self.family, self.count).filter(is_in_crowd).collect();
+        Popularity { crowd, ..self }
     }
 
     pub fn draw(&self, rng: &mut SmallRng) -> Tag {
+        if !self.crowd.is_empty() && rng.random() {
+            return self.crowd[rng.random_range(0..self.crowd.len())];
+        }
         self.ranked(rng.sample(self.ranks) as u64)
     }
 
@@ -58,5 +72,13 @@ mod tests {
         (0..50_000).for_each(|_| draws[products.draw(&mut rng).number as usize] += 1);
         assert!((8_200..8_800).contains(&draws[products.hottest().number as usize]));
         assert!(draws.iter().all(|&count| count > 0));
+    }
+
+    #[test]
+    fn a_crowd_gets_half_of_the_draws_and_its_share_of_the_rest() {
+        let players = Popularity::new(b'p', 20_000, 0.6).with_crowd(Some(1024));
+        let mut rng = SmallRng::seed_from_u64(1);
+        let drawn = (0..10_000).map(|_| Slot::of(&players.draw(&mut rng).wallet()));
+        assert!((5_100..5_500).contains(&drawn.filter(|&slot| slot < Slot(1024)).count()));
     }
 }
