@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
-    Blob, GroupId, Slot,
+    Blob, GroupId, Slot, SlotMap,
     disk::DiskUsage,
     placement::AdminRequest,
     request::{Answer, IdempotencyKey, Request},
@@ -15,6 +15,7 @@ use tallyport_node::Input;
 use super::{SHARDS, cluster, cluster_with};
 use crate::{
     fault_kinds::Fault,
+    network::Kind,
     rng::{millis, millis_of, seconds, wall_time},
     run::Run,
     steps::{answered, set, step},
@@ -34,6 +35,33 @@ impl Run {
         let idempotency_key =
             id.map(|id| IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
         self.retry_until_final(Request::Write { steps, idempotency_key }).unwrap();
+    }
+
+    /// Keeps all maps from a node that holds no replica of shard 0, and returns that node.
+    fn leave_one_uninformed(&mut self) -> usize {
+        let leaders = self.cluster.leaders();
+        let voters = &leaders[&GroupId(0)].1.membership.voters;
+        let takes_part = |machine| {
+            machine == leaders[&GroupId::MAP].0
+                || voters.iter().any(|voter| self.cluster.home(voter.node()) == machine)
+        };
+        let outsider = self.cluster.running().into_iter().find(|&it| !takes_part(it)).unwrap();
+        self.cluster.network.blocked.push((outsider, Kind::Placement));
+        outsider
+    }
+
+    fn split_in_the_middle(&mut self) {
+        let (planner, _) = self.cluster.leaders()[&GroupId::MAP];
+        self.cluster.admin(planner, AdminRequest::Split(MIDDLE));
+    }
+
+    /// Lets the maps through again, and expects the read to find this string.
+    #[track_caller]
+    fn expect_once_informed(&mut self, read: usize, expected: &str) {
+        self.cluster.network.blocked.clear();
+        let answer = self.await_answer(read).unwrap();
+        let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
+        assert_eq!(outputs, [Output::String(expected.into())]);
     }
 
     /// Tells each node how large its shards are, which a simulated disk does not do by itself.
@@ -76,7 +104,7 @@ fn a_child_has_every_row_of_its_slots_and_the_parent_keeps_none() {
         (rows, latest_expiry)
     };
     let (before, latest_expiry) = rows(&run, 0);
-    run.cluster.admin(0, AdminRequest::Split(MIDDLE));
+    run.split_in_the_middle();
     run.pass(seconds(20)).unwrap();
 
     let ((kept, _), (given, inherited_expiry)) = (rows(&run, 0), rows(&run, SHARDS));
@@ -87,28 +115,49 @@ fn a_child_has_every_row_of_its_slots_and_the_parent_keeps_none() {
 }
 
 #[test]
+fn a_read_from_a_node_that_has_not_heard_of_the_split_finds_the_childs_value() {
+    let mut run = cluster(5);
+    let key = upper_names("key").next().unwrap();
+    run.pass(seconds(20)).unwrap();
+    run.write_steps(vec![set(&key, None, "old".into())], None);
+    let outsider = run.leave_one_uninformed();
+    run.split_in_the_middle();
+    run.pass(millis(1200)).unwrap();
+    assert_eq!(run.cluster.history.owners.now(&key), GroupId(SHARDS));
+    let steps = vec![set(&key, None, "new".into())];
+    let (insider, _) = run.cluster.leaders()[&GroupId(0)];
+    let write = run.cluster.request(insider, Request::Write { steps, idempotency_key: None });
+    run.await_answer(write).unwrap();
+    let steps = vec![answered(&key, Op::Get { field: None })];
+    let read = run.cluster.request(outsider, Request::Read(steps));
+    run.pass(millis(200)).unwrap();
+    run.expect_once_informed(read, "new");
+    run.conclude().unwrap();
+}
+
+#[test]
 fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child() {
-    let mut run = cluster(3);
+    let mut run = cluster(5);
     let [busy, cold] = ["busy", "cold"].map(|name| upper_names(name).next().unwrap());
     run.write_steps(vec![set(&cold, None, "kept".into())], None);
-    (0..3).for_each(|machine| run.cluster.crash(machine));
-    (0..3).for_each(|machine| run.cluster.start(machine));
+    (0..5).for_each(|machine| run.cluster.crash(machine));
+    (0..5).for_each(|machine| run.cluster.start(machine));
     run.recover().unwrap();
     run.pass(seconds(20)).unwrap();
+    let outsider = run.leave_one_uninformed();
     // Each of these commands falls silent, and so holds up the next for the whole of its lease.
     let [.., last] = [(1, &busy), (2, &busy), (3, &busy), (4, &cold)].map(|(began, key)| {
         let claimant = Claimant { began, serial: 0 };
         let reserve =
             Op::Reserve(Box::new(Reservation { field: None, claimant, lease_millis: 500 }));
         let steps = vec![step(&busy, reserve), answered(key, Op::Get { field: None })];
-        run.cluster.request_of(0, 0, Request::Read(steps))
+        run.cluster.request_of(outsider, 0, Request::Read(steps))
     });
-    run.cluster.admin(0, AdminRequest::Split(MIDDLE));
+    run.split_in_the_middle();
     run.pass(millis(1200)).unwrap();
     assert_eq!(run.cluster.history.owners.now(&cold), GroupId(SHARDS));
-    let answer = run.await_answer(last).unwrap();
-    let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
-    assert_eq!(outputs, [Output::String("kept".into())]);
+    run.pass(millis(400)).unwrap();
+    run.expect_once_informed(last, "kept");
     run.conclude().unwrap();
 }
 
@@ -143,13 +192,12 @@ fn a_shard_that_is_too_large_is_halved_once() {
     run.conclude().unwrap();
 }
 
-#[test]
-fn a_busy_shard_is_divided_between_its_busy_keys() {
-    let mut run = cluster(3);
+/// Reads eight keys of one shard for twelve seconds. Returns the keys, and the division that follows.
+fn crowd_one_shard(nodes: usize) -> (Vec<Blob>, SlotMap) {
+    let mut run = cluster(nodes);
     let names = (0..).map(|number| Blob::from(format!("busy:{number}").as_str()));
     let keys: Vec<_> = names.filter(|key| Slot::of(key) < Slot(200)).take(8).collect();
-    for elapsed in 0..36_000 {
-        assert!(elapsed != 29_000 || run.cluster.slots().shard_count() == SHARDS);
+    for _ in 0..12_000 {
         for key in &keys {
             let steps = vec![answered(key, Op::Get { field: None })];
             run.cluster.request(0, Request::Read(steps));
@@ -157,8 +205,18 @@ fn a_busy_shard_is_divided_between_its_busy_keys() {
         run.pass(millis(1)).unwrap();
     }
     run.pass(seconds(5)).unwrap();
-    let slots = run.cluster.slots();
+    (keys, run.cluster.slots())
+}
+
+#[test]
+fn a_busy_shard_is_divided_between_its_busy_keys() {
+    let (keys, slots) = crowd_one_shard(4);
     assert_eq!(slots.shard_count(), SHARDS + 1);
     let moved = keys.iter().filter(|key| slots.owner_of_key(key) == GroupId(SHARDS)).count();
     assert!((3..=5).contains(&moved), "{moved}");
+}
+
+#[test]
+fn three_nodes_split_no_shard_for_a_burst() {
+    assert_eq!(crowd_one_shard(3).1.shard_count(), SHARDS);
 }
