@@ -19,6 +19,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
 | [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |
 | [lists](decisions/lists.md) | A row for each position, and blocking pops that poll. |
+| [pubsub](decisions/pubsub.md) | Messages go to every node, after the commit, and touch no shard. |
 | [redis-tools](decisions/redis-tools.md) | `INFO` counts keys without waiting long, and tracking invalidates each key as it is read. |
 | [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
@@ -33,6 +34,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [failover-storm](decisions/failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
 | [refused-connections](decisions/refused-connections.md) | Replacing a leader at once when its process has ended. |
 | [hot-keys](decisions/hot-keys.md) | Selling 50,000 items a second from 200 counters. |
+| [leader-lines](decisions/leader-lines.md) | Admitting a hot key at its leader, and why overload seeds fail. |
 | [deadlock-avoidance](decisions/deadlock-avoidance.md) | Who gives way when transactions want several hot keys. |
 | [overload](decisions/overload.md) | The first attempt to go on committing when offered too much. |
 | [admission-control](decisions/admission-control.md) | A window for each destination, and why that alone did not stop the collapse. |
@@ -55,6 +57,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [change-feed](decisions/change-feed.md) | A feed of whole transactions from each shard's own records, and a key's history with hardly any index. |
 | [pinned-snapshots](decisions/pinned-snapshots.md) | Holding one moment for hours, for audits. |
 | [continuous-backup](decisions/continuous-backup.md) | A backup that outlasts changes of leader, and restoring to a moment. |
+| [standby](decisions/standby.md) | A second cluster that follows a backup, and can be promoted without it. |
 | [cold-copies](decisions/cold-copies.md) | Reading ahead for a backup, and more jobs for a restore. |
 
 | commands | |

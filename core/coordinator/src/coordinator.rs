@@ -19,7 +19,7 @@ use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, SlotMap,
     codec,
-    control::{ControlRequest, ControlResponse, RestorePhase},
+    control::{ControlRequest, ControlResponse},
     coverage,
     cpu_cost::CpuCost,
     protocol::{Commit, RequestId, Status, ToCoordinator, ToShard},
@@ -336,11 +336,11 @@ impl Coordinator {
         let TaskContext { routes, hot_keys, recent_attempts, tuning, effects, .. } =
             &mut self.context;
         match message {
-            ToCoordinator::Hot { key, heat: rate, rank } => {
+            ToCoordinator::Hot { key, heat: rate, rank, is_settled } => {
                 self.admission.note_key(&key, false, tuning, now);
                 if rate > 0 {
                     hot_keys.note(key, rate, now, tuning.hot_key_ttl);
-                    hot_keys.note_rank(shard, rank, now, tuning.hot_key_ttl);
+                    hot_keys.note_rank(shard, rank, is_settled);
                 }
                 return;
             }
@@ -370,6 +370,7 @@ impl Coordinator {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
+            ToCoordinator::Room { lock, room } => self.use_room(shard, *lock, room, clock),
             ToCoordinator::Wound { attempt } | ToCoordinator::NextInLine { attempt } => {
                 if let Some(&index) = self.current.get(&attempt.into()) {
                     self.drive(index, Some((shard, message)), clock);
@@ -426,6 +427,18 @@ impl Coordinator {
         }
         self.wake_calls_awaiting(shard, clock);
         self.start_admitted(clock);
+    }
+
+    /// Starts to bring the call that this message is for into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, message: &ToCoordinator) {
+        if let ToCoordinator::Prepared { attempt, .. }
+        | ToCoordinator::Decided { attempt, .. }
+        | ToCoordinator::ReceiptLogged { attempt } = *message
+            && let Some(&index) = self.current.get(&attempt.into())
+        {
+            tallyport_model::prefetch(&self.calls[index]);
+        }
     }
 
     fn wake_calls_awaiting(&mut self, shard: GroupId, clock: &mut Clock) {
@@ -748,13 +761,13 @@ impl Coordinator {
 /// Whether it would give a shard an entry that no client could have stored there. A shard does not
 /// know which slots are its own.
 fn is_invalid_fill(request: &Request, slots: &SlotMap) -> bool {
-    let Request::Control { shard, control: ControlRequest::Restore(_, RestorePhase::Fill(all)) } =
-        request
-    else {
+    let Request::Control { shard, control: ControlRequest::Restore(_, phase) } = request else {
         return false;
     };
     let is_only = |home| shard.map_or(slots.shard_count() == 1, |asked| asked == home);
+    let (all, items) = phase.contents();
     !all.iter().all(|entry| entry.is_valid() && is_only(slots.owner(entry.slot())))
+        || !items.iter().all(|item| item.is_valid() && is_only(slots.owner_of_key(item.name())))
 }
 
 /// What a request counts for against `max_request_bytes`.
@@ -771,7 +784,10 @@ fn bulk_of(request: &Request) -> usize {
         Request::Control { control, .. } => {
             codec::encoded_size(control)
                 + match control {
-                    ControlRequest::Restore(_, RestorePhase::Fill(all)) => size_of_val(&all[..]),
+                    ControlRequest::Restore(_, phase) => {
+                        let (entries, items) = phase.contents();
+                        size_of_val(entries) + size_of_val(items)
+                    }
                     ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
                         size_of_val(&steps[..])
                     }

@@ -303,6 +303,7 @@ impl Replica {
         if let Some(leader) = self.leader_state.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
             if leader.deadline().is_some_and(|due| due <= now) {
+                leader.set_grace(ctx.router.grace());
                 leader.tick(&mut ctx.router.clock);
             }
         }
@@ -349,7 +350,7 @@ impl Replica {
             && self.leader_state.leader_mut().is_some_and(|leader| leader.take_round())
         {
             self.round_pipelining.note_begun(now);
-            self.raft.set_round_grace(ctx.router.lateness_meter.round_grace(now));
+            self.raft.set_round_grace(ctx.router.grace() / 2);
             self.raft.confirm(now);
             // A shard's only voter hears from nobody, so its round cannot show that it has slept.
             if self.raft.rounds_in_flight() == 0 {
@@ -493,6 +494,7 @@ impl Replica {
                 leading.open_intents = shard.open_intents as u64;
                 leading.oldest_intent = shard.oldest_intent;
                 leading.split = shard.split;
+                leading.restoring = shard.restoring;
             }
             leading
         });

@@ -23,10 +23,16 @@ pub const MAX_COMPARISONS: usize = 8;
 pub const MAX_SEARCHED_WILDCARD_BYTES: usize = 128;
 /// A `CONFIG GET` with more patterns is refused.
 pub const MAX_CONFIG_PATTERNS: usize = 64;
+/// So is a `CHANGES`, since each is matched against every key of every page.
+pub const MAX_FEED_PATTERNS: usize = 16;
 /// `slowlog-max-len` may be set to this at most.
 pub const MAX_SLOW_LOG_ENTRIES: i64 = 1024;
 /// With more keys than this in the cluster, `KEYS` and `FLUSHALL` are refused.
 pub const MAX_LISTED_KEYS: u32 = 50_000;
+/// `PUBSUB CHANNELS` is refused if a node has subscribers of more channels than this.
+pub const MAX_LISTED_CHANNELS: usize = 50_000;
+/// A connection may subscribe to this many channels and patterns.
+pub const MAX_SUBSCRIPTIONS: usize = 20_000;
 /// A scan with a greater `COUNT` is given this one.
 pub const MAX_SCAN_COUNT: u32 = 10_000;
 /// A longer transaction ID is refused.

@@ -18,6 +18,13 @@ impl Progress {
         Progress { spinner, last_line: (Instant::now(), String::new()) }
     }
 
+    /// For a step that is usually quick, and comes again and again.
+    pub fn show_if_slow(&mut self, what: String) {
+        if self.spinner.elapsed() >= LINE_INTERVAL {
+            self.show(what);
+        }
+    }
+
     /// Hides the spinner while `print` writes a line that is to stay.
     pub fn suspend(&self, print: impl FnOnce()) {
         self.spinner.suspend(print);

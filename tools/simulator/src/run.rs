@@ -86,6 +86,8 @@ pub struct Run {
     pub has_lost_disk: bool,
     /// Whether a backup that is left alone during the calm keeps splits from ending.
     splits_may_wait: bool,
+    /// Whether a backup's lease outlasts the audit, and so keeps history that has been turned off.
+    pub is_history_leased: bool,
     /// Copies of disks as they once were.
     pub images: BTreeMap<usize, (NodeId, Contents)>,
     pub duplicate: Option<Duplicate>,
@@ -129,6 +131,7 @@ impl Run {
             may_lose_disk: false,
             has_lost_disk: false,
             splits_may_wait: false,
+            is_history_leased: false,
             images: BTreeMap::new(),
             duplicate: None,
             old_disks: Vec::new(),
@@ -172,7 +175,10 @@ impl Run {
             check::nothing_is_unknown(&self.cluster.history, whole_since)?;
         }
         if self.rng.chance(0.15) {
-            self.restore_into_a_new_cluster()?;
+            match self.cluster.setup.features.backup && self.rng.chance(0.7) {
+                true => self.fail_over_to_a_standby()?,
+                false => self.restore_into_a_new_cluster()?,
+            }
             self.conclude()?;
         }
         Ok(())
@@ -202,9 +208,18 @@ impl Run {
     }
 
     pub fn conclude(&mut self) -> Verdict {
+        self.make_last_calls()?;
+        self.judge()
+    }
+
+    pub fn make_last_calls(&mut self) -> Verdict {
         self.await_expiries()?;
         self.cluster.end_disputes_about_time();
-        self.audit()?;
+        self.audit()
+    }
+
+    /// It writes nothing. No backup may hold a lease, whose countdown keeps changing the rows.
+    pub fn judge(&mut self) -> Verdict {
         self.await_cleanup()?;
         self.eventually(|run| Ok(run.cluster.stale_client_route()))?;
         self.eventually(|run| Ok(run.cluster.cache_over_budget()))

@@ -7,11 +7,11 @@ use crate::{
     link::{self, RelayPath},
     placement,
     protocol::{ToCoordinator, ToShard},
-    replication, sync_clock, wall_time,
+    pubsub, replication, sync_clock, wall_time,
 };
 
 /// The sender or the receiver of a message.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Address {
     /// The node.
     pub node: NodeId,
@@ -28,12 +28,13 @@ struct FixedAddress {
     endpoint: Endpoint,
 }
 
+/// Encodes a node's ID as one word, for `#[serde(with = "...")]`.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "NodeId")]
-struct FixedNodeId(#[serde(with = "crate::codec::fixed::wire")] u64);
+pub struct FixedNodeId(#[serde(with = "crate::codec::fixed::wire")] u64);
 
 /// Something inside a node that takes messages.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Endpoint {
     /// The node's replica of this group.
     Group(GroupId),
@@ -106,6 +107,14 @@ impl Envelope {
         }
     }
 
+    /// The endpoint that an encoded envelope is for. Only its first few bytes are read.
+    #[inline]
+    pub fn receiver_of(mut encoded: &[u8]) -> Result<Endpoint, crate::codec::Malformed> {
+        #[derive(Deserialize)]
+        struct Fixed(#[serde(with = "FixedAddress")] Address);
+        crate::codec::take(&mut encoded).map(|[_from, to]: [Fixed; 2]| to.0.endpoint)
+    }
+
     /// The node that the envelope must be carried to next: a relay, or its receiver.
     #[inline]
     pub fn next_hop(&self) -> NodeId {
@@ -134,6 +143,8 @@ pub enum Message {
     WallTime(wall_time::Message),
     /// Whether the disks of a cluster that has started are from one moment.
     SyncCheck(Box<sync_clock::Message>),
+    /// What clients publish, on its way to the subscribers of each node.
+    PubSub(Box<pubsub::Message>),
 }
 
 impl Envelope {

@@ -107,6 +107,7 @@ impl Group {
             oldest_intent: Duration::from_millis(self.open_intents),
             stall: self.stall,
             split: Default::default(),
+            restoring: None,
         }
     }
 }

@@ -183,6 +183,46 @@ fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
 }
 
 #[test]
+fn the_node_that_loses_most_in_a_full_network_is_not_slow() {
+    for (usual, grace) in [(6000, Duration::ZERO), (0, seconds(1))] {
+        let mut cluster = Detectors::of(&Harness::formed(9));
+        cluster.detectors.iter_mut().for_each(|detector| detector.grace = grace);
+        cluster.loads.fill(NodeMetrics { retransmitted: Some(usual), ..NodeMetrics::default() });
+        cluster.loads[0].retransmitted = Some(110_000);
+        cluster.run(seconds(10));
+        assert_eq!(cluster.found_slow(), []);
+    }
+}
+
+#[test]
+fn among_many_nodes_that_are_late_in_turn_only_one_that_is_far_later_is_slow() {
+    let (mut cluster, mut rng) = (Detectors::of(&Harness::formed(72)), Rng::with_seed(1));
+    for period in 0..40 {
+        cluster.delays.fill_with(|| millis(if rng.u8(..3) == 0 { 120 } else { 0 }));
+        cluster.run(millis(450));
+        if period == 5 {
+            cluster.link_delays.extend((0..72).map(|to| ((0, to), millis(700))));
+            cluster.events.clear();
+        }
+    }
+    let slow: Vec<_> = cluster.found_slow().into_iter().map(|(node, _)| node).collect();
+    assert_eq!(slow, [0]);
+}
+
+#[test]
+fn busy_nodes_in_a_late_cluster_ping_less_than_idle_ones() {
+    let sent = |serving, grace| {
+        let mut cluster = Detectors::of(&Harness::formed(9));
+        cluster.detectors.iter_mut().for_each(|detector| detector.grace = grace);
+        cluster.loads.fill(NodeMetrics { serving, ..NodeMetrics::default() });
+        cluster.run(seconds(9));
+        spread(cluster.sent).1
+    };
+    assert!(sent(true, millis(500)) < sent(false, Duration::ZERO));
+    assert!(sent(true, Duration::ZERO) > 3 * sent(false, Duration::ZERO));
+}
+
+#[test]
 fn tests_of_bandwidth_reach_their_full_size_only_on_a_network_that_has_room_for_them() {
     let padding_with = |bandwidth, cell_size| {
         let mut harness = Harness::new(1);

@@ -4,6 +4,7 @@
 //! so a load never returns anything stale. A request pins its keys for as long as it needs them.
 
 mod index;
+mod keys;
 pub mod prefetch;
 mod reservations;
 mod warm_up;
@@ -23,6 +24,7 @@ use tallyport_model::{
 
 use self::{
     index::{Index, NameHash},
+    keys::Keys,
     reservations::Reservations,
 };
 use crate::{
@@ -63,6 +65,8 @@ pub enum BlockedRequest {
     Intent(Attempt),
     /// It loads from its pin, and so only ever waits for a later turn.
     PinnedRead(u32),
+    /// The changes that a standby cluster is applying.
+    Standby,
     /// The key is loaded in case it will be wanted.
     Nobody,
 }
@@ -86,7 +90,7 @@ impl Stamp {
 }
 
 pub struct Cache {
-    keys: Slab<Key>,
+    keys: Keys,
     data: Index,
     receipts: Index,
     loads: Slab<(KeyId, Part)>,
@@ -129,7 +133,7 @@ pub struct Cache {
 impl Cache {
     fn new(highest_commit: Timestamp, key_count: u64) -> Cache {
         Cache {
-            keys: Slab::new(),
+            keys: Keys::default(),
             data: Index::default(),
             receipts: Index::default(),
             loads: Slab::new(),
@@ -434,6 +438,13 @@ impl Cache {
         self.receipts.keys().any(|id| self[id].value != Value::Missing)
     }
 
+    /// Forgets every receipt, since others have been written past the cache. Returns whether it could.
+    pub fn forget_receipts(&mut self) -> bool {
+        let idle: Vec<_> = self.receipts.keys().filter(|&id| self.may_evict(&self[id])).collect();
+        idle.into_iter().for_each(|id| self.evict(id));
+        self.receipts.keys().next().is_none()
+    }
+
     /// Forgets every key, unless one is in use, because the engine now holds `key_count` others.
     pub fn restart(&mut self, key_count: u64) -> bool {
         let is_idle = self.keys.iter().all(|(_, key)| self.may_evict(key));
@@ -450,6 +461,11 @@ impl Cache {
             };
         }
         is_idle
+    }
+
+    /// How many commits are remembered.
+    pub fn recent_commits(&self) -> usize {
+        self.commits.len()
     }
 
     /// Whether there is anything to [forget](Cache::forget).
@@ -470,6 +486,7 @@ impl Cache {
                     && held.is_none_or(|since| at < since)
             })
         {
+            self.prefetch_old_commits();
             self.committed_bytes -= written;
             if is_counted {
                 self.census.forget_oldest();

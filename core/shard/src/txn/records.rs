@@ -397,7 +397,7 @@ impl TxnRecords {
         if !self.lines.is_empty() {
             outbox.log(Change::Create { row: &row_keys::page(self.open_page), value: &self.lines });
             self.awaiting_gc.push_back((now, self.open_page));
-            self.reminders.push_back((now + tuning.resend, self.open_page, 1));
+            self.reminders.push_back((now + tuning.resend + tuning.grace, self.open_page, 1));
             let owes = |number: &u64| {
                 self.pages.get(number).is_some_and(|page| page.unresolved_records > 0)
             };
@@ -428,7 +428,7 @@ impl TxnRecords {
             else {
                 continue;
             };
-            self.reminders.push_back((now + tuning.resend, number, round + 1));
+            self.reminders.push_back((now + tuning.resend + tuning.grace, number, round + 1));
             // Copies pile up behind a congested link, so they are sent with exponential backoff.
             if !round.is_power_of_two() && !round.is_multiple_of(MAX_BACKOFF) {
                 continue;
@@ -441,6 +441,11 @@ impl TxnRecords {
                 }
             }
         }
+        self.collect_old_pages(now, tuning, outbox);
+    }
+
+    /// Collects some of the pages that are finished and old enough.
+    pub fn collect_old_pages(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
         let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.gc_delay <= now;
         for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {
             let Some((_, number)) = self.awaiting_gc.pop_front_if(is_collectable) else { break };

@@ -7,12 +7,13 @@ use std::{
 };
 
 use tallyport_model::{
-    ClusterId, Instant, NodeId,
+    ClusterId, Instant, NodeId, Probe,
     link::{Message, Purpose},
     placement::{Member, Profile, Role, ShardMap},
 };
 
-use super::{LinkEffect, LinkMonitor, LinkTuning};
+use super::{LinkEffect, LinkMonitor, LinkTuning, RelayTable};
+use crate::health::lateness::LatenessMeter;
 
 const STEP: Duration = Duration::from_millis(10);
 const STEPS_A_SECOND: usize = 100;
@@ -32,10 +33,12 @@ struct Packet {
     path: Vec<usize>,
     hops_made: usize,
     body: Body,
+    probe: Option<Probe>,
 }
 
 struct Node {
     monitor: LinkMonitor,
+    meter: LatenessMeter,
     peers: Vec<usize>,
     awaited: BTreeSet<usize>,
     relays: BTreeMap<usize, Vec<NodeId>>,
@@ -87,7 +90,8 @@ impl Network {
             let mut monitor = LinkMonitor::new(id(me), LinkTuning::default());
             monitor.set_map(map.clone());
             let peers = (1..=peers).map(|step| (me + step) % size).collect();
-            Node { monitor, peers, awaited: BTreeSet::new(), relays: BTreeMap::new(), pings: 0 }
+            let (meter, awaited, relays) = Default::default();
+            Node { monitor, meter, peers, awaited, relays, pings: 0 }
         };
         let nodes = (0..size).map(node).collect();
         let (queue, is_down, cuts, small_mtus, steps, silences) = Default::default();
@@ -115,9 +119,11 @@ impl Network {
     }
 
     fn send_by(&mut self, from: usize, relays: &[NodeId], to: usize, body: Body) {
+        let now = self.now();
+        let probe = relays.is_empty().then(|| self.nodes[from].meter.probe(id(to), now)).flatten();
         let relays = relays.iter().map(|relay| relay.0 as usize);
         let path = [from].into_iter().chain(relays).chain([to]).collect();
-        self.enqueue(Packet { path, hops_made: 0, body });
+        self.enqueue(Packet { path, hops_made: 0, body, probe });
     }
 
     fn send(&mut self, from: usize, to: usize, body: Body) {
@@ -134,6 +140,9 @@ impl Network {
         let back: Vec<_> = packet.path[1..packet.hops_made].iter().rev().map(|&n| id(n)).collect();
         if back.is_empty() || self.nodes[to].relays.contains_key(&from) {
             self.nodes[to].awaited.remove(&from);
+        }
+        if let Some(probe) = packet.probe {
+            self.nodes[to].meter.receive(id(from), probe, now);
         }
         match packet.body {
             Body::Heartbeat => self.send(to, from, Body::Answer),
@@ -153,6 +162,7 @@ impl Network {
                 self.send(me, peer, Body::Heartbeat);
             }
         }
+        self.nodes[me].monitor.has_room = self.nodes[me].meter.has_room(now);
         self.nodes[me].monitor.tick(now);
         for effect in self.nodes[me].monitor.effects().collect::<Vec<_>>() {
             let node = &mut self.nodes[me];
@@ -430,4 +440,28 @@ fn a_node_learns_from_its_peers_upkeep_that_small_pongs_do_not_mend_their_link()
         }
         assert_eq!(monitor.deadline().is_some(), loses_large_packets);
     }
+}
+
+/// When a worker among so many nodes finds a peer silent, if it asks at these times in vain. All are in ms.
+fn found_silent_at(nodes: usize, sends: &[u64]) -> Option<u64> {
+    use tallyport_model::{Address, Endpoint, Envelope, Message, protocol::ToShard, transport};
+    let mut table = RelayTable::new(LinkTuning::default().silence_timeout);
+    table.patience = transport::patience(nodes);
+    let [from, to] = [0, 1].map(|node| Address { node: id(node), endpoint: Endpoint::Agent });
+    let mut ping = Envelope::new(from, to, Default::default(), Message::Shard(ToShard::LeaderPing));
+    (0..20_000).step_by(50).find(|ms| {
+        let now = Instant(0) + Duration::from_millis(*ms);
+        if sends.contains(ms) {
+            table.route(&mut ping, now);
+        }
+        !table.take_silent(Duration::ZERO, now).is_empty()
+    })
+}
+
+#[test]
+fn among_a_thousand_nodes_a_peer_is_searched_for_only_if_it_is_still_wanted_after_a_while() {
+    assert_eq!(found_silent_at(128, &[0]), Some(150));
+    assert_eq!(found_silent_at(1000, &[0, 500, 1000]), None);
+    assert_eq!(found_silent_at(1000, &[0, 500, 1000, 1500]), Some(1650));
+    assert_eq!(found_silent_at(1000, &[0, 10_000]), None);
 }
