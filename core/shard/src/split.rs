@@ -75,6 +75,11 @@ impl Ownership {
         self.end().is_some_and(|end| slot >= end)
     }
 
+    /// The timestamp of the latest cut in which the shard took part.
+    pub fn latest_cut(&self) -> Timestamp {
+        self.born.map_or(self.cut_at, |(_, at)| at.max(self.cut_at))
+    }
+
     /// See [`SplitReport::shards`](tallyport_model::split::SplitReport::shards).
     pub fn shards(&self) -> u16 {
         let newest = self.children.last().map(|it| it.0).or(self.born.map(|it| it.0));

@@ -72,6 +72,8 @@ pub enum Repair {
     Start(usize),
     Reconnect(Vec<(usize, usize)>),
     FreeSpace(usize),
+    /// Every kind of message reaches the machine again.
+    Unblock(usize),
     /// The machine's disk syncs again.
     Syncs(usize),
     /// The machine's disk was sound after all, and its node is restarted.

@@ -196,6 +196,7 @@ impl Run {
                 say!(self.cluster, "== links mend: {links:?}");
                 self.cluster.network.cuts.retain(|link| !links.contains(link));
             }
+            Repair::Unblock(machine) => self.cluster.network.blocked.retain(|it| it.0 != machine),
             Repair::Syncs(machine) => {
                 self.cluster.machines[machine].disk.fails_syncs = false;
                 self.cluster.start(machine);

@@ -4,7 +4,14 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{GroupId, Slot, SlotMap, Timestamp, placement::AdminRequest};
 
-use crate::{cluster::Cluster, network::Kind, rng::Time, run::Run};
+use crate::{
+    cluster::Cluster,
+    fault_kinds::Repair,
+    network::Kind,
+    rng::{Time, seconds},
+    run::{Action, Run},
+    trace::say,
+};
 
 /// Each further shard makes a run slower.
 const MAX_SPLITS: usize = 6;
@@ -94,11 +101,31 @@ impl Run {
         let edges = self.workload.slots().flat_map(|slot| [slot, Slot(slot.0 + 1)]);
         let edge = self.rng.pick(&edges.chain([middle]).collect::<Vec<_>>());
         let at = self.rng.pick(&[middle, edge]);
+        let parent = planned.owner(at);
         self.cluster.admin(self.rng.pick(&running), AdminRequest::Split(at));
-        if self.cluster.now < self.storm_until && !self.faults.is_empty() && self.rng.chance(0.5) {
+        if self.cluster.now >= self.storm_until || self.faults.is_empty() {
+            return;
+        }
+        if self.rng.chance(0.5) {
             self.triggered_fault = Some(self.rng.pick(&self.faults));
             self.cluster.trigger =
                 Some(self.rng.pick(&[Kind::SplitCopy, Kind::Handover, Kind::Handover]));
+        } else {
+            self.hide_split_of(parent);
+        }
+    }
+
+    /// Any message tells of a cut, but only to a node whose map has the split. So a node that has no part in it
+    /// gets no map for a while, and no `Resolve`, so that its shards must ask their anchors.
+    fn hide_split_of(&mut self, parent: GroupId) {
+        let holders = self.cluster.map.iter().flat_map(|map| map.nodes_of(parent));
+        let holders: Vec<_> = holders.map(|node| self.cluster.home(node)).collect();
+        let mut leaders = self.cluster.leaders().into_values().map(|(machine, _)| machine);
+        if let Some(outsider) = leaders.find(|it| !holders.contains(it)) {
+            say!(self.cluster, "== m{outsider} gets no maps");
+            let kinds = [Kind::Placement, Kind::Resolve];
+            self.cluster.network.blocked.extend(kinds.map(|kind| (outsider, kind)));
+            self.schedule(seconds(3), Action::Repair(Repair::Unblock(outsider)));
         }
     }
 }

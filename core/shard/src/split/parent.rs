@@ -40,7 +40,7 @@ impl Leader {
     pub(crate) fn inherit_ownership(&mut self, clock: &mut Clock) {
         let ownership = &self.splitter.ownership;
         self.history.born_at = ownership.born.map(|(_, at)| at);
-        let cut_at = ownership.cut_at.max(self.history.born_at.unwrap_or_default());
+        let cut_at = ownership.latest_cut();
         clock.observe(cut_at);
         self.cache.census.note_split(cut_at);
         if let Some(end) = ownership.end() {

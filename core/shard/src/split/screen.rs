@@ -1,7 +1,8 @@
 //! What a shard does with messages that were addressed by an older division of the slots.
 //!
-//! Most messages name their keys, and are judged by those. The rest are about the whole shard, and are
-//! judged by how many shards their sender knew of. Any reply tells the sender that there are more.
+//! Most messages name their keys, and are judged by those. The rest are about the whole shard, or were sent
+//! to a slot that they do not name. Those are judged by how many shards their sender knew of as it chose
+//! the shard. Any reply tells the sender that there are more.
 
 use tallyport_model::{
     Address, Blob, Endpoint, Instant, Slot, coverage,
@@ -68,8 +69,16 @@ impl Leader {
             ToShard::CheckReceipt { id, .. } if has_moved(&[], Some(id)) => {
                 self.tell_of_split(from)
             }
+            // The child may be the anchor, and only the anchor can say that an attempt has not committed.
+            ToShard::Push { .. } | ToShard::CheckStatus(_)
+                if self.splitter.doubted.iter().any(|child| shards <= child.0) =>
+            {
+                self.tell_of_split(from)
+            }
             ToShard::KeyScan { .. }
             | ToShard::Control { .. }
+            | ToShard::Push { .. }
+            | ToShard::CheckStatus(_)
             | ToShard::Status { .. }
             | ToShard::ReceiptWanted { .. }
                 if ownership.end().is_some() && shards < ownership.shards() =>
@@ -85,7 +94,27 @@ impl Leader {
                 }
                 return true;
             }
-            _ => return true,
+            // These have passed their tests above.
+            ToShard::FinalizeOutcome { .. }
+            | ToShard::Read { .. }
+            | ToShard::ReadBatch { .. }
+            | ToShard::CheckReceipt { .. }
+            | ToShard::KeyScan { .. }
+            | ToShard::Control { .. }
+            | ToShard::Push { .. }
+            | ToShard::CheckStatus(_)
+            | ToShard::Status { .. }
+            | ToShard::ReceiptWanted { .. }
+            | ToShard::Resolve { .. } => return true,
+            // This is true whoever hears it. A child that misses it sends its `Resolve` again.
+            ToShard::Resolved { .. } => return true,
+            // These are sent to a shard by its number, and ask only about what it has itself done.
+            ToShard::AppliedWanted { .. }
+            | ToShard::CancelWait { .. }
+            | ToShard::RoomWanted(_)
+            | ToShard::LeaderAckRequest { .. }
+            | ToShard::LeaderPing
+            | ToShard::Split(_) => return true,
         }
         false
     }
@@ -97,6 +126,10 @@ impl Leader {
             && match message {
                 ToShard::Resolve { participant, .. } => {
                     orders.iter().any(|it| *participant >= it.at)
+                }
+                // To resolve an intent that the child has too would let the anchor forget its record.
+                ToShard::Status { attempt, .. } => {
+                    orders.iter().any(|it| self.intents.would_go(attempt, it.at, &self.cache))
                 }
                 ToShard::LeaderPing
                 | ToShard::CheckReceipt { .. }

@@ -24,11 +24,12 @@ impl TxnRecords {
         &self,
         attempt: Attempt,
         to: Slot,
-        was_rebuilt_since: bool,
+        may_lack_record: bool,
         outbox: &mut Outbox,
     ) {
         // A rebuild may have lost the attempt's own receipt, and another has then taken its place.
-        if was_rebuilt_since && self.record(attempt).is_none() {
+        // A split may have put the receipt and the copy of the record on different sides.
+        if may_lack_record && self.record(attempt).is_none() {
             return;
         }
         coverage::reached("the ID's shard tells a participant how an attempt ended");

@@ -6,7 +6,7 @@ use tallyport_model::{
     Blob, GroupId, Slot, SlotMap,
     disk::DiskUsage,
     placement::AdminRequest,
-    request::{Answer, IdempotencyKey, Request},
+    request::{Answer, IdempotencyKey, Outcome, Request},
     rows::names::Prefix,
     step::{Claimant, Lifetime, Op, Output, Reservation, Step, WriteOp},
 };
@@ -37,7 +37,7 @@ impl Run {
         self.retry_until_final(Request::Write { steps, idempotency_key }).unwrap();
     }
 
-    /// Keeps all maps from a node that holds no replica of shard 0, and returns that node.
+    /// Keeps all maps from a node that leads a shard and has no replica of shard 0, and returns that node.
     fn leave_one_uninformed(&mut self) -> usize {
         let leaders = self.cluster.leaders();
         let voters = &leaders[&GroupId(0)].1.membership.voters;
@@ -45,7 +45,7 @@ impl Run {
             machine == leaders[&GroupId::MAP].0
                 || voters.iter().any(|voter| self.cluster.home(voter.node()) == machine)
         };
-        let outsider = self.cluster.running().into_iter().find(|&it| !takes_part(it)).unwrap();
+        let outsider = leaders.values().map(|it| it.0).find(|&it| !takes_part(it)).unwrap();
         self.cluster.network.blocked.push((outsider, Kind::Placement));
         outsider
     }
@@ -62,6 +62,21 @@ impl Run {
         let answer = self.await_answer(read).unwrap();
         let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
         assert_eq!(outputs, [Output::String(expected.into())]);
+    }
+
+    fn read_through(&mut self, machine: usize, key: &Blob) -> usize {
+        self.cluster.request(machine, Request::Read(vec![answered(key, Op::Get { field: None })]))
+    }
+
+    /// Sets the keys to "new", and another to a value so large that its shard is the anchor.
+    fn commit_through(&mut self, machine: usize, keys: &[&Blob], anchor: &Blob, id: Option<Blob>) {
+        let steps = keys.iter().map(|key| set(key, None, "new".into()));
+        let steps = steps.chain([set(anchor, None, Blob::new(&[b'x'; 10_000]))]).collect();
+        let idempotency_key =
+            id.map(|id| IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
+        let write = self.cluster.request(machine, Request::Write { steps, idempotency_key });
+        let answer = self.await_answer(write).unwrap();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
     }
 
     /// Tells each node how large its shards are, which a simulated disk does not do by itself.
@@ -128,11 +143,73 @@ fn a_read_from_a_node_that_has_not_heard_of_the_split_finds_the_childs_value() {
     let (insider, _) = run.cluster.leaders()[&GroupId(0)];
     let write = run.cluster.request(insider, Request::Write { steps, idempotency_key: None });
     run.await_answer(write).unwrap();
-    let steps = vec![answered(&key, Op::Get { field: None })];
-    let read = run.cluster.request(outsider, Request::Read(steps));
+    let read = run.read_through(outsider, &key);
     run.pass(millis(200)).unwrap();
     run.expect_once_informed(read, "new");
     run.conclude().unwrap();
+}
+
+/// Commits a write that the child anchors. Its participant hears neither of the split nor of the commit,
+/// and cannot ask the coordinator. Returns the coordinator's machine and the participant's key.
+fn commit_behind_a_participants_back() -> (Run, usize, Blob) {
+    let mut run = cluster(5);
+    run.pass(seconds(20)).unwrap();
+    let outsider = run.leave_one_uninformed();
+    run.split_in_the_middle();
+    run.pass(millis(1200)).unwrap();
+    let leaders = run.cluster.leaders();
+    let key = run.unused_key(*leaders.iter().find(|(_, it)| it.0 == outsider).unwrap().0);
+    let (parent, status) = &leaders[&GroupId(0)];
+    let mut insiders = status.membership.voters.iter().map(|it| run.cluster.home(it.node()));
+    let coordinator = insiders.find(|it| it != parent).unwrap();
+    run.cluster.network.blocked.extend([(outsider, Kind::Resolve), (coordinator, Kind::Push)]);
+    let anchor = upper_names("key").next().unwrap();
+    assert_eq!(run.cluster.history.owners.now(&anchor), GroupId(SHARDS));
+    run.commit_through(coordinator, &[&key], &anchor, None);
+    (run, coordinator, key)
+}
+
+#[test]
+fn a_participant_that_has_not_heard_of_the_split_applies_what_the_child_committed() {
+    let (mut run, coordinator, key) = commit_behind_a_participants_back();
+    run.pass(seconds(2)).unwrap();
+    let read = run.read_through(coordinator, &key);
+    run.expect_once_informed(read, "new");
+    run.conclude().unwrap();
+}
+
+#[test]
+fn a_participant_that_has_not_heard_of_the_split_lets_no_read_pass_what_the_child_committed() {
+    let (mut run, coordinator, key) = commit_behind_a_participants_back();
+    let read = run.read_through(coordinator, &key);
+    run.pass(millis(200)).unwrap();
+    run.expect_once_informed(read, "new");
+    run.conclude().unwrap();
+}
+
+#[test]
+fn a_cut_between_a_receipt_and_its_record_aborts_no_participant() {
+    let mut names = (0..).map(|number| Blob::from(format!("name:{number}").as_str()));
+    let lower = names.find(|name| Slot::of(name) < MIDDLE).unwrap();
+    let upper = upper_names("name").next().unwrap();
+    // The copy of the record is kept under the slot of the participant's first key.
+    for (first, id) in [(&lower, &upper), (&upper, &lower)] {
+        let mut run = cluster(3);
+        run.pass(seconds(20)).unwrap();
+        let [anchor, deaf] = [1, 2].map(|shard| run.cluster.leaders()[&GroupId(shard)].0);
+        let [anchors_key, key] = [1, 2].map(|shard| run.unused_key(GroupId(shard)));
+        run.cluster.network.blocked =
+            vec![(anchor, Kind::Push), (deaf, Kind::Resolve), (deaf, Kind::Status)];
+        run.commit_through(anchor, &[first, &key], &anchors_key, Some(id.clone()));
+        run.split_in_the_middle();
+        run.pass(millis(1200)).unwrap();
+        assert_eq!(run.cluster.history.owners.now(&upper), GroupId(SHARDS));
+        run.cluster.network.blocked.pop();
+        run.pass(millis(1500)).unwrap();
+        let read = run.read_through(anchor, &key);
+        run.expect_once_informed(read, "new");
+        run.conclude().unwrap();
+    }
 }
 
 #[test]

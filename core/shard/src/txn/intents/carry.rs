@@ -5,15 +5,24 @@ use tallyport_model::{HashMap, Slot, coverage, protocol::Attempt, rows::Change};
 use super::{Intent, Intents};
 use crate::{mvcc::cache::Cache, outbox::Outbox, row_keys, txn::context::TxnContext};
 
+impl Intent {
+    fn allows_cut_at(&self, at: Slot, cache: &Cache) -> bool {
+        let goes = self.participant >= at;
+        let mut keys = self.plan.keys().chain(self.plan.receipt);
+        let is_held = self.spans_shard() || goes && self.commit.is_some();
+        !is_held && keys.all(|id| (cache[id].slot >= at) == goes)
+    }
+}
+
 impl Intents {
     /// Whether each intent lies wholly on one side of this slot, and none that would go is half resolved.
     pub fn can_divide_at(&self, at: Slot, cache: &Cache) -> bool {
-        self.values().all(|intent| {
-            let goes = intent.participant >= at;
-            let mut keys = intent.plan.keys().chain(intent.plan.receipt);
-            let is_held = intent.spans_shard() || goes && intent.commit.is_some();
-            !is_held && keys.all(|id| (cache[id].slot >= at) == goes)
-        })
+        self.values().all(|intent| intent.allows_cut_at(at, cache))
+    }
+
+    /// Whether a cut at this slot would give the attempt's intent to the child.
+    pub fn would_go(&self, attempt: &Attempt, at: Slot, cache: &Cache) -> bool {
+        self.get(attempt).is_some_and(|it| it.participant >= at && it.allows_cut_at(at, cache))
     }
 
     /// Writes the rows of the intents from this slot on, until `ledger` is larger than `max_bytes`.

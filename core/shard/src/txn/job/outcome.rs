@@ -216,10 +216,11 @@ impl Leader {
             }
             (&Task::CheckReceipt { attempt, asker }, Refusal::Settled(_)) => {
                 let was_rebuilt = self.history.was_rebuilt_since(attempt.start_ts);
+                let was_split = attempt.start_ts < self.splitter.ownership.latest_cut();
                 self.txn_records.send_status_by_receipt(
                     attempt,
                     asker,
-                    was_rebuilt,
+                    was_rebuilt || was_split,
                     &mut self.outbox,
                 )
             }
