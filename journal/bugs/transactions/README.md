@@ -17,3 +17,4 @@
 | [third-round-unknown](third-round-unknown.md) | On slow disks, a batch of pipelined writes could commit and still be answered `UNKNOWN`, because its deadline allowed for one round after its Prepares and it needed two. |
 | [unknown-at-a-transfer](unknown-at-a-transfer.md) | A request could be answered `UNKNOWN` with no fault, if the shard of its ID changed leaders just as its 2 seconds ran out. |
 | [unsent-withdrawal](unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
+| [parent-speaks-for-child](parent-speaks-for-child.md) | After a split, a shard that was not the anchor could tell a participant that a committed attempt had aborted. |

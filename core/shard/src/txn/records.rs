@@ -504,6 +504,8 @@ impl TxnRecords {
             coverage::reached("split: a copy of a record is carried");
             ledger.log(Change::Put { row: &row_keys::page(0), value: &lines });
         }
+        // With this threshold the child remembers no carried attempt once it is resolved. It must not, or it
+        // would report a batch as applied whose loose keys the parent had dropped.
         let (gc_threshold, max_read_ts, highest_commit) =
             (cut_at, cut_at, self.marks.highest_commit);
         let marks =

@@ -206,6 +206,8 @@ fn a_cut_between_a_receipt_and_its_record_aborts_no_participant() {
         assert_eq!(run.cluster.history.owners.now(&upper), GroupId(SHARDS));
         run.cluster.network.blocked.pop();
         run.pass(millis(1500)).unwrap();
+        run.cluster.network.blocked.clear();
+        run.pass(seconds(3)).unwrap();
         let read = run.read_through(anchor, &key);
         run.expect_once_informed(read, "new");
         run.conclude().unwrap();

@@ -91,15 +91,6 @@ impl Write {
         for part in parts.filter(|part| batch.awaited.contains(&part.shard)) {
             if context.is_due(part.shard, part.sent, now) && context.reach(part.shard, now) {
                 part.sent = context.send(part.shard, ToShard::AppliedWanted { attempt }, now);
-                // A split may have carried the intent, and then only the shard that resolved it knows.
-                let slots = context.routes.slots.clone();
-                for shard in
-                    slots.lineage(slots.owner(part.slot)).take_while(|&it| it != part.shard)
-                {
-                    if context.reach(shard, now) {
-                        context.send(shard, ToShard::AppliedWanted { attempt }, now);
-                    }
-                }
             }
         }
         Progress::Waiting
