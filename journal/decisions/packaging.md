@@ -18,6 +18,9 @@ In RocksDB's sources those flags matter to `util/crc32c.cc`, and to a population
 | **Compile that one file again in the storage crate's build script.** | Chosen. It relies on the linker taking no member of an archive whose symbols it already has. |
 
 The flags are gone from `.cargo/config.toml`, so every build takes this one route, and a test reads RocksDB's own report that the fast CRC is linked.
+On 2 KiB values, the library that one real `cargo install --git` compiled checksums 1.8 GB/s by itself, and 33 GB/s behind the build script's object, with the same results.
+That binary made 11,407, 11,486 and 12,460 trades a second, in turn with 10,647, 10,260 and 11,412 for a release build from a checkout a few commits older. Three nodes and the load shared two busy cores, so this shows only that it is no slower.
+
 Cargo cannot be made to optimise for a profile, so `make build` and `make dist` stay about a sixth faster than any `cargo install`.
 
 ## The package
@@ -25,7 +28,7 @@ Cargo cannot be made to optimise for a profile, so `make build` and `make dist` 
 - **A script over `dpkg-deb`, and not `cargo-deb` or debhelper.** Those want to own the build, and the release build is already the longest stage of the tests. Packing a finished binary takes about 13 s on two busy cores.
 - **It never starts or restarts the node.** Debian's habit is to restart on upgrade, and unattended upgrades would then stop a majority at once.
 - **The commit is stamped by the last crate's build script,** which watches the reflog. A commit therefore rebuilds only `tallyport-cli`. That is also why `INFO` has the version and not the commit.
-- **The unit says `${CREDENTIALS_DIRECTORY}` and not `%d`.** The first needs systemd 247 and the second 251, which Ubuntu 22.04 lacks.
+- **The unit reads `/etc/tallyport/certs` in place.** `LoadCredential` copies the files once, so a renewal needed a restart. The guide has always left the key readable by root alone, so the unit itself gives the node's group the right to read it, at each start and reload. This came after the run below.
 
 In a virtual machine with Debian 12 and systemd 252, the package installed with `apt-get`, and its unit served a trade over TLS. An upgrade left the same process running, a restart served at once, and a purge stopped the node and kept its files. No older systemd was run.
 

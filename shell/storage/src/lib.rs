@@ -378,6 +378,7 @@ impl Disk {
             sizes: sizes.collect(),
             set_aside_files,
             holds_lost_writes,
+            full_in: None,
         }
     }
 

@@ -67,6 +67,17 @@ pub enum AdminRequest {
     /// Makes this slot the first of a shard, by a split. It must be asked again until the answer is not
     /// to wait.
     Split(Slot),
+    /// Polls every node, and says whether every group would keep a caught-up majority without these.
+    CanStop(NodeSelector),
+}
+
+/// Some of the cluster's nodes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeSelector {
+    /// Those with these client addresses.
+    Named(Vec<String>),
+    /// Those of this zone.
+    Zone(String),
 }
 
 /// The arguments of `tallyport recover`.
@@ -120,6 +131,10 @@ pub enum AdminAnswer {
     Splitting,
     /// This shard begins at the slot that was asked for, and serves.
     Split(GroupId),
+    /// The cluster can spare the nodes that were asked about.
+    CanStop,
+    /// It cannot, for this reason.
+    CannotStop(String),
 }
 
 /// Whether a node has caught up, so that another may be stopped.
@@ -203,6 +218,9 @@ pub struct Status {
     /// The shards that are being split, in the order in which they will finish.
     #[serde(default)]
     pub splitting: Vec<SplittingShard>,
+    /// Maintenance mode is on, so no node counts as dead.
+    #[serde(default)]
+    pub maintenance: bool,
 }
 
 impl Status {
@@ -283,6 +301,9 @@ pub struct NodeStatus {
     pub slow: bool,
     /// Why it is `slow`, for a person.
     pub slow_reason: Option<String>,
+    /// In how many seconds its disk will be full, if it goes on filling as it has lately.
+    #[serde(default)]
+    pub disk_full_in_seconds: Option<u64>,
 }
 
 /// How many shards are in each condition.
