@@ -27,3 +27,5 @@ This used a build from before the [congestion window](congestion-window.md). **I
 ## A first try of 1,000 nodes
 
 The cluster fell within ten seconds of its bulk load, in a storm of pings and dials. The next question is whether patience with late peers ends that. The storm needs 25 nodes behind one overloaded tunnel and 975 that go on sending to them, so it is asked of 40 machines again.
+
+With patience the cluster loaded and served, but past its limit four machines fell and stayed down. Do rarer pings let such machines get up again? Forty machines answer that in a few minutes, with little data.

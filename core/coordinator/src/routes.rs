@@ -13,6 +13,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, NodeId, SlotMap, coverage, protocol::ToShard,
+    transport,
 };
 
 use self::followers::Followers;
@@ -92,7 +93,31 @@ impl Routes {
         self.slots = directory.slots();
         self.routes.resize(self.slots.shard_count().into(), Route::default());
         self.routes.iter_mut().for_each(|route| route.followers.forget_order());
-        self.directory = Some(directory);
+        let old = self.directory.replace(directory);
+        if let Some(old) = old.filter(|_| !self.patience().is_zero()) {
+            self.follow_preferences(&*old);
+        }
+    }
+
+    /// In a very large cluster a coordinator may not use a shard for minutes, and would then wait for a
+    /// leader that is long dead. So a route that is idle follows the map when that prefers another leader.
+    fn follow_preferences(&mut self, old: &dyn Directory) {
+        for shard in (0..self.shards()).map(GroupId) {
+            let preferred = self.replicas(shard).first().copied();
+            let route = &mut self.routes[usize::from(shard.0)];
+            if route.leader.is_some()
+                && route.leader != preferred
+                && !route.watched
+                && route.leader == old.replicas(shard).first().copied()
+            {
+                (route.leader, route.heard, route.had_majority) = (preferred, None, None);
+                route.epoch = route.epoch.wrapping_add(1);
+            }
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        transport::patience(self.directory.as_ref().map_or(0, |directory| directory.nodes()))
     }
 
     pub fn shards(&self) -> u16 {
@@ -323,7 +348,12 @@ impl Routes {
     pub fn sweep(&mut self, now: Instant, tuning: &Tuning, effects: &mut Vec<Effect>) {
         let silent =
             self.watched.iter().filter(|&&it| self.silence(it, now) >= tuning.sweep_interval);
-        let slowdown = silent.count().div_ceil(FEW_SILENT).clamp(1, MAX_PING_SLOWDOWN) as u32;
+        let silent = silent.count();
+        let slowdown = silent.div_ceil(FEW_SILENT).clamp(1, MAX_PING_SLOWDOWN) as u32;
+        // Hundreds of coordinators may be pinging the same few nodes. So each repeats its pings only once
+        // in a period, and all together, so that they share packets.
+        let period = 2 * self.patience() * silent.min(FEW_SILENT) as u32 / FEW_SILENT as u32;
+        let period_began = Instant(now.0 - now.0 % (period.as_nanos() as u64).max(1));
         for shard in std::mem::take(&mut self.watched) {
             let route = &mut self.routes[usize::from(shard.0)];
             let Some(unanswered_since) =
@@ -355,12 +385,12 @@ impl Routes {
                         && slowdown == 1
                         && self.grace.is_zero()
                         && (now - first < tuning.ping_delay || about_to_refuse);
-                    now - last
-                        >= if is_urgent {
-                            tuning.sweep_interval
-                        } else {
-                            tuning.ping_delay * slowdown + self.grace / 2
-                        }
+                    if is_urgent {
+                        now - last >= tuning.sweep_interval
+                    } else {
+                        now - last >= tuning.ping_delay * slowdown + self.grace / 2
+                            && last < period_began
+                    }
                 }
             };
             if due {

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Clock, GroupId, Instant, NodeId, Slot, SlotMap, Timestamp,
+    Clock, GroupId, Instant, NodeId, Pressure, Slot, SlotMap, Timestamp,
+    protocol::ToCoordinator,
     request::{Answer, Request, Ticket},
 };
 
@@ -70,4 +71,47 @@ fn a_silent_shard_is_suspected_long_before_it_is_lost() {
     assert_eq!(outages_at(50), (vec![], vec![]));
     assert_eq!(outages_at(100), (vec![GroupId(7)], vec![]));
     assert_eq!(outages_at(1700), (vec![], vec![GroupId(7)]));
+}
+
+/// A thousand nodes. Every shard is on the three from this one on, and prefers the first.
+struct Thousand(u64);
+
+impl Directory for Thousand {
+    fn slots(&self) -> SlotMap {
+        Fleet.slots()
+    }
+
+    fn replicas(&self, _: GroupId) -> Vec<NodeId> {
+        (self.0..self.0 + 3).map(NodeId).collect()
+    }
+
+    fn nodes(&self) -> usize {
+        1000
+    }
+}
+
+#[test]
+fn among_a_thousand_nodes_many_silent_shards_are_pinged_together_every_three_seconds() {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(Thousand(1)));
+    (0..50).for_each(|slot| _ = coordinator.route(Slot(slot), false, &clock));
+    let pings_at = |milliseconds| {
+        clock.advance(Instant(0) + Duration::from_millis(milliseconds));
+        coordinator.tick(&mut clock);
+        (milliseconds, coordinator.effects().count())
+    };
+    let rounds = (0..9500).step_by(10).map(pings_at).filter(|&(at, pings)| at > 500 && pings > 0);
+    assert_eq!(Vec::from_iter(rounds), [(3000, 150), (6000, 150), (9000, 150)]);
+}
+
+#[test]
+fn among_a_thousand_nodes_an_idle_route_follows_the_map_to_another_leader() {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(Thousand(1)));
+    let leader = coordinator.route(Slot(7), true, &clock).unwrap();
+    coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
+    coordinator.set_routes(Arc::new(Thousand(2)));
+    assert_eq!(coordinator.route(Slot(7), true, &clock).unwrap().node, NodeId(2));
 }

@@ -14,7 +14,7 @@ use tallyport_model::{
     event::Event,
     link::{Message, Purpose, RelayPath},
     placement::{Role, ShardMap},
-    transport::TokenBucket,
+    transport::{self, TokenBucket},
 };
 
 use super::LinkTuning;
@@ -43,6 +43,9 @@ const TOP_UP_PINGS: (u32, u32) = (12, 192);
 /// The pings for peers that are probably dead, and for those whose relays work. They have a bucket
 /// of their own, so that old faults cannot delay the search for a way round a new one.
 const ROUTINE_PINGS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
+/// With more suspects than this, a routine ping takes another token for so much of the cluster's patience.
+/// Hundreds of other nodes then probably have the same suspects.
+const SHARED_FAULT: (usize, Duration) = (4, Duration::from_millis(200));
 /// The padded pings of searches, and those that ask whether a direct link has mended.
 const URGENT_PADDED_PINGS: TokenBucket = TokenBucket::new(32, Duration::from_secs(4));
 const ROUTINE_PADDED_PINGS: TokenBucket = TokenBucket::new(4, Duration::from_secs(2));
@@ -192,6 +195,10 @@ impl LinkMonitor {
     pub fn set_map(&mut self, map: Arc<ShardMap>) {
         self.map = Some(map);
         self.co_replicas.clear();
+    }
+
+    fn patience(&self) -> Duration {
+        transport::patience(self.map.as_ref().map_or(0, |map| map.members.len()))
     }
 
     pub fn effects(&mut self) -> Drain<'_, LinkEffect> {
@@ -391,7 +398,7 @@ impl LinkMonitor {
         is_urgent: bool,
         now: Instant,
     ) -> Option<Suspect> {
-        if now - search.wanted > self.tuning.search_ttl + 2 * self.grace {
+        if now - search.wanted > self.tuning.search_ttl + 2 * (self.grace + self.patience()) {
             return None;
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
@@ -605,9 +612,13 @@ impl LinkMonitor {
     ) {
         if let Some(prepaid) = self.accounts.get_mut(&to).filter(|it| is_urgent && **it > 0) {
             *prepaid -= 1;
+        } else if is_urgent {
+            self.pings.urgent.reserve(now);
         } else {
-            let bucket = if is_urgent { &mut self.pings.urgent } else { &mut self.pings.routine };
-            bucket.reserve(now);
+            let is_shared = self.suspects.len() > SHARED_FAULT.0;
+            let extra =
+                if is_shared { self.patience().div_duration_f32(SHARED_FAULT.1) as u32 } else { 0 };
+            (0..=extra).for_each(|_| _ = self.pings.routine.reserve(now));
         }
         let message = Message::Ping { sent: now.0, purpose, padding: Bytes::new() };
         self.effects.push(LinkEffect::Send { to, relays, message });
@@ -622,12 +633,17 @@ impl LinkMonitor {
 
     /// The nodes that might reach `peer`. Those that share a Raft group with it come first, since a
     /// leader must reach one of them. Each searcher starts elsewhere, which spreads the relaying.
+    ///
+    /// In a very large cluster a round of others goes before them. If the peer is only overloaded, all
+    /// of the cluster's searches would otherwise overload the very nodes that its shards now depend on.
     fn candidates(&self, peer: NodeId) -> Vec<NodeId> {
         let others = self.members_from(self.node).filter(|&node| node != peer);
         let near = self.co_replicas.get(&peer);
         let is_near = |node: &NodeId| near.is_some_and(|near| near.contains(node));
         let far = others.clone().filter(|node| !is_near(node));
-        others.filter(is_near).chain(far).collect()
+        let is_stranger = !self.patience().is_zero() && !is_near(&self.node);
+        let ahead = if is_stranger { FAN_OUT } else { 0 };
+        far.clone().take(ahead).chain(others.filter(is_near)).chain(far.skip(ahead)).collect()
     }
 
     /// The other nodes that serve, in a circle that begins at `first`.
