@@ -149,6 +149,9 @@ impl Supervisor {
     ) {
         self.links.receive(from, return_path, message, router.now());
         self.route_link_effects(router);
+        if !self.links.has_many_suspects() {
+            self.agent.set_broken_links(self.links.broken_links());
+        }
     }
 
     fn route_link_effects(&mut self, router: &mut Router) {
@@ -168,7 +171,6 @@ impl Supervisor {
                 }
             }
         }
-        self.agent.set_broken_links(self.links.broken_links());
     }
 
     pub fn receive_health(&mut self, from: NodeId, message: health::Message, now: Instant) {
@@ -205,6 +207,7 @@ impl Supervisor {
             self.links.grace = router.grace();
             self.links.has_room = router.lateness_meter.has_room(now);
             self.links.tick(now);
+            self.agent.set_broken_links(self.links.broken_links());
             self.route_link_effects(router);
         }
         if self.detector.deadline().is_some_and(|due| due <= now) {

@@ -35,6 +35,9 @@ static PADDING: [u8; 9216] = [0; _];
 /// The least time between a search's padded pings through relays, and between two by the same path.
 const PADDED_INTERVAL: Duration = Duration::from_millis(250);
 const PADDED_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// With more suspects than this, it costs too much to look at all of them in every turn. They are then
+/// looked at only so often.
+const MANY_SUSPECTS: (usize, Duration) = (128, Duration::from_millis(25));
 
 /// The pings for peers whose messages have just begun to go unanswered.
 const URGENT_PINGS: TokenBucket = TokenBucket::new(512, Duration::from_millis(50));
@@ -85,6 +88,7 @@ pub(crate) struct LinkMonitor {
     pings: Buckets,
     padded_pings: Buckets,
     top_up: TopUp,
+    ticked: Instant,
     effects: Vec<LinkEffect>,
 }
 
@@ -188,6 +192,7 @@ impl LinkMonitor {
             pings: Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS },
             padded_pings: Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS },
             top_up: TopUp::default(),
+            ticked: Instant(0),
             effects: Vec::new(),
         }
     }
@@ -294,6 +299,10 @@ impl LinkMonitor {
     /// A peer whose first relays have not answered is more likely dead, and gives way to the untried.
     /// Among those, the peers that share a Raft group with this node go first.
     pub fn tick(&mut self, now: Instant) {
+        if self.has_many_suspects() && self.deadline() > Some(now) {
+            return;
+        }
+        self.ticked = now;
         if let Some(map) = self.map.as_ref().filter(|_| self.co_replicas.is_empty()) {
             self.co_replicas = co_replicas(map);
         }
@@ -373,7 +382,14 @@ impl LinkMonitor {
         self.pings.urgent.give_back(self.accounts.remove(&peer).unwrap_or(0) as u32);
     }
 
+    pub fn has_many_suspects(&self) -> bool {
+        self.suspects.len() > MANY_SUSPECTS.0
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
+        if self.has_many_suspects() {
+            return Some(self.ticked + MANY_SUSPECTS.1);
+        }
         let rounds = self.suspects.iter().map(|(&peer, suspect)| self.due(peer, suspect));
         rounds.chain(self.next_top_up()).min()
     }
