@@ -68,6 +68,7 @@ impl Harness {
                 }),
                 Call::SlowLog(_) => Response::Refused("ERR there is no log".into()),
                 Call::Clients(_) => Response::Clients(Default::default()),
+                Call::Subscriptions { .. } => Response::Done,
                 Call::InfoFields => Response::InfoFields(vec![]),
             };
             self.session.respond(id, response);
@@ -126,7 +127,15 @@ impl Harness {
             Request::KeyScan(_) => {
                 Answer::KeyScan(KeyScan { names: vec!["a".into()], ..KeyScan::default() })
             }
-            Request::Continuation { request, .. } => return self.answer((**request).clone()),
+            Request::PubSub(ops) => {
+                return Answer::Snapshot {
+                    at: Timestamp(0),
+                    outputs: vec![Output::Integer(0); ops.len()],
+                };
+            }
+            Request::Continuation { request, .. } | Request::Publishing(_, request) => {
+                return self.answer((**request).clone());
+            }
         };
         self.writes.push(request);
         answer
@@ -180,6 +189,20 @@ fn count_replies(mut bytes: &[u8]) -> usize {
     }
     assert_eq!(owed, 0);
     replies
+}
+
+/// `CLIENT INFO` says how much its connection holds, which does depend on how the input was split.
+/// This gives the lines of replies without those two numbers, and so without that reply's length.
+fn without_memory(replies: &str) -> Vec<String> {
+    let mut lines = Vec::from_iter(replies.split("\r\n").map(String::from));
+    for at in 1..lines.len() {
+        if lines[at].contains(" omem=") {
+            let is_kept = |word: &&str| !word.starts_with("omem=") && !word.starts_with("tot-mem=");
+            lines[at] = Vec::from_iter(lines[at].split(' ').filter(is_kept)).join(" ");
+            lines[at - 1].truncate(1);
+        }
+    }
+    lines
 }
 
 fn one_of(words: &'static str) -> impl Strategy<Value = Vec<u8>> {
@@ -243,7 +266,7 @@ proptest! {
             && commands.get(answered - 1).is_some_and(|words| words[0] == b"auth")
             && chunked.session.is_finished();
         prop_assert!(answered == commands.len() || was_closed, "{answered} replies");
-        prop_assert_eq!(dribbled.text(), chunked.text());
+        prop_assert_eq!(without_memory(&dribbled.text()), without_memory(&chunked.text()));
         prop_assert_eq!(dribbled.effects(), chunked.effects());
     }
 
@@ -261,7 +284,7 @@ proptest! {
         let bytes = pieces.concat();
         let (whole, chunked) = (Harness::run(&bytes, &[bytes.len()]), Harness::run(&bytes, &sizes));
         count_replies(&chunked.replies);
-        prop_assert_eq!(whole.text(), chunked.text());
+        prop_assert_eq!(without_memory(&whole.text()), without_memory(&chunked.text()));
         prop_assert!(chunked.most_buffered < 16 * bytes.len() + 2 * chunked.replies.len() + 4096);
     }
 

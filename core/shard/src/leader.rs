@@ -11,9 +11,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, Instant, NodeId, SlotRange, TimeLeft,
+    Address, Blob, Clock, Instant, NodeId, SlotRange, Threshold, TimeLeft,
     codec::Malformed,
     consistency::Consistency,
+    coverage,
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
@@ -51,6 +52,11 @@ use crate::{
         reservations::Reservations,
     },
 };
+
+/// A shard that remembers so many commits frees the old ones in this many parts, since every read on its
+/// worker waits meanwhile.
+const MANY_COMMITS: Threshold = Threshold::new(2048, 64);
+const COLLECTIONS_PER_SWEEP: u32 = 8;
 
 /// One shard's state machine, from its leader's election until the next.
 ///
@@ -99,6 +105,8 @@ pub struct Leader {
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
     next_sweep: Instant,
+    /// When a busy shard next frees old versions and records, which would be too many for one sweep.
+    next_collection: Option<Instant>,
     /// When the open batch is to be taken even if nobody is waiting for it.
     batch_due: Option<Instant>,
 }
@@ -168,6 +176,7 @@ impl Leader {
             is_shedding: false,
             counters: Counters::default(),
             next_sweep: now,
+            next_collection: None,
             batch_due: None,
         };
         for (name, row) in &rows {
@@ -265,6 +274,9 @@ impl Leader {
             ToShard::Control { request_id, control } => {
                 self.handle_control(Caller { from, request_id }, *control, clock)
             }
+            ToShard::RoomWanted(demand) => {
+                self.jobs.lines.ask(from, *demand, now, txn_context!(self))
+            }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
             ToShard::ReceiptWanted { attempt } => self.confirm_receipt(attempt, from, now),
             ToShard::CheckReceipt { attempt, asker, id } => {
@@ -325,6 +337,7 @@ impl Leader {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
             self.sweep_jobs(clock);
+            self.jobs.lines.sweep(now, txn_context!(self));
             self.readers.sweep(now, txn_context!(self));
             self.answer_open_pins(clock);
             self.sweep_pins(clock);
@@ -338,6 +351,14 @@ impl Leader {
             self.admit_loads(clock);
             self.wake_waiters(clock);
         }
+        if self.next_collection.take_if(|due| *due <= now).is_some() {
+            coverage::reached("a busy shard collects between two sweeps");
+            self.txn_records.collect_old_pages(now, &self.tuning, &mut self.outbox);
+            self.cache.forget(now, self.tuning.undo_log);
+        }
+        if self.cache.recent_commits() >= MANY_COMMITS.get() {
+            self.next_collection.get_or_insert(now + self.tuning.sweep / COLLECTIONS_PER_SWEEP);
+        }
         self.serve_reservations(clock);
         if self.batch_due.take_if(|due| *due <= now).is_some() {
             self.outbox.expedite(self.outbox.open_batch());
@@ -350,6 +371,7 @@ impl Leader {
             && self.locks.is_empty()
             && self.delegated_sums.is_empty()
             && self.jobs.is_empty()
+            && self.jobs.lines.is_empty()
             && self.readers.is_empty()
             && self.pins.is_empty()
             && self.txn_records.is_idle()
@@ -360,6 +382,7 @@ impl Leader {
         let (expiry_index, never) = (self.cache.expiry_index.deadline(), Instant(u64::MAX));
         let dues = [
             sweep,
+            self.next_collection,
             at_once,
             self.log_queue.deadline(),
             self.turn_budget.deadline(),
@@ -464,6 +487,17 @@ impl Leader {
     /// would start again. This ends within two seconds in which its log works.
     pub fn is_timing_an_anchor(&self) -> bool {
         self.intents.is_timing_an_anchor()
+    }
+
+    /// The batches whose loose keys it would drop if anybody wanted them. A successor that gave their
+    /// anchors the full time again would keep the next request waiting for most of its own.
+    pub fn stranded_batches(&self) -> Vec<Attempt> {
+        self.intents.stranded_batches()
+    }
+
+    /// Takes its predecessor's [stranded batches](Leader::stranded_batches).
+    pub fn note_stranded(&mut self, attempts: &[Attempt]) {
+        self.intents.shorten_patience(attempts, &self.tuning);
     }
 
     /// Whether this attempt is waiting here for anything but a lock, and has yet to run.

@@ -3,7 +3,7 @@
 //! A full network, or hosts that have too few cores for their nodes, delay every message while each
 //! worker looks idle. So ordinary messages carry [`Probe`]s, which time round trips without a packet of
 //! their own. A round trip is *late* by what neither the distance to that peer explains, nor the turns
-//! of the two workers, which are reported as pressure.
+//! of the two workers.
 //!
 //! The measure stretches timeouts, so no fault of a few nodes may raise it:
 //!
@@ -78,7 +78,7 @@ pub(crate) struct Queueing {
 /// One worker's measure of lateness.
 #[derive(Default)]
 pub(crate) struct LatenessMeter {
-    /// The wait for this worker's turns that it reports as pressure.
+    /// The wait for this worker's own turns, each way.
     pub turn_delay: Duration,
     /// Whether the lateness is thought to be a queue, which must not soon be taken for distance.
     pub is_queueing: bool,
@@ -250,7 +250,7 @@ impl LatenessMeter {
         let most = self.quantile(7, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
         self.lateness_ms = self.own_ms.min(most);
         // Congestion windows gather the queue on the fullest link, where only a few peers meet it.
-        let fullest_ms = if self.is_queueing { self.second_latest() } else { 0 };
+        let fullest_ms = if self.is_queueing { self.fullest_link_ms() } else { 0 };
         let lateness = self.lateness(now).max(Duration::from_millis(fullest_ms.into()));
         let grace = lateness.saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
         if grace > self.grace(now) {
@@ -271,8 +271,11 @@ impl LatenessMeter {
         self.nth_least((self.panel.len() - 1) / one_in, figure)
     }
 
-    fn second_latest(&self) -> u16 {
-        self.nth_least(self.panel.len() - 2, |it| it.lateness_ms)
+    /// The lateness of two peers, if two peers find their own round trips late too.
+    fn fullest_link_ms(&self) -> u16 {
+        let second = self.panel.len() - 2;
+        let is_shared = self.nth_least(second, |it| it.reported_ms) > ROOM.1;
+        if is_shared { self.nth_least(second, |it| it.lateness_ms) } else { 0 }
     }
 
     fn nth_least(&self, nth: usize, figure: impl Fn(&Sample) -> u16) -> u16 {

@@ -1,7 +1,7 @@
 //! Refusing `ASYNC` commands before they are compiled, and slowing down those that are resent.
 //!
 //! Clients that resend every refusal could keep a node busy with refusing them. So a command is refused
-//! at once only the first time. When it comes back it runs only if it need not queue, and otherwise its
+//! at once only the first time. When it comes back it runs only if there is spare room, and otherwise its
 //! refusal is *held*: the session keeps its number, and answers later. The more refusals a connection is
 //! owed, the longer they are held, so they come back about as fast as its other commands are served.
 

@@ -3,36 +3,34 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Clock, HashMap, Instant, Pressure, Slot, Threshold, coverage,
+    Address, Blob, Clock, HashMap, HashSet, Instant, Threshold, coverage,
+    cpu_cost::CpuCost,
     protocol::{Attempt, Contention, Refusal, ToCoordinator},
 };
 
-use super::{
-    Job, Task,
-    locking::{Conflict, EXCLUSIVE_QUEUE_TARGET},
-};
+use super::{Job, Task, locking::Conflict};
 use crate::{
     Effect,
-    locks::{Lock, LockId, LockRequest, LockTable, Mode, ShardRank},
+    locks::{Lock, LockId, LockRequest, LockWaiter, Mode, ShardRank},
     outbox::Outbox,
-    txn::{context::TxnContext, intents::Intents},
+    txn::{context::TxnContext, intents::Intents, lines::Lines},
     wait::Wait,
 };
 
 /// With this many requests waiting for a key, coordinators are told which key it is.
 const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
-/// A lock's delay target is for two anchors, and grows with further ones up to this many.
-const MAX_ANCHORS_ALLOWED_FOR: usize = 20;
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
 const HOT_REMINDER: u16 = 8;
 
 #[derive(Default)]
 pub struct Jobs {
     /// The job that is advancing is not among these.
-    pub(super) parked: HashMap<Attempt, Job>,
+    pub(super) parked: HashMap<Attempt, Box<Job>>,
     /// Jobs whose coordinators are to be told then, if they are still waiting for a lock.
     notices_due: VecDeque<(Instant, Attempt)>,
     rank: ShardRank,
+    /// Those who wait in their coordinators.
+    pub lines: Lines,
 }
 
 impl Jobs {
@@ -50,11 +48,11 @@ impl Jobs {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Attempt, &Job)> {
-        self.parked.iter()
+        self.parked.iter().map(|(attempt, job)| (attempt, &**job))
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Job> {
-        self.parked.values()
+        self.parked.values().map(|job| &**job)
     }
 
     /// What this attempt's job waits for, if it has one that waits for anything but a lock.
@@ -62,8 +60,9 @@ impl Jobs {
         self.parked.get(&attempt)?.wait
     }
 
-    pub(super) fn park(&mut self, job: Job, wait: Wait) {
-        self.parked.insert(job.attempt, Job { wait: Some(wait), ..job });
+    pub(super) fn park(&mut self, mut job: Box<Job>, wait: Wait) {
+        job.wait = Some(wait);
+        self.parked.insert(job.attempt, job);
     }
 
     /// When [`Jobs::send_wait_notices`] next has anything to do.
@@ -74,17 +73,32 @@ impl Jobs {
     /// Parks a job until the first lock that it cannot have changes, unless it is to be refused.
     pub(super) fn wait(
         &mut self,
-        mut job: Job,
+        mut job: Box<Job>,
         conflict: Conflict,
         clock: &Clock,
         intents: &Intents,
         ctx: &mut TxnContext,
-    ) -> Option<(Job, Refusal)> {
+    ) -> Option<(Box<Job>, Refusal)> {
         let (now, waiter) = (clock.now(), job.waiter());
         self.report_hot_keys(&job, true, ctx);
+        if job.would_hold_up_hot_key(&job.requests[conflict.first], now, ctx) {
+            coverage::reached("a job for a hot key does not wait for a cold one");
+            return Some((job, Refusal::Busy));
+        }
         if !job.is_queued {
-            job.note_overloaded_locks(clock, ctx);
-            if let Some(refusal) = job.reason_not_to_wait(clock, ctx) {
+            let request = &job.requests[conflict.first];
+            let refusal = job.reason_not_to_wait(clock, ctx).or_else(|| {
+                let is_turned_away = job.may_be_turned_away(request)
+                    && self.lines.turn_away(
+                        job.from,
+                        &request.lock,
+                        job.takes_turn(request, ctx),
+                        now,
+                        ctx,
+                    );
+                is_turned_away.then_some(Refusal::Wounded)
+            });
+            if let Some(refusal) = refusal {
                 let notice = self.wait_notice(&job, Some(conflict.first), now, intents, ctx);
                 ctx.outbox.ready.extend(notice);
                 return Some((job, refusal));
@@ -106,15 +120,39 @@ impl Jobs {
         None
     }
 
-    pub(super) fn sleep(&mut self, mut job: Job, place: usize, ctx: &mut TxnContext) {
+    pub(super) fn sleep(&mut self, mut job: Box<Job>, place: usize, ctx: &mut TxnContext) {
         let (request, waiter, attempt) = (&job.requests[place], job.waiter(), job.attempt);
         ctx.locks.get_mut(&request.lock).expect("it is queued there").sleep(waiter, request);
-        let counter = (request.mode == Mode::Delegated).then(|| request.lock.clone());
+        let is_next = self.is_next_in_line(waiter, request, ctx);
         job.sleeps_on = Some(place);
         self.parked.insert(attempt, job);
-        if counter.is_some_and(|id| self.next_anchor(&id, ctx.locks) == waiter.anchor) {
+        if is_next {
             self.tell_next_in_line(attempt, ctx.outbox);
         }
+    }
+
+    /// Whether a waiter that has just gone to sleep will probably hold the lock in its next turn.
+    fn is_next_in_line(&self, waiter: LockWaiter, request: &LockRequest, ctx: &TxnContext) -> bool {
+        let next = next_holder(&request.lock, waiter.arrived, ctx).filter(|_| waiter.holds);
+        next.is_some_and(|(mode, first)| match mode {
+            _ if first == waiter.owner.attempt => true,
+            Mode::Delegated => {
+                request.mode == mode && self.parked[&first].waiter().anchor == waiter.anchor
+            }
+            _ => !mode.conflicts_with(request.mode),
+        })
+    }
+
+    /// A turn of this lock has begun. Tells those who will probably have the next.
+    pub(super) fn announce_next_turn(&self, id: &LockId, now: Instant, ctx: &mut TxnContext) {
+        let Some((mode, first)) = next_holder(id, now, ctx) else { return };
+        let lock = ctx.locks.get(id).expect("it has a waiter");
+        let next = match (mode, self.parked[&first].waiter().anchor) {
+            (Mode::Delegated, Some(anchor)) => lock.delegates_of(anchor),
+            (Mode::Exclusive, _) => vec![first],
+            _ => lock.blocked_holders(mode),
+        };
+        next.into_iter().for_each(|attempt| self.tell_next_in_line(attempt, ctx.outbox));
     }
 
     /// Tells the coordinators of the jobs that have waited long enough for it to be worth it.
@@ -142,7 +180,7 @@ impl Jobs {
         (!matches!(job.task, Task::Expire)).then_some(Effect::Reply { to: job.from, message })
     }
 
-    /// What to tell one that waits for a lock, if its queue is long enough to speak of.
+    /// What to tell one that waits for a lock, if its key is hot or its queue is long.
     pub fn contention(
         &self,
         id: &LockId,
@@ -150,31 +188,49 @@ impl Jobs {
         intents: &Intents,
         ctx: &TxnContext,
     ) -> Option<Contention> {
-        let lock = ctx.locks.get(id).filter(|lock| lock.queue_length() >= CONTENDED_QUEUE.get())?;
-        let oldest = lock.oldest_waiter().and_then(|owner| self.parked.get(&owner.attempt));
-        let delay = oldest.map(|job| now - job.arrived).unwrap_or_default();
-        let by_turns = Pressure::of_count(lock.exclusive_waiters(), EXCLUSIVE_QUEUE_TARGET.get());
-        // A delegated counter serves one anchor at a time, however many wait for it. So each anchor
-        // adds a delay that a shorter queue would not remove, and that would only make groups smaller.
-        let factor = lock.waiting_anchors().take(MAX_ANCHORS_ALLOWED_FOR).count().max(2);
+        let lock = ctx.locks.get(id).filter(|lock| {
+            lock.queue_length() >= CONTENDED_QUEUE.get()
+                || lock.waiting_writers() > 0 && is_hot(id, now, ctx)
+        })?;
         let writer = lock.first_writer().and_then(|attempt| intents.get(&attempt));
         let is_writer_old = writer.is_some_and(|intent| now - intent.arrived >= ctx.tuning.resend);
         Some(Contention {
-            has_stalled_writer: is_writer_old && oldest.is_none(),
+            has_stalled_writer: is_writer_old,
             key: ctx.cache[id.key].name.clone(),
             waiting: lock.queue_length() as u32,
-            pressure: Pressure::of(delay, ctx.tuning.lock_delay_target * factor as u32 / 2)
-                .max(by_turns),
         })
     }
 
-    /// The anchor to which this counter will probably be delegated next.
-    pub(super) fn next_anchor(&self, id: &LockId, locks: &LockTable) -> Option<Slot> {
-        self.parked[&locks.get(id)?.oldest_delegate()?].waiter().anchor
+    fn tell_next_in_line(&self, attempt: Attempt, outbox: &mut Outbox) {
+        let (to, message) = (self.parked[&attempt].from, ToCoordinator::NextInLine { attempt });
+        outbox.send(Effect::Reply { to, message });
     }
 
-    pub(super) fn tell_next_in_line(&self, attempt: Attempt, outbox: &mut Outbox) {
-        let (to, message) = (self.parked[&attempt].from, ToCoordinator::NextInLine { attempt });
+    /// Tells those who hold or await a hot key if the shard's rank has changed. They may hear nothing else,
+    /// and would deadlock with those that lock in the new order.
+    pub(super) fn report_new_rank(&mut self, intents: &Intents, ctx: &mut TxnContext) {
+        if !self.rank.take_change() {
+            return;
+        }
+        let is_attempt = |job: &&Job| matches!(job.task, Task::Prepare(_) | Task::Decide(_));
+        let waiters =
+            self.values().filter(is_attempt).map(|it| (it.from, &it.requests, it.arrived));
+        let holders = intents.values().map(|it| (it.coordinator, &it.requests, it.arrived));
+        let mut told = HashSet::default();
+        for (to, requests, arrived) in waiters.chain(holders) {
+            CpuCost::EntryVisited.count_many(requests.len());
+            if let Some(request) = requests.iter().find(|it| is_hot(&it.lock, arrived, ctx))
+                && told.insert(to)
+            {
+                let key = &ctx.cache[request.lock.key];
+                self.report_key(to, &key.name, key.heat.rate(arrived), ctx.outbox);
+            }
+        }
+    }
+
+    fn report_key(&self, to: Address, key: &Blob, heat: u32, outbox: &mut Outbox) {
+        let (rank, is_settled) = self.rank.get();
+        let message = ToCoordinator::Hot { key: key.clone(), heat, rank, is_settled };
         outbox.send(Effect::Reply { to, message });
     }
 
@@ -193,24 +249,41 @@ impl Jobs {
                 && ctx.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
                 && ctx.locks.get(lock).is_some_and(Lock::is_crowded)
             {
-                let rank = self.rank.update(key.heat.rank(), job.arrived);
-                let message = ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank };
-                ctx.outbox.send(Effect::Reply { to: job.from, message });
+                self.rank.update(key.heat.rank(), job.arrived);
+                self.report_key(job.from, &key.name, 0, ctx.outbox);
             }
-            if !counts || Some(lock.key) == job.plan.receipt {
+            if Some(lock.key) == job.plan.receipt {
+                continue;
+            }
+            if !counts {
+                // Those who share a key take turns with those who do not, and must lock in the same order.
+                let heat = key.heat.rate(job.arrived);
+                if heat >= ctx.tuning.hot && !mode.is_on_hash() && (must_wait || job.holds()) {
+                    self.rank.update(key.heat.rank(), job.arrived);
+                    self.report_key(job.from, &key.name, heat, ctx.outbox);
+                }
                 continue;
             }
             let (number, heat) = key.heat.count(job.arrived);
-            let rank = self.rank.update(key.heat.rank(), job.arrived);
+            self.rank.update(key.heat.rank(), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
             let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
             // However few want it exclusively, they hold up all the rest if they are not anchored.
             let is_hot =
                 heat >= ctx.tuning.hot || ctx.locks.get(lock).is_some_and(Lock::is_crowded);
             if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
-                let message = ToCoordinator::Hot { key: key.name.clone(), heat, rank };
-                ctx.outbox.send(Effect::Reply { to: job.from, message });
+                self.report_key(job.from, &key.name, heat, ctx.outbox);
             }
         }
     }
+}
+
+/// The waiter that will begin the lock's next turn, and its mode, if the lock's turns are worth hurrying.
+fn next_holder(id: &LockId, now: Instant, ctx: &TxnContext) -> Option<(Mode, Attempt)> {
+    let next = ctx.locks.get(id)?.next_holder();
+    next.filter(|(mode, _)| *mode == Mode::Delegated || is_hot(id, now, ctx))
+}
+
+pub(super) fn is_hot(id: &LockId, now: Instant, ctx: &TxnContext) -> bool {
+    ctx.cache[id.key].heat.rate(now) >= ctx.tuning.hot
 }

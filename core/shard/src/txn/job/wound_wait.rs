@@ -15,12 +15,12 @@ use tallyport_model::{
 use super::{Job, Task};
 use crate::{
     Leader,
-    locks::{Lock, LockId, LockTable, Mode},
+    locks::{Lock, LockId, Mode},
     txn::context::txn_context,
 };
 
 /// A job with no more locks than this is tried again whenever it wakes, since a guard may now fail.
-const FEW_LOCKS: Threshold = Threshold::new(16, 1);
+pub(super) const FEW_LOCKS: Threshold = Threshold::new(16, 1);
 
 impl Leader {
     /// Ends a parked job because its attempt was pushed or released.
@@ -45,24 +45,23 @@ impl Leader {
             } else if let Some(id) = for_holders.pop() {
                 self.wake_blocked_requests(&id, true, clock);
                 self.wake_delegates(&id, clock);
+                if self.locks.get_mut(&id).is_some_and(Lock::take_new_turn) {
+                    self.jobs.announce_next_turn(&id, clock.now(), txn_context!(self));
+                }
+                self.jobs.lines.serve(&id, clock.now(), txn_context!(self));
             } else {
                 return;
             }
         }
     }
 
-    /// If a delegation has just begun, wakes those that may join it, and tells those that are next.
+    /// If a delegation has just begun, wakes those that may join it.
     fn wake_delegates(&mut self, id: &LockId, clock: &mut Clock) {
         let Some(anchor) = self.locks.get_mut(id).and_then(Lock::take_new_delegation) else {
             return;
         };
-        let delegates = |locks: &LockTable, anchor| Some(locks.get(id)?.delegates_of(anchor));
-        for attempt in delegates(&self.locks, anchor).unwrap_or_default() {
+        for attempt in self.locks.get(id).map(|it| it.delegates_of(anchor)).unwrap_or_default() {
             self.wake_job(attempt, clock);
-        }
-        let next = self.jobs.next_anchor(id, &self.locks);
-        for attempt in next.and_then(|it| delegates(&self.locks, it)).unwrap_or_default() {
-            self.jobs.tell_next_in_line(attempt, &mut self.outbox);
         }
     }
 
@@ -100,7 +99,8 @@ impl Leader {
         self.advance(job, clock);
     }
 
-    /// Refuses the jobs whose deadlines have passed, whatever they are waiting for.
+    /// Refuses the jobs whose deadlines have passed, whatever they are waiting for, and those that
+    /// have come to [hold up a hot key](Job::would_hold_up_hot_key).
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
         CpuCost::EntryVisited.count_many(self.jobs.len());
         // Nobody is waiting to hear of an expiry, so its loads may take as long as they need.
@@ -112,6 +112,16 @@ impl Leader {
             let ctx = txn_context!(self);
             let is_blocked = job.meets_stuck_holder(ctx);
             self.refuse(job, if is_blocked { Refusal::Blocked } else { Refusal::Wounded }, clock);
+        }
+        let ctx = txn_context!(self);
+        self.jobs.report_new_rank(&self.intents, ctx);
+        let is_in_the_way = |job: &&Job| {
+            let request = job.sleeps_on.map(|place| &job.requests[place]);
+            request.is_some_and(|it| job.would_hold_up_hot_key(it, clock.now(), ctx))
+        };
+        let in_the_way = self.jobs.values().filter(is_in_the_way);
+        for attempt in in_the_way.map(|job| job.attempt).collect::<Vec<_>>() {
+            self.refuse_parked_as_busy(attempt, clock);
         }
     }
 }
