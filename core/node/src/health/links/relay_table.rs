@@ -14,6 +14,9 @@ use tallyport_model::{
 const COMPLAINT_TTL: Duration = Duration::from_secs(4);
 /// A message that still matters is repeated within this time.
 const REPEAT_TTL: Duration = Duration::from_secs(4);
+/// Placement's messages get this many times the patience, up to that limit. When the planner is late, every
+/// node reports to all of the map's replicas, of which only one will ever answer.
+const PLACEMENT_PATIENCE: (u32, Duration) = (40, Duration::from_secs(30));
 
 pub(crate) struct RelayTable {
     silence_timeout: Duration,
@@ -65,7 +68,9 @@ impl RelayTable {
         if now - std::mem::replace(last, now) >= REPEAT_TTL {
             *first = now;
         }
-        now - *first < self.patience
+        let (times, most) = PLACEMENT_PATIENCE;
+        let is_placement = matches!(message, Message::Placement(_));
+        now - *first < if is_placement { most.min(self.patience * times) } else { self.patience }
     }
 
     /// An envelope has arrived for this node. If it was relayed, it says nothing for the direct link.

@@ -465,3 +465,19 @@ fn among_a_thousand_nodes_a_peer_is_searched_for_only_if_it_is_still_wanted_afte
     assert_eq!(found_silent_at(1000, &[0, 500, 1000, 1500]), Some(1650));
     assert_eq!(found_silent_at(1000, &[0, 10_000]), None);
 }
+
+#[test]
+fn among_a_thousand_nodes_a_late_planner_is_searched_for_only_after_half_a_minute() {
+    use tallyport_model::{Address, Endpoint, Envelope, Message, placement, transport};
+    let mut table = RelayTable::new(LinkTuning::default().silence_timeout);
+    table.patience = transport::patience(1000);
+    let [from, to] = [0, 1].map(|node| Address { node: id(node), endpoint: Endpoint::Agent });
+    let question = placement::Message::GiveUp { run: Default::default(), doubts: Vec::new() };
+    let mut sent = Envelope::new(from, to, Default::default(), Message::Placement(question.into()));
+    let found = (0..60).find(|&second| {
+        let now = Instant(0) + Duration::from_secs(second);
+        table.route(&mut sent, now);
+        !table.take_silent(Duration::ZERO, now).is_empty()
+    });
+    assert_eq!(found, Some(31));
+}
