@@ -339,3 +339,10 @@ impl Parser {
         self.cursor -= std::mem::take(&mut self.start);
     }
 }
+
+#[test]
+fn a_short_argument_must_end_where_it_claims_to() {
+    let mut parser = Parser::default();
+    parser.receive(b"*2\r\n$3\r\nGET\r\n$1\r\nabc\r\n");
+    assert!(matches!(parser.peek(), Some(Frame::Broken(_))));
+}

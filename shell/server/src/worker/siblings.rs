@@ -122,10 +122,32 @@ fn shed(batch: &mut Vec<Mail>, unread: usize) {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Address, Endpoint, NodeId, Timestamp, protocol::ToShard};
+    use tallyport_model::{Address, Blob, Endpoint, NodeId, Slot, Timestamp, protocol::ToShard};
 
     use super::*;
     use crate::mailbox::MailboxReceiver;
+
+    #[test]
+    fn a_peers_envelopes_stay_in_order_whatever_their_sizes() {
+        let mut receiver = MailboxReceiver::new().unwrap();
+        let mut siblings = Siblings::new(&[receiver.mailbox()]);
+        let address = Address { node: NodeId(1), endpoint: Endpoint::Agent };
+        for number in 0..60 {
+            let (attempt, id) = (Default::default(), Blob::new(&vec![1; 1 << (number % 17)]));
+            let message = Message::Shard(ToShard::CheckReceipt { attempt, asker: Slot(0), id });
+            let envelope = Envelope::new(address, address, Timestamp(number), message);
+            siblings.pass_on(0, &codec::encode(&envelope)).unwrap();
+        }
+        siblings.flush();
+        let mut mail = Vec::new();
+        receiver.collect(&mut mail);
+        shed(&mut mail, 0);
+        let number = |mail: &Mail| match mail.input() {
+            Some(Input::Envelope(envelope)) => envelope.clock.0,
+            _ => unreachable!(),
+        };
+        assert!(mail.iter().map(number).eq(0..60));
+    }
 
     #[test]
     fn a_mailbox_that_is_not_read_is_bounded_by_its_envelopes_and_not_its_parcels() {
