@@ -46,9 +46,6 @@ const TOP_UP_PINGS: (u32, u32) = (12, 192);
 /// The pings for peers that are probably dead, and for those whose relays work. They have a bucket
 /// of their own, so that old faults cannot delay the search for a way round a new one.
 const ROUTINE_PINGS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
-/// With more suspects than this, a routine ping takes another token for so much of the cluster's patience.
-/// Hundreds of other nodes then probably have the same suspects.
-const SHARED_FAULT: (usize, Duration) = (4, Duration::from_millis(200));
 /// The padded pings of searches, and those that ask whether a direct link has mended.
 const URGENT_PADDED_PINGS: TokenBucket = TokenBucket::new(32, Duration::from_secs(4));
 const ROUTINE_PADDED_PINGS: TokenBucket = TokenBucket::new(4, Duration::from_secs(2));
@@ -628,13 +625,9 @@ impl LinkMonitor {
     ) {
         if let Some(prepaid) = self.accounts.get_mut(&to).filter(|it| is_urgent && **it > 0) {
             *prepaid -= 1;
-        } else if is_urgent {
-            self.pings.urgent.reserve(now);
         } else {
-            let is_shared = self.suspects.len() > SHARED_FAULT.0;
-            let extra =
-                if is_shared { self.patience().div_duration_f32(SHARED_FAULT.1) as u32 } else { 0 };
-            (0..=extra).for_each(|_| _ = self.pings.routine.reserve(now));
+            let bucket = if is_urgent { &mut self.pings.urgent } else { &mut self.pings.routine };
+            bucket.reserve(now);
         }
         let message = Message::Ping { sent: now.0, purpose, padding: Bytes::new() };
         self.effects.push(LinkEffect::Send { to, relays, message });
