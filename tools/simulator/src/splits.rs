@@ -110,7 +110,7 @@ impl Run {
             self.triggered_fault = Some(self.rng.pick(&self.faults));
             self.cluster.trigger =
                 Some(self.rng.pick(&[Kind::SplitCopy, Kind::Handover, Kind::Handover]));
-        } else {
+        } else if self.cluster.setup.features.faults {
             self.hide_split_of(parent);
         }
     }
