@@ -61,6 +61,8 @@ struct Subscriber {
     /// The first message that was sent after its subscription was confirmed.
     first: Option<usize>,
     received: Vec<usize>,
+    /// A copy of its node may have taken the messages before this one, and nobody can tell.
+    twin_until: usize,
 }
 
 #[derive(Default)]
@@ -116,7 +118,14 @@ impl Channels {
             }
         }
         let features = run.cluster.setup.features;
-        for Subscriber { connection, first, received } in &mut self.subscribers {
+        for Subscriber { connection, first, received, twin_until } in &mut self.subscribers {
+            let twins = run.duplicate.map(|it| [it.original, it.copy]);
+            if twins.is_some_and(|twins| {
+                twins.contains(&connection.machine)
+                    && twins.iter().all(|&it| run.cluster.machines[it].process.is_some())
+            }) {
+                *twin_until = self.messages.len();
+            }
             for reply in connection.take_replies() {
                 match &reply {
                     Reply::Array(parts) if let Some(Reply::Bulk(message)) = parts.last() => {
@@ -150,12 +159,17 @@ impl Channels {
             && let Some(connection) = servers.connect(run)
         {
             connection.send(run.rng.pick(&["SUBSCRIBE news", "PSUBSCRIBE n*s"]));
-            self.subscribers.push(Subscriber { connection, first: None, received: Vec::new() });
+            self.subscribers.push(Subscriber {
+                connection,
+                first: None,
+                received: Vec::new(),
+                twin_until: 0,
+            });
         }
     }
 
     pub fn audit(&self) -> Verdict {
-        for Subscriber { connection, first, received } in &self.subscribers {
+        for Subscriber { connection, first, received, twin_until } in &self.subscribers {
             let refused = received.iter().find(|&&it| self.messages[it].was_refused());
             ensure!(refused.is_none(), NoEffect, "message {refused:?} was refused, and delivered");
             for (number, publisher) in self.publishers.iter().enumerate() {
@@ -169,7 +183,7 @@ impl Channels {
                 let is_whole = !connection.is_closed() && !publisher.connection.is_closed();
                 let end =
                     if is_whole { self.messages.len() } else { own.last().copied().unwrap_or(0) };
-                let mut owed = (first.unwrap_or(end)..end).filter(is_own);
+                let mut owed = (first.unwrap_or(end).max(*twin_until)..end).filter(is_own);
                 let missed = owed.find(|it| {
                     self.messages[*it].was_published() && own.binary_search(it).is_err()
                 });

@@ -30,6 +30,7 @@ use crate::{
 const MAX_TURNS: usize = 100_000;
 
 pub struct Connection {
+    pub machine: usize,
     peer: Peer,
     partial_reply: Vec<u8>,
 }
@@ -78,14 +79,14 @@ impl Servers {
     /// A connection to any worker of any node, unless none is running.
     pub fn connect(&mut self, run: &mut Run) -> Option<Connection> {
         let chosen = run.rng.below(self.0.len().max(1));
-        let server = self.0.values_mut().nth(chosen)?;
+        let (&machine, server) = self.0.iter_mut().nth(chosen)?;
         let (worker, (socket, peer)) = (run.rng.below(server.tables.len()), pipe::open(1 << 20));
         server.load.connections[worker].fetch_add(1, Relaxed);
         server.highest_key = server.highest_key.max(server.tables[worker].next_key());
         let (id, waited) = (run.rng.bits(), Duration::ZERO);
         let new = NewConnection { socket, address: None, id, is_cluster_mode: false, waited };
         server.tables[worker].accept(new);
-        Some(Connection { peer, partial_reply: Vec::new() })
+        Some(Connection { machine, peer, partial_reply: Vec::new() })
     }
 
     pub fn drive(&mut self, run: &mut Run) -> Verdict {
