@@ -1,9 +1,10 @@
-//! Small envelopes cross between a node's workers encoded, many to a *parcel*.
+//! Small envelopes to and from peers cross between a node's workers encoded, many to a *parcel*.
 //!
 //! Each cache line that moves between two cores costs about as much as a load from main memory. An
 //! envelope with its steps lies in a dozen scattered lines, which its receiver must also free. Encoded,
-//! it takes one or two, next to those of the others. One that is bound for a peer has to be encoded
-//! anyway, and the worker that holds its link then only copies the bytes.
+//! it takes one or two, next to those of the others. It has to be encoded for the network anyway, and
+//! the worker that holds its link then only copies the bytes. An envelope that stays within its node
+//! crosses as it is, since encoding and decoding it would cost more than they save.
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{Envelope, NodeId, codec, transport::Treatment};

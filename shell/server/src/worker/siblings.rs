@@ -40,6 +40,9 @@ impl Siblings {
     /// Sends an envelope that is for this worker, or else for its link on `lane`.
     #[inline]
     pub fn send_envelope(&mut self, worker: u16, lane: Option<Lane>, envelope: Envelope) {
+        if lane.is_none() {
+            return self.send(worker, unpacked(lane, envelope));
+        }
         // A link must know more of the others, such as which appends belong together.
         let is_plain = matches!(envelope.message, Message::Shard(_) | Message::Coordinator(_));
         let (peer, treatment) = (envelope.next_hop(), (&envelope.message).into());
@@ -159,7 +162,8 @@ mod tests {
         for (message, most) in [(ToShard::LeaderPing, FULL_MAILBOX), (expendable, BUSY_MAILBOX)] {
             let envelope = Envelope::new(address, address, Timestamp(0), Message::Shard(message));
             for _ in 0..FULL_MAILBOX / BATCH + 9 {
-                (0..BATCH).for_each(|_| siblings.send_envelope(0, None, envelope.clone()));
+                (0..BATCH)
+                    .for_each(|_| siblings.send_envelope(0, Some(Lane::PING), envelope.clone()));
                 siblings.flush();
             }
             let mut mail = Vec::new();
