@@ -40,6 +40,9 @@ impl Siblings {
     /// Sends an envelope that is for this worker, or else for its link on `lane`.
     #[inline]
     pub fn send_envelope(&mut self, worker: u16, lane: Option<Lane>, envelope: Envelope) {
+        if lane.is_none() {
+            return self.send(worker, unpacked(lane, envelope));
+        }
         // A link must know more of the others, such as which appends belong together.
         let is_plain = matches!(envelope.message, Message::Shard(_) | Message::Coordinator(_));
         let (peer, treatment) = (envelope.next_hop(), (&envelope.message).into());
@@ -122,10 +125,32 @@ fn shed(batch: &mut Vec<Mail>, unread: usize) {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Address, Endpoint, NodeId, Timestamp, protocol::ToShard};
+    use tallyport_model::{Address, Blob, Endpoint, NodeId, Slot, Timestamp, protocol::ToShard};
 
     use super::*;
     use crate::mailbox::MailboxReceiver;
+
+    #[test]
+    fn a_peers_envelopes_stay_in_order_whatever_their_sizes() {
+        let mut receiver = MailboxReceiver::new().unwrap();
+        let mut siblings = Siblings::new(&[receiver.mailbox()]);
+        let address = Address { node: NodeId(1), endpoint: Endpoint::Agent };
+        for number in 0..60 {
+            let (attempt, id) = (Default::default(), Blob::new(&vec![1; 1 << (number % 17)]));
+            let message = Message::Shard(ToShard::CheckReceipt { attempt, asker: Slot(0), id });
+            let envelope = Envelope::new(address, address, Timestamp(number), message);
+            siblings.pass_on(0, &codec::encode(&envelope)).unwrap();
+        }
+        siblings.flush();
+        let mut mail = Vec::new();
+        receiver.collect(&mut mail);
+        shed(&mut mail, 0);
+        let number = |mail: &Mail| match mail.input() {
+            Some(Input::Envelope(envelope)) => envelope.clock.0,
+            _ => unreachable!(),
+        };
+        assert!(mail.iter().map(number).eq(0..60));
+    }
 
     #[test]
     fn a_mailbox_that_is_not_read_is_bounded_by_its_envelopes_and_not_its_parcels() {
@@ -137,7 +162,8 @@ mod tests {
         for (message, most) in [(ToShard::LeaderPing, FULL_MAILBOX), (expendable, BUSY_MAILBOX)] {
             let envelope = Envelope::new(address, address, Timestamp(0), Message::Shard(message));
             for _ in 0..FULL_MAILBOX / BATCH + 9 {
-                (0..BATCH).for_each(|_| siblings.send_envelope(0, None, envelope.clone()));
+                (0..BATCH)
+                    .for_each(|_| siblings.send_envelope(0, Some(Lane::PING), envelope.clone()));
                 siblings.flush();
             }
             let mut mail = Vec::new();

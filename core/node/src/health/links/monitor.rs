@@ -14,7 +14,7 @@ use tallyport_model::{
     event::Event,
     link::{Message, Purpose, RelayPath},
     placement::{Role, ShardMap},
-    transport::TokenBucket,
+    transport::{self, TokenBucket},
 };
 
 use super::LinkTuning;
@@ -35,6 +35,9 @@ static PADDING: [u8; 9216] = [0; _];
 /// The least time between a search's padded pings through relays, and between two by the same path.
 const PADDED_INTERVAL: Duration = Duration::from_millis(250);
 const PADDED_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// With more suspects than this, it costs too much to look at all of them in every turn. They are then
+/// looked at only so often.
+const MANY_SUSPECTS: (usize, Duration) = (128, Duration::from_millis(25));
 
 /// The pings for peers whose messages have just begun to go unanswered.
 const URGENT_PINGS: TokenBucket = TokenBucket::new(512, Duration::from_millis(50));
@@ -82,6 +85,7 @@ pub(crate) struct LinkMonitor {
     pings: Buckets,
     padded_pings: Buckets,
     top_up: TopUp,
+    ticked: Instant,
     effects: Vec<LinkEffect>,
 }
 
@@ -185,6 +189,7 @@ impl LinkMonitor {
             pings: Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS },
             padded_pings: Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS },
             top_up: TopUp::default(),
+            ticked: Instant(0),
             effects: Vec::new(),
         }
     }
@@ -192,6 +197,10 @@ impl LinkMonitor {
     pub fn set_map(&mut self, map: Arc<ShardMap>) {
         self.map = Some(map);
         self.co_replicas.clear();
+    }
+
+    fn patience(&self) -> Duration {
+        transport::patience(self.map.as_ref().map_or(0, |map| map.members.len()))
     }
 
     pub fn effects(&mut self) -> Drain<'_, LinkEffect> {
@@ -287,6 +296,10 @@ impl LinkMonitor {
     /// A peer whose first relays have not answered is more likely dead, and gives way to the untried.
     /// Among those, the peers that share a Raft group with this node go first.
     pub fn tick(&mut self, now: Instant) {
+        if self.has_many_suspects() && self.deadline() > Some(now) {
+            return;
+        }
+        self.ticked = now;
         if let Some(map) = self.map.as_ref().filter(|_| self.co_replicas.is_empty()) {
             self.co_replicas = co_replicas(map);
         }
@@ -366,7 +379,14 @@ impl LinkMonitor {
         self.pings.urgent.give_back(self.accounts.remove(&peer).unwrap_or(0) as u32);
     }
 
+    pub fn has_many_suspects(&self) -> bool {
+        self.suspects.len() > MANY_SUSPECTS.0
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
+        if self.has_many_suspects() {
+            return Some(self.ticked + MANY_SUSPECTS.1);
+        }
         let rounds = self.suspects.iter().map(|(&peer, suspect)| self.due(peer, suspect));
         rounds.chain(self.next_top_up()).min()
     }
@@ -391,7 +411,7 @@ impl LinkMonitor {
         is_urgent: bool,
         now: Instant,
     ) -> Option<Suspect> {
-        if now - search.wanted > self.tuning.search_ttl + 2 * self.grace {
+        if now - search.wanted > self.tuning.search_ttl + 2 * (self.grace + self.patience()) {
             return None;
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
@@ -622,12 +642,17 @@ impl LinkMonitor {
 
     /// The nodes that might reach `peer`. Those that share a Raft group with it come first, since a
     /// leader must reach one of them. Each searcher starts elsewhere, which spreads the relaying.
+    ///
+    /// In a very large cluster a round of others goes before them. If the peer is only overloaded, all
+    /// of the cluster's searches would otherwise overload the very nodes that its shards now depend on.
     fn candidates(&self, peer: NodeId) -> Vec<NodeId> {
         let others = self.members_from(self.node).filter(|&node| node != peer);
         let near = self.co_replicas.get(&peer);
         let is_near = |node: &NodeId| near.is_some_and(|near| near.contains(node));
         let far = others.clone().filter(|node| !is_near(node));
-        others.filter(is_near).chain(far).collect()
+        let is_stranger = !self.patience().is_zero() && !is_near(&self.node);
+        let ahead = if is_stranger { FAN_OUT } else { 0 };
+        far.clone().take(ahead).chain(others.filter(is_near)).chain(far.skip(ahead)).collect()
     }
 
     /// The other nodes that serve, in a circle that begins at `first`.
