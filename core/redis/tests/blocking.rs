@@ -89,6 +89,17 @@ fn a_pop_gives_up_at_its_timeout() {
 }
 
 #[test]
+fn a_slow_first_try_counts_against_the_pops_time() {
+    let mut waiter = Waiter::new("BLPOP jobs 0.1\r\n", TEN_SECONDS);
+    waiter.serve();
+    let (mut session, mut now) = (waiter.session, Instant(0) + Duration::from_secs(2));
+    while let Some(due) = session.review_blocked(false, &Standing::default(), now) {
+        now = due;
+    }
+    assert_eq!(session.waited(now), now - Instant(0) - Duration::from_millis(100));
+}
+
+#[test]
 fn nothing_is_popped_for_a_client_that_has_hung_up() {
     let mut waiter = Waiter::new("BLPOP jobs 0\r\n", TEN_SECONDS);
     assert!(waiter.finish(1, waiter.filled_at).starts_with("-UNAVAILABLE"));

@@ -150,9 +150,9 @@ impl Arrivals {
         }
     }
 
-    /// A blocking pop has waited until now by its client's wish, which costs no command any time.
-    pub fn renew(&mut self, now: Instant) {
-        self.floor = now;
+    /// A blocking pop has waited until this time by its client's wish, which costs no command any time.
+    pub fn renew(&mut self, until: Instant) {
+        self.floor = self.floor.max(until);
     }
 
     pub fn note_depth(&mut self, depth: Depth) {

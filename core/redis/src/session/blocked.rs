@@ -3,7 +3,7 @@
 //! It holds nothing in any shard. It *looks* at the keys for which it is first in line with an ordinary read,
 //! ever less often, and tries the pop again once one of them exists.
 //! So no election, move or split can make it miss an element.
-//! Each look and each try has the time of a new command.
+//! Each look and each try has the time of a new command, but the pop gains no more than its timeout that way.
 //!
 //! A [consumer of the feed](Consumer) waits by the same calls, though it stands in no line.
 
@@ -62,8 +62,8 @@ pub struct Blocked {
     command: &'static Command,
     kind: CollectionKind,
     arguments: KeptArguments,
-    /// When its timeout began to run.
-    since: Option<Instant>,
+    /// When its time as a command began to run, and when its timeout did.
+    since: Option<(Instant, Instant)>,
     /// When it came to be first in line for some key.
     first_since: Option<Instant>,
     state: State,
@@ -173,7 +173,8 @@ impl Session {
         }
         let blocked = self.blocked.as_mut()?;
         blocked.is_abandoned |= is_ending || self.client.closing;
-        let since = *blocked.since.get_or_insert(now);
+        let (begun, since) =
+            *blocked.since.get_or_insert((self.arrivals.begun(self.client.read_at), now));
         let (keys, timeout) = blocked.keys_and_timeout();
         let left =
             blocked.unblocked.map_or(timeout.saturating_sub(now - since), |_| Duration::ZERO);
@@ -201,7 +202,7 @@ impl Session {
             .filter(|&(index, _)| may_look(index))
             .try_for_each(|(_, key)| plan.ask(key, Op::ReadOp(ReadOp::Kind)));
         let asked = if blocked.is_abandoned { Err(ENDED.into()) } else { asked };
-        self.arrivals.renew(now);
+        self.arrivals.renew(begun + timeout.min(now - begun));
         (self.client.awaited, self.needs_poll) = (None, true);
         let look = |()| self.client.request(Request::Read(plan.steps), Awaited::Blocked);
         if let Err(error) = asked.and_then(look) {
