@@ -50,7 +50,7 @@ An envelope lies in a dozen cache lines, and encoded it takes one or two. So `97
 
 Encoding an envelope that never leaves its node costs more than it saves, and `bf5db6e8` stopped that.
 **What remains has shown no gain either, and may cost 1% to 4%**; the middle half of the slices ran from 0.92 to 1.13.
-It stays only because that result came too late to test its removal, which changes the peers' frames and links. Measure it with eight workers a node, and remove it unless it wins there.
+So parcels were removed, and `bf5db6e8` holds their last form. They were never measured with more than three workers on each of several nodes.
 
 ## Whole builds
 

@@ -40,47 +40,12 @@ impl std::error::Error for Malformed {}
 
 /// Appends `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(value, Appender(buffer, usize::MAX))
+    postcard::serialize_with_flavor(value, Appender(buffer))
         .expect("encoding into memory cannot fail");
 }
 
-/// The bytes that [`encode_sized`] puts before a value.
-pub const SIZE_BYTES: usize = size_of::<u32>();
-
-/// Appends the size of `value` and then the value, so that it can be passed on without being decoded.
-/// Returns that size. If it would be much over `most`, this gives up early, and appends nothing.
-pub fn encode_sized<T: Serialize>(value: &T, buffer: &mut Vec<u8>, most: usize) -> Option<usize> {
-    buffer.extend_from_slice(&[0; SIZE_BYTES]);
-    let start = buffer.len();
-    if postcard::serialize_with_flavor(value, Appender(buffer, start.saturating_add(most))).is_err()
-    {
-        buffer.truncate(start - SIZE_BYTES);
-        return None;
-    }
-    let size = buffer.len() - start;
-    buffer[start - SIZE_BYTES..start].copy_from_slice(&(size as u32).to_le_bytes());
-    Some(size)
-}
-
-/// As [`encode_sized`], for a value that is encoded already.
-#[inline]
-pub fn put_sized(encoded: &[u8], buffer: &mut Vec<u8>) {
-    buffer.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
-    buffer.extend_from_slice(encoded);
-}
-
-/// Takes a value that [`encode_sized`] wrote, still encoded, unless the bytes end first.
-#[inline]
-pub fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let (size, rest) = bytes.split_first_chunk()?;
-    let (taken, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
-    *bytes = rest;
-    Some(taken)
-}
-
-/// Most of what is encoded is single bytes, which `io::Write` would take as slices. Anything longer
-/// fails if it would take the buffer past the given length.
-struct Appender<'a>(&'a mut Vec<u8>, usize);
+/// Most of what is encoded is single bytes, which `io::Write` would take as slices.
+struct Appender<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Appender<'_> {
     type Output = ();
@@ -96,9 +61,6 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
         match bytes {
             [byte] => self.0.push(*byte),
             &[first, second] => self.0.extend_from_slice(&[first, second]),
-            _ if self.0.len() + bytes.len() > self.1 => {
-                return Err(postcard::Error::SerializeBufferFull);
-            }
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

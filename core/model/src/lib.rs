@@ -30,7 +30,7 @@ pub mod version;
 pub use diagnostics::{activity, event, request_stage};
 pub use messages::{
     control,
-    envelope::{Address, Endpoint, Envelope, FixedNodeId, Message},
+    envelope::{Address, Endpoint, Envelope, Message},
     health, leader_transfer, link, placement, protocol, pubsub, quorum_recovery, read_batch,
     replication, room, split, transport,
 };

@@ -15,7 +15,6 @@ use tallyport_redis::Response;
 use crate::{
     net::socket::Socket,
     peers::{AcceptedPeer, Lane, Resolved},
-    worker::parcel::Parcel,
 };
 
 /// A message for a worker.
@@ -26,8 +25,6 @@ pub enum Mail {
     Forwarded(Forwarded),
     /// An envelope for a peer, on a lane that this worker owns.
     Outgoing(Lane, Envelope),
-    /// Small envelopes of either kind.
-    Parcel(Parcel),
     /// A response from another worker or the authenticator, for a client of this worker.
     Response(Ticket, Box<Response>),
     /// A new connection.
@@ -55,11 +52,6 @@ pub enum Mail {
 }
 
 impl Mail {
-    /// How many messages it holds.
-    pub fn count(&self) -> usize {
-        if let Mail::Parcel(parcel) = self { parcel.count() } else { 1 }
-    }
-
     pub fn input(&self) -> Option<&Input> {
         if let Mail::Input(input) = self { Some(input) } else { None }
     }

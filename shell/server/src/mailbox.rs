@@ -25,8 +25,6 @@ pub struct Mailbox<T> {
 
 struct State<T> {
     mail: Vec<T>,
-    /// How many messages that is, since one piece of mail may hold several.
-    unread: usize,
     asleep: bool,
 }
 
@@ -37,18 +35,8 @@ impl<T> Mailbox<T> {
 
     /// Lets `add` see what is waiting, and add to it.
     pub fn send_with(&self, add: impl FnOnce(&mut Vec<T>)) {
-        self.send_counted(|waiting, _| {
-            let before = waiting.len();
-            add(waiting);
-            waiting.len().saturating_sub(before)
-        });
-    }
-
-    /// The same, but `add` is told how many messages are unread, and says how many it has added.
-    pub fn send_counted(&self, add: impl FnOnce(&mut Vec<T>, usize) -> usize) {
         let mut state = self.lock();
-        let unread = state.unread;
-        state.unread += add(&mut state.mail, unread);
+        add(&mut state.mail);
         let wake = std::mem::take(&mut state.asleep);
         drop(state);
         if wake {
@@ -71,7 +59,7 @@ impl<T> MailboxReceiver<T> {
     pub fn new() -> io::Result<MailboxReceiver<T>> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), MAIL)?;
-        let state = Mutex::new(State { mail: Vec::new(), unread: 0, asleep: false });
+        let state = Mutex::new(State { mail: Vec::new(), asleep: false });
         Ok(MailboxReceiver { poll, mailbox: Arc::new(Mailbox { state, waker }) })
     }
 
@@ -97,15 +85,13 @@ impl<T> MailboxReceiver<T> {
         }
 
         let mut state = self.mailbox.lock();
-        (state.asleep, state.unread) = (false, 0);
+        state.asleep = false;
         std::mem::swap(&mut state.mail, mail);
     }
 
     /// Collects mail, and neither waits nor looks at the sockets. `mail` must be empty.
     pub fn collect(&mut self, mail: &mut Vec<T>) {
-        let mut state = self.mailbox.lock();
-        state.unread = 0;
-        std::mem::swap(&mut state.mail, mail);
+        std::mem::swap(&mut self.mailbox.lock().mail, mail);
     }
 
     fn wait(&mut self, limit: Duration, events: &mut Events) -> io::Result<()> {

@@ -40,14 +40,13 @@ pub use names::resolve;
 use slab::Slab;
 use tallyport_model::{
     Envelope, HashMap, Instant, NodeId,
-    codec::Malformed,
     health::PacketCount,
     transport::{DEFAULT_PACKET_RATE, TokenBucket},
     version::Version,
 };
 use tallyport_tls::NodeTls;
 
-use crate::{net::socket::Socket, worker::parcel::Onward};
+use crate::net::socket::Socket;
 
 /// Links have the tokens from this one up, and clients have those below.
 pub const FIRST_TOKEN: usize = 1 << 30;
@@ -223,20 +222,6 @@ impl Peers {
         }
     }
 
-    /// The same for a small envelope that another worker has encoded, and that is not Raft's.
-    pub fn send_encoded(
-        &mut self,
-        Onward { peer, lane, treatment }: Onward,
-        encoded: &[u8],
-        now: Instant,
-    ) {
-        let route = (Target::Node(peer), lane);
-        if let Some(key) = self.routes.get(&route).copied().or_else(|| self.dial(route, now)) {
-            self.links[key].send_encoded(encoded, treatment, &self.address_book, now);
-            self.list_to_flush(key);
-        }
-    }
-
     /// Takes over a link that a peer dialled.
     pub fn accept(&mut self, peer: AcceptedPeer, now: Instant) {
         // This node may have to dial back when no name can be looked up.
@@ -323,13 +308,8 @@ impl Peers {
         }
     }
 
-    /// Reads once from each link that has something. `deliver` is given each envelope, still encoded.
-    pub fn read(
-        &mut self,
-        scratch: &mut [u8],
-        now: Instant,
-        mut deliver: impl FnMut(&[u8]) -> Result<(), Malformed>,
-    ) {
+    /// Reads once from each link that has something.
+    pub fn read(&mut self, scratch: &mut [u8], now: Instant, mut deliver: impl FnMut(Envelope)) {
         let listed = self.to_read.len();
         for position in 0..listed {
             let key = self.to_read[position];

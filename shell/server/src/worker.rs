@@ -6,6 +6,4 @@
 mod admin_commands;
 pub mod driver;
 pub mod pacing;
-pub mod parcel;
-mod siblings;
 pub mod watchdog;

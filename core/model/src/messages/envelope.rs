@@ -28,10 +28,9 @@ struct FixedAddress {
     endpoint: Endpoint,
 }
 
-/// Encodes a node's ID as one word, for `#[serde(with = "...")]`.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "NodeId")]
-pub struct FixedNodeId(#[serde(with = "crate::codec::fixed::wire")] u64);
+struct FixedNodeId(#[serde(with = "crate::codec::fixed::wire")] u64);
 
 /// Something inside a node that takes messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -105,14 +104,6 @@ impl Envelope {
             history,
             shards: 0,
         }
-    }
-
-    /// The endpoint that an encoded envelope is for. Only its first few bytes are read.
-    #[inline]
-    pub fn receiver_of(mut encoded: &[u8]) -> Result<Endpoint, crate::codec::Malformed> {
-        #[derive(Deserialize)]
-        struct Fixed(#[serde(with = "FixedAddress")] Address);
-        crate::codec::take(&mut encoded).map(|[_from, to]: [Fixed; 2]| to.0.endpoint)
     }
 
     /// The node that the envelope must be carried to next: a relay, or its receiver.

@@ -13,8 +13,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{
     Endpoint, Envelope, GroupId, Instant, Message,
     control::ControlResponse,
@@ -53,31 +51,6 @@ pub fn patience(nodes: usize) -> Duration {
     (PATIENCE_PER_NODE * nodes.saturating_sub(IMPATIENT_NODES) as u32).min(MAX_PATIENCE)
 }
 
-/// All that a link need know of a small message, which can therefore reach it encoded.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Treatment {
-    /// None of the others.
-    Ordinary,
-    /// It is one of Raft's.
-    Raft,
-    /// See [`Message::is_deferrable`].
-    Deferrable,
-    /// See [`Message::is_expendable`].
-    Expendable,
-}
-
-impl From<&Message> for Treatment {
-    #[inline]
-    fn from(message: &Message) -> Treatment {
-        match message {
-            Message::Replication(_) => Treatment::Raft,
-            _ if message.is_deferrable() => Treatment::Deferrable,
-            _ if message.is_expendable() => Treatment::Expendable,
-            _ => Treatment::Ordinary,
-        }
-    }
-}
-
 /// How much may wait to be sent on one connection. Small and large messages are counted apart, so
 /// a queue that is full of large messages still takes acknowledgements.
 #[derive(Debug, Clone, Copy)]
@@ -96,9 +69,8 @@ impl QueueLimits {
         QueueLimits { large_message: 128 << 10, busy_backlog: 8 << 20, full_backlog: 64 << 20 };
 
     /// Whether `message` may be queued behind `backlog` unsent bytes.
-    pub fn admits(&self, message: impl Into<Treatment>, backlog: usize) -> bool {
-        backlog < self.busy_backlog
-            || backlog < self.full_backlog && message.into() != Treatment::Expendable
+    pub fn admits(&self, message: &Message, backlog: usize) -> bool {
+        backlog < self.busy_backlog || backlog < self.full_backlog && !message.is_expendable()
     }
 }
 
@@ -165,10 +137,9 @@ pub struct WritePacer {
 
 impl WritePacer {
     /// Notes a message that is about to be queued, on a link that has or has not anything unsent.
-    pub fn note_message(&mut self, message: impl Into<Treatment>, has_backlog: bool, now: Instant) {
-        let treatment = message.into();
-        self.carries_raft |= treatment == Treatment::Raft;
-        if treatment != Treatment::Deferrable {
+    pub fn note_message(&mut self, message: &Message, has_backlog: bool, now: Instant) {
+        self.carries_raft |= matches!(message, Message::Replication(_));
+        if !message.is_deferrable() {
             self.deferred_until = None;
         } else if !has_backlog {
             self.deferred_until = Some(now + MAX_DEFERRAL);

@@ -7,14 +7,11 @@
 //! A frame holds any number of whole messages, or one fragment of a large message. Only a frame whose
 //! kind has the bit [`HAS_GOSSIP`] ends with [gossip](super::sync_gossip).
 //!
-//! Each whole envelope follows its [size](codec::encode_sized), so the worker that reads the link can
-//! pass it to another without decoding it.
-//!
 //! Nothing is decoded before its checksum has passed, and memory is spent only on bytes that have
 //! really arrived, whatever length a header claims.
 
 use serde::Serialize;
-use tallyport_model::{ClusterId, Envelope, codec, transport::QueueLimits};
+use tallyport_model::{ClusterId, codec, transport::QueueLimits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{LinkError, sync_gossip::GossipSender};
@@ -180,36 +177,23 @@ impl Outbound {
         self.seal_if_full(cluster);
     }
 
-    /// Adds a message to the open frame. `()` adds nothing, but does make a frame.
-    pub fn encode(&mut self, message: &impl Serialize) {
+    /// Adds a message to the open frame, and returns its length. `()` adds nothing, but does make a
+    /// frame. If the message is large, the caller must [take it back](Outbound::take_back).
+    pub fn encode(&mut self, message: &impl Serialize) -> usize {
         self.open_frame();
+        let before = self.bytes.len();
         codec::encode_into(message, &mut self.bytes);
+        self.bytes.len() - before
     }
 
-    /// Adds an envelope to the open frame, and returns its length. If it is large, the caller must
-    /// [take it back](Outbound::take_back).
-    pub fn encode_envelope(&mut self, envelope: &Envelope) -> usize {
-        self.open_frame();
-        codec::encode_sized(envelope, &mut self.bytes, usize::MAX).expect("it has no limit")
-    }
-
-    /// Adds a small envelope that is encoded already.
-    pub fn push_encoded(&mut self, encoded: &[u8], cluster: Option<ClusterId>) {
-        self.open_frame();
-        codec::put_sized(encoded, &mut self.bytes);
-        self.seal_if_full(cluster);
-    }
-
-    /// Removes the envelope that was just encoded.
+    /// Removes the message that was just encoded.
     pub fn take_back(&mut self, length: usize) -> Vec<u8> {
         let start = self.bytes.len() - length;
         if length <= start {
-            let message = self.bytes.split_off(start);
-            self.bytes.truncate(start - codec::SIZE_BYTES);
-            return message;
+            return self.bytes.split_off(start);
         }
         // The buffer has grown to hold this message, so the message keeps the buffer.
-        let earlier = self.bytes.drain(..start).take(start - codec::SIZE_BYTES).collect();
+        let earlier = self.bytes.drain(..start).collect();
         let mut message = std::mem::replace(&mut self.bytes, earlier);
         message.shrink_to_fit();
         message

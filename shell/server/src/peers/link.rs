@@ -7,10 +7,9 @@
 use std::{net::SocketAddr, time::Duration};
 
 use tallyport_model::{
-    Envelope, Instant, NodeId,
-    codec::{self, Malformed},
+    Envelope, Instant, Message, NodeId, codec,
     health::PacketCount,
-    transport::{Treatment, WritePacer, patience},
+    transport::{WritePacer, patience},
 };
 
 use super::{
@@ -129,26 +128,11 @@ impl Link {
     }
 
     pub fn send(&mut self, envelope: &Envelope, address_book: &AddressBook, now: Instant) {
-        self.note_sending((&envelope.message).into(), now);
+        self.write_pacer.note_message(&envelope.message, self.has_backlog(), now);
         self.outbound.push(envelope, address_book.cluster());
-    }
-
-    pub fn send_encoded(
-        &mut self,
-        encoded: &[u8],
-        treatment: Treatment,
-        address_book: &AddressBook,
-        now: Instant,
-    ) {
-        self.note_sending(treatment, now);
-        self.outbound.push_encoded(encoded, treatment, address_book.cluster());
-    }
-
-    fn note_sending(&mut self, treatment: Treatment, now: Instant) {
-        self.write_pacer.note_message(treatment, self.has_backlog(), now);
         self.waiting_since.get_or_insert(now);
         self.last_sent = now;
-        if treatment == Treatment::Raft {
+        if matches!(envelope.message, Message::Replication(_)) {
             self.patience = Duration::ZERO;
         }
         self.unacknowledged_since = None;
@@ -195,7 +179,7 @@ impl Link {
         scratch: &mut [u8],
         address_book: &AddressBook,
         now: Instant,
-        deliver: &mut impl FnMut(&[u8]) -> Result<(), Malformed>,
+        deliver: &mut impl FnMut(Envelope),
     ) -> Result<bool, LinkError> {
         let Some(socket) = &mut self.socket else { return Ok(false) };
         let fresh = socket.read(scratch)?;
@@ -215,14 +199,13 @@ impl Link {
                     && let Some(encoded) = self.fragments.finish()
                     && !frame.payload.is_empty()
                 {
-                    deliver(&encoded).map_err(|_| LinkError::Malformed)?;
+                    deliver(codec::decode(&encoded).map_err(|_| LinkError::Malformed)?);
                 }
                 delivered = true;
                 return Ok(());
             }
             while !frame.payload.is_empty() {
-                let encoded = codec::take_sized(&mut frame.payload).ok_or(LinkError::Malformed)?;
-                deliver(encoded).map_err(|_| LinkError::Malformed)?;
+                deliver(codec::take(&mut frame.payload).map_err(|_| LinkError::Malformed)?);
                 delivered = true;
             }
             Ok(())

@@ -11,10 +11,7 @@
 
 use std::{collections::VecDeque, io, time::Duration};
 
-use tallyport_model::{
-    ClusterId, Envelope, GroupId, Instant, Timestamp,
-    transport::{QueueLimits, Treatment},
-};
+use tallyport_model::{ClusterId, Envelope, GroupId, Instant, Timestamp, transport::QueueLimits};
 
 use super::{
     frame::{FRAGMENT_BYTES, Outbound},
@@ -75,7 +72,7 @@ impl SendQueue {
     /// Queues `envelope`, unless its queue is full or already holds a copy of it.
     pub fn push(&mut self, envelope: &Envelope, cluster: Option<ClusterId>) {
         let small_backlog = self.frames.backlog();
-        let length = self.frames.encode_envelope(envelope);
+        let length = self.frames.encode(envelope);
         if length > LIMITS.large_message || self.must_follow_large(envelope) {
             let encoded = self.frames.take_back(length);
             self.push_large(envelope, encoded);
@@ -83,18 +80,6 @@ impl SendQueue {
             self.frames.seal_if_full(cluster);
         } else {
             self.frames.take_back(length);
-        }
-    }
-
-    /// As [`SendQueue::push`], for a small envelope that is encoded already, and is not an append.
-    pub fn push_encoded(
-        &mut self,
-        encoded: &[u8],
-        treatment: Treatment,
-        cluster: Option<ClusterId>,
-    ) {
-        if LIMITS.admits(treatment, self.frames.backlog()) {
-            self.frames.push_encoded(encoded, cluster);
         }
     }
 

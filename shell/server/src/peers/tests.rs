@@ -120,10 +120,7 @@ impl End {
             }
         }
         let scratch = &mut vec![0; self.read_size];
-        self.peers.read(scratch, self.now, |encoded| {
-            tallyport_model::codec::decode(encoded)
-                .map(|it: Envelope| self.received.push(it.clock.0))
-        });
+        self.peers.read(scratch, self.now, |envelope| self.received.push(envelope.clock.0));
         self.peers.flush(self.now);
     }
 }
@@ -476,7 +473,7 @@ fn a_message_that_outgrows_the_nodes_budget_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(50, |outbound| {
             outbound.push_fragment(&[0], true, None);
-            outbound.encode_envelope(&next);
+            outbound.push(&next, None);
         }),
     );
     let mut other = End::new(3, 7);
@@ -495,7 +492,7 @@ fn a_message_that_its_sender_gives_up_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(1, |outbound| {
             outbound.push_fragment(&[], true, None);
-            outbound.encode_envelope(&next);
+            outbound.push(&next, None);
         }),
     );
     run_until(&mut end, &mut End::new(3, 7), |end, _| end.received == [9]);

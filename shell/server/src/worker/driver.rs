@@ -16,7 +16,6 @@ use mio::Events;
 use tallyport_connections::{Clients, Host, NewConnection, Origin, Route, tickets};
 use tallyport_model::{
     ClusterId, Envelope, HashMap, Instant, NodeId,
-    codec::{self, Malformed},
     disk::{DiskRequest, Stop},
     placement::ShardMap,
     request::{Request, Ticket},
@@ -36,13 +35,17 @@ use crate::{
     resources::memory::Shares,
     shared::Shared,
     system, web,
-    worker::{admin_commands, pacing::Pacer, siblings::Siblings, watchdog::TurnCounter},
+    worker::{admin_commands, pacing::Pacer, watchdog::TurnCounter},
 };
 
 /// The most that one read takes from a peer.
 const READ_BUFFER_BYTES: usize = 1 << 20;
 /// The most sockets attended to in one turn. The rest keep their place for the next.
 const EVENTS_PER_TURN: usize = 1024;
+/// With this much mail unread by a sibling, expendable envelopes are dropped; with the second, any
+/// envelope is. All other mail is bounded by its senders.
+const BUSY_MAILBOX: usize = 1 << 16;
+const FULL_MAILBOX: usize = 1 << 18;
 
 /// One worker, with the sockets and the mailbox that feed it.
 pub struct Driver {
@@ -54,43 +57,13 @@ pub struct Driver {
     dispatcher: Dispatcher,
     scratch: Vec<u8>,
     mail: Vec<Mail>,
-    arrived: Arrived,
+    /// A few messages from peers, between being decoded and being handled.
+    arrived: Vec<Input>,
     pacer: Pacer,
     intake: IntakeBudget,
     closing_clients: bool,
     exiting: bool,
     metrics: MetricsPublisher,
-}
-
-/// A few envelopes, between being decoded and being handled, so that their keys are fetched together.
-#[derive(Default)]
-struct Arrived(Vec<Input>);
-
-impl Arrived {
-    fn add(
-        &mut self,
-        encoded: &[u8],
-        worker: &mut Worker,
-        node: &Shared,
-        now: Instant,
-    ) -> Result<(), Malformed> {
-        self.0.push(Input::Envelope(codec::decode(encoded)?));
-        if self.0.len() == Worker::PREFETCH_INPUTS {
-            self.handle(worker, node, now);
-        }
-        Ok(())
-    }
-
-    fn handle(&mut self, worker: &mut Worker, node: &Shared, now: Instant) {
-        if self.0.is_empty() {
-            return;
-        }
-        worker.notice_standstill(node.now());
-        let mut inputs = self.0.drain(..);
-        while let count @ 1.. = worker.prefetch(inputs.as_slice().iter().map(Some)) {
-            inputs.by_ref().take(count).for_each(|input| worker.handle(now, input));
-        }
-    }
 }
 
 /// Gathers a turn's output by destination, and sends each batch when the turn ends.
@@ -102,7 +75,7 @@ struct Dispatcher {
     copy_throttle: CopyThrottle,
     /// A copy of the address book's ranks, which can be read without its lock.
     ranks: HashMap<NodeId, usize>,
-    siblings: Siblings,
+    for_siblings: Vec<Vec<Mail>>,
     for_disk: Vec<DiskRequest>,
     /// The last map whose addresses were learnt.
     map: Option<Arc<ShardMap>>,
@@ -132,7 +105,7 @@ impl Driver {
                     node.config.tls().cloned(),
                     on_resolved,
                 ),
-                siblings: Siblings::new(&node.mailboxes),
+                for_siblings: node.mailboxes.iter().map(|_| Vec::new()).collect(),
                 copy_throttle: CopyThrottle::default(),
                 ranks: HashMap::default(),
                 for_disk: Vec::new(),
@@ -143,7 +116,7 @@ impl Driver {
             receiver,
             scratch: vec![0; READ_BUFFER_BYTES],
             mail: Vec::new(),
-            arrived: Arrived::default(),
+            arrived: Vec::new(),
             intake: IntakeBudget::default(),
             closing_clients: false,
             exiting: false,
@@ -300,20 +273,31 @@ impl Driver {
     }
 
     fn read_peers(&mut self, now: Instant) {
-        let Dispatcher { node, index, peers, siblings, .. } = &mut self.dispatcher;
-        peers.read(&mut self.scratch, now, |encoded| {
-            let owner = Envelope::receiver_of(encoded)?.worker(node.config.threads);
-            if owner != *index {
-                return siblings.pass_on(owner, encoded);
+        let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
+        let mut handle = |arrived: &mut Vec<Input>| {
+            self.worker.notice_standstill(node.now());
+            let mut inputs = arrived.drain(..);
+            while let count @ 1.. = self.worker.prefetch(inputs.as_slice().iter().map(Some)) {
+                inputs.by_ref().take(count).for_each(|input| self.worker.handle(now, input));
             }
-            self.arrived.add(encoded, &mut self.worker, node, now)
+        };
+        peers.read(&mut self.scratch, now, |envelope| {
+            let owner = envelope.to.endpoint.worker(node.config.threads);
+            if owner == *index {
+                self.arrived.push(Input::Envelope(envelope));
+                if self.arrived.len() == Worker::PREFETCH_INPUTS {
+                    handle(&mut self.arrived);
+                }
+            } else {
+                for_siblings[usize::from(owner)].push(Mail::Input(Input::Envelope(envelope)));
+            }
         });
-        self.arrived.handle(&mut self.worker, node, now);
+        handle(&mut self.arrived);
     }
 
     /// Sends the other workers their mail, and handles this one's. Says whether there was any.
     fn exchange_mail(&mut self, now: Instant) -> bool {
-        self.dispatcher.siblings.flush();
+        self.dispatcher.flush_siblings();
         self.receiver.collect(&mut self.mail);
         let any = !self.mail.is_empty();
         self.handle_mail(now);
@@ -321,7 +305,7 @@ impl Driver {
     }
 
     fn handle_mail(&mut self, now: Instant) {
-        self.pacer.count(self.mail.iter().map(Mail::count).sum());
+        self.pacer.count(self.mail.len());
         self.worker.notice_standstill(self.dispatcher.node.now());
         let (mut rest, mut fetched) = (self.mail.drain(..), 0);
         while rest.len() > 0 {
@@ -330,20 +314,7 @@ impl Driver {
             }
             fetched -= 1;
             let mail = rest.next().expect("some is left");
-            if !matches!(mail, Mail::Parcel(_)) {
-                self.arrived.handle(&mut self.worker, &self.dispatcher.node, now);
-            }
             match mail {
-                Mail::Parcel(parcel) => {
-                    let Dispatcher { node, peers, .. } = &mut self.dispatcher;
-                    for (onward, encoded) in parcel.iter() {
-                        match onward {
-                            Some(onward) => peers.send_encoded(onward, encoded, now),
-                            // Only a peer can have sent one that is malformed, and it counts as lost.
-                            None => _ = self.arrived.add(encoded, &mut self.worker, node, now),
-                        }
-                    }
-                }
                 Mail::Input(input) => {
                     if let Input::Disk(event) = &input {
                         self.dispatcher.node.disk.note_taken(event);
@@ -399,7 +370,6 @@ impl Driver {
                 Mail::Exit => self.exiting = true,
             }
         }
-        self.arrived.handle(&mut self.worker, &self.dispatcher.node, now);
     }
 
     /// Reads clients and starts their requests, while the turn's budget lasts. Says whether the
@@ -571,7 +541,7 @@ impl Dispatcher {
         let next_hop = envelope.next_hop();
         if next_hop == address_book.node {
             let owner = envelope.to.endpoint.worker(workers);
-            return self.siblings.send_envelope(owner, None, envelope);
+            return self.send_to_worker(owner, Mail::Input(Input::Envelope(envelope)));
         }
         let lane = Lane::of(&envelope, workers, address_book.peers());
         let rank = match self.ranks.entry(next_hop) {
@@ -582,7 +552,7 @@ impl Dispatcher {
         };
         match lane.owner(rank, workers) {
             owner if owner == self.index => self.send_to_peer(lane, &envelope, now),
-            owner => self.siblings.send_envelope(owner, Some(lane), envelope),
+            owner => self.send_to_worker(owner, Mail::Outgoing(lane, envelope)),
         }
     }
 
@@ -597,7 +567,7 @@ impl Dispatcher {
     }
 
     fn send_to_worker(&mut self, worker: u16, mail: Mail) {
-        self.siblings.send(worker, mail);
+        self.for_siblings[usize::from(worker)].push(mail);
     }
 
     /// Updates the address book from a map. Only changed addresses are taken, since a node that has
@@ -622,7 +592,7 @@ impl Dispatcher {
         if !self.for_disk.is_empty() {
             self.node.disk.submit(self.for_disk.drain(..));
         }
-        self.siblings.flush();
+        self.flush_siblings();
         self.peers.flush(now);
         while let Some(peer) = self.peers.take_exit() {
             self.node
@@ -639,6 +609,20 @@ impl Dispatcher {
             self.node.mailbox(owner).send(Mail::DialFailed(peer));
         }
     }
+
+    fn flush_siblings(&mut self) {
+        for (mailbox, batch) in self.node.mailboxes.iter().zip(&mut self.for_siblings) {
+            if !batch.is_empty() {
+                mailbox.send_with(|waiting| {
+                    let unread = waiting.len();
+                    if unread >= BUSY_MAILBOX {
+                        batch.retain(|mail| mail.is_worth_queueing_behind(unread));
+                    }
+                    waiting.append(batch);
+                });
+            }
+        }
+    }
 }
 
 /// The worker that coordinates a request from a client of this one. A coordinator fetches one page of
@@ -652,6 +636,17 @@ fn coordinator_of(request: &Request, worker: u16, memory: usize) -> u16 {
         Request::Control { control, .. } if control.backup_page_mib().is_some() => 0,
         Request::History(_) => (usize::from(worker) % Shares::of(memory).pages_at_once()) as u16,
         _ => worker,
+    }
+}
+
+impl Mail {
+    fn is_worth_queueing_behind(&self, unread: usize) -> bool {
+        match self {
+            Mail::Input(Input::Envelope(envelope)) | Mail::Outgoing(_, envelope) => {
+                unread < FULL_MAILBOX && !envelope.message.is_expendable()
+            }
+            _ => true,
+        }
     }
 }
 
