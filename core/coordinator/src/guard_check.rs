@@ -11,8 +11,6 @@
 //!
 //! Among many coordinators, each has too few racers to get that evidence. So those that queue to
 //! overwrite a key, which serves only one at a time, are also checked each time that their age doubles.
-//! If a crowd of them guards one key, the winner may come through another coordinator, so one of the
-//! crowd is checked at each sweep.
 //! Checks without evidence pause while a worker is overloaded, since admission control does not see them.
 
 use std::{
@@ -21,7 +19,7 @@ use std::{
 };
 
 use tallyport_model::{
-    HashSet, Instant, Threshold,
+    HashSet, Instant,
     step::{Output, Reason, Step, StepError},
 };
 
@@ -32,9 +30,6 @@ const LOST_KEYS: usize = 64;
 /// Until a guard has failed, a commit is suspected of having won a race only this often. With many
 /// coordinators, each has the budget to check every commit, and the hot shard would pay for them all.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// One check at each sweep is worth making for this many racers, and is made for at most so many keys.
-const CROWD: Threshold = Threshold::new(8, 2);
-const MAX_CROWDS: usize = 32;
 /// Checks that find nothing wrong are wasted, so only this many are made in a second, or in a burst.
 const WASTED_PER_SECOND: u32 = 250;
 const WASTED_IN_A_BURST: u32 = 32;
@@ -47,8 +42,6 @@ pub struct Racers {
     calls: BTreeSet<(KeyHash, usize)>,
     /// The calls that are checked without evidence, by when they next are.
     pub checks_due: BTreeSet<(Instant, usize)>,
-    /// The keys that may still have a [`CROWD`] of such calls.
-    crowded: BTreeSet<KeyHash>,
     /// The keys on which guards have lately failed, the latest last.
     lost: VecDeque<KeyHash>,
     /// The keys that a transaction which has just committed had guarded.
@@ -73,31 +66,7 @@ impl Racers {
     }
 
     pub fn any(&self, key: KeyHash) -> Option<usize> {
-        self.of(key).next()
-    }
-
-    /// The calls that guard this key.
-    pub fn of(&self, key: KeyHash) -> impl Iterator<Item = usize> {
-        self.calls.range((key, 0)..=(key, usize::MAX)).map(|&(_, call)| call)
-    }
-
-    fn one_of_crowd(&self, key: KeyHash) -> Option<usize> {
-        self.of(key).nth(CROWD.get() - 1)
-    }
-
-    /// A call that guards this key has been queued to overwrite a hot key.
-    pub fn note_if_crowded(&mut self, key: KeyHash) {
-        if self.crowded.len() < MAX_CROWDS && self.one_of_crowd(key).is_some() {
-            self.crowded.insert(key);
-        }
-    }
-
-    /// One call of each crowd, with its key.
-    pub fn sample_crowds(&mut self) -> Vec<(KeyHash, usize)> {
-        let one = |&key: &KeyHash| Some((key, self.one_of_crowd(key)?));
-        let sample: Vec<_> = self.crowded.iter().filter_map(one).collect();
-        self.crowded = sample.iter().map(|&(key, _)| key).collect();
-        sample
+        self.calls.range((key, 0)..=(key, usize::MAX)).next().map(|&(_, call)| call)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -130,7 +99,6 @@ impl Racers {
 pub struct CheckBudget {
     /// When the bucket will be full again.
     full_at: Instant,
-    paused_until: Instant,
 }
 
 impl CheckBudget {
@@ -138,12 +106,7 @@ impl CheckBudget {
 
     /// A shard's worker is overloaded. The budgets of many coordinators add up to more than it can check.
     pub fn pause(&mut self, now: Instant) {
-        self.paused_until = now + PAUSE;
-        self.full_at = self.paused_until + CheckBudget::COST * WASTED_IN_A_BURST;
-    }
-
-    pub fn is_paused(&self, now: Instant) -> bool {
-        now < self.paused_until
+        self.full_at = now + CheckBudget::COST * WASTED_IN_A_BURST + PAUSE;
     }
 
     /// A check has found a race that is over, and so was not wasted.

@@ -40,11 +40,6 @@ impl Admission {
         self.limiters[id.0 as usize].line.as_ref().map(|line| &line.lock)
     }
 
-    /// Whether requests that may be in a race start without waiting in this line.
-    pub fn lets_racers_pass(&self, id: LimiterId, now: Instant) -> bool {
-        self.is_racing(now) && self.shedding_from(id).is_none()
-    }
-
     /// A leader has given room for so many requests. A slow node's key is limited further than a line would.
     pub fn note_room(
         &mut self,

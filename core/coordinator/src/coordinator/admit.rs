@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, Clock, GroupId, Instant, NodeId, Pressure, TOLERABLE_WAIT,
+    Clock, GroupId, Instant, NodeId, Pressure, TOLERABLE_WAIT,
     consistency::Consistency,
     coverage,
     cpu_cost::CpuCost,
@@ -19,7 +19,7 @@ use tallyport_model::{
 use super::{Call, Coordinator};
 use crate::{
     Effect, Tuning,
-    admission::{KeyHash, LimiterId, Limiters, Permit, QueuedRequest, Resource, hash_of},
+    admission::{LimiterId, Limiters, Permit, QueuedRequest, Resource},
     context::TaskContext,
     progress::Progress,
     routes::Routes,
@@ -174,11 +174,7 @@ impl Coordinator {
         let is_short_of_bytes =
             *bulk > 0 && call.large.is_none() && self.bulk > tuning.max_request_bytes / 2;
         let is_in_line = |id: &&LimiterId| {
-            self.admission.rationed_lock(**id).is_some_and(|lock| {
-                let passes = self.admission.lets_racers_pass(**id, now)
-                    && will_probably_lose_first(task, lock, &self.context, now);
-                needs_lock(task, lock) && !passes
-            })
+            self.admission.rationed_lock(**id).is_some_and(|lock| needs_lock(task, lock))
         };
         let line =
             (call.is_hot && !call.has_room).then(|| limiters.iter().find(is_in_line).copied());
@@ -296,34 +292,15 @@ impl Coordinator {
             return self.admission.end_line(id);
         };
         let overloaded_until = is_overloaded.then_some(now + tuning.resend_timeout);
-        let key = lock.key.clone();
         self.admission.note_room(id, shard, lock, requests, overloaded_until);
         for _ in 0..requests {
             let Some(index) = self.admission.next_in_queue(id).map(|it| it.call) else { break };
-            let prize = self.prize_of(index, &key);
-            self.start_with_room(index, clock);
-            // Of all who race for a key, only one takes a turn, so they share one request's room.
-            for rival in prize.map(|it| Vec::from_iter(self.racers.of(it))).unwrap_or_default() {
-                let queued = self.calls.get(rival).and_then(|call| call.admission.queued);
-                if queued.is_some_and(|(it, _)| it == id) && self.prize_of(rival, &key) == prize {
-                    self.start_with_room(rival, clock);
-                }
-            }
+            self.leave_queue(index);
+            let call = &mut self.calls[index].admission;
+            (call.queues_passed, call.has_room) = (call.queues_passed.saturating_add(1), true);
+            let progress = self.admit(index, clock);
+            self.proceed(index, progress, clock);
         }
-    }
-
-    /// The key for which a call may be racing, besides the one for whose lock it has queued.
-    fn prize_of(&self, index: usize, queued_for: &Blob) -> Option<KeyHash> {
-        let Task::Write(write) = &self.calls[index].task else { return None };
-        write.claimed_keys().find(|key| *key != queued_for).map(|key| hash_of(key))
-    }
-
-    fn start_with_room(&mut self, index: usize, clock: &mut Clock) {
-        self.leave_queue(index);
-        let call = &mut self.calls[index].admission;
-        (call.queues_passed, call.has_room) = (call.queues_passed.saturating_add(1), true);
-        let progress = self.admit(index, clock);
-        self.proceed(index, progress, clock);
     }
 
     fn leave_queue(&mut self, index: usize) {
@@ -579,16 +556,4 @@ fn needs_lock(task: &Task, lock: &LockName) -> bool {
     let (Task::Write(write), Some(field)) = (task, &lock.field) else { return true };
     let mut steps = write.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
     steps.any(|step| step.key == lock.key && step.op.field().is_none_or(|it| it == field))
-}
-
-/// Of all who race for a key, only the winner goes on to the locks that they share. If the rest stood
-/// in those lines, a lock that was half idle would seem overloaded.
-fn will_probably_lose_first(
-    task: &Task,
-    lock: &LockName,
-    context: &TaskContext,
-    now: Instant,
-) -> bool {
-    let Task::Write(write) = task else { return false };
-    !write.has_made_attempt() && write.claims_before(&lock.key, context, now)
 }

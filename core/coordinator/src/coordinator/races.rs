@@ -35,7 +35,6 @@ impl Coordinator {
             && write.has_few_rows_and(takes_turn)
         {
             self.schedule_check(index, clock.now());
-            keys.iter().for_each(|&key| self.racers.note_if_crowded(key));
         }
         for key in keys {
             if self.admission.is_racing(clock.now()) && self.racers.is_lost(key) {
@@ -60,14 +59,9 @@ impl Coordinator {
         self.racers.checks_due.insert((due, index));
     }
 
-    /// Checks one call of each crowd, and the calls whose age has doubled, as far as the budget goes.
+    /// Checks the queued calls whose age has doubled, as far as the budget goes.
     pub(super) fn check_racers_by_age(&mut self, clock: &mut Clock) {
         let now = clock.now();
-        if !self.context.check_budget.is_paused(now) {
-            for (key, index) in self.racers.sample_crowds() {
-                self.check_guard(index, Some(key), clock);
-            }
-        }
         while self.racers.checks_due.first().is_some_and(|&(due, _)| due <= now) {
             let (_, index) = self.racers.checks_due.pop_first().expect("it is due");
             self.schedule_check(index, now);

@@ -169,10 +169,6 @@ impl Write {
         self.idempotency_key.as_ref().map(|key| &*key.id)
     }
 
-    pub fn has_made_attempt(&self) -> bool {
-        self.first_start_ts.is_some()
-    }
-
     pub fn stage(&self) -> RequestStage {
         match self.phase {
             _ if self.unproven_failure.is_some() => RequestStage::Read,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, GroupId, Instant, Threshold,
+    GroupId, Instant, Threshold,
     protocol::LockRank,
     step::weigh,
     step::{Op, Step},
@@ -55,23 +55,6 @@ impl Write {
                 batch.is_ordered |= batch.rank == CLAIM_RANK;
             }
         }
-    }
-
-    /// Whether its next attempt would lock a [claim](rank_of) on another key before it asks for this one.
-    pub fn claims_before(&self, key: &[u8], context: &TaskContext, now: Instant) -> bool {
-        self.shard_batches.batches.iter().any(|batch| {
-            rank_of(batch, context, now) == CLAIM_RANK
-                && batch.steps.iter().all(|step| *step.key != *key)
-        })
-    }
-
-    /// The keys that it both guards and overwrites, as those who race for a key do.
-    pub fn claimed_keys(&self) -> impl Iterator<Item = &Blob> {
-        let batches = self.shard_batches.batches.iter().map(|batch| &batch.steps);
-        batches.filter(|steps| steps.len() <= MAX_CLAIM_STEPS).flat_map(|steps| {
-            let claims = steps.iter().filter(|it| it.overwrites() && is_claimed(&it.key, steps));
-            claims.map(|step| &step.key)
-        })
     }
 
     /// The ordered participant whose turn it is to be locked. The others are usually locked meanwhile,
@@ -161,17 +144,15 @@ pub(super) fn is_claim(batch: &ShardBatch) -> bool {
 /// the winner takes a turn of the hot keys that they share.
 fn rank_of(batch: &ShardBatch, context: &TaskContext, now: Instant) -> LockRank {
     let (steps, TaskContext { hot_keys, tuning, .. }) = (&batch.steps, context);
-    let is_claimed = |step: &Step| is_claimed(&step.key, steps);
+    let is_claimed = |Step { key, .. }: &Step| {
+        let on_key = || steps.iter().filter(|step| step.key == *key);
+        on_key().any(Step::is_condition) && on_key().any(Step::overwrites)
+    };
     let is_hot = |step| hot_keys.includes_any(std::slice::from_ref(step), now, tuning.hot_key_ttl);
     let is_claim = steps.len() <= MAX_CLAIM_STEPS
         && steps.iter().any(|step| step.overwrites() && is_claimed(step))
         && steps.iter().all(|step| is_claimed(step) || !is_hot(step));
     if is_claim { CLAIM_RANK } else { LockRank(hot_keys.rank_of(batch.shard).0.saturating_add(1)) }
-}
-
-fn is_claimed(key: &Blob, steps: &[Step]) -> bool {
-    let on_key = || steps.iter().filter(|step| step.key == *key);
-    on_key().any(Step::is_condition) && on_key().any(Step::overwrites)
 }
 
 /// For how long an attempt that was wounded on this batch may go on waiting for later ordered batches.
