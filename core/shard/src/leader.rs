@@ -11,9 +11,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, Instant, NodeId, SlotRange, TimeLeft,
+    Address, Blob, Clock, Instant, NodeId, SlotRange, Threshold, TimeLeft,
     codec::Malformed,
     consistency::Consistency,
+    coverage,
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
@@ -23,7 +24,11 @@ use tallyport_model::{
 
 use crate::{
     Counters, Effect, Report, Standby, Tuning,
-    backup::{pin::Pins, pinned_read::PinnedReads, restore::Restoration},
+    backup::{
+        pin::Pins,
+        pinned_read::PinnedReads,
+        restore::{Restoration, RestoreTarget},
+    },
     context::{Caller, context},
     history::History,
     ids::{BatchId, LoadId, RoundId},
@@ -51,6 +56,11 @@ use crate::{
         reservations::Reservations,
     },
 };
+
+/// A shard that remembers so many commits frees the old ones in this many parts, since every read on its
+/// worker waits meanwhile.
+const MANY_COMMITS: Threshold = Threshold::new(2048, 64);
+const COLLECTIONS_PER_SWEEP: u32 = 8;
 
 /// One shard's state machine, from its leader's election until the next.
 ///
@@ -99,6 +109,8 @@ pub struct Leader {
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
     next_sweep: Instant,
+    /// When a busy shard next frees old versions and records, which would be too many for one sweep.
+    next_collection: Option<Instant>,
     /// When the open batch is to be taken even if nobody is waiting for it.
     batch_due: Option<Instant>,
 }
@@ -168,6 +180,7 @@ impl Leader {
             is_shedding: false,
             counters: Counters::default(),
             next_sweep: now,
+            next_collection: None,
             batch_due: None,
         };
         for (name, row) in &rows {
@@ -320,7 +333,13 @@ impl Leader {
             self.wake_waiters(clock);
         }
         let (parked_jobs, batch_is_full) = (self.jobs.len(), self.batch_is_full());
-        self.expirer.poll_index(parked_jobs, batch_is_full, &self.pins, clock, context!(self));
+        // A standby's keys expire when those of the cluster that it follows do.
+        let is_busy = batch_is_full || self.restoration.is_under_way();
+        self.expirer.poll_index(parked_jobs, is_busy, &self.pins, clock, context!(self));
+        if self.restoration.deadline().is_some_and(|due| due <= now) {
+            let target = RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };
+            self.restoration.tick(target, context!(self));
+        }
         self.receipt_gc.tick(clock, &mut self.outbox);
         self.history.tick(clock, context!(self));
         self.tick_split(clock);
@@ -341,6 +360,14 @@ impl Leader {
             self.cache.trim(cache::SWEEP_STEPS);
             self.admit_loads(clock);
             self.wake_waiters(clock);
+        }
+        if self.next_collection.take_if(|due| *due <= now).is_some() {
+            coverage::reached("a busy shard collects between two sweeps");
+            self.txn_records.collect_old_pages(now, &self.tuning, &mut self.outbox);
+            self.cache.forget(now, self.tuning.undo_log);
+        }
+        if self.cache.recent_commits() >= MANY_COMMITS.get() {
+            self.next_collection.get_or_insert(now + self.tuning.sweep / COLLECTIONS_PER_SWEEP);
         }
         self.serve_reservations(clock);
         if self.batch_due.take_if(|due| *due <= now).is_some() {
@@ -365,16 +392,18 @@ impl Leader {
         let (expiry_index, never) = (self.cache.expiry_index.deadline(), Instant(u64::MAX));
         let dues = [
             sweep,
+            self.next_collection,
             at_once,
             self.log_queue.deadline(),
             self.turn_budget.deadline(),
-            expiry_index,
+            expiry_index.filter(|_| !self.restoration.is_under_way()),
             self.expirer.clocks.deadline(&self.outbox),
             self.polled.deadline(),
             self.reservations.deadline(),
             self.receipt_gc.deadline(),
             self.history.deadline(),
             self.split_deadline(),
+            self.restoration.deadline(),
             self.batch_due,
             self.locks.next_wound_due(),
             self.jobs.deadline(),
@@ -501,6 +530,7 @@ impl Leader {
             cached_bytes: self.cache.bytes(),
             counters: self.counters,
             backups: self.history.backups.list(),
+            restoring: self.restoration.summary(),
             split: self.split_report(now),
         }
     }

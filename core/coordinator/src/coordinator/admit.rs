@@ -18,8 +18,8 @@ use tallyport_model::{
 
 use super::{Call, Coordinator};
 use crate::{
-    Effect, Tuning,
-    admission::{LimiterId, Limiters, Permit, QueuedRequest, Resource},
+    Counters, Effect, Tuning,
+    admission::{LimiterId, Limiters, Permit, QueuedRequest, Resource, Totals},
     context::TaskContext,
     progress::Progress,
     routes::Routes,
@@ -152,12 +152,13 @@ impl Coordinator {
 
     /// As [`Coordinator::refuses`], for a request that was refused before. It gets only spare room.
     pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
-        let shards = keys.iter().map(|key| self.context.routes.slots.owner_of_key(key));
-        let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
+        // If all of its shards had to have some, reads of one key would take it all from the trades.
+        let shard = keys.iter().take(1).map(|key| self.context.routes.slots.owner_of_key(key));
+        let limiters = self.admission.limiters_for(shard, keys.iter().copied(), is_read);
         let busy = limiters.iter().find(|&&id| !self.admission.has_spare_room(id));
         let is_refused = busy.is_some_and(|&id| self.refusal(id, now) == Answer::Overloaded);
         self.context.counters.overloaded += u64::from(is_refused);
-        is_refused
+        is_refused || self.is_shedding() && self.refuses(keys, is_read, false, now)
     }
 
     /// Starts a call, queues it or refuses it. Returns its progress, unless it is to be polled.
@@ -464,6 +465,10 @@ impl Coordinator {
     /// Refuses the calls that have queued until their deadlines, and tells the log of all refusals.
     pub(super) fn sweep_queues(&mut self, clock: &mut Clock) {
         let (now, context) = (clock.now(), &self.context);
+        let Counters { committed, aborted, snapshots, overloaded, .. } = context.counters;
+        let served = committed + aborted + snapshots;
+        let offered = served + overloaded + self.in_flight() as u64;
+        self.admission.note_demand(Totals { offered, served }, now);
         let outage = |shard| outage(&context.routes, shard, context.tuning.ping_delay, now);
         for (id, index) in self.admission.sweep(&context.tuning, now, outage) {
             let progress = self.shed(index, id, now);

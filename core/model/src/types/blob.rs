@@ -52,8 +52,8 @@ impl Blob {
         let Some(&length) = LENGTHS.get(source.len()) else {
             return Blob(Repr::Shared(source.into()));
         };
-        let mut bytes = [0; INLINE];
-        bytes[..source.len()].copy_from_slice(source);
+        let words = words_of(source).map(u64::to_le_bytes);
+        let bytes = *words.as_flattened().first_chunk().expect("three words are longer");
         Blob(Repr::Inline(Inline { bytes, length }))
     }
 
@@ -66,13 +66,38 @@ impl Blob {
     }
 }
 
+/// Fewer than 24 bytes, padded with zeros. A call to `memcpy` would store them in overlapping pieces,
+/// and the blob could not be moved until those had reached the cache.
+#[inline]
+fn words_of(bytes: &[u8]) -> [u64; 3] {
+    let length = bytes.len();
+    let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it is so long"));
+    let half = |at: usize| {
+        u64::from(u32::from_le_bytes(*bytes[at..].first_chunk().expect("it is so long")))
+            << (8 * at)
+    };
+    let byte = |at: usize| u64::from(bytes[at]) << (8 * at);
+    let last = || word(length - 8) >> 8 >> (8 * (7 - length % 8));
+    match length {
+        16.. => [word(0), word(8), last()],
+        8.. => [word(0), last(), 0],
+        4.. => [half(0) | half(length - 4), 0, 0],
+        1.. => [byte(0) | byte(length / 2) | byte(length - 1), 0, 0],
+        0 => [0; 3],
+    }
+}
+
 /// The integer that these bytes spell. As in Redis, `+1`, `01` and `-0` spell none.
 pub fn integer(bytes: &[u8]) -> Option<i64> {
-    match bytes {
-        [b'0'] => Some(0),
-        [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => str::from_utf8(bytes).ok()?.parse().ok(),
-        _ => None,
-    }
+    let (sign, digits) = match bytes {
+        [b'0'] => return Some(0),
+        [b'1'..=b'9', ..] => (1, bytes),
+        [b'-', b'1'..=b'9', ..] => (-1, &bytes[1..]),
+        _ => return None,
+    };
+    digits.iter().try_fold(0i64, |number, &digit| {
+        number.checked_mul(10)?.checked_add(sign * i64::from(char::from(digit).to_digit(10)?))
+    })
 }
 
 impl Deref for Blob {

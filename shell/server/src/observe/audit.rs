@@ -13,6 +13,7 @@ use std::{
 
 use tallyport_model::{
     Instant,
+    backup::standby::{PROMOTION, StandbyOrder},
     control::{ControlRequest, RestorePhase},
     history::HistoryRequest,
     request::Request,
@@ -106,7 +107,11 @@ fn describe_request(request: &Request) -> Option<(&'static str, String)> {
             ControlRequest::Lease(_)
             | ControlRequest::Export(_)
             | ControlRequest::ExportPiece(..) => Some(("backup", String::new())),
-            ControlRequest::Restore(_, RestorePhase::Inspect) => None,
+            ControlRequest::Restore(_, RestorePhase::Inspect | RestorePhase::Report) => None,
+            ControlRequest::Restore(
+                _,
+                RestorePhase::Standby(StandbyOrder::Fence { epoch: PROMOTION, .. }),
+            ) => Some(("cluster", "promote".into())),
             ControlRequest::Restore(..) => Some(("restore", String::new())),
             _ => None,
         },
@@ -123,6 +128,7 @@ fn describe_rule(rule: &Rule) -> String {
         Rule::RemovePassword(_) | Rule::RemoveHash(_) => "<(redacted)".into(),
         Rule::ResetPasswords { needs_none: true } => "nopass".into(),
         Rule::ResetPasswords { needs_none: false } => "resetpass".into(),
+        Rule::AddKeys(it) if it.is_for_channels() => format!("&{}", it.glob.escape_ascii()),
         Rule::AddKeys(keys) => {
             let only = match (keys.read, keys.write) {
                 (true, false) => "%R",
@@ -132,6 +138,7 @@ fn describe_rule(rule: &Rule) -> String {
             format!("{only}~{}", keys.glob.escape_ascii())
         }
         Rule::ResetKeys => "resetkeys".into(),
+        Rule::ResetChannels => "resetchannels".into(),
         &Rule::Rights { given, read, write, admin } => {
             let sign = if given { '+' } else { '-' };
             let rights = [(read, "read"), (write, "write"), (admin, "admin")].into_iter();

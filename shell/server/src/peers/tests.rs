@@ -120,7 +120,10 @@ impl End {
             }
         }
         let scratch = &mut vec![0; self.read_size];
-        self.peers.read(scratch, self.now, |envelope| self.received.push(envelope.clock.0));
+        self.peers.read(scratch, self.now, |encoded| {
+            tallyport_model::codec::decode(encoded)
+                .map(|it: Envelope| self.received.push(it.clock.0))
+        });
         self.peers.flush(self.now);
     }
 }
@@ -289,6 +292,34 @@ fn hundreds_of_dead_peers_are_dialled_slowly_and_in_turn_and_delay_no_other_dial
 }
 
 #[test]
+fn no_first_dial_waits_however_many_peers_and_workers_there_are() {
+    let mut end = End::new(1, 7);
+    assert!((10..8000).all(|node| end.peers.pay_for_dial(&Target::Node(NodeId(node)), end.now)));
+}
+
+#[test]
+fn among_a_thousand_nodes_only_a_link_that_is_still_wanted_or_carries_raft_is_soon_doubted() {
+    // After two seconds without a greeting: whether the dial was reported, and whether it was kept.
+    let outcome = |carries_raft: bool, sends_again: bool| {
+        let (mut a, silent) = (End::new(1, 7), End::new(2, 7));
+        (2..=1000).for_each(|node| a.address_book.learn(NodeId(node), &silent.address()));
+        match carries_raft {
+            true => a.send_envelope(&a.raft(0, 0, Body::TimeoutNow)),
+            false => a.send(2, 0),
+        }
+        a.now = a.now + Duration::from_secs(2);
+        if sends_again {
+            a.send(2, 1);
+        }
+        a.peers.check(a.now);
+        (a.peers.take_failed_dial().is_some(), !a.peers.links.is_empty())
+    };
+    assert_eq!(outcome(false, false), (false, true));
+    assert_eq!(outcome(false, true), (true, true));
+    assert_eq!(outcome(true, false), (true, false));
+}
+
+#[test]
 fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     let (mut a, mut b) = linked();
     a.send(2, 1);
@@ -445,7 +476,7 @@ fn a_message_that_outgrows_the_nodes_budget_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(50, |outbound| {
             outbound.push_fragment(&[0], true, None);
-            outbound.push(&next, None);
+            outbound.encode_envelope(&next);
         }),
     );
     let mut other = End::new(3, 7);
@@ -464,7 +495,7 @@ fn a_message_that_its_sender_gives_up_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(1, |outbound| {
             outbound.push_fragment(&[], true, None);
-            outbound.push(&next, None);
+            outbound.encode_envelope(&next);
         }),
     );
     run_until(&mut end, &mut End::new(3, 7), |end, _| end.received == [9]);
