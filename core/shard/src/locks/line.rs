@@ -17,9 +17,6 @@ use tallyport_model::{Address, Instant, Threshold, coverage, cpu_cost::CpuCost, 
 
 /// Exclusive holders go one at a time, so this many waiters keep a lock as busy as it can be.
 const BUSY_WAITERS: usize = 2;
-/// A request may lock other keys on its way to this one. So a lock is taken to be idle only once it has
-/// had no exclusive waiter for this long, or the room would double many times before the first arrived.
-const IDLE_AFTER: Duration = Duration::from_millis(30);
 /// Room of which nothing has been heard for this long is given to others.
 const GRANT_TTL: Duration = Duration::from_millis(50);
 /// A coordinator that has asked is trusted for this long to send only what it has been given room for.
@@ -73,8 +70,6 @@ pub struct Line {
     /// How many requests may be on their way to the lock or wait to hold it alone. It doubles
     /// while they leave the lock idle, as those do that share it or that fail a guard.
     limit: usize,
-    /// Until when the lock does not count as idle.
-    busy_until: Instant,
     /// The usual time for each request that is given room, and since when the next has been waiting.
     service_time: Duration,
     serving_since: Instant,
@@ -93,7 +88,6 @@ impl Line {
             waiting: 0,
             granted: 0,
             limit: BUSY_WAITERS,
-            busy_until: now,
             service_time: Duration::ZERO,
             serving_since: now,
             overload: None,
@@ -130,9 +124,8 @@ impl Line {
         member.asked = now;
         if let Some((_, used)) = member.grant.take() {
             self.granted -= used;
-            let may_grow = self.waiting + requests > 0 && now >= self.busy_until;
             self.limit = match lock.exclusive {
-                0 if may_grow => (self.limit + used).min(lock.free),
+                0 if self.waiting + requests > 0 => (self.limit + used).min(lock.free),
                 0..BUSY_WAITERS => self.limit,
                 _ => self.limit / 2,
             }
@@ -148,9 +141,6 @@ impl Line {
 
     /// Hands out the room that the lock has.
     pub fn serve(&mut self, lock: Occupancy, now: Instant, mut tell: impl FnMut(Address, Room)) {
-        if lock.exclusive > 0 {
-            self.busy_until = now + IDLE_AFTER;
-        }
         let room = self.limit.saturating_sub(lock.exclusive).min(lock.free);
         while self.granted < room {
             // When not all can be served in time the newest goes first, since it still can be.
@@ -240,27 +230,5 @@ impl Line {
 
     pub fn room_for(&self, requests: usize) -> Room {
         Room::For { requests: requests as u32, is_overloaded: self.overload.is_some() }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tallyport_model::{Endpoint, NodeId};
-
-    use super::*;
-
-    #[test]
-    fn room_doubles_only_once_the_lock_has_been_idle_for_a_while() {
-        let from = Address { node: NodeId(1), endpoint: Endpoint::Agent };
-        let mut line = Line::new(Instant(0));
-        let mut room_at = |millis, exclusive| {
-            let now = Instant(0) + Duration::from_millis(millis);
-            let lock = Occupancy { exclusive, free: 1000 };
-            line.ask(from, 40, Duration::ZERO, lock, now);
-            line.serve(lock, now, |_, _| {});
-            line.granted
-        };
-        assert_eq!(room_at(0, 8), 0);
-        assert_eq!([1, 2, 29, 30, 31].map(|millis| room_at(millis, 0)), [2, 2, 2, 4, 8]);
     }
 }
