@@ -38,7 +38,7 @@ fn fence(harness: &mut Harness, epoch: u64) {
 
 /// Shard `d` stands by at the first mark for the first follower, and its key `d` is 7.
 fn standing_by() -> Harness {
-    let mut harness = Harness::new();
+    let mut harness = Harness::tuned(|tuning| tuning.shard.max_batch_bytes = 4 << 10);
     send(&mut harness, RestorePhase::Begin(Origin { mark: mark(1), follows: true }));
     for phase in ["FILL", "FINISH"] {
         assert_eq!(harness.run(&format!("RESTORE d 1 {phase}")), "[Done]");
@@ -86,6 +86,24 @@ fn each_add_of_a_round_is_made_once_whoever_leads_and_whatever_comes_again() {
     assert!(order(&mut harness, StandbyOrder::Open(mark(2))).is_shut);
     assert!(!opens_at(&mut harness, 1) && opens_at(&mut harness, 2));
     assert_eq!(harness.run("GET d"), "1807");
+}
+
+#[test]
+fn a_new_leader_goes_on_from_the_middle_of_a_chunk() {
+    let mut harness = standing_by();
+    stage(&mut harness, 1, 0, true, vec![add(1); 600]);
+    harness.shard('d').stalls.proposals = true;
+    let control = ControlRequest::Restore(1, RestorePhase::Standby(StandbyOrder::Apply(mark(2))));
+    harness.submit(Request::Control { shard: Some(GroupId(3)), control });
+    harness.pass(1);
+    harness.shard('d').stalls.proposals = false;
+    let report = order(&mut harness, StandbyOrder::Apply(mark(2)));
+    let next = report.notes.standby.and_then(|it| it.round?.next);
+    assert!(matches!(next, Some((0, 1..))), "{next:?}");
+    harness.fail_over('d');
+    apply(&mut harness);
+    assert!(opens_at(&mut harness, 2));
+    assert_eq!(harness.run("GET d"), "607");
 }
 
 #[test]

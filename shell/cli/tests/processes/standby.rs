@@ -138,7 +138,7 @@ fn a_standby_has_every_type_and_the_users_and_moves_on_to_a_newer_backup() {
     write("HDEL big 7 8,DEL gone,ZREMRANGEBYRANK ranks 100 900,LPOP queue 700,APPEND long y");
     write("HSET bag b 2,HDEL bag a,DEL mix,SADD mix a b,HDEL tally a,INCR tally,DEL text");
     write("HSET text a b,PEXPIREAT aged 9000000000001,SET brief 1 PX 1,RENAME big moved");
-    write("ACL DELUSER old,ACL SETUSER shop <first >second ~shop:* +@read,RETENTION 86400");
+    write("ACL DELUSER old,ACL SETUSER shop <first >second ~shop:* &news +@read,RETENTION 86400");
     let (_newer, newer_dir) = start_backup(&source, "newer");
     write("HISTORY ENABLE 3600,INCRBY tally 5");
     await_standby(&standby);
@@ -155,6 +155,7 @@ fn a_standby_has_every_type_and_the_users_and_moves_on_to_a_newer_backup() {
     assert!(contents(&mut promoted) == contents(&mut session));
     promoted.expect("GET tally", "16");
     promoted.expect("ACL USERS", "[admin shop]");
+    promoted.expect("ACL GETUSER shop", &session.ask("ACL GETUSER shop"));
     promoted.expect("RETENTION", ":86400");
     assert!(run(&standby, "history status").contains("history is on"));
     Session::log_in(&standby, 0, "shop second").expect("GET tally", "-NOPERM");
