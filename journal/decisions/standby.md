@@ -29,7 +29,19 @@ The progress could be one note for the whole restore. But a shard that `recover`
 
 A standby that mirrored the table exactly would delete its own monitoring user, and could lock its follower out. One that only added users would bring a dismissed one back. So a backup lists the users that have been deleted since it began, and the standby deletes only those.
 
+## What it costs
+
+The [guide](../../docs/operate/standby.md#watching-it) has the lag at half of capacity. It hardly depends on the rate: the median was 1.2 to 1.6 s at 3,500 trades a second, and 1.5 s at 7,000. Most of it is the backup's interval of one second.
+In one of the three runs at 10,700, and in one at 15,000, the busy machine left the source unable to carry the load, and its generator gave requests up. The standby stayed within 2.5 s in both.
+
+A shard that is no standby pays two more comparisons when it works out its next deadline, and two in each tick. That is far below what this machine could resolve: four alternating closed-loop runs gave 15,119, 18,364, 12,436 and 12,573 trades a second before, and 21,531, 11,778, 15,060 and 14,833 after.
+
 ## Tests
+
+On real processes, two runs of 30 s at 1,500 trades a second took 17 and 18 faults: kills and pauses of the follower, kills of either cluster's nodes, and splits. The whole source, the backup and the follower were then killed under load, and `promote` three times.
+The lag stayed under 2.7 s. Each of 4,326 recorded IDs was whole with its outcome or absent without one, all that was acknowledged by the printed time was there, and after all were sent again each had taken effect once.
+
+The first test of a failover during a round passed with its rule taken out, since every failover fell between two chunks. It now holds the log back until a chunk is half applied.
 
 The simulator ends about one seed in twenty with a storm under a backup, a standby in a storm of its own, and a promotion, and checks the whole history across it. With every seed forced down that path, 400 of 400 passed: 284 dropped a staged round, and in 4 a new leader went on within a chunk.
 Its first version failed 19 of 300 seeds through its own fault. It compared replicas' rows while a lease was counting down in them, and it waited for a split that was waiting for the backup that it had stopped polling.
