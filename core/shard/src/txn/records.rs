@@ -397,7 +397,7 @@ impl TxnRecords {
         if !self.lines.is_empty() {
             outbox.log(Change::Create { row: &row_keys::page(self.open_page), value: &self.lines });
             self.awaiting_gc.push_back((now, self.open_page));
-            self.reminders.push_back((now + tuning.resend, self.open_page, 1));
+            self.reminders.push_back((now + tuning.resend + tuning.grace, self.open_page, 1));
             let owes = |number: &u64| {
                 self.pages.get(number).is_some_and(|page| page.unresolved_records > 0)
             };
@@ -428,7 +428,7 @@ impl TxnRecords {
             else {
                 continue;
             };
-            self.reminders.push_back((now + tuning.resend, number, round + 1));
+            self.reminders.push_back((now + tuning.resend + tuning.grace, number, round + 1));
             // Copies pile up behind a congested link, so they are sent with exponential backoff.
             if !round.is_power_of_two() && !round.is_multiple_of(MAX_BACKOFF) {
                 continue;
@@ -504,6 +504,8 @@ impl TxnRecords {
             coverage::reached("split: a copy of a record is carried");
             ledger.log(Change::Put { row: &row_keys::page(0), value: &lines });
         }
+        // With this threshold the child remembers no carried attempt once it is resolved. It must not, or it
+        // would report a batch as applied whose loose keys the parent had dropped.
         let (gc_threshold, max_read_ts, highest_commit) =
             (cut_at, cut_at, self.marks.highest_commit);
         let marks =
