@@ -47,7 +47,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
 | [lateness](decisions/lateness.md) | Seeing a full network, stretching timeouts by it, and a pacer that was not safe enough. |
 | [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
-| [unfinished-designs](decisions/unfinished-designs.md) | Splits, the leader's queue, the congestion window and lists, and what each still lacks. |
+| [unfinished-designs](decisions/unfinished-designs.md) | Splits, the leader's queue, the congestion window and lists, and what each lacked before it was merged. |
 | [lock-table](decisions/lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |
 | [counter-delegation](decisions/counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |
 | [numbered-bundles](decisions/numbered-bundles.md) | Why delegated counters slowed as the cluster grew, and how their turns were shortened. |
