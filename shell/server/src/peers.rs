@@ -502,6 +502,7 @@ impl Peers {
         self.backoffs.retain(|_, backoff| now - backoff.until < BACKOFF_TTL);
         for key in 0..self.links.capacity() {
             let Some(link) = self.links.get_mut(key) else { continue };
+            link.update_patience(&self.address_book);
             self.failed_dials.extend(link.unanswered_dial(CHECK_INTERVAL, now));
             self.stalls.extend(link.stalled_peer(now));
             self.packet_counts.extend(link.count_packets());

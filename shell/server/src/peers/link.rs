@@ -58,6 +58,7 @@ pub struct Link {
     /// Since when we have been sending without hearing anything.
     waiting_since: Option<Instant>,
     last_sent: Instant,
+    has_carried_raft: bool,
     /// Zero once the link has carried Raft.
     patience: Duration,
     /// Since when we have been hearing without sending anything.
@@ -118,6 +119,7 @@ impl Link {
             inbound: Inbound::default(),
             waiting_since: None,
             last_sent: now,
+            has_carried_raft: false,
             patience: patience(address_book.peers() + 1),
             unacknowledged_since: None,
             write_pacer: WritePacer::default(),
@@ -131,10 +133,11 @@ impl Link {
         self.write_pacer.note_message(&envelope.message, self.has_backlog(), now);
         self.outbound.push(envelope, address_book.cluster());
         self.waiting_since.get_or_insert(now);
-        self.last_sent = now;
-        if matches!(envelope.message, Message::Replication(_)) {
-            self.patience = Duration::ZERO;
+        // Every node reports to the planner, so its lateness must not have them all complain.
+        if !matches!(envelope.message, Message::Placement(_)) {
+            self.last_sent = now;
         }
+        self.has_carried_raft |= matches!(envelope.message, Message::Replication(_));
         self.unacknowledged_since = None;
     }
 
@@ -253,6 +256,11 @@ impl Link {
     pub fn stalled_peer(&self, now: Instant) -> Option<NodeId> {
         let is_stalled = self.waiting_since.is_some_and(|since| now - since >= STALL_TIMEOUT);
         self.peer.filter(|_| is_stalled && self.may_complain())
+    }
+
+    /// A link that was made to join the cluster is older than the knowledge of the cluster's size.
+    pub fn update_patience(&mut self, address_book: &AddressBook) {
+        self.patience = patience(if self.has_carried_raft { 0 } else { address_book.peers() + 1 });
     }
 
     fn may_complain(&self) -> bool {

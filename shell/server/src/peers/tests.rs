@@ -317,6 +317,16 @@ fn among_a_thousand_nodes_only_a_link_that_is_still_wanted_or_carries_raft_is_so
 }
 
 #[test]
+fn a_link_becomes_patient_when_its_node_learns_that_the_cluster_is_very_large() {
+    let (mut a, silent) = (End::new(1, 7), End::new(2, 7));
+    a.address_book.learn(NodeId(2), &silent.address());
+    a.send(2, 0);
+    (3..=1000).for_each(|node| a.address_book.learn(NodeId(node), &silent.address()));
+    a.peers.check(a.now + Duration::from_secs(2));
+    assert_eq!((a.peers.take_failed_dial(), a.peers.links.len()), (None, 1));
+}
+
+#[test]
 fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     let (mut a, mut b) = linked();
     a.send(2, 1);
