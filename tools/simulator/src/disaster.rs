@@ -18,7 +18,7 @@ use crate::{
     machine::Machine,
     network::{Kind, Storm},
     promise::{Promise, Verdict, Violation, ensure},
-    rng::{millis, seconds},
+    rng::{Time, millis, seconds},
     run::Run,
     setup::client_address,
     steps::{add, answered, set},
@@ -50,6 +50,8 @@ struct Disaster<'a> {
     lost: Vec<usize>,
     /// Of every run of the command that was allowed to change something.
     reports: Vec<RecoveryReport>,
+    /// When the last of those was made.
+    reported_at: Time,
     /// The places of the reports whose commands were interrupted before they had changed the map.
     abandoned: BTreeSet<usize>,
     /// The groups' generations in the asked node's map, when a run last said that it had no plan yet.
@@ -75,7 +77,7 @@ impl Run {
         self.commit_on_every_shard()?;
 
         let (trades, lost, reports, abandoned) = Default::default();
-        let (planned_from, was_overtaken) = Default::default();
+        let (planned_from, was_overtaken, reported_at) = Default::default();
         let mut disaster = Disaster {
             run: self,
             trades,
@@ -83,6 +85,7 @@ impl Run {
             replicated: 0,
             lost,
             reports,
+            reported_at,
             abandoned,
             planned_from,
             was_overtaken,
@@ -212,6 +215,7 @@ impl Disaster<'_> {
                 self.check_nothing_survives(&report)?;
                 self.note_abandoned_reports();
                 self.reports.push(*report);
+                self.reported_at = self.run.cluster.now;
             }
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
@@ -390,7 +394,10 @@ impl Disaster<'_> {
         if !self.run.cluster.setup.features.history {
             return Ok(());
         }
-        let is_rebuilt = self.reports.iter().any(|report| !report.shards.is_empty());
+        // A group that a split was still filling had no history to lose.
+        let mut rebuilt = self.reports.iter().flat_map(|report| &report.shards);
+        let owners = &self.run.cluster.history.owners;
+        let is_rebuilt = rebuilt.any(|it| owners.was_shard(GroupId(it.shard), self.reported_at));
         let refusal = self.run.read_whole_feed()?;
         ensure!(refusal.is_some() == is_rebuilt, WholeFeed, "the feed ends with {refusal:?}");
         self.run.enable_history()?;
