@@ -4,4 +4,4 @@ In seed 7000066 of `f63cc927`, a subscriber missed a message and was not closed.
 
 **The cause.** A publisher sends each round to every node once, and one answer under a node's name confirms it. If the clone answers, the original hears nothing, and no later round need come to show it the gap.
 
-**What changed.** The product did not. The reference lists this among the losses of which a subscriber is not told. The check is narrower: it owes such a subscriber only what was sent after the two stopped running together. It still forbids repeats, disorder and the messages of failed transactions.
+**What changed.** The product did not. The reference lists this among the losses of which a subscriber is not told. The check is narrower: it does not owe such a subscriber what was in flight while both ran. It still forbids repeats, disorder and the messages of failed transactions.

@@ -1,7 +1,7 @@
 //! Publishers send numbered messages: alone, in blocks and from scripts, of which some fail and some are
 //! resent. A subscriber gets only what succeeded, once and in order, and misses none unless it is closed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use tallyport_model::{coverage, integer};
 
@@ -61,8 +61,8 @@ struct Subscriber {
     /// The first message that was sent after its subscription was confirmed.
     first: Option<usize>,
     received: Vec<usize>,
-    /// A copy of its node may have taken the messages before this one, and nobody can tell.
-    twin_until: usize,
+    /// The messages that were in flight while a copy of its node ran, which may have taken them.
+    contested: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -88,6 +88,7 @@ impl Channels {
         if is_playing {
             self.reconnect(servers, run);
         }
+        self.note_contested(run);
         for (number, Publisher { connection, awaited }) in self.publishers.iter_mut().enumerate() {
             for reply in connection.take_replies() {
                 ensure!(!awaited.is_empty(), Answered, "nobody asked for {reply:?}");
@@ -118,14 +119,7 @@ impl Channels {
             }
         }
         let features = run.cluster.setup.features;
-        for Subscriber { connection, first, received, twin_until } in &mut self.subscribers {
-            let twins = run.duplicate.map(|it| [it.original, it.copy]);
-            if twins.is_some_and(|twins| {
-                twins.contains(&connection.machine)
-                    && twins.iter().all(|&it| run.cluster.machines[it].process.is_some())
-            }) {
-                *twin_until = self.messages.len();
-            }
+        for Subscriber { connection, first, received, .. } in &mut self.subscribers {
             for reply in connection.take_replies() {
                 match &reply {
                     Reply::Array(parts) if let Some(Reply::Bulk(message)) = parts.last() => {
@@ -148,6 +142,18 @@ impl Channels {
         Ok(())
     }
 
+    fn note_contested(&mut self, run: &Run) {
+        let Some(twins) = run.duplicate.map(|it| [it.original, it.copy]) else { return };
+        if twins.iter().all(|&it| run.cluster.machines[it].process.is_some()) {
+            let in_flight = self.publishers.iter().flat_map(|it| it.awaited.iter().flatten());
+            for subscriber in &mut self.subscribers {
+                if twins.contains(&subscriber.connection.machine) {
+                    subscriber.contested.extend(in_flight.clone());
+                }
+            }
+        }
+    }
+
     fn reconnect(&mut self, servers: &mut Servers, run: &mut Run) {
         if self.publishers.iter().filter(|it| !it.connection.is_closed()).count() < CLIENTS {
             let new = servers
@@ -163,13 +169,13 @@ impl Channels {
                 connection,
                 first: None,
                 received: Vec::new(),
-                twin_until: 0,
+                contested: BTreeSet::new(),
             });
         }
     }
 
     pub fn audit(&self) -> Verdict {
-        for Subscriber { connection, first, received, twin_until } in &self.subscribers {
+        for Subscriber { connection, first, received, contested } in &self.subscribers {
             let refused = received.iter().find(|&&it| self.messages[it].was_refused());
             ensure!(refused.is_none(), NoEffect, "message {refused:?} was refused, and delivered");
             for (number, publisher) in self.publishers.iter().enumerate() {
@@ -183,7 +189,8 @@ impl Channels {
                 let is_whole = !connection.is_closed() && !publisher.connection.is_closed();
                 let end =
                     if is_whole { self.messages.len() } else { own.last().copied().unwrap_or(0) };
-                let mut owed = (first.unwrap_or(end).max(*twin_until)..end).filter(is_own);
+                let mut owed =
+                    (first.unwrap_or(end)..end).filter(|it| is_own(it) && !contested.contains(it));
                 let missed = owed.find(|it| {
                     self.messages[*it].was_published() && own.binary_search(it).is_err()
                 });
