@@ -1,8 +1,8 @@
 # Waiting for memory
 
 **Conclusion.** Prefetching is the only change here with a clear gain of its own: without it the closed-loop rate falls by 12% to 15%. The others gave at most about 1% each, or were not measured alone.
-With the data in memory, a trade took 53% to 85% of the CPU that `fd0a86f8` took, in noisy runs whose order favoured the new build, and that includes all other work since that commit.
-With TLS, history, a continuous backup and more data than memory, **there was no gain, and perhaps a loss. The aim of twice the trades for each core was missed.**
+With all other work since `fd0a86f8`, the closed-loop rate is 1.07 to 1.22 times that commit's with ASYNC, 0.94 to 1.08 multiplexed, and 1.06 to 1.11 with TLS, history and a continuous backup.
+**The aim of twice the trades for each core was missed.**
 The commit protocol and the stored formats are unchanged.
 
 ## The problem
@@ -54,8 +54,28 @@ So parcels were removed, and `bf5db6e8` holds their last form. They were never m
 
 ## Whole builds
 
+Two clusters, each of three nodes of two cores on a real disk, shared the same cores. `SIGSTOP` and `SIGCONT` gave each, with its generator and backup, 70 ms in turn, so both met the same host.
+`fd0a86f8` against itself gave 0.977 and 0.979. The method says nothing about latency, and these runs of 5 to 8 s did not check the data.
+The new build dates from just after `23d7ef87`, so it still had parcels. It was not verified that the two had the same compiler flags.
+
+| closed-loop `peak` | rate, as a multiple of `fd0a86f8`'s | CPU for each, µs: old | new |
+|---|--:|--:|--:|
+| ASYNC, 20,000 players in memory | 1.16, 1.22, 1.07 | 122, 144, 125 | 101, 118, 118 |
+| multiplexed, the same | 0.94, 1.08, 0.94 | 237, 247, 244 | 253, 236, 252 |
+| ASYNC with TLS, 256 MiB, 4,000 players, filler 16 | 1.08, 1.09, 1.10 | 138, 146, 160 | 128, 128, 148 |
+| the same with history and a continuous backup | 1.06, 1.11, 1.08 | 168, 189, 172 | 158, 165, 159 |
+| that again with filler 4 | 1.09, 1.11 | 162, 155 | 147, 131 |
+
+With filler 16 the data outgrew the caches, but not the memory: two larger clusters did not fit in the disk space allowed.
+A build of `bf5db6e8` with thin LTO, frame pointers and the switches gave 1.00 and 1.02 for the third and fourth rows, once. The final code was not timed.
+Release builds also no longer have `panic = "abort"`, and what that costs was not measured.
+
+### Runs that misled
+
+These came first. They overstate the gain in memory, and show a loss with history and a backup that the slices above did not reproduce.
+
 The builds took turns, as three nodes of two cores on a real disk, with 50,000 players and a closed loop. The old one always ran first, and the host grew faster meanwhile, **which favours the new one**.
-The new one still encoded all envelopes, and it was not verified that the builds had the same compiler flags. Every check of the data passed.
+Every check of the data passed.
 
 | | build | a second | CPU for each, µs |
 |---|---|--:|--:|
@@ -71,6 +91,7 @@ The new one still encoded all envelopes, and it was not verified that the builds
 
 The last case had 256 MiB a node and 4,000 players with filler. That is 1.5 times the memory, not the five times intended, and the page cache was not confined.
 Two more runs each of three builds did not find the cause of its loss: 25,990 and 24,692 before this work, 20,635 and 25,023 with it, and 20,517 and 24,766 with the changes for hot keys too.
+Without TLS and in the order new, old, old, new, each build's rate spread more widely than that loss: 25,874 to 31,775 for the old, and 24,196 to 32,223 for the new. So noise is the likely cause, though a loss only at this size is not ruled out.
 Its profile is flat: history takes 1.3%, the backup's feed 1.5%, and writes to sockets 10%. At that size the leaders' cache is at its minimum of 12 MB.
 
 The best rate within the latency budget was not measured, nor was any cluster of more than six workers.
