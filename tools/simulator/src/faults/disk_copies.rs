@@ -66,12 +66,15 @@ impl Run {
     }
 
     /// Either disk may go, with one exception. Trusting a copy fences a node, whose disk is then lost.
-    /// Until that node's replicas have been replaced, the trusted copy would be a second lost disk.
+    /// While the two still share a group, the trusted copy would be that group's second lost disk.
     pub fn wipe_either_duplicate(&mut self) {
         if let Some(Duplicate { original, copy }) = self.duplicate {
             let drawn = self.rng.pick(&[original, copy]);
+            let copied = self.cluster.machines[copy].node;
             let is_refilling = self.cluster.map.as_ref().is_some_and(|map| {
-                map.with_role(Role::Fenced).any(|node| map.replicas_on(node).next().is_some())
+                let fenced = map.with_role(Role::Fenced);
+                let mut short = fenced.flat_map(|node| map.replicas_on(node));
+                short.any(|(group, _)| map.groups[&group].replica_on(copied).is_some())
             });
             let is_copy_trusted = !self.old_disks.contains(&copy);
             self.wipe_given_up_disk(if is_refilling && is_copy_trusted { original } else { drawn });
