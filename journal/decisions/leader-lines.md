@@ -1,13 +1,13 @@
 # Admitting a hot key at its leader
 
 **Conclusion.** A full lock's leader keeps one line for all coordinators and hands out the room, and the windows that each coordinator guessed for a key's writes are gone. That is fair, and it takes fewer limiters.
-**The aim of 97 passing overload seeds in 100 was missed.** Of the 144 seeds that were used for tuning, 43 failed with the windows and about 37 at `6d8c840b`. Of the fresh seeds from 288044, only 65 had time to finish, nearly all on small clusters, and 15 of them failed. Many of those that fail are too slow in the protocol itself, which no admission changes.
+**The aim of 97 passing overload seeds in 100 was missed: [82 pass](#what-is-left).** Twelve of the 18 that fail are not prompt even before their trouble begins, because a lock's turns take too long, which no admission changes.
 
 **The problem.** [Three](overload.md) [earlier](admission-control.md) [designs](pressure.md) tuned a window for each key in each coordinator. A third of fresh overload seeds failed, and [one node's callers could starve](../bugs/load/starved-coordinator.md).
 
 ## Why the seeds failed
 
-Seeds 144000 to 144143 have every pairing of traffic, trouble and size of cluster. With the windows, 43 of them failed.
+Seeds 144000 to 144143 have every pairing of traffic, trouble and size of cluster. With the windows, 43 of them failed, and about 37 did at `6d8c840b`.
 
 | traffic | failed, of 18 | cause |
 |---|--:|---|
@@ -62,6 +62,9 @@ Three nodes and the generator shared three cores of a very busy machine, in clos
 
 In the rows marked *, the build with windows is also from before scripts and other changes. The newer build was about a fifth slower there, and why is not established. In profiles of that pair's drop, admission took 1.6% and 1.5% of the time, and jobs and locks 3.0% and 2.9%. Races for listings were run only in the simulator and in scenarios.
 
+Release builds of `fd0a86f8` and of `4ea37df2`, which has the line and other work on speed, later ran `drop --async --numbered --fee` in turn, with 1,024 callers for 6 s. Each node had one core of a busy machine, and the answers were not checked.
+The old build committed 35,707, 31,730 and 36,702 a second, and the new one 41,753, 36,277 and 37,908.
+
 ## Wrong guesses
 
 - **That the failures were mostly admission's.** The line alone mends fairness. The seeds gained most from shorter and fewer turns.
@@ -89,15 +92,46 @@ The overshoot remains. These were tried on four seeds each, and none was kept, s
 | that, a sixteenth of the share, and full steps down | 15 to 33 |
 | pressure is averaged over a half or a quarter of the time | 31 to 52 |
 
+## Surges of races
+
+The line answers fewer of a race's losers than it could. In seed 900000100 it commits 43 a second and gives about 340 final answers, where [the windows](../bugs/load/unanswered-racers.md) gave 19 and 1,650.
+Tracing each prize in two smaller seeds showed two causes. Only the winner's coordinator hears in time that the race is over. And a racer reaches the lock several round trips after it was given room, so the room doubles meanwhile, and winners then queue for over 100 ms.
+
+These were tried on ten surges of races among three or four coordinators, once each, with long surges cut to 10 s. None was kept. The measured capacity, and so the size of the surge, varies by a third from one build to the next.
+
+| change | failed, of 10 | |
+|---|--:|---|
+| none | 7 | |
+| racers pass a line that is not overloaded | 5 | With the next change as well, 8 failed, so the gain is probably noise. |
+| one of each crowd of queued racers is checked at every sweep | 4 | Three of its passes only had a lower capacity. |
+| that, and checks go on up to twice the pressure | 5 | |
+| crowds are checked, and all racers for one key share one request's room | 8 | A loser costs far more in a lock than in a read. |
+| crowds are checked, and the room never doubles | 3 | A flood that shares the lock would get two requests in each round trip. |
+| the room doubles only once the lock has had no waiter for 30 ms (`81082474`) | 5 | Final answers rose by about a fifth. But with 240 coordinators four of six seeds failed where two had, and one backlog kept growing. |
+
+Passing, crowds and shared room are in `43f22056`.
+
+For surges among 240 coordinators, doubling the pressure on calls that had waited for a lock took the median of seed 144111 from 118 ms to 95, and that of 144101 only from 115 to 112. It was not kept either.
+
 ## The count
 
 Five things limited the writes of a key: its window in each coordinator, the lock's pressure with its target of delay, a cap of 64 exclusive waiters with a backoff, a rule that refused them behind a late queue, and a slow node's throttle.
-Two do now, which are the line and that throttle. The bound of 8,192 on a lock's queue and the window for a key's readers are in both designs.
+Three do now: the line, that throttle, and the rule about a late queue. The rule stays because a line holds back only first attempts. The bound of 8,192 on a lock's queue and the window for a key's readers are in both designs.
 
 ## What is left
 
-- Mixed steps and bundles at 3 ms fail in nearly every seed, which is about one seed in twelve. A lock's turn takes seven packets, and 99% cannot wait for several turns within 100 ms.
-- A key has one line in each coordinator. If two fields of a hash are both full, the second's requests wait in its lock.
+Fresh seeds 776909 to 777008 were run once at `008dd04a`, with unchanged limits. A third have 240 coordinators, though none of those has a long surge, which often failed in tuning. All 18 failures are of goodput or latency. No answer was wrong, and no client that resent went unserved.
+
+| seeds | failed | cause |
+|---|--:|---|
+| bundles at 3 ms: 776911, 776919, 776943, 776959, 776983, 776991 | 6 of 6 | A lock's turn takes seven packets, and a counter serves one anchor in each. Before any trouble, 69% to 95% are prompt. |
+| mixed steps at 3 ms: 776917, 776925, 776949, 776997 | 4 of 4 | The same, and each turn of one key includes a wait for every turn of the next. Before any trouble, 35% to 70% are prompt. |
+| mixed steps at 0.5 ms: 776957, 777005 | 2 | Those nested turns again. Before any trouble, 84% and 87% are prompt. |
+| a surge of mixed steps among 240 coordinators: 776989 | 1 | Its median is 106 ms. In similar seeds, each coordinator saw so few requests that it took over a second to find the overload. |
+| surges of races: 776924, 776932, 776988 | 3 | They keep 58%, 67% and 26% of their final answers. In similar seeds, the losers were refused before their winner had committed, or before their coordinator had heard of it. |
+| the drop on three of the slowest cores: 776926, 776974 | 2 | Capacity is 7% and 8% below its floor. In the first, one node's core is full and next to nothing is retried, so a purchase costs too much CPU. |
+
+A key has one line in each coordinator. If two fields of a hash are both full, the second's requests wait in its lock.
 
 At `c55cf78e`, four seeds kept the design out of a release, and the line was the cause of none. Overload seeds 23 and 900000037 were [stalls of the locks](../bugs/load/hot-key-stalls.md), which the grace of 200 ms had only hidden.
 Overload seed 0 [counted refusals as pressure](../bugs/load/two-surges-near-limits.md), and seed 108 [waited again for a lost anchor](../bugs/transactions/patience-restarts.md).
