@@ -230,8 +230,14 @@ fn a_client_named_all_keys_is_shown_this_node_alone() {
 #[test]
 fn a_remembered_reply_is_never_given_for_another_topology_or_protocol() {
     let mut connection = Connection::new(true);
-    let changes: [fn(&mut Connection); 4] = [
+    let changes: [fn(&mut Connection); 6] = [
         |it| it.topology.leaders[0] = NodeId(1),
+        // An exit shows only where more nodes have the port than there are shards.
+        |it| {
+            let third = Arc::make_mut(&mut it.topology.map).members.get_mut(&NodeId(3)).unwrap();
+            Arc::make_mut(third).profile.cluster_mode = "host:3".into();
+        },
+        |it| it.topology.exited.push(NodeId(3)),
         |it| it.topology.me.cluster_mode = "other:1".into(),
         |it| Arc::make_mut(&mut it.topology.map).version += 1,
         |it| drop(it.send("HELLO 3")),

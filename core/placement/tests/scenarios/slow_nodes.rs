@@ -218,8 +218,10 @@ fn busy_nodes_in_a_late_cluster_ping_less_than_idle_ones() {
         cluster.run(seconds(9));
         spread(cluster.sent).1
     };
-    assert!(sent(true, millis(500)) < sent(false, Duration::ZERO));
-    assert!(sent(true, Duration::ZERO) > 3 * sent(false, Duration::ZERO));
+    let idle_and_calm = sent(false, Duration::ZERO);
+    assert!(sent(true, millis(500)) < idle_and_calm);
+    assert!(2 * sent(false, millis(500)) < idle_and_calm);
+    assert!(sent(true, Duration::ZERO) > 3 * idle_and_calm);
 }
 
 #[test]

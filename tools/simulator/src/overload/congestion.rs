@@ -158,7 +158,8 @@ fn zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
 fn a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_never_give_up() {
     let mut fleet = fleet(Pattern::Cold, 1);
     let capacity = fleet.cap_packets(CAP);
-    let broken = fleet.broken_links();
+    let (broken, elections) = (fleet.broken_links(), fleet.run.cluster.history.elections.len());
+    let first_event = fleet.run.cluster.events.len();
     let surge = [(); 4].map(|()| fleet.goodput_under(Load::Resent(4.0 * capacity), seconds(1)));
     println!("capacity {capacity}, and in the surge {surge:?}");
     assert!(surge.iter().all(|&it| it >= capacity / 2.0), "{surge:?} of {capacity}");
@@ -170,6 +171,8 @@ fn a_full_network_keeps_most_of_its_capacity_and_recovers_from_clients_that_neve
     }
     fleet.await_recovery(calm, seconds(10)).unwrap();
     assert_eq!(fleet.broken_links(), broken);
+    let cluster = &fleet.run.cluster;
+    assert_eq!(cluster.history.elections.len(), elections, "{:?}", &cluster.events[first_event..]);
     fleet.check_answers();
 }
 
