@@ -44,7 +44,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
 | [congestion window](decisions/congestion-window.md) | One limiter that sees a full network, and why it is a window and not a rate. |
 | [packet rate](decisions/packet-rate.md) | A packet rate that rises while the network and the workers have room. |
-| [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
+| [surges and stalls](decisions/surges-and-stalls.md) | What made three surges hold, how a stall is told from one, and a storm around the planner. |
 | [lateness](decisions/lateness.md) | Seeing a full network, stretching timeouts by it, and a pacer that was not safe enough. |
 | [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
 | [unfinished-designs](decisions/unfinished-designs.md) | Splits, the leader's queue, the congestion window and lists, and what each lacked before it was merged. |

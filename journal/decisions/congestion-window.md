@@ -1,7 +1,7 @@
 # One window for the whole worker, which sees a full network
 
 **Conclusion.** When requests have surged and round trips show a changing delay, a worker limits its requests in flight to all shards together. With it, 96 nodes on a full network kept most of their capacity in a fourfold surge, and recovered in under 10 s. Without it they fell to no commits.
-Those runs came before the last tuning, and in simulation a long backlog still has [bad seconds](#what-is-left).
+Those runs came before the last tuning. [A later entry](surges-and-stalls.md) has the runs since then, and the simulated backlog no longer has [bad seconds](#what-is-left) or elections.
 It works only because leaders also stop repeating ReadIndex rounds in a late cluster.
 
 **The problem.** Nothing limited new requests on a full network, and the [first pacer](lateness.md#why-the-pacer-was-left-out) throttled clusters that load had not made late.
