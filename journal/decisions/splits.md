@@ -50,3 +50,4 @@ The simulator splits shards during storms and disasters in about half of its see
 - Two scenarios of the automatic rules failed for want of things in the simulator, which had two spare machines and reported no sizes. The rules were right.
 - The checker's first excuses counted every split of a key, even one that was only planned or that came after the answer.
 - Disaster 7000470 demanded that the feed stop after a recovery which had rebuilt only groups that were still being filled. Those had no history to lose, so the check now demands that the feed go on.
+- After `trust-disk` had rebuilt the group of a pending split with two voters, `status` counted it as whole, so the operator let another disk go (seed 1259). It counts as moving until it has all of its replicas.

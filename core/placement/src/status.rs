@@ -158,6 +158,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
         let is_whole = summary.leader(child).is_some_and(|(_, it)| {
             assignment.is_met_by(&it.membership)
                 && assignment.leaving.is_empty()
+                && assignment.target.len() >= replicas_needed(assignment)
                 && assignment.target.iter().all(|replica| {
                     it.caught_up.contains(replica)
                         && map.members[&replica.node()].role == Role::Active
