@@ -196,8 +196,9 @@ func furthest(deals []*txn, when func(*txn) time.Duration) func(time.Duration) i
 }
 
 // checkDeals replays the deals in the feed's order. Each read must match a state that has every deal
-// which was acknowledged before it, and whose last deal had been sent by its end.
-func (l *ledger) checkDeals(feed []entry, data map[cell]string) (replayed int) {
+// which was acknowledged before it, and whose last deal had been sent by its end. It says of each deal whether it wrote to a board.
+func (l *ledger) checkDeals(feed []entry, data map[cell]string) (wroteBoard map[string]bool) {
+	wroteBoard = map[string]bool{}
 	byID := map[string]*txn{}
 	for _, t := range l.commits("deal") {
 		byID[t.id] = t
@@ -234,7 +235,9 @@ func (l *ledger) checkDeals(feed []entry, data map[cell]string) (replayed int) {
 			break
 		}
 		t, d := deals[done], deals[done].detail.(deal)
+		edits := *model.edits
 		want := arrayOf(model.run(d.cmds)...).String()
+		wroteBoard[t.id] = *model.edits > edits
 		expect(arrayOf(d.replies(t.outcome)...).String() == want, map[bool]string{false: "collections", true: "scripts"}[d.script], "as deal %d in the feed's order, it should have got %s: %v", done+1, want, t)
 	}
 	held := maps.Clone(data)
@@ -242,7 +245,7 @@ func (l *ledger) checkDeals(feed []entry, data map[cell]string) (replayed int) {
 		return !strings.HasPrefix(at[0], "board") && !strings.HasPrefix(at[0], "queue")
 	})
 	expectData("collections", "the cluster", held, model.cells())
-	return len(deals)
+	return wroteBoard
 }
 
 // checkScripts checks that scripts which failed left nothing, and that the one which was loaded was never unknown.

@@ -18,9 +18,10 @@ type scored struct {
 type shelves struct {
 	boards map[string][]scored
 	queues map[string][]string
+	edits  *int // how many commands have changed a board
 }
 
-func newShelves() shelves { return shelves{map[string][]scored{}, map[string][]string{}} }
+func newShelves() shelves { return shelves{map[string][]scored{}, map[string][]string{}, new(int)} }
 
 var null = value{Kind: '_'}
 
@@ -70,10 +71,17 @@ func withScores(members []scored) value {
 func (s shelves) onBoard(cmd []string) value {
 	key, board := cmd[1], s.boards[cmd[1]]
 	arg := func(i int) int { return int(bulkOf(cmd[i]).Int()) }
+	rewritten := cmd[0] == "ZINCRBY" || cmd[0] == "ZRANGESTORE" && len(board) > 0
+	defer func() {
+		if rewritten || len(s.boards[key]) != len(board) {
+			*s.edits++
+		}
+	}()
 	switch cmd[0] {
 	case "ZADD":
 		for i := 2; i < len(cmd); i += 2 {
-			s.remove(key, cmd[i+1])
+			score, _ := s.remove(key, cmd[i+1])
+			rewritten = rewritten || score != int64(arg(i))
 			s.insert(key, scored{int64(arg(i)), cmd[i+1]})
 		}
 		return numberOf(len(s.boards[key]) - len(board))

@@ -82,16 +82,16 @@ func together() func() string {
 		lines, data := feed.check(l)
 		deals, jobs := l.checkDeals(lines, data), l.checkJobs(data)
 		l.checkScripts(data)
-		l.checkFilter(filter.lines, lines)
+		checkFilter(filter.lines, lines, deals)
 		enough("messages heard", news.check(), 500)
 		planned.promote()
 		planned.upTo = never // the backup made a last checkpoint, so nothing may be lost
 		parallel(2, func(i int) { []*standby{sudden, planned}[i].check(l, lines) })
 		enough("splits", splits, len(plan)/2)
-		enough("deals", deals, 100*len(plan))
+		enough("deals", len(deals), 100*len(plan))
 		enough("reads of stalls", len(l.reads["deal"]), 50*len(plan))
 		enough("jobs taken", jobs, 50*len(plan))
-		return fmt.Sprintf("%d acts, %d splits, %d requests, %d lines of the feed, %d deals, %d reads of stalls, %d jobs", len(plan), splits, len(l.log), len(lines), deals, len(l.reads["deal"]), jobs)
+		return fmt.Sprintf("%d acts, %d splits, %d requests, %d lines of the feed, %d deals, %d reads of stalls, %d jobs", len(plan), splits, len(l.log), len(lines), len(deals), len(l.reads["deal"]), jobs)
 	}
 }
 
@@ -115,20 +115,11 @@ func (l *ledger) scanWallets(r *rand.Rand) {
 	}
 }
 
-// checkFilter checks that the consumer with MATCH got the lines that changed a board or an inventory, each of them whole.
-// Any other line must be of a deal whose writes to a board cancelled out.
-func (l *ledger) checkFilter(got, feed []entry) {
-	shown, wrote := map[string]bool{}, map[string]bool{}
-	for _, e := range got {
-		shown[e.ID] = true
-	}
-	for _, t := range l.commits("deal") {
-		wrote[t.id] = slices.ContainsFunc(slices.Concat(t.detail.(deal).cmds...), func(word string) bool {
-			return word == "ZADD" || word == "ZINCRBY" || word == "ZRANGESTORE"
-		})
-	}
+// checkFilter checks that the consumer with MATCH got just the lines that wrote to a board or an inventory, each of them whole.
+// Only the model knows of the writes that cancelled out.
+func checkFilter(got, feed []entry, wroteBoard map[string]bool) {
 	want := slices.DeleteFunc(slices.Clone(feed), func(e entry) bool {
-		return !(shown[e.ID] && wrote[e.ID]) && !slices.ContainsFunc(e.Changes, func(c change) bool { return strings.HasPrefix(c.Key, "board") || strings.HasPrefix(c.Key, "inv:") })
+		return !wroteBoard[e.ID] && !slices.ContainsFunc(e.Changes, func(c change) bool { return strings.HasPrefix(c.Key, "board") || strings.HasPrefix(c.Key, "inv:") })
 	})
 	expectSame("feed-match", "the filtered feed", got, want)
 	for i := 0; i < min(len(got), len(want)) && got[i].Cursor == want[i].Cursor; i++ {

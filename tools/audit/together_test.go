@@ -153,10 +153,14 @@ func TestFollowersOfCollections(t *testing.T) {
 	breaks(t, "outcomes that fit the data", "", func() { expectOutcome(l.txns[0], middle, l.txns[0].outcome); expectOutcome(l.txns[1], middle, null) })
 	breaks(t, "data without its outcome", "promoted-outcomes", func() { expectOutcome(l.txns[0], middle, null) })
 	breaks(t, "an outcome without its data", "promoted-outcomes", func() { expectOutcome(l.txns[1], middle, l.txns[1].outcome) })
-	breaks(t, "a true filter", "", func() { l.checkFilter([]entry{feed[0], feed[2]}, feed) })
-	breaks(t, "no filter", "feed-match", func() { l.checkFilter(feed, feed) })
-	breaks(t, "a filter that misses a line", "feed-match", func() { l.checkFilter(feed[:1], feed) })
-	breaks(t, "a filter that cuts a line", "feed-match", func() { l.checkFilter([]entry{{"x", "1", feed[0].Changes[:1]}, feed[2]}, feed) })
+	breaks(t, "a true filter", "", func() { checkFilter([]entry{feed[0], feed[2]}, feed, nil) })
+	cancelled, wrote := []entry{{ID: "z", Cursor: "4"}}, map[string]bool{"z": true}
+	breaks(t, "writes that cancel out", "", func() { checkFilter(cancelled, cancelled, wrote) })
+	breaks(t, "a filter that misses those", "feed-match", func() { checkFilter(nil, cancelled, wrote) })
+	breaks(t, "a filter that shows what wrote nothing", "feed-match", func() { checkFilter(cancelled, cancelled, nil) })
+	breaks(t, "no filter", "feed-match", func() { checkFilter(feed, feed, nil) })
+	breaks(t, "a filter that misses a line", "feed-match", func() { checkFilter(feed[:1], feed, nil) })
+	breaks(t, "a filter that cuts a line", "feed-match", func() { checkFilter([]entry{{"x", "1", feed[0].Changes[:1]}, feed[2]}, feed, nil) })
 }
 
 // parrot is a node that answers each command with the text for its name, or else with the text for "".
