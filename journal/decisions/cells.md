@@ -1,7 +1,7 @@
 # Cells, successors and quick repair
 
 **Conclusion.** Shards are spread within cells of about nine nodes, and each names a successor. In a new cluster no survivor of a death then gains more than a quarter.
-**It is not free:** nine real nodes of one thread used about a tenth more CPU for each trade. Repair is quicker, but 400 MB/s has not been shown.
+**It is not free:** nine real nodes of one thread used about a tenth more CPU for each trade. Repair is quicker, but has [reached only 280](growth-runs.md) of the 400 MB/s that are wanted.
 
 ## The problem
 

@@ -30,10 +30,12 @@ A parent that `recover` has rebuilt may have lost its cut, so it serves nobody u
 `core/shard/tests/split_model.rs` searches every order of events in a model of the copy and the handover, and finds each of seven rules when it is taken out. It was written after the code and not before, and it leaves out intents and routing.
 The simulator splits shards during storms and disasters in about half of its seeds, and aims faults at chunks and handovers. `scripts/mutants.d/splits.toml` has the planted bugs.
 
+They were run from one build, with a switch for each. Of 40 seeds, 3 found a lost intent, 1 an old write, 2 a lost tail, 1 an old copy, 8 a wrong count and 12 missing history. Scenarios find the rest.
+At first nothing found an old read, or a reservation that outlived the cut. A coordinator that hears of a cut divides its request anew and ignores the parent's answer, so those scenarios now keep the map from it. The same blind spot hid [a lost write](../bugs/transactions/parent-speaks-for-child.md), which 1 of 200 seeds now finds.
+
 ## What is left
 
-- The pause has not been measured, at 5 GB or at any size. Nor has the cost of the cut's range deletes, of which there can be several hundred.
-- The planted bugs are known to apply, and have not been run.
+- [Many splits at once](growth-runs.md) delay requests, for a reason that is not known. The cost of the cut's range deletes, of which there can be several hundred, has not been measured.
 - A split cannot be cancelled, and one that cannot end holds up all later ones.
 
 ## What went wrong
