@@ -16,7 +16,7 @@ The first three nodes share an eighth of the nodes' cores, which here is one, wh
 | 12 | 2,241 | 287 | 27 to 49 | 0 | 36 s | The cores were quiet. |
 | 12 | 2,241 | 37 | | | | With `--no-auto-split`. Only the first 26 s and 35 moves were run, unchecked. |
 
-So the splits cause the two bad seconds, and the moves alone do not. In those seconds the first three nodes made twelve cuts, eight moves and seven leader transfers. A lone cut of 100 MB delayed nothing by over 29 ms.
+So the splits cause the two bad seconds, and the moves alone do not. In those seconds the first three nodes made ten cuts, seven moves and seven leader transfers. A lone cut of 100 MB delayed nothing by over 29 ms.
 Which wait is responsible is not known. The next things to try are one split at a time on each node, and splitting only after the moves.
 
 ## A crowd
