@@ -50,7 +50,8 @@ struct Disaster<'a> {
     lost: Vec<usize>,
     /// Of every run of the command that was allowed to change something.
     reports: Vec<RecoveryReport>,
-    /// When the last of those was made.
+    /// When the first and the last of those were made.
+    first_reported_at: Time,
     reported_at: Time,
     /// The places of the reports whose commands were interrupted before they had changed the map.
     abandoned: BTreeSet<usize>,
@@ -85,6 +86,7 @@ impl Run {
             replicated: 0,
             lost,
             reports,
+            first_reported_at: Time::NEVER,
             reported_at,
             abandoned,
             planned_from,
@@ -216,6 +218,7 @@ impl Disaster<'_> {
                 self.note_abandoned_reports();
                 self.reports.push(*report);
                 self.reported_at = self.run.cluster.now;
+                self.first_reported_at = self.first_reported_at.min(self.reported_at);
             }
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
@@ -432,15 +435,17 @@ impl Disaster<'_> {
         }
         let states: Vec<_> = lines.into_iter().map(|(_, _, state)| state).collect();
         // The key is fresh and nothing is resent, so only a retry can repeat its write. That must be shown.
-        let is_promised = !states.iter().copied().all(is_unapplied);
         let is_needless_doubt = !is_present && states.contains(&PartState::MaybeRepeated);
         let history = &self.run.cluster.history;
-        let owners = history.owners.since(key, history.calls[call].sent);
-        let is_true = states.is_empty()
-            || states.contains(&PartState::SplitAway) && owners.len() > 1
-            || is_promised == is_present && !is_needless_doubt;
+        let has_moved = history.owners.since(key, history.calls[call].sent).len() > 1;
+        // Only that one line allows either ending. Every other must still be true.
+        let is_open = |state| state == PartState::SplitAway && has_moved;
+        let is_promised = !states.iter().all(|&it| is_unapplied(it) || !is_present && is_open(it));
+        let is_true = states.is_empty() || is_promised == is_present && !is_needless_doubt;
         ensure!(is_true, TrueReasons, "{key:?} is listed as {states:?}, and present: {is_present}");
 
+        // The loss of a parent excuses no key that it had already given away.
+        let owners = history.owners.since(key, self.first_reported_at);
         let losses = self.reports.iter().flat_map(|report| &report.shards);
         let may_be_lost = losses
             .filter(|loss| owners.contains(&GroupId(loss.shard)))

@@ -271,12 +271,14 @@ fn a_shard_that_is_too_large_is_halved_once() {
     run.conclude().unwrap();
 }
 
-/// Reads eight keys of one shard for twelve seconds. Returns the keys, and the division that follows.
-fn crowd_one_shard(nodes: usize) -> (Vec<Blob>, SlotMap) {
+/// Reads eight keys of one shard for so many milliseconds. Returns the keys, and the division that follows.
+fn crowd_one_shard(nodes: usize, length: u32) -> (Vec<Blob>, SlotMap) {
     let mut run = cluster(nodes);
+    // So many calls would not fit the usual numbering of steps, which only the last audit needs.
+    run.cluster.history.steps_per_call = Some(100);
     let names = (0..).map(|number| Blob::from(format!("busy:{number}").as_str()));
     let keys: Vec<_> = names.filter(|key| Slot::of(key) < Slot(200)).take(8).collect();
-    for _ in 0..12_000 {
+    for _ in 0..length {
         for key in &keys {
             let steps = vec![answered(key, Op::Get { field: None })];
             run.cluster.request(0, Request::Read(steps));
@@ -289,13 +291,15 @@ fn crowd_one_shard(nodes: usize) -> (Vec<Blob>, SlotMap) {
 
 #[test]
 fn a_busy_shard_is_divided_between_its_busy_keys() {
-    let (keys, slots) = crowd_one_shard(4);
-    assert_eq!(slots.shard_count(), SHARDS + 1);
-    let moved = keys.iter().filter(|key| slots.owner_of_key(key) == GroupId(SHARDS)).count();
-    assert!((3..=5).contains(&moved), "{moved}");
+    for (nodes, length) in [(4, 12_000), (3, 36_000)] {
+        let (keys, slots) = crowd_one_shard(nodes, length);
+        assert_eq!(slots.shard_count(), SHARDS + 1);
+        let moved = keys.iter().filter(|key| slots.owner_of_key(key) == GroupId(SHARDS)).count();
+        assert!((3..=5).contains(&moved), "{moved}");
+    }
 }
 
 #[test]
 fn three_nodes_split_no_shard_for_a_burst() {
-    assert_eq!(crowd_one_shard(3).1.shard_count(), SHARDS);
+    assert_eq!(crowd_one_shard(3, 12_000).1.shard_count(), SHARDS);
 }
