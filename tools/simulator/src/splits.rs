@@ -116,7 +116,7 @@ impl Run {
             self.triggered_fault = Some(self.rng.pick(&self.faults));
             self.cluster.trigger =
                 Some(self.rng.pick(&[Kind::SplitCopy, Kind::Handover, Kind::Handover]));
-        } else if self.cluster.setup.features.faults && self.cluster.network.blocked.is_empty() {
+        } else if self.cluster.setup.features.faults {
             self.hide_split_of(parent);
         }
     }
