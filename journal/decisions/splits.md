@@ -52,3 +52,4 @@ At first nothing found an old read, or a reservation that outlived the cut. A co
 - Two scenarios of the automatic rules failed for want of things in the simulator, which had two spare machines and reported no sizes. The rules were right.
 - The checker's first excuses counted every split of a key, even one that was only planned or that came after the answer.
 - Disaster 7000470 demanded that the feed stop after a recovery which had rebuilt only groups that were still being filled. Those had no history to lose, so the check now demands that the feed go on.
+- A child that was rebuilt while it was being filled interrupted the feed only if it became a shard before the planner withdrew the rebuild. Disaster seeds found it both ways. The rebuild now stands until the split has ended.

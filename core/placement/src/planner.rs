@@ -212,8 +212,11 @@ impl Planner {
                 let settled_for = state.unchanged_for(now);
                 let is_held = rebuild.is_vouched_for()
                     && assignment.awaits_survivors(&state.leading.membership.voters);
+                // A group that a split is filling can note its loss only once it is a shard.
+                let is_unborn = self.map_store.draft().pending_splits().any(|it| it.0 == group);
                 state.leading.term >= rebuild.term
                     && !is_held
+                    && !is_unborn
                     && settled_for >= self.tuning.rebalance_delay
                     && state.leading.oldest_intent < settled_for / 2
             })

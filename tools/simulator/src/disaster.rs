@@ -50,9 +50,8 @@ struct Disaster<'a> {
     lost: Vec<usize>,
     /// Of every run of the command that was allowed to change something.
     reports: Vec<RecoveryReport>,
-    /// When the first and the last of those were made.
+    /// When the first of those was made.
     first_reported_at: Time,
-    reported_at: Time,
     /// The places of the reports whose commands were interrupted before they had changed the map.
     abandoned: BTreeSet<usize>,
     /// The groups' generations in the asked node's map, when a run last said that it had no plan yet.
@@ -78,7 +77,7 @@ impl Run {
         self.commit_on_every_shard()?;
 
         let (trades, lost, reports, abandoned) = Default::default();
-        let (planned_from, was_overtaken, reported_at) = Default::default();
+        let (planned_from, was_overtaken) = Default::default();
         let mut disaster = Disaster {
             run: self,
             trades,
@@ -87,7 +86,6 @@ impl Run {
             lost,
             reports,
             first_reported_at: Time::NEVER,
-            reported_at,
             abandoned,
             planned_from,
             was_overtaken,
@@ -217,8 +215,7 @@ impl Disaster<'_> {
                 self.check_nothing_survives(&report)?;
                 self.note_abandoned_reports();
                 self.reports.push(*report);
-                self.reported_at = self.run.cluster.now;
-                self.first_reported_at = self.first_reported_at.min(self.reported_at);
+                self.first_reported_at = self.first_reported_at.min(self.run.cluster.now);
             }
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
@@ -397,10 +394,7 @@ impl Disaster<'_> {
         if !self.run.cluster.setup.features.history {
             return Ok(());
         }
-        // A group that a split was still filling had no history to lose.
-        let mut rebuilt = self.reports.iter().flat_map(|report| &report.shards);
-        let owners = &self.run.cluster.history.owners;
-        let is_rebuilt = rebuilt.any(|it| owners.was_shard(GroupId(it.shard), self.reported_at));
+        let is_rebuilt = self.reports.iter().any(|report| !report.shards.is_empty());
         let refusal = self.run.read_whole_feed()?;
         ensure!(refusal.is_some() == is_rebuilt, WholeFeed, "the feed ends with {refusal:?}");
         self.run.enable_history()?;

@@ -37,12 +37,6 @@ impl Owners {
         self.cuts.extend(is_committed.then_some(cut));
     }
 
-    /// Whether the cluster was formed with this group, or any log had its cut by then.
-    pub fn was_shard(&self, group: GroupId, then: Time) -> bool {
-        self.planned.origin(group).is_none()
-            || self.logged.iter().any(|(&(child, _), &at)| child == group && at <= then)
-    }
-
     /// Each shard that a committed cut has given the key to, the latest first, and when that was logged.
     pub fn moves(&self, key: &[u8]) -> impl Iterator<Item = (GroupId, Time)> {
         self.ever(key).filter_map(|it| Some((it, self.logged[&(it, *self.cuts.get(&it)?)])))
