@@ -197,6 +197,24 @@ impl Heartbeater {
         }
     }
 
+    /// What an old copy of the planner's own node sends to the planner's name never leaves that copy.
+    /// The planner must hear of it, or both would keep the name and take each other's messages.
+    pub fn forward_for_copy_of_planner(
+        &self,
+        map: &ShardMap,
+        report: NodeReport,
+        out: &mut Outbox,
+    ) {
+        if report.disk_damaged
+            && self.planner == Some(report.profile.id)
+            && report.profile.id != out.me.id
+            && let Some(listed) = map.profile(report.profile.id)
+            && listed.peer != report.profile.peer
+        {
+            out.send_to_address(&listed.peer, Message::NodeReport(report));
+        }
+    }
+
     pub fn answered_by(&mut self, planner: NodeId, quiet_until: Instant) {
         (self.planner, self.unanswered, self.quiet_until) = (Some(planner), 0, quiet_until);
     }

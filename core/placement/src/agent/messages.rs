@@ -189,6 +189,12 @@ impl Agent {
             | Message::GiveUp { .. }
             | Message::CommitsQuery { .. } => {}
 
+            Message::NodeReport(report) if self.planner.is_none() && from == report.profile.id => {
+                if let Some(map) = self.local_map_store.published() {
+                    self.heartbeater.forward_for_copy_of_planner(map, report, &mut self.out);
+                }
+            }
+
             // Requests for the planner, which are dropped unless it runs here.
             Message::Configure { cluster, version, setting } => {
                 let is_ours =

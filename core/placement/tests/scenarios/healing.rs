@@ -137,6 +137,46 @@ fn an_old_copy_that_runs_beside_its_node_is_told_so_at_its_own_address() {
 }
 
 #[test]
+fn an_old_copy_of_the_planners_own_node_is_reported_by_another_and_told_so() {
+    let mut harness = Harness::formed(3);
+    let planner = harness.leader_of(GroupId::MAP).unwrap();
+    let other = (planner + 1) % 3;
+    let Message::NodeReport(mut old) = harness.intercept_report(other) else { unreachable!() };
+    let forwarder = old.profile.id;
+    let listed = harness.map().profile(harness.nodes[planner].disk.id).unwrap().clone();
+    (old.profile, old.replicas) = (listed.clone(), Vec::new());
+    (old.boot_sync_seq, old.disk_damaged) = (0, true);
+    let deliver = |harness: &mut Harness, to, from, message| {
+        let mut sent = None;
+        harness.with_agent(to, |agent, now| {
+            agent.receive(from, message, now);
+            sent = agent.effects().find_map(|effect| match effect {
+                Effect::SendToAddress { address, message } => Some((address, message)),
+                _ => None,
+            });
+        });
+        sent
+    };
+    let from_listed_address = Message::NodeReport(old.clone());
+    assert!(deliver(&mut harness, other, listed.id, from_listed_address).is_none());
+
+    old.profile.peer = "elsewhere:1".into();
+    let report = || Message::NodeReport(old.clone());
+    let third = (planner + 2) % 3;
+    assert!(deliver(&mut harness, third, forwarder, report()).is_none(), "it is forwarded once");
+    // Only the second report shows that both are running.
+    for is_told in [false, true] {
+        harness.run(seconds(2));
+        let (address, forwarded) = deliver(&mut harness, other, listed.id, report()).unwrap();
+        assert_eq!(address, listed.peer);
+        let verdict = deliver(&mut harness, planner, forwarder, forwarded);
+        let is_verdict = matches!(verdict, Some((address, Message::OldDisk { incarnation }))
+            if address == old.profile.peer && incarnation == old.incarnation);
+        assert_eq!(is_verdict, is_told);
+    }
+}
+
+#[test]
 fn a_disk_from_before_init_does_not_found_its_groups_again() {
     let mut harness = Harness::unformed(1, 3);
     let backup = harness.nodes[1].disk.clone();
