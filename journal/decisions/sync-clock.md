@@ -54,4 +54,4 @@ Snapshots that `fd0a86f8` wrote in turn were refused on three and six nodes, and
 
 - The [first look](seals.md#copies-of-a-whole-cluster) rejected a vector clock as costing every trade. It costs every frame and every sync, and each of those serves many trades.
 - As first designed, any write stored the clock. A node that has moved saves its record before it asks, and would have overwritten the old counts with those of the others' new runs.
-- `moved_original` failed once on overloaded cores: nothing was lost, but one shard did not serve while the leftover ran. It then held in 12 of 12 runs with the clock and 12 of 12 without. The cause was not found. A guess is that the leftover's connection took over the route to its successor.
+- `moved_original` failed once on overloaded cores: nothing was lost, but one shard did not serve while the leftover ran. It then held in 12 of 12 runs with the clock and 12 of 12 without. The [likely cause](../bugs/old-disks/original-of-planner.md) was found later, and has nothing to do with the clock.
