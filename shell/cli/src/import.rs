@@ -13,11 +13,12 @@ mod source;
 mod target;
 
 use std::{
+    panic::resume_unwind,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    thread::sleep,
+    thread::{self, sleep},
     time::{Duration, Instant},
 };
 
@@ -69,7 +70,12 @@ pub struct Args {
 #[error("the import is PARTIAL; see the lines that begin with \"not copied\"")]
 pub struct Partial;
 
+/// A signal goes to the main thread, and would interrupt any read there, so that thread only waits.
 pub fn run(args: Args) -> Result<()> {
+    thread::spawn(|| import(args)).join().unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+fn import(args: Args) -> Result<()> {
     let source = Source::discover(&args.source)?;
     let members = args.host.follow()?;
     let target = |timeout| Target::new(members.client().with_timeout(timeout));
