@@ -55,7 +55,7 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
     for client in &mut clients {
         client.once(look(guild, &lanes));
     }
-    let lookups_before = testbed.cluster.total("total_lookups")?;
+    let lookups_before = testbed.cluster.total_of(&others, "total_lookups")?;
     testbed.cluster.network.cut(&others, &[victim]);
     let sent = testbed.note(format!("{TRANSACTIONS} transactions go to node {victim}"));
     for (client, guild) in clients.iter_mut().zip(guild..) {
@@ -84,7 +84,7 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
         .expect(Promise::SettledInTime, took <= SETTLE_WITHIN, || format!("it took {took:?}"));
 
     judge_readers(testbed, &client_pool.finish(), killed)?;
-    let lookups = testbed.cluster.total("total_lookups")?.saturating_sub(lookups_before);
+    let lookups = testbed.cluster.total_of(&others, "total_lookups")? - lookups_before;
     testbed.note(format!(
         "{lookups} status lookups served {} reads of a shard",
         readers * PARTICIPANTS
