@@ -47,6 +47,11 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
     let wanted = look(guild, &lanes[1..]);
     let client_pool = ClientPool::gather(&testbed.recorder, &others, vec![wanted; readers])?;
     let mut clients: Vec<_> = (0..TRANSACTIONS).map(|_| testbed.actor(victim)).collect();
+    // A payment is retried for each leader that has moved. Its keys then count as hot, and are prepared
+    // one after another, so the readers would meet no intent.
+    for client in &mut clients {
+        client.once(look(guild, &lanes));
+    }
     for (client, guild) in clients.iter_mut().zip(guild..) {
         client.once(payment(guild, &lanes));
     }
