@@ -6,7 +6,7 @@ use super::cluster;
 use crate::{fault_kinds::Fault, rng::seconds, run::Run};
 
 /// Stops machine 0, reboots machine 1, and trusts its disk.
-fn trust_beside_a_dead_node(run: &mut Run) {
+pub(super) fn trust_beside_a_dead_node(run: &mut Run) {
     (0..2).for_each(|machine| run.cluster.crash(machine));
     run.cluster.machines[1].disk.last_marks.clear();
     run.cluster.start(1);

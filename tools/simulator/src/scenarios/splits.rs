@@ -5,14 +5,17 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyport_model::{
     Blob, GroupId, Slot, SlotMap,
     disk::DiskUsage,
-    placement::AdminRequest,
+    placement::{AdminAnswer, AdminRequest},
     request::{Answer, IdempotencyKey, Outcome, Request},
     rows::names::Prefix,
     step::{Claimant, Lifetime, Op, Output, Reservation, Step, WriteOp},
 };
 use tallyport_node::Input;
 
-use super::{SHARDS, cluster, cluster_with};
+use super::{
+    SHARDS, cluster, cluster_with, fenced_nodes::trust_beside_a_dead_node,
+    recoveries::recover_from_the_loss,
+};
 use crate::{
     fault_kinds::Fault,
     network::Kind,
@@ -238,6 +241,78 @@ fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child()
     run.pass(millis(400)).unwrap();
     run.expect_once_informed(last, "kept");
     run.conclude().unwrap();
+}
+
+/// An expected failure: journal/decisions/splits.md says why.
+#[test]
+#[should_panic(expected = "an old key is lost")]
+fn a_sole_survivor_that_was_cut_off_during_a_split_keeps_what_it_had_before() {
+    let mut cuts = 0;
+    for delay in (200..=400).step_by(25) {
+        let mut run = cluster_with(4, |setup| {
+            let placement = &mut setup.tuning.placement;
+            (placement.dead_timeout, placement.repairs_per_node) = (seconds(2), 1);
+        });
+        run.pass(seconds(5)).unwrap();
+        let votes = |run: &Run, group, machine: usize| {
+            let node = run.cluster.machines[machine].node;
+            let led = run.cluster.leaders().remove(&group).map(|(_, it)| it.membership);
+            led.is_some_and(|it| it.voters.iter().any(|voter| voter.node() == node))
+        };
+        // Machines 1 and 2 will be lost.
+        let leaders = run.cluster.leaders();
+        let is_doomed = |shard: &GroupId| {
+            [1, 2].contains(&leaders[shard].0) && votes(&run, *shard, 1) && votes(&run, *shard, 2)
+        };
+        let parent = (0..SHARDS).map(GroupId).find(is_doomed).unwrap();
+        let (laggard, outsider) = if votes(&run, parent, 0) { (0, 3) } else { (3, 0) };
+        let key = run.unused_key(parent);
+        run.write_steps(vec![set(&key, None, "old".into())], None);
+        run.pass(seconds(1)).unwrap();
+        run.cluster.admin(leaders[&GroupId::MAP].0, AdminRequest::Split(Slot::of(&key)));
+        run.pass(millis(delay)).unwrap();
+        run.cut(seconds(60), |from, to| from == laggard || to == laggard);
+        // The parent is repaired before the child, and its new replica has any cut.
+        let log_end =
+            |run: &Run, it: usize| run.cluster.machines[it].disk.contents.last_index(parent);
+        while log_end(&run, outsider) != log_end(&run, 1) {
+            assert!(!run.cluster.network.cuts.is_empty(), "the parent is never repaired");
+            run.pass(millis(5)).unwrap();
+        }
+        run.pass(millis(20)).unwrap();
+        cuts += usize::from(run.cluster.history.owners.now(&key) == GroupId(SHARDS));
+
+        run.cluster.network.cuts.clear();
+        recover_from_the_loss(&mut run);
+        run.retry_until_final(Request::Read(vec![answered(&key, Op::Get { field: None })]))
+            .unwrap();
+        let answer = run.cluster.history.calls.last().unwrap().answer();
+        let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
+        assert_eq!(*outputs, [Output::String("old".into())], "an old key is lost, at {delay} ms");
+    }
+    assert!(cuts > 0);
+}
+
+#[test]
+fn a_pending_splits_group_counts_as_moving_while_it_is_short_of_a_replica() {
+    let mut run = cluster_with(3, |setup| setup.tuning.shard.split_rate = 1);
+    let key = upper_names("key").next().unwrap();
+    run.write_steps(vec![set(&key, None, Blob::new(&[b'x'; 10_000]))], None);
+    run.pass(seconds(20)).unwrap();
+    run.split_in_the_middle();
+    let voters_and_moving = |run: &mut Run| {
+        run.pass(seconds(30)).unwrap();
+        let answer = run.ask(2, AdminRequest::Status).unwrap();
+        let Some(AdminAnswer::Status(status)) = answer else { panic!("{answer:?}") };
+        assert_eq!(status.splitting.len(), 1);
+        (run.cluster.leaders()[&GroupId(SHARDS)].1.membership.voters.len(), status.shards.moving)
+    };
+    assert_eq!(voters_and_moving(&mut run), (3, 0));
+    trust_beside_a_dead_node(&mut run);
+    assert_eq!(voters_and_moving(&mut run), (2, 1));
+    run.cluster.erase(0);
+    run.cluster.start(0);
+    assert_eq!(voters_and_moving(&mut run), (3, 0));
 }
 
 #[test]
