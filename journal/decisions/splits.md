@@ -35,12 +35,11 @@ At first nothing found an old read, or a reservation that outlived the cut. A co
 
 ## A cut before every replica has the copy
 
-Disasters 8000050, 8200468 and 8203109 lose keys that every replica of the parent had held for seconds. In each, a node is cut off 20 to 240 ms before a cut, with a part of the copy. The child still reports that all of its replicas are up to date, because `caught_up` is judged once a heartbeat, against the commit of the heartbeat before.
+Disasters 8000050, 8200468 and 8203109 lost keys that every replica of the parent had held for seconds. In each, a node is cut off 20 to 240 ms before a cut, with a part of the copy. The child still reports that all of its replicas are up to date, because `caught_up` is judged once a heartbeat, against the commit of the heartbeat before.
 The parent deletes its rows, and the child's other two nodes are then lost. The survivor drops its unfinished copy and serves empty. The listing does say "may lose: everything", but the checker is right to accept no such loss.
 
 The fix is for the child's leader to note the index at which its copy became whole, and to report its replicas as up to date only once every voter has acknowledged that index. The three seeds then pass, as does `a_sole_survivor_that_was_cut_off_during_a_split_keeps_what_it_had_before`.
 A sound cut can then wait for the next chunk, up to 100 ms, while the parent goes on serving. That changed the runs of 11 of the first 40 seeds.
-So the fix is not yet in, and that test is expected to fail.
 
 ## What is left
 

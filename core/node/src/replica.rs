@@ -288,9 +288,11 @@ impl Replica {
         self.route_raft_effects(ctx);
 
         // Take any succession, leader transfer or recovery one step on.
-        let is_replicated = || {
-            let RaftReport { membership, caught_up, .. } = self.raft.report();
-            membership.voters.iter().all(|voter| caught_up.contains(voter))
+        let is_replicated = |child: &mut tallyport_shard::Child| {
+            let RaftReport { membership, caught_up, stored, .. } = self.raft.report();
+            // A voter that counts as caught up can lack the last two heartbeats' entries.
+            child.whole_from(stored).is_none_or(|index| index <= self.raft.held_by_all_voters())
+                && membership.voters.iter().all(|voter| caught_up.contains(voter))
         };
         self.leader_state.tick_child(is_replicated, ctx);
         self.leader_state.succeed_if_due(ctx);

@@ -262,6 +262,14 @@ impl Group {
         }
     }
 
+    /// On the leader, the last committed entry that every voter is known to have.
+    pub fn held_by_all_voters(&self) -> u64 {
+        let Some(leadership) = &self.leadership else { return 0 };
+        let (ctx, followers) = (&self.ctx, leadership.followers(&self.ctx));
+        let voters = followers.filter(|(peer, _)| ctx.membership.voters.contains(&peer.id));
+        voters.map(|(_, progress)| progress.matched).fold(ctx.committed(), u64::min)
+    }
+
     /// This replica's view of its group.
     pub fn report(&self) -> Report {
         let ctx = &self.ctx;

@@ -47,6 +47,8 @@ pub struct Child {
     /// What each batch brings the copy to, until the engine has it.
     unstored: VecDeque<(BatchId, Received)>,
     stored: Received,
+    /// The latest session whose copy has been whole, and an index of the log by which it was.
+    whole: Option<(Session, u64)>,
     /// The batch that makes the group a shard, and whether the engine has it.
     last_batch: Option<BatchId>,
     is_finished: bool,
@@ -74,6 +76,7 @@ impl Child {
             early: BTreeMap::new(),
             unstored: VecDeque::new(),
             stored: received,
+            whole: None,
             last_batch: None,
             is_finished: false,
             has_news: false,
@@ -191,6 +194,14 @@ impl Child {
         } else {
             self.next_report
         })
+    }
+
+    /// How far a replica's log must reach to hold the whole copy, once there is one. `stored` is the
+    /// last index that the engine has.
+    pub fn whole_from(&mut self, stored: u64) -> Option<u64> {
+        let Received { session, keys, .. } = self.stored;
+        self.whole = self.whole.filter(|it| it.0 == session).or(keys.map(|_| (session, stored)));
+        self.whole.map(|(_, index)| index)
     }
 
     /// Tells the parent how far it has come, and whether all of its replicas are up to date.

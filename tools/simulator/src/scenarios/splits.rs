@@ -243,9 +243,7 @@ fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child()
     run.conclude().unwrap();
 }
 
-/// An expected failure: journal/decisions/splits.md says why.
 #[test]
-#[should_panic(expected = "an old key is lost")]
 fn a_sole_survivor_that_was_cut_off_during_a_split_keeps_what_it_had_before() {
     let mut cuts = 0;
     for delay in (200..=400).step_by(25) {

@@ -1,7 +1,7 @@
 //! The first part of a leadership in a group that a [split] is filling.
 
 use tallyport_model::{Address, Endpoint, Message, split};
-use tallyport_shard::{Effect, Leader};
+use tallyport_shard::{Child, Effect, Leader};
 
 use super::{LeaderState, LoadPurpose, Machine};
 use crate::context::WorkerContext;
@@ -26,11 +26,16 @@ impl LeaderState {
 
     /// Lets a child report to its parent. Once the engine holds a whole shard, a leader is built from
     /// those rows as it is after an election.
-    pub fn tick_child(&mut self, is_replicated: impl FnOnce() -> bool, ctx: &mut WorkerContext) {
+    pub fn tick_child(
+        &mut self,
+        is_replicated: impl FnOnce(&mut Child) -> bool,
+        ctx: &mut WorkerContext,
+    ) {
         let Machine::Child(child) = &mut self.machine else { return };
         let now = ctx.router.now();
         if child.deadline().is_some_and(|due| due <= now) {
-            child.report(is_replicated(), now);
+            let is_replicated = is_replicated(child);
+            child.report(is_replicated, now);
         }
         for effect in child.effects() {
             match effect {
