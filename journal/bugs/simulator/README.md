@@ -13,3 +13,4 @@
 | [operator-loses-a-second-disk](operator-loses-a-second-disk.md) | The simulated operator wiped a trusted disk before the node that it had fenced was replaced. |
 | [bound-on-time-falls](bound-on-time-falls.md) | The check of a restarted script's lifetimes missed that a node's bound on the time can fall. |
 | [clone-takes-a-message](clone-takes-a-message.md) | A running clone can take a published message from its original's subscribers, which the check and the reference now allow. |
+| [number-in-another-key](number-in-another-key.md) | The check of the filtered feed took a number in another key for a message, and so saw a repeat. |

@@ -104,6 +104,8 @@ pub struct Exchange {
     /// The highest time that its session has been told since its first request. A node's bound on the
     /// time falls when it hears from more clocks, so this can be above the time of a later request.
     pub told_wall: UnixMillis,
+    /// The times that it has been told since its first request, and that had fallen below `wall`.
+    pub fallen_walls: Vec<UnixMillis>,
     /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
     /// A block gets several. The last is the one that matters.
@@ -118,6 +120,11 @@ impl Exchange {
         self.wall = wall.unwrap_or(self.wall);
     }
 
+    /// The times from which its lifetimes may count, if it has a script that started again.
+    pub fn restart_walls(&self) -> impl Iterator<Item = UnixMillis> {
+        (self.wall..=self.last_wall).chain(self.fallen_walls.iter().copied())
+    }
+
     pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
         let (calls, replies) = Default::default();
         Exchange {
@@ -127,6 +134,7 @@ impl Exchange {
             wall: 0,
             last_wall: 0,
             told_wall: 0,
+            fallen_walls: Vec::new(),
             calls,
             replies,
             heard: None,
@@ -187,6 +195,7 @@ impl History {
         let exchange = &mut self.exchanges[exchange];
         if exchange.last_wall != 0 {
             exchange.told_wall = exchange.told_wall.max(wall.unwrap_or(0));
+            exchange.fallen_walls.extend(wall.filter(|&it| it < exchange.wall));
         }
     }
 
@@ -428,4 +437,20 @@ impl History {
 
 pub fn memo_of(call: usize) -> Blob {
     Blob::from(call as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_script_may_start_again_at_a_lower_time_only_if_it_was_told_that_since_it_began() {
+        let mut history = History::default();
+        history.exchanges.push(Exchange::new(0, Statement::Unordered(true), false));
+        history.note_told(0, Some(750));
+        history.note_start(0, Some(765));
+        history.note_told(0, Some(760));
+        history.note_start(0, Some(760));
+        assert_eq!(Vec::from_iter(history.exchanges[0].restart_walls()), [765, 760]);
+    }
 }

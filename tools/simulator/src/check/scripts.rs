@@ -31,10 +31,10 @@ impl Replay<'_> {
         exchange: usize,
         before: &Model,
     ) -> Option<UnixMillis> {
-        let Exchange { statement, wall, last_wall, .. } = &self.history.exchanges[exchange];
+        let exchange @ Exchange { statement, .. } = &self.history.exchanges[exchange];
         statement.commands().iter().any(Command::is_script).then_some(())?;
         let after = self.latest_model(call).values;
-        (*wall..=*last_wall).find(|&wall| {
+        exchange.restart_walls().find(|&wall| {
             let mut model = before.clone();
             model.wall = wall;
             model.run(statement).is_ok() && model.values == after

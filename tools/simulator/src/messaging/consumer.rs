@@ -63,8 +63,7 @@ impl Consumer {
             let line = String::from_utf8_lossy(line);
             coverage::reached("a waiting consumer is shown a transaction");
             ensure!(line.contains(r#""key":"said:"#), Answered, "the filter let {line} pass");
-            let after = line.split(r#""after":""#).nth(1).and_then(|it| it.split('"').next());
-            if let Some(message) = after.and_then(|it| it.parse().ok()) {
+            if let Some(message) = message_in(&line) {
                 ensure!(
                     self.seen.insert(message) || message < self.first,
                     OneOutcome,
@@ -79,5 +78,27 @@ impl Consumer {
             "the feed lacks message {missed:?}"
         );
         Ok(())
+    }
+}
+
+/// The message that a line of the feed stores. A block that flushes all keys passes the filter too, and
+/// may put any number in some other key.
+fn message_in(line: &str) -> Option<usize> {
+    let change = line.split(r#""key":""#).skip(1).find(|it| it.starts_with("said:"))?;
+    change.split_once(r#""after":""#)?.1.split_once('"')?.0.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_publishers_key_holds_a_message() {
+        let other = r#"{"key":"flag:{1}","before":"190","after":"276"}"#;
+        let flushed = r#"{"key":"said:{1}","before":"3","after":null}"#;
+        let said = r#"{"key":"said:{1}","before":"3","after":"7"}"#;
+        let message = |it: [&str; 2]| message_in(&format!(r#"{{"changes":[{}]}}"#, it.join(",")));
+        assert_eq!([[other, flushed], [flushed, other]].map(message), [None; 2]);
+        assert_eq!([[other, said], [said, other]].map(message), [Some(7); 2]);
     }
 }
