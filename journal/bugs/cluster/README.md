@@ -21,3 +21,4 @@
 | [unknown-planner](unknown-planner.md) | A node that came back with an old map never got a new one if its links to the planner and to its `--join` peers were broken, so it now asks the map's other replicas too. |
 | [names-forgotten](names-forgotten.md) | A blip during an outage of the name service stopped every shard. |
 | [leaderless-transfer](leaderless-transfer.md) | When a log was slow, a planned transfer could leave its shard without a leader for some hundreds of milliseconds. |
+| [transfer-keeps-its-bound](transfer-keeps-its-bound.md) | This is open: a transfer whose warm-up runs out can begin before the leader's last entry, so the successor waits for up to half a second. |
