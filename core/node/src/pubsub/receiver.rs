@@ -10,6 +10,9 @@ use tallyport_model::{
 
 /// A sender that has been quiet for this long has no round left in the network, and may be forgotten.
 const SENDER_LIFETIME: Duration = Duration::from_secs(3600);
+/// A missed round's age is measured by its sender's clock and counted back on ours. Each may be a tenth off,
+/// so the age is cut by this fraction, or the gap could seem to precede a subscription that it followed.
+const DRIFT_DIVISOR: u64 = 5;
 
 /// The subscribers of a whole node, which all of its workers share.
 pub trait Subscribers: Send + Sync {
@@ -52,7 +55,8 @@ impl Receiver {
         if id.number > latest.number {
             if let Some((_, millis)) = unconfirmed.filter(|&(number, _)| number > latest.number) {
                 coverage::reached("a node has missed a published message");
-                subscribers.note_gap(Instant(now.0.saturating_sub(u64::from(millis) * 1_000_000)));
+                let age = u64::from(millis) * 1_000_000;
+                subscribers.note_gap(Instant(now.0.saturating_sub(age - age / DRIFT_DIVISOR)));
             }
             let Some(outputs) = subscribers.serve(ops) else { return Some(Message::Busy(id)) };
             *latest = Served { number: id.number, outputs, at: now };
@@ -90,6 +94,17 @@ mod tests {
         {
             receiver.serve(RoundId { sender: 7, number }, &[], unconfirmed, Instant(5_000_001));
         }
-        assert_eq!(*log.0.lock().unwrap(), ["served", "served", "gap at 1", "served"]);
+        assert_eq!(*log.0.lock().unwrap(), ["served", "served", "gap at 1000001", "served"]);
+    }
+
+    #[test]
+    fn a_gap_is_not_dated_too_early_by_a_fast_sender_and_a_slow_receiver() {
+        let log = Arc::new(Log::default());
+        let mut receiver = Receiver { subscribers: Some(log.clone()), ..Receiver::default() };
+        // Ten seconds pass, which the sender takes for eleven and the receiver for nine.
+        let (missed_at, id) = (Instant(5_000_000_000), RoundId { sender: 7, number: 2 });
+        receiver.serve(id, &[], Some((1, 11_000)), missed_at + Duration::from_secs(9));
+        let gap = log.0.lock().unwrap()[0].strip_prefix("gap at ").unwrap().parse().unwrap();
+        assert!(Instant(gap) >= missed_at);
     }
 }
