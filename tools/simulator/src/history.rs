@@ -45,6 +45,8 @@ pub struct Call {
     pub exchanges: Vec<usize>,
     /// Whether it is a read that asked to fail sooner than be large.
     pub may_be_too_large: bool,
+    /// Whether it also reserves a key that it neither reads nor writes.
+    pub reserves_other_keys: bool,
     /// If it is a batch of writes: the keys that no shard may drop.
     pub tied: Option<BTreeSet<Blob>>,
     /// If it has committed with scripts: its steps, with those replaced by what they mean.
@@ -299,9 +301,13 @@ impl History {
             }
             request => (request, None),
         };
+        let mut reserves_other_keys = false;
         // A reservation neither reads nor writes its key.
         if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
-            steps.retain(|step| !matches!(step.op, Op::Reserve(_)));
+            let reserved =
+                Vec::from_iter(steps.extract_if(.., |it| matches!(it.op, Op::Reserve(_))));
+            reserves_other_keys =
+                reserved.iter().any(|it| steps.iter().all(|step| step.key != it.key));
             // The checks need every key that a call may use, and a script's last argument may be one.
             let undeclared = steps.iter().filter_map(|step| {
                 let key = step.script()?.arguments.last().filter(|key| !key.is_empty())?.clone();
@@ -324,6 +330,7 @@ impl History {
             is_contended: false,
             exchanges,
             may_be_too_large,
+            reserves_other_keys,
             tied,
             expanded: OnceCell::new(),
             memo,

@@ -68,9 +68,10 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Each snapshot that a read of these keys at this timestamp may have been given.
-    pub(super) fn moments(&self, keys: &BTreeSet<&Blob>, at: Timestamp) -> Vec<Moment> {
-        let is_lone = keys.len() == 1;
+    /// Each snapshot that a read at this timestamp may have been given.
+    pub(super) fn moments(&self, call: &'a Call, at: Timestamp) -> Vec<Moment> {
+        let keys = self.keys_of(call);
+        let is_lone = keys.len() == 1 && !call.reserves_other_keys;
         let latest = Moment { at, expired_through: Some(UnixMillis::MAX) };
         let times = keys.iter().filter(|key| *self.seen(key, Moment::at(at)).0 != Value::Missing);
         let times = times.filter(|_| !is_lone).map(|key| self.seen(key, latest).1);
@@ -87,7 +88,7 @@ impl<'a> Replay<'a> {
         outputs: &[Output],
     ) -> Result<Moment, Violation> {
         let keys = self.keys_of(&self.calls[number]);
-        let verdicts = self.moments(&keys, at).into_iter().map(|moment| {
+        let verdicts = self.moments(&self.calls[number], at).into_iter().map(|moment| {
             self.check_snapshot(number, steps, moment, outputs)?;
             self.check_expire_together(number, &keys, moment).map(|()| moment)
         });

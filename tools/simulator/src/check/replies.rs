@@ -130,7 +130,7 @@ impl Replay<'_> {
                 let keys = BTreeSet::from_iter(self.keys_for(statement));
                 let heard = self.history.exchanges[number].replies.last();
                 let number = *calls.last()?;
-                let mut moments = self.moments(&self.keys_of(last), *at);
+                let mut moments = self.moments(last, *at);
                 moments.retain(|&it| self.check_expire_together(number, &keys, it).is_ok());
                 let replies = moments.into_iter().map(|moment| {
                     let before =

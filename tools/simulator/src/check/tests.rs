@@ -4,7 +4,7 @@ use tallyport_model::{
     GroupId, Slot,
     protocol::{Attempt, Decide, ToShard, TxnMeta},
     request::IdempotencyKey,
-    step::{Lifetime, Test},
+    step::{Claimant, Lifetime, Reservation, Test},
 };
 
 use super::*;
@@ -186,6 +186,28 @@ fn an_expiry_that_is_read_too_soon_or_is_then_missed() {
             );
         }
         assert_eq!(story.breaks(), broken);
+    }
+}
+
+#[test]
+fn a_read_of_one_key_includes_a_later_expiry_only_if_it_reserves_another() {
+    for (reserved, began, broken) in [
+        ("stock", 4, None),
+        ("stock", 50, Some(Promise::Durable)),
+        ("lease", 4, Some(Promise::WholeReads)),
+    ] {
+        let (mut story, key) = (Story::new(), Blob::from("lease"));
+        let edit =
+            WriteOp::Store { value: 1.into(), if_exists: None, lifetime: Lifetime::Until(5) };
+        let steps = vec![step(&key, Op::WriteOp { field: None, edit: edit.into() })];
+        story.tell(Request::Write { steps, idempotency_key: None }, Some(20), committed(None));
+        let attempt = story.history.saw_expiry(&key, Timestamp(40), 6, Time(began));
+        story.history.saw_commit(attempt, Timestamp(40), Time(60));
+        let claimant = Claimant { began: 0, serial: 0 };
+        let reserve = Op::Reserve(Reservation { field: None, claimant, lease_millis: 50 }.into());
+        let steps = vec![step(&reserved.into(), reserve), answered(&key, Op::Get { field: None })];
+        let answer = Answer::Snapshot { at: Timestamp(30), outputs: vec![Output::Nil] };
+        assert_eq!(story.tell(Request::Read(steps), None, answer).breaks(), broken);
     }
 }
 
