@@ -253,6 +253,7 @@ impl Run {
     fn summarize(
         &mut self,
         map: &ShardMap,
+        must_hold: impl Fn(GroupId) -> bool,
         out: &mut Outbox,
     ) -> Result<BTreeMap<GroupId, GroupState>, AdminAnswer> {
         let groups = self.poll.groups(map);
@@ -272,7 +273,9 @@ impl Run {
         self.survivors.retain(|replica, _| awaited.contains(replica));
         awaited.retain(|replica| !self.survivors.contains_key(replica));
         for &(group, replica) in &awaited {
-            self.inspect(group, replica.node(), Inspection::Summarize, out);
+            let inspection =
+                if must_hold(group) { Inspection::HoldAndSummarize } else { Inspection::Summarize };
+            self.inspect(group, replica.node(), inspection, out);
         }
         if !awaited.is_empty() {
             return Err(waiting(&format!("for {} surviving replicas to be read", awaited.len())));
@@ -281,7 +284,7 @@ impl Run {
     }
 
     fn plan(&mut self, lost: Vec<NodeId>, map: &ShardMap, out: &mut Outbox) -> AdminAnswer {
-        let groups = match self.summarize(map, out) {
+        let groups = match self.summarize(map, |_| false, out) {
             Ok(groups) => groups,
             Err(answer) => return answer,
         };

@@ -25,7 +25,7 @@
 //! The passing of time is not evidence. If a witness is gone for good, only a
 //! [rebuild](crate::Group::force_sole_voter) ends the wait.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
@@ -47,6 +47,8 @@ const AWAIT_RECORD_FOR: u32 = 2;
 const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
+/// A rebuild that has not come this long after a replica was read for it is taken to be called off.
+const HOLD_FOR_REBUILD: Duration = Duration::from_secs(10);
 
 /// What is known of this replica's disk.
 pub(crate) enum DiskStatus {
@@ -79,6 +81,8 @@ pub(crate) struct Recovery {
     is_fenced: bool,
     /// Afterwards the questions go on, until our log is as good as every witness's.
     silent: bool,
+    /// Until this age, the silence ends only if the group has got a leader without us.
+    held_until: Instant,
     has_reported_wait: bool,
     witnesses: BTreeMap<ReplicaId, Option<Response>>,
 }
@@ -201,6 +205,7 @@ impl Recovery {
             claim: None,
             is_fenced: false,
             silent: true,
+            held_until: Instant(0),
             has_reported_wait: false,
             witnesses: BTreeMap::new(),
         }
@@ -214,6 +219,14 @@ impl Recovery {
     /// Nothing speaks against the disk any more, so witnesses that have only rebooted count.
     pub fn end_doubt(&mut self) {
         self.required = Credibility::Unverified;
+    }
+
+    pub fn hold_for_rebuild(&mut self, ctx: &Context) {
+        self.held_until = ctx.age + HOLD_FOR_REBUILD;
+    }
+
+    pub fn is_held(&self, ctx: &Context) -> bool {
+        ctx.age < self.held_until && !self.responses().any(|witness| witness.leads)
     }
 
     pub fn note_moved(&mut self) {

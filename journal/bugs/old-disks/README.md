@@ -61,3 +61,6 @@
 | [witness-in-later-change](witness-in-later-change.md) | A witness that gave up its rows for a snapshot of a joint change stopped counting, so an old disk could elect an old log, and a witness now counts in the middle of a later change too. |
 | [witness-without-rows](witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |
 | [forced-term-without-entry](forced-term-without-entry.md) | Survivors that learnt a rebuild's term could elect a log without its entry, and such a log is now refused. |
+| [wait-ends-under-plan](wait-ends-under-plan.md) | A group could elect a leader by itself after `trust-disk` had read its logs, and the replicas that are read are now held. |
+| [map-shrinks-onto-lost-voter](map-shrinks-onto-lost-voter.md) | The shard map's group could be left shrinking towards a lost voter and one that waited for it, and now keeps a leaving voter instead. |
+| [ticket-holder-dies](ticket-holder-dies.md) | A node waits after a planned reboot if the peer that gave it its ticket has died meanwhile, which is open. |

@@ -10,6 +10,7 @@
 | [simulator-checks](simulator-checks.md) | Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [operator-forgets-its-word](operator-forgets-its-word.md) | The simulated operator would not trust a moved disk again after its first trust had fenced a node. |
 | [operator-leaves-one-address-to-two](operator-leaves-one-address-to-two.md) | The simulated operator ran `trust-disk` before ending a conflict of addresses, so it could not reach the shard map. |
+| [operator-shuns-a-new-disk](operator-shuns-a-new-disk.md) | The simulated operator would not trust a new node on a machine that had once had an old disk. |
 | [operator-loses-a-second-disk](operator-loses-a-second-disk.md) | The simulated operator wiped a trusted disk before the node that it had fenced was replaced. |
 | [bound-on-time-falls](bound-on-time-falls.md) | The check of a restarted script's lifetimes missed that a node's bound on the time can fall. |
 | [clone-takes-a-message](clone-takes-a-message.md) | A running clone can take a published message from its original's subscribers, which the check and the reference now allow. |

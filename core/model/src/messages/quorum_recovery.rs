@@ -21,13 +21,16 @@ use crate::{
     users::Users,
 };
 
-/// A question for one replica, whether or not it leads. Answering changes nothing.
+/// A question for one replica, whether or not it leads. Answering changes nothing on its disk.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Inspection {
     /// Answered by [`InspectionResult::Survivor`].
     Summarize,
     /// Answered by [`InspectionResult::Audit`].
     Audit(Arc<AuditRequest>),
+    /// Like `Summarize`, for a rebuild that is to lose nothing. A replica that has yet to verify its
+    /// disk helps to elect nobody meanwhile, so that the answer stays true.
+    HoldAndSummarize,
 }
 
 /// A replica's answer to an [`Inspection`].

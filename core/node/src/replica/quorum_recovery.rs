@@ -102,8 +102,11 @@ impl Replica {
         ctx: &mut WorkerContext,
     ) {
         let Some(log) = self.raft.log_state().filter(|_| self.inspector.is_none()) else { return };
+        if let Inspection::HoldAndSummarize = inspection {
+            self.raft.hold_for_rebuild();
+        }
         if !log.has_rows || self.group == GroupId::MAP {
-            if let Inspection::Summarize = inspection {
+            if let Inspection::Summarize | Inspection::HoldAndSummarize = inspection {
                 let survivor = self.survivor(log, log.has_rows.then(TxnSummary::default));
                 self.answer(asker, run, InspectionResult::Survivor(survivor), ctx);
             }
@@ -242,9 +245,13 @@ impl Replica {
             inspector;
         let scan = scan.expect("the transaction records have been loaded");
         let result = match inspection {
-            Inspection::Summarize => scan.summarize().map(|summary| {
-                InspectionResult::Survivor(self.survivor(LogState { last, ..log }, Some(summary)))
-            }),
+            Inspection::Summarize | Inspection::HoldAndSummarize => {
+                scan.summarize().map(|summary| {
+                    InspectionResult::Survivor(
+                        self.survivor(LogState { last, ..log }, Some(summary)),
+                    )
+                })
+            }
             Inspection::Audit(request) => scan.finish(is_whole_log, &request).map(|audit| {
                 InspectionResult::Audit(Audit {
                     is_cut_short: audit.is_cut_short || !is_complete,
@@ -297,7 +304,9 @@ impl Inspector {
             }
             match &self.inspection {
                 Inspection::Audit(request) => scan.examine(body, request)?,
-                Inspection::Summarize => scan.examine(body, &AuditRequest::default())?,
+                Inspection::Summarize | Inspection::HoldAndSummarize => {
+                    scan.examine(body, &AuditRequest::default())?
+                }
             }
             if Some(position.index) > self.stored {
                 scan.apply(body, position.index <= committed)?;

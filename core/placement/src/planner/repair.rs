@@ -281,11 +281,24 @@ fn restorable_voter(
     assignment: &Assignment,
     replaced: ReplicaId,
 ) -> Option<ReplicaId> {
-    let membership = &cluster_load.state(group)?.leading.membership;
+    let leading = &cluster_load.state(group)?.leading;
+    let membership = &leading.membership;
+    // The map's group may have begun to shrink just before it lost one of those that were to stay. If
+    // another waits for that one as a witness, the target never has the majority that the change needs.
+    let lags = |it: &&ReplicaId| membership.voters.contains(it) && !leading.caught_up.contains(it);
+    let is_stuck = group == GroupId::MAP
+        && membership.outgoing.is_empty()
+        && cluster_load.node_load(replaced.node()).role.is_gone()
+        && 2 * assignment.target.iter().filter(lags).count() >= assignment.target.len();
+    let is_needed_again = |replica| {
+        is_stuck && leading.caught_up.contains(&replica) && !cluster_load.is_unfit(group, replica)
+    };
     let never_voted = !membership.voters.contains(&replaced) && membership.outgoing.is_empty();
     let is_vacant = |node| assignment.target.iter().all(|&it| it == replaced || it.node() != node);
     let voters = assignment.leaving.iter().copied().filter(|replica| {
-        never_voted && membership.voters.contains(replica) && is_vacant(replica.node())
+        (never_voted || is_needed_again(*replica))
+            && membership.voters.contains(replica)
+            && is_vacant(replica.node())
     });
     voters.min_by_key(|&replica| cluster_load.is_unfit(group, replica))
 }

@@ -175,14 +175,16 @@ impl Script {
     fn inspect(&self, node: u64, inspection: &Inspection) -> InspectionResult {
         match inspection {
             Inspection::Audit(_) => InspectionResult::Audit(self.survivors_audit.clone()),
-            Inspection::Summarize => InspectionResult::Survivor(Survivor {
-                replica: replica(node),
-                last: self.logs.get(&node).copied().unwrap_or_default(),
-                membership: membership(),
-                knows_voters: true,
-                votes_from: (!self.verifying.contains(&node)).then(Position::default),
-                transactions: Some(TxnSummary::default()),
-            }),
+            Inspection::Summarize | Inspection::HoldAndSummarize => {
+                InspectionResult::Survivor(Survivor {
+                    replica: replica(node),
+                    last: self.logs.get(&node).copied().unwrap_or_default(),
+                    membership: membership(),
+                    knows_voters: true,
+                    votes_from: (!self.verifying.contains(&node)).then(Position::default),
+                    transactions: Some(TxnSummary::default()),
+                })
+            }
         }
     }
 

@@ -5,7 +5,8 @@
 //! group. Unless one of them is old, that loses nothing, whatever the absent members hold.
 //!
 //! An absent member may only be cut off, and could make a majority with any one survivor. So every survivor
-//! first fences it, durably, and only then are the logs read from which the plan is made.
+//! first fences it, durably, and only then are the logs read from which the plan is made. A group's wait
+//! could also end by itself, so the replicas that are read then are held in it.
 //!
 //! Disks that are known to be old may have users who have since been deleted. If only an absent member
 //! could say, every user is switched off but the one who gave the word.
@@ -57,6 +58,8 @@ struct Fencing {
     nodes: Vec<NodeId>,
     /// The survivors that have yet to confirm it.
     awaited: BTreeSet<NodeId>,
+    /// The groups that had no leader but needed no rebuild. Only these are not held when they are read.
+    spared: BTreeSet<GroupId>,
 }
 
 /// A `tallyport trust-disk` that is waiting for its answer.
@@ -213,7 +216,7 @@ impl Attempt {
         let run = &mut self.run;
         run.poll.ask(run.id, map, now, out);
         let absent = run.poll.absent_nodes()?;
-        if let Some(Fencing { nodes, awaited }) = &self.fencing {
+        if let Some(Fencing { nodes, awaited, .. }) = &self.fencing {
             for &survivor in awaited {
                 out.send(survivor, Message::Fence { run: run.id, nodes: nodes.clone() });
             }
@@ -237,22 +240,30 @@ impl Attempt {
             _ => {}
         }
 
-        let groups = run.summarize(map, out)?;
+        let must_hold = |group| self.fencing.as_ref().is_some_and(|it| !it.spared.contains(&group));
+        let groups = run.summarize(map, must_hold, out)?;
         let short = plan::short_of_trusted_disks(map, &groups, &run.survivors, &run.poll);
         if !short.is_empty() {
             return Ok(Some(what_is_missing(&short, map, run)));
         }
+        let mut plan =
+            plan::choose(map, Vec::new(), &groups, &run.survivors, &run.poll, true, run.id);
         if self.fencing.is_none() {
             coverage::reached("placement: trusted disks are a majority of every group");
             // An interrupted attempt may have left some survivors without a fence that this node has.
             let is_unreplaced = |node: &NodeId| map.replicas_on(*node).next().is_some();
             let nodes = absent.into_iter().chain(map.with_role(Role::Fenced).filter(is_unreplaced));
             let awaited = run.poll.live_nodes().into_iter().collect();
-            self.fencing = Some(Fencing { nodes: nodes.collect(), awaited });
+            let mut spared: BTreeSet<_> = run.survivors.keys().map(|&(group, _)| group).collect();
+            for (group, _) in plan::rebuilds(&plan) {
+                spared.remove(&group);
+            }
+            self.fencing = Some(Fencing { nodes: nodes.collect(), awaited, spared });
             return Err(waiting("for the absent nodes to be fenced"));
         }
-        let mut plan =
-            plan::choose(map, Vec::new(), &groups, &run.survivors, &run.poll, true, run.id);
+        if plan::rebuilds(&plan).any(|(group, _)| !must_hold(group)) {
+            return Err(AdminAnswer::Refused(super::CHANGED.into()));
+        }
         let is_not_old = |node| {
             let replicas = run.poll.report(node).map(|report| &report.replicas);
             replicas.is_some_and(|all| all.iter().all(|it| it.doubt != Some(DiskDoubt::RolledBack)))

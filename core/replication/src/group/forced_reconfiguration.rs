@@ -40,6 +40,14 @@ impl Group {
         })
     }
 
+    /// Says that a rebuild is being planned from this replica's state. If it is silent it stays so for a
+    /// while, unless the group gets a leader. One that it helped to elect would commit past the plan's cut.
+    pub fn hold_for_rebuild(&mut self) {
+        if let Some(recovery) = self.disk_status.recovery_mut() {
+            recovery.hold_for_rebuild(&self.ctx);
+        }
+    }
+
     /// The evidence under which this replica was started.
     pub fn evidence(&self) -> Evidence {
         self.evidence

@@ -187,6 +187,11 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery() else { return };
         match recovery.next_step(&self.ctx, &self.incarnations, self.knows_voters()) {
             NextStep::Wait => {}
+            NextStep::FinishOnEvidence | NextStep::FinishOnSeal | NextStep::ResumeAs(_)
+                if recovery.is_held(&self.ctx) =>
+            {
+                coverage::reached("replication: held for a rebuild")
+            }
             NextStep::FinishOnEvidence => {
                 self.end_silence(self.incarnations.own());
                 self.disk_status = DiskStatus::Verified;

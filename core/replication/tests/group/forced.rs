@@ -216,3 +216,34 @@ fn survivors_that_learn_only_the_forced_term_elect_nobody_in_it() {
     harness.set_target(&[0, 1, 2], None);
     harness.within(5000, |harness| harness.is_settled());
 }
+
+/// Nodes 1 and 2 wait for node 0, which answers just after they have been read for a rebuild.
+fn held_as_the_wait_ends() -> Harness {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.kill(0);
+    (1..3).for_each(|node| harness.reboot(node));
+    harness.run(3000);
+    (1..3).for_each(|node| harness.group(node).hold_for_rebuild());
+    let ends = |harness: &Harness| [1, 2].map(|node| harness.report(node).last_index);
+    let read = ends(&harness);
+    harness.restart(0);
+    harness.run(3000);
+    assert_eq!((harness.leader(), ends(&harness)), (None, read));
+    harness
+}
+
+#[test]
+fn replicas_that_were_read_for_a_rebuild_elect_nobody_before_it_and_follow_it_at_once() {
+    let mut harness = held_as_the_wait_ends();
+    harness.rebuild_from(&[0, 1, 2]);
+    harness.within(2000, |harness| harness.is_settled());
+    harness.write(1);
+}
+
+#[test]
+fn replicas_go_on_by_themselves_if_the_rebuild_never_comes() {
+    let mut harness = held_as_the_wait_ends();
+    harness.within(10_000, |harness| harness.leader().is_some());
+    harness.write(1);
+}

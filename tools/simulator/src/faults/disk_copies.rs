@@ -278,14 +278,18 @@ impl Run {
         };
         let waiting = status.nodes.into_iter().filter(|node| node.waiting_replicas > 0);
         let waiting: Vec<_> = waiting.map(|node| node.id).collect();
-        let is_candidate = |run: &Run, machine: usize| {
+        let is_candidate = |run: &Run, machine: usize, is_advised: bool| {
             let name = format!("{:?}", run.cluster.machines[machine].node);
-            waiting.contains(&name) && !run.old_disks.contains(&machine)
+            // A node that has given up its old disk has a new one, which the command may ask for.
+            let is_renewed = is_advised && !run.cluster.machines[machine].disk_spoiled;
+            waiting.contains(&name) && (!run.old_disks.contains(&machine) || is_renewed)
         };
         let mut advice = String::new();
         for machine in [self.cluster.running(), self.cluster.running()].concat() {
             let is_advised = advice.contains(&client_address(machine));
-            if !is_candidate(self, machine) || !(is_advised || self.waits_in_vain(machine)) {
+            if !is_candidate(self, machine, is_advised)
+                || !(is_advised || self.waits_in_vain(machine))
+            {
                 continue;
             }
             // The runbook mends the network first. The command might never reach the map's leader.

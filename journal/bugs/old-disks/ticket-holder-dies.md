@@ -1,0 +1,9 @@
+# The holder of a reboot ticket died before it was redeemed
+
+**Open.** Among fewer than five nodes, a node that shuts down keeps a ticket from just one peer. If that peer dies before the node is back, the node's replicas wait for it.
+
+**How it showed.** Seed 8300332 broke `MajorityServes` at `8ef13f52`. A node had its ticket, and was still handing over its leaders when `status` called the cluster healthy. The simulator took the storm to be over, and killed the holder as a single fault. The first node stopped 0.6 seconds later, and came back to wait.
+
+So the seed had two faults where its check allows one. The simulator ought to wait for a node that is shutting down. That has not been changed.
+
+Tickets from several peers would not do, since two copies of the disk could each redeem one.
