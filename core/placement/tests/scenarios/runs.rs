@@ -181,7 +181,7 @@ fn a_ticket_is_honoured_once_and_only_while_its_holder_has_kept_running() {
 fn the_maps_group_keeps_a_leaving_voter_if_it_can_no_longer_shrink() {
     let mut harness = idle(5);
     let planner = harness.leader_of(GroupId::MAP).unwrap();
-    let [wiped, silent, away @ ..] = [1, 2, 3, 4].map(|it| (planner + it) % 5);
+    let [away @ .., wiped, silent] = [0, 1, 2, 3].map(|it| it + usize::from(it >= planner));
     let lost = harness.nodes[wiped].disk.id;
     away.into_iter().for_each(|node| harness.kill(node));
     harness.run(harness.tuning.dead_timeout - seconds(1));
@@ -190,11 +190,12 @@ fn the_maps_group_keeps_a_leaving_voter_if_it_can_no_longer_shrink() {
     // A joint change that does not end keeps the two listed as leaving, once the planner has dropped them.
     harness.groups.get_mut(&GroupId::MAP).unwrap().outgoing = voters.clone();
     harness.run(seconds(3));
+    away.into_iter().for_each(|node| harness.start(node));
+    harness.run(seconds(3));
     assert_eq!(harness.map().groups[&GroupId::MAP].leaving.len(), 2);
     let group = harness.groups.get_mut(&GroupId::MAP).unwrap();
     (group.voters, group.outgoing) = (voters, Vec::new());
 
-    away.into_iter().for_each(|node| harness.start(node));
     harness.kill(silent);
     harness.wipe(wiped);
     harness.run(harness.tuning.dead_timeout / 2);
