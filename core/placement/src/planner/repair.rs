@@ -288,7 +288,7 @@ fn restorable_voter(
     let lags = |it: &&ReplicaId| membership.voters.contains(it) && !leading.caught_up.contains(it);
     let is_stuck = group == GroupId::MAP
         && membership.outgoing.is_empty()
-        && cluster_load.node_load(replaced.node()).role.is_gone()
+        && !matches!(cluster_load.node_load(replaced.node()).role, Role::Active | Role::Leaving)
         && 2 * assignment.target.iter().filter(lags).count() >= assignment.target.len();
     let is_needed_again = |replica| {
         is_stuck && leading.caught_up.contains(&replica) && !cluster_load.is_unfit(group, replica)
