@@ -47,6 +47,11 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
     let wanted = look(guild, &lanes[1..]);
     let client_pool = ClientPool::gather(&testbed.recorder, &others, vec![wanted; readers])?;
     let mut clients: Vec<_> = (0..TRANSACTIONS).map(|_| testbed.actor(victim)).collect();
+    // A payment is retried for each leader that has moved. Its keys then count as hot, and are prepared
+    // one after another, so the readers would meet no intent.
+    for client in &mut clients {
+        client.once(look(guild, &lanes));
+    }
     for (client, guild) in clients.iter_mut().zip(guild..) {
         client.once(payment(guild, &lanes));
     }
@@ -55,7 +60,7 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
     for client in &mut clients {
         client.once(look(guild, &lanes));
     }
-    let lookups_before = testbed.cluster.total("total_lookups")?;
+    let lookups_before = testbed.cluster.total_of(&others, "total_lookups")?;
     testbed.cluster.network.cut(&others, &[victim]);
     let sent = testbed.note(format!("{TRANSACTIONS} transactions go to node {victim}"));
     for (client, guild) in clients.iter_mut().zip(guild..) {
@@ -84,7 +89,7 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
         .expect(Promise::SettledInTime, took <= SETTLE_WITHIN, || format!("it took {took:?}"));
 
     judge_readers(testbed, &client_pool.finish(), killed)?;
-    let lookups = testbed.cluster.total("total_lookups")?.saturating_sub(lookups_before);
+    let lookups = testbed.cluster.total_of(&others, "total_lookups")? - lookups_before;
     testbed.note(format!(
         "{lookups} status lookups served {} reads of a shard",
         readers * PARTICIPANTS
