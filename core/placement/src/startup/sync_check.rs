@@ -25,6 +25,8 @@ use crate::{Identity, Tuning, status};
 /// How long the replicas wait for nodes that do not answer.
 const WAIT: Duration = Duration::from_millis(500);
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// Among more nodes than this, no question is sent that could have only one answer. Each costs a dial.
+const FEW_NODES: usize = 64;
 /// How long `status` repeats another node's refusal.
 const NOTICE_TTL: Duration = Duration::from_secs(1);
 
@@ -211,12 +213,13 @@ impl SyncCheck {
         let shared = map.replicas_on(peer).take_while(|_| self.clock.counts.is_empty());
         let commits = shared.filter_map(|(group, _)| Some((group, self.logs.get(&group)?.0)));
         let count = self.clock.counts.get(&peer).copied();
-        let query = Message::Query {
-            nonce: self.nonce,
-            count,
-            commits: commits.collect(),
-            is_known_old: self.is_known_old,
-        };
+        let commits: Vec<_> = commits.collect();
+        if map.members.len() > FEW_NODES && count.is_none() && commits.is_empty() {
+            self.answers.insert(peer, Loss::default());
+            return;
+        }
+        let query =
+            Message::Query { nonce: self.nonce, count, commits, is_known_old: self.is_known_old };
         self.effects.push(Effect::Send(peer, query));
     }
 
@@ -272,6 +275,47 @@ impl SyncCheck {
                     }
                 },
             );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        ClusterId,
+        placement::{Member, Profile, Role},
+    };
+
+    use super::*;
+
+    #[test]
+    fn in_a_large_cluster_only_the_nodes_whose_counts_are_known_are_asked() {
+        for (nodes, expected) in [(64, 63), (1000, 2)] {
+            let member = |id| {
+                let (client, cluster_mode, peer, zone) = Default::default();
+                let profile = Profile { id, client, cluster_mode, peer, zone, workers: 1 };
+                (id, Arc::new(Member { profile, role: Role::Active }))
+            };
+            let (lineage, properties, groups, users) = Default::default();
+            let map = ShardMap {
+                cluster: ClusterId(1),
+                version: 1,
+                stamp: 0,
+                lineage,
+                properties,
+                shards: 0,
+                members: (0..nodes).map(NodeId).map(member).collect(),
+                groups,
+                users,
+            };
+            let (mut disk, now) = (Recovered::default(), Instant(0));
+            disk.sync_clock.counts.extend([(NodeId(1), 7), (NodeId(2), 7)]);
+            let mut check =
+                SyncCheck::new(NodeId(0), &Identity::default(), &disk, 1, &Tuning::default(), now);
+            check.set_map(Arc::new(map), now);
+            (1..nodes).for_each(|peer| check.ask(NodeId(peer)));
+            assert_eq!(check.effects().count(), expected);
+            assert_eq!(check.answers.len() + expected, nodes as usize);
         }
     }
 }
