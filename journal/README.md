@@ -16,6 +16,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [rolling-upgrades](decisions/rolling-upgrades.md) | One cluster version that rises in two steps, and a test that insists on gates. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
 | [splits](decisions/splits.md) | How a shard is divided while it serves. |
+| [growth-runs](decisions/growth-runs.md) | On real processes a crowd, a large split and a lost zone met their aims, and growth and repair missed theirs. |
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
 | [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |
 | [lists](decisions/lists.md) | A row for each position, and blocking pops that poll. |
@@ -44,10 +45,10 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
 | [congestion window](decisions/congestion-window.md) | One limiter that sees a full network, and why it is a window and not a rate. |
 | [packet rate](decisions/packet-rate.md) | A packet rate that rises while the network and the workers have room. |
-| [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
+| [surges and stalls](decisions/surges-and-stalls.md) | What made three surges hold, how a stall is told from one, and a storm around the planner. |
 | [lateness](decisions/lateness.md) | Seeing a full network, stretching timeouts by it, and a pacer that was not safe enough. |
 | [resends](decisions/resends.md) | Serving first sends first, and holding the refusals of the rest. |
-| [unfinished-designs](decisions/unfinished-designs.md) | Splits, the leader's queue, the congestion window and lists, and what each still lacks. |
+| [unfinished-designs](decisions/unfinished-designs.md) | Splits, the leader's queue, the congestion window and lists, and what each lacked before it was merged. |
 | [lock-table](decisions/lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |
 | [counter-delegation](decisions/counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |
 | [numbered-bundles](decisions/numbered-bundles.md) | Why delegated counters slowed as the cluster grew, and how their turns were shortened. |

@@ -30,10 +30,21 @@ A parent that `recover` has rebuilt may have lost its cut, so it serves nobody u
 `core/shard/tests/split_model.rs` searches every order of events in a model of the copy and the handover, and finds each of seven rules when it is taken out. It was written after the code and not before, and it leaves out intents and routing.
 The simulator splits shards during storms and disasters in about half of its seeds, and aims faults at chunks and handovers. `scripts/mutants.d/splits.toml` has the planted bugs.
 
+They were run from one build, with a switch for each. Of 40 seeds, 3 found a lost intent, 1 an old write, 2 a lost tail, 1 an old copy, 8 a wrong count and 12 missing history. Scenarios find the rest.
+At first nothing found an old read, or a reservation that outlived the cut. A coordinator that hears of a cut divides its request anew and ignores the parent's answer, so those scenarios now keep the map from it. The same blind spot hid [a lost write](../bugs/transactions/parent-speaks-for-child.md), which 1 of 200 seeds now finds.
+
+## A cut before every replica has the copy
+
+Disasters 8000050, 8200468 and 8203109 lost keys that every replica of the parent had held for seconds. In each, a node is cut off 20 to 240 ms before a cut, with a part of the copy. The child still reports that all of its replicas are up to date, because `caught_up` is judged once a heartbeat, against the commit of the heartbeat before.
+The parent deletes its rows, and the child's other two nodes are then lost. The survivor drops its unfinished copy and serves empty. The listing does say "may lose: everything", but the checker is right to accept no such loss.
+
+The fix is for the child's leader to note the index at which its copy became whole, and to report its replicas as up to date only once every voter has acknowledged that index. The three seeds then pass, as does `a_sole_survivor_that_was_cut_off_during_a_split_keeps_what_it_had_before`.
+A sound cut can then wait for the next chunk, up to 100 ms, while the parent goes on serving. That changed the runs of 11 of the first 40 seeds.
+
 ## What is left
 
-- The pause has not been measured, at 5 GB or at any size. Nor has the cost of the cut's range deletes, of which there can be several hundred.
-- The planted bugs are known to apply, and have not been run.
+- From reading only: a survivor whose log ends inside a batch of several chunks would still drop its copy after a lost majority. That has not been reproduced.
+- [Many splits at once](growth-runs.md) delay requests, for a reason that is not known. The cost of the cut's range deletes, of which there can be several hundred, has not been measured.
 - A split cannot be cancelled, and one that cannot end holds up all later ones.
 
 ## What went wrong
@@ -49,3 +60,6 @@ The simulator splits shards during storms and disasters in about half of its see
 - The console named a hot key's shard by the even division.
 - Two scenarios of the automatic rules failed for want of things in the simulator, which had two spare machines and reported no sizes. The rules were right.
 - The checker's first excuses counted every split of a key, even one that was only planned or that came after the answer.
+- Disaster 7000470 demanded that the feed stop after a recovery which had rebuilt only groups that were still being filled. Those had no history to lose, so the check now demands that the feed go on.
+- A child that was rebuilt while it was being filled interrupted the feed only if it became a shard before the planner withdrew the rebuild. Disaster seeds found it both ways. The rebuild now stands until the split has ended.
+- After `trust-disk` had rebuilt the group of a pending split with two voters, `status` counted it as whole, so the operator let another disk go (seed 1259). It counts as moving until it has all of its replicas.

@@ -45,6 +45,8 @@ pub struct Call {
     pub exchanges: Vec<usize>,
     /// Whether it is a read that asked to fail sooner than be large.
     pub may_be_too_large: bool,
+    /// Whether it also reserves a key that it neither reads nor writes.
+    pub reserves_other_keys: bool,
     /// If it is a batch of writes: the keys that no shard may drop.
     pub tied: Option<BTreeSet<Blob>>,
     /// If it has committed with scripts: its steps, with those replaced by what they mean.
@@ -104,6 +106,8 @@ pub struct Exchange {
     /// The highest time that its session has been told since its first request. A node's bound on the
     /// time falls when it hears from more clocks, so this can be above the time of a later request.
     pub told_wall: UnixMillis,
+    /// The times that it has been told since its first request, and that had fallen below `wall`.
+    pub fallen_walls: Vec<UnixMillis>,
     /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
     /// A block gets several. The last is the one that matters.
@@ -118,6 +122,11 @@ impl Exchange {
         self.wall = wall.unwrap_or(self.wall);
     }
 
+    /// The times from which its lifetimes may count, if it has a script that started again.
+    pub fn restart_walls(&self) -> impl Iterator<Item = UnixMillis> {
+        (self.wall..=self.last_wall).chain(self.fallen_walls.iter().copied())
+    }
+
     pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
         let (calls, replies) = Default::default();
         Exchange {
@@ -127,6 +136,7 @@ impl Exchange {
             wall: 0,
             last_wall: 0,
             told_wall: 0,
+            fallen_walls: Vec::new(),
             calls,
             replies,
             heard: None,
@@ -187,6 +197,7 @@ impl History {
         let exchange = &mut self.exchanges[exchange];
         if exchange.last_wall != 0 {
             exchange.told_wall = exchange.told_wall.max(wall.unwrap_or(0));
+            exchange.fallen_walls.extend(wall.filter(|&it| it < exchange.wall));
         }
     }
 
@@ -290,9 +301,13 @@ impl History {
             }
             request => (request, None),
         };
+        let mut reserves_other_keys = false;
         // A reservation neither reads nor writes its key.
         if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
-            steps.retain(|step| !matches!(step.op, Op::Reserve(_)));
+            let reserved =
+                Vec::from_iter(steps.extract_if(.., |it| matches!(it.op, Op::Reserve(_))));
+            reserves_other_keys =
+                reserved.iter().any(|it| steps.iter().all(|step| step.key != it.key));
             // The checks need every key that a call may use, and a script's last argument may be one.
             let undeclared = steps.iter().filter_map(|step| {
                 let key = step.script()?.arguments.last().filter(|key| !key.is_empty())?.clone();
@@ -315,6 +330,7 @@ impl History {
             is_contended: false,
             exchanges,
             may_be_too_large,
+            reserves_other_keys,
             tied,
             expanded: OnceCell::new(),
             memo,
@@ -428,4 +444,20 @@ impl History {
 
 pub fn memo_of(call: usize) -> Blob {
     Blob::from(call as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_script_may_start_again_at_a_lower_time_only_if_it_was_told_that_since_it_began() {
+        let mut history = History::default();
+        history.exchanges.push(Exchange::new(0, Statement::Unordered(true), false));
+        history.note_told(0, Some(750));
+        history.note_start(0, Some(765));
+        history.note_told(0, Some(760));
+        history.note_start(0, Some(760));
+        assert_eq!(Vec::from_iter(history.exchanges[0].restart_walls()), [765, 760]);
+    }
 }

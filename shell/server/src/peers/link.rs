@@ -7,10 +7,9 @@
 use std::{net::SocketAddr, time::Duration};
 
 use tallyport_model::{
-    Envelope, Instant, NodeId,
-    codec::{self, Malformed},
+    Envelope, Instant, Message, NodeId, codec,
     health::PacketCount,
-    transport::{Treatment, WritePacer, patience},
+    transport::{WritePacer, patience},
 };
 
 use super::{
@@ -59,6 +58,7 @@ pub struct Link {
     /// Since when we have been sending without hearing anything.
     waiting_since: Option<Instant>,
     last_sent: Instant,
+    has_carried_raft: bool,
     /// Zero once the link has carried Raft.
     patience: Duration,
     /// Since when we have been hearing without sending anything.
@@ -119,6 +119,7 @@ impl Link {
             inbound: Inbound::default(),
             waiting_since: None,
             last_sent: now,
+            has_carried_raft: false,
             patience: patience(address_book.peers() + 1),
             unacknowledged_since: None,
             write_pacer: WritePacer::default(),
@@ -129,28 +130,14 @@ impl Link {
     }
 
     pub fn send(&mut self, envelope: &Envelope, address_book: &AddressBook, now: Instant) {
-        self.note_sending((&envelope.message).into(), now);
+        self.write_pacer.note_message(&envelope.message, self.has_backlog(), now);
         self.outbound.push(envelope, address_book.cluster());
-    }
-
-    pub fn send_encoded(
-        &mut self,
-        encoded: &[u8],
-        treatment: Treatment,
-        address_book: &AddressBook,
-        now: Instant,
-    ) {
-        self.note_sending(treatment, now);
-        self.outbound.push_encoded(encoded, treatment, address_book.cluster());
-    }
-
-    fn note_sending(&mut self, treatment: Treatment, now: Instant) {
-        self.write_pacer.note_message(treatment, self.has_backlog(), now);
         self.waiting_since.get_or_insert(now);
-        self.last_sent = now;
-        if treatment == Treatment::Raft {
-            self.patience = Duration::ZERO;
+        // Every node reports to the planner, so its lateness must not have them all complain.
+        if !matches!(envelope.message, Message::Placement(_)) {
+            self.last_sent = now;
         }
+        self.has_carried_raft |= matches!(envelope.message, Message::Replication(_));
         self.unacknowledged_since = None;
     }
 
@@ -195,7 +182,7 @@ impl Link {
         scratch: &mut [u8],
         address_book: &AddressBook,
         now: Instant,
-        deliver: &mut impl FnMut(&[u8]) -> Result<(), Malformed>,
+        deliver: &mut impl FnMut(Envelope),
     ) -> Result<bool, LinkError> {
         let Some(socket) = &mut self.socket else { return Ok(false) };
         let fresh = socket.read(scratch)?;
@@ -215,14 +202,13 @@ impl Link {
                     && let Some(encoded) = self.fragments.finish()
                     && !frame.payload.is_empty()
                 {
-                    deliver(&encoded).map_err(|_| LinkError::Malformed)?;
+                    deliver(codec::decode(&encoded).map_err(|_| LinkError::Malformed)?);
                 }
                 delivered = true;
                 return Ok(());
             }
             while !frame.payload.is_empty() {
-                let encoded = codec::take_sized(&mut frame.payload).ok_or(LinkError::Malformed)?;
-                deliver(encoded).map_err(|_| LinkError::Malformed)?;
+                deliver(codec::take(&mut frame.payload).map_err(|_| LinkError::Malformed)?);
                 delivered = true;
             }
             Ok(())
@@ -270,6 +256,11 @@ impl Link {
     pub fn stalled_peer(&self, now: Instant) -> Option<NodeId> {
         let is_stalled = self.waiting_since.is_some_and(|since| now - since >= STALL_TIMEOUT);
         self.peer.filter(|_| is_stalled && self.may_complain())
+    }
+
+    /// A link that was made to join the cluster is older than the knowledge of the cluster's size.
+    pub fn update_patience(&mut self, address_book: &AddressBook) {
+        self.patience = patience(if self.has_carried_raft { 0 } else { address_book.peers() + 1 });
     }
 
     fn may_complain(&self) -> bool {

@@ -120,10 +120,7 @@ impl End {
             }
         }
         let scratch = &mut vec![0; self.read_size];
-        self.peers.read(scratch, self.now, |encoded| {
-            tallyport_model::codec::decode(encoded)
-                .map(|it: Envelope| self.received.push(it.clock.0))
-        });
+        self.peers.read(scratch, self.now, |envelope| self.received.push(envelope.clock.0));
         self.peers.flush(self.now);
     }
 }
@@ -320,6 +317,16 @@ fn among_a_thousand_nodes_only_a_link_that_is_still_wanted_or_carries_raft_is_so
 }
 
 #[test]
+fn a_link_becomes_patient_when_its_node_learns_that_the_cluster_is_very_large() {
+    let (mut a, silent) = (End::new(1, 7), End::new(2, 7));
+    a.address_book.learn(NodeId(2), &silent.address());
+    a.send(2, 0);
+    (3..=1000).for_each(|node| a.address_book.learn(NodeId(node), &silent.address()));
+    a.peers.check(a.now + Duration::from_secs(2));
+    assert_eq!((a.peers.take_failed_dial(), a.peers.links.len()), (None, 1));
+}
+
+#[test]
 fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     let (mut a, mut b) = linked();
     a.send(2, 1);
@@ -476,7 +483,7 @@ fn a_message_that_outgrows_the_nodes_budget_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(50, |outbound| {
             outbound.push_fragment(&[0], true, None);
-            outbound.encode_envelope(&next);
+            outbound.push(&next, None);
         }),
     );
     let mut other = End::new(3, 7);
@@ -495,7 +502,7 @@ fn a_message_that_its_sender_gives_up_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(1, |outbound| {
             outbound.push_fragment(&[], true, None);
-            outbound.encode_envelope(&next);
+            outbound.push(&next, None);
         }),
     );
     run_until(&mut end, &mut End::new(3, 7), |end, _| end.received == [9]);
