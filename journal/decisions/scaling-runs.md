@@ -1,8 +1,8 @@
 # Every run on many machines
 
-**Conclusion.** With routing and parallel commits, the median trade on 40 machines at 60,000 a second fell from 42-54 ms to 21, and the best rate that was held for half a minute rose from 350,000 a second to 600,000.
+**Conclusion.** [Later runs](fleet-runs.md) on 60 servers and 1,000 nodes supersede these. With routing and parallel commits, the median trade on 40 machines at 60,000 a second fell from 42-54 ms to 21, and the best rate that was held for half a minute rose from 350,000 a second to 600,000.
 The budget is still missed there, first by reads. Five minutes at 600,000 failed, and 1,000 nodes on 40 machines could not be loaded. No answer was found wrong in any run.
-[docs/scaling.md](../../docs/scaling.md) turns these runs into advice, and [fleet](fleet.md) has the designs that were tried.
+The entry on [a fleet](fleet.md) has the designs that were tried.
 
 All runs were made on 2027-01-01, and each row is one run. The newest are first.
 
