@@ -80,6 +80,9 @@ Then all 40 machines were rebooted together, and after 100 s no shard served.
 The likely cause was found by reading, and has not been tested. The [check for disks from different moments](sync-clock.md) asks every member every 100 ms until it answers, which is 10 million messages a second among 1,000 nodes.
 It was left alone, because asking more slowly would let replicas start before the answers had come. The wait must grow with the pacing. A node that restarts without a reboot asks nobody.
 
+No pacing was needed after all. Above 64 nodes a disk has counts only for its neighbours, so any other node could only answer that it had lost nothing. Those are no longer asked.
+When 130 nodes on one machine were killed and started without evidence, they made 3,747 dials in four seconds, against 18,539 before (one run each). Both were healthy within seven seconds. The fleet has not been tried again.
+
 ### The tools
 
 `status`, the console and the feed needed nothing. A backup asked four shards at a time in each of its five rounds, so 2,000 empty shards had not finished after 45 s. With a thread for every 16 shards they took 24 s. Both were timed during the first storm.
@@ -112,3 +115,5 @@ Machines were chosen by a few seconds of arithmetic on all cores, in which they 
   The last two rows use its default, which resends refusals at once and gives up on a silent connection after 4 s. That is kinder to the generator, and makes a loss of power cost more. The queue has not been mended.
 
 **A wrong guess** was that the hot wallets of `peak` would set the limit. Even the slowest trades waited for locks for about a millisecond. The slowest reads did wait for intents, for 150 ms.
+
+The two valid five-minute runs also gathered requests for 6 ms in the generators, where the void ones had gathered for 4.
