@@ -22,6 +22,24 @@ Add a row for each run. `kept` means only that the run did not break a promise, 
 | 2027-01-08 | `26f69926` | 179181401360026 | Kept 66 and broke four, in 133 faults and 2,196,463 requests, on 7 cores of a busy machine. No rule about data broke. **P9:** 10 of 32 shards took no write after a planned reboot beside a dead node, since this commit has no seals. **P65:** two `SCAN`s on another node's cluster-mode port got `UNAVAILABLE slot 0 is changing its leader`, 0.2 and 0.4 s after a SIGTERM. That was a new bug, from having one node answer for all keys. **P35:** in the surge, 28 commands on one ordered connection waited up to 3.84 s. **P36:** five requests in that surge and one in the drop got `UNKNOWN` or `UNAVAILABLE` after over 2.3 s. The cores were not reserved, so the run cannot say whether the node or the machine caused those two. P55 was not exercised: no `MOVED` came, but the rule was judged only when it broke, which has been mended. |
 | 2027-01-08 | `95f5c6ea` | 58657349499575 | Kept all 71, in 146 faults and 2,941,170 requests, on 11 cores of its own. This was the only run of that build. Seals and the removal of the one node that answered for all keys account for P9 and P65. P35 and P36 held under a heavier surge than before, but on more cores and with other code, so the cause of their earlier break is still unknown. |
 | 2027-01-08 | `2fd96b1b` | 88747655636001 | Kept all 71, in 148 faults. A separate record of 310,584 requests with scripts and sorted sets, under 60 faults, had no violation. |
+| 2027-01-08 | `dd7dba1e` | 160738761823161 | Kept all 96, in 238 faults, 66 splits and 4,908,977 requests. It took 747 s on 24 cores, and was the only run of that build. It was the first whole run with [every feature at once](#every-feature-at-once). The other 98 promises have no check here. |
+
+## Every feature at once
+
+The runs `together` and `distant` add splits, five replicas, sorted sets, lists, scripts, publishing, a filtered feed, two standbys and a rolling upgrade to the everyday load.
+A model replays the transactions on sorted sets and lists in the feed's order. A counter in each would have given that order too, but would have made them take turns, and so hidden any fault in their locks.
+
+Before the run above, six trials on quick builds and five crowded cores made 171 splits and 1.56 million requests. None lost data, and two broke a rule.
+
+| commit | seed | what was seen | what was done |
+|---|---|---|---|
+| `fc43bf8d` | 251478161815265 | `CHANGES` with `MATCH` gave 8 more lines than the 4,986 that had changed a matching key. The first had added a member and removed it again. | The documents now promise the transactions that *wrote to* a key, and the model says which those are. |
+| `fc43bf8d` | 138854121515008 | In chaos, a running node took 3.64 s to answer a `BLPOP` with a timeout of 0.1 s, which broke P34. Each look and each try had been given the time of a new command. | It was fixed. It had shown only once, so the later run says little about that fix. |
+
+The run `contract` also failed, because it expected a block of 1,001 commands to be refused after the limit had risen. It now tries 10,000 and 10,001.
+
+**What they missed.** The simulator found a lost write in those same builds, in which a parent aborted an attempt that its child had committed. None of the six trials met it. So a pass is weak evidence about narrow races in a split.
+The shards here are small, and the upgrade is to a made-up next release of the same commit. P133, P151, P156 and P192 are checked only in part, as their rows say.
 
 ## What the first runs found
 
