@@ -1,6 +1,6 @@
-# Runs on three nodes, from `1e0e825` to `82919f8`
+# Runs on three nodes, from `1e0e825` to `582a540b`
 
-**These figures are superseded.** [Performance](../../docs/performance.md) has the current ones. This entry keeps the runs and comparisons that it once held.
+**These figures are superseded, except for [the last comparison](#release-020-against-fd0a86f8).** [Performance](../../docs/performance.md) has the current ones. This entry keeps the runs and comparisons that it once held.
 
 
 Three nodes with four cores each commit about **49,000 mixed trades a second**, with five reads for each, within a p99 of 25 ms for trades and 5 ms for reads. That is with `ASYNC`.
@@ -177,3 +177,74 @@ Three pairs ran in turn on an idle 32-core AMD EPYC, both built by `make unprofi
 |---|---|---|--:|
 | 200 markets | 15,557; 16,062; 15,156 | 25,801; 31,412; 28,029 | 1.80 |
 | one market | 18,437; 20,317; 21,327 | 9,267; 9,488; 8,815 | 0.46 |
+
+## Release 0.2.0 against `fd0a86f8`
+
+**Twice the trades was missed, and so was every required figure that was compared, except that for `SET` and `INCR`.** The ceiling with `ASYNC` rose by a tenth to a half. No rate within budget rose, and some fell.
+
+`fd0a86f8` and `582a540b` took turns three times on a 32-core AMD EPYC, the old build first, both built by `make unprofiled` and each with its own generator. Every workload's check asked about every ID, and passed.
+The host grew calmer, which favours the new build a little: in the six runs of six or seven minutes, the cores waited for it for 175, 48, 31, 35, 2 and 3 seconds in all. The third pair is therefore the best evidence.
+`dfa01fd` was not run, for lack of time. Only the next table has runs of 60 seconds. Each build began at 49,000, and then went down by 9,000 after a miss or up by 7,000 after a success.
+
+| `peak` with `ASYNC` | offered | committed | p99 of trades / reads, ms | CPU µs | verdict |
+|---|--:|--:|--:|--:|---|
+| `fd0a86f8` | 49,000 | 41,600 | 3,015 / 3,015 | 260 | void |
+| `582a540b` | 49,000 | 48,100 | 3,015 / 3,015 | 226 | over |
+| `fd0a86f8` | 40,000 | 39,900 | 9.4 / 4.0 | 278 | held |
+| `582a540b` | 40,000 | 40,000 | 15.9 / 6.3 | 271 | over |
+| `fd0a86f8` | 47,000 | 47,000 | 16.6 / 7.4 | 240 | over |
+| `582a540b` | 31,000 | 31,000 | 7.7 / 2.9 | 345 | held |
+
+So the best rates that held are 40,000 and 31,000, a ratio of 0.78 where 1.5 was required. That rests on one run each and on wide steps, so it shows no gain but does not prove a loss. Why the new build's clients waited 3 seconds at 49,000 is not known.
+The 49,000 that `fd0a86f8` once held was with `make build`, on a host where PostgreSQL gave 13,400. Here PostgreSQL gave 10,252, 11,310 and 11,579.
+
+The rest is in thousands a second. A rate within budget is the highest step that held for 3 seconds, and the steps are in brackets. Closed loops lasted 5 to 8 seconds.
+
+| | `fd0a86f8` | `582a540b` | ratio of medians | required |
+|---|---|---|--:|--:|
+| `ASYNC`, within budget (28, 42, 49, 56) | 28; 42; 49 | 28; 28; 49 | 0.67 | 1.5 |
+| reads pipelined, within budget (27, 33, 39) | 27; 33; 39 | 27; 33; 27 | 0.82 | 1.4 |
+| no pipelining, within budget (20, 25, 30) | 20; 20; 25 | 20; 20; 20 | 1.00 | 1.4 |
+| `ASYNC`, closed loop | 55.8; 56.6; 61.7 | 69.2; 86.4; 68.5 | 1.22 | |
+| its CPU for a trade, in µs | 197; 192; 178 | 160; 130; 159 | 0.83 | 0.7 |
+| multiplexed, closed loop | 35.7; 37.4; 38.3 | 37.7; 37.2; 36.8 | 0.99 | |
+| reads pipelined, closed loop | 36.4; 29.7; 37.0 | 34.7; 36.0; 36.5 | 0.99 | |
+| no pipelining, closed loop | 25.1; 26.7; 27.7 | 30.7; 26.2; 27.2 | 1.02 | |
+| 3 × 8 cores | 93.2; 116.1; 99.9 | 102.5; 106.2; 105.7 | 1.06 | |
+| the same over its own 3 × 4 | 1.77 | 1.53 | | 1.75 |
+| 6 × 4 cores | 80.8; 87.9; 97.5 | 83.1; 96.7; 90.2 | 1.03 | |
+| the same over its own 3 × 4 | 1.55 | 1.30 | | 1.75 |
+| `drop`, within budget (70, 95, 120, 145) | 145; 120; 145 | 120; 145; 145 | 1.00 | 1.4 |
+| `drop`, closed loop | 132; 133; 188 | 138; 209; 169 | 1.27 | |
+| the real configuration, within budget (4, 8, 14) | 8; 8; 8 | 4; 4; 8 | 0.50 | 1.5 |
+| the real configuration, closed loop | 15.2; 18.2; 17.2 | 13.9; 15.4; 18.9 | 0.90 | |
+| the same with the data in memory | not run; 46.9; not run | 46.6; 42.8; not run | | |
+| `SET`, 100,000 keys, 16 deep | 43; 50; 54 | 131; 137; 131 | 2.6 | 2.5 |
+| `INCR`, the same | 44; 48; 58 | 151; 158; 145 | 3.1 | 2.5 |
+| `SET`, 100,000 keys, 256 deep | 43; 52; 62 | 279; 282; 289 | 5.4 | 2.5 |
+| `INCR`, the same | 56; 52; 62 | 259; 269; 278 | 4.8 | 2.5 |
+| `SET`, ten million keys, 16 deep | 47; 49; 58 | 153; 171; 163 | 3.3 | 2.5 |
+| `INCR`, the same | 41; 53; 61 | 147; 175; 159 | 3.0 | 2.5 |
+| `SET`, ten million keys, 256 deep | 47; 50; 58 | 778; 889; 795 | 16 | 2.5 |
+| `INCR`, the same | 36; 46; 59 | 755; 793; 751 | 16 | 2.5 |
+
+- The steps exaggerate small differences. The new build missed 42,000 with a read p99 of 5.1 and 6.4 ms. In the real configuration (TLS, history, a backup, and five times as much data as memory), its read p99 at 8,000 was 5.9, 5.5 and 4.1 ms, against 4.0, 4.3 and 4.9.
+- The ladder for `drop` was too short, since both builds reached its top.
+- The ten million keys were only the range that was drawn from. They were not loaded first.
+- Backup, restore and listing were timed only on the new build, so they have no ratio.
+
+| 512 buyers | Redis with `appendfsync always` | `582a540b` | ratio of medians |
+|---|---|---|--:|
+| 200 markets | 10.6; 13.7; 14.4 | 25.9; 24.3; 29.2 | 1.89 |
+| one market | 13.5; 19.8; 19.9 | 9.2; 9.5; 8.4 | 0.47 |
+
+### An earlier try, on a disturbed host
+
+`d1327855` was compared in the same way, with one ID in 50 looked up. The cores waited for the host for 665, 633, 504, 518, 89 and 21 seconds in runs of two or three minutes, and most open loops of the first two pairs were void.
+In the third pair, with steps of 7 seconds, the old build held 35,000 but not 45,000, and the new one 55,000 but not 65,000. Its `drop` held 70,000, had a p99 of 31 ms at 95,000, and committed only 101,000 of 120,000. That cluster had already run `peak` for two minutes.
+
+| closed loop, thousands a second | `fd0a86f8` | `d1327855` |
+|---|---|---|
+| `ASYNC`, 20 seconds | 35.9; 35.5; 52.0 | 39.6; 36.6; 57.2 |
+| multiplexed, 10 seconds | 11.6; 19.3; 40.1 | 8.1; 18.6; 38.2 |
+| `drop`, 12 seconds | 66.8; 78.3; 123.6 | 70.3; 85.8; 119.9 |
