@@ -4,6 +4,7 @@
 |---|---|
 | [acked-far-anchor](acked-far-anchor.md) | An acknowledged trade blocked its keys on healthy shards, even on its ID's, if its coordinator died together with the majority of an anchor that was another shard. |
 | [acked-hostage](acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |
+| [applied-by-unknown-child](applied-by-unknown-child.md) | This bug is open: a batch can get `UNKNOWN` with no fault, if a split carries off its intent just as it commits. |
 | [forgotten-commit](forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |
 | [gate-hostage](gate-hostage.md) | A block that counts the keys blocks every write on a healthy shard if it loses its coordinator and its anchor together, and this is open. |
 | [long-hostage](long-hostage.md) | A long or backlogged pipeline of plain writes shared transactions across shards, so a lost shard could block its keys on healthy ones. |

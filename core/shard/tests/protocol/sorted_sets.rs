@@ -13,7 +13,7 @@ use tallyport_model::{
             Span,
         },
     },
-    step::{Output, Reason, Step},
+    step::{Op, Output, Reason, Step},
 };
 
 use crate::{
@@ -78,6 +78,30 @@ fn a_pop_does_not_load_its_members_row_and_can_still_be_undone() {
     let found = read_pinned(&mut harness, on_set([score(), list(Lowest, 0, 3)]));
     assert_eq!(found, [Output::String(1.into()), listed(0..3)]);
     harness.run("UNPIN");
+}
+
+#[test]
+fn a_pop_deletes_its_members_row_even_if_that_was_shed_while_it_waited() {
+    let mut harness = cold(5000);
+    let on = |name, step| steps(name, [SortedSet::op(&step)]);
+    let score = |member: i64| SortedSetStep::Score(member.into());
+    // Part of one set is in memory and all of another, so the pop is the only step to be tried.
+    run(&mut harness, on_set((0..2000).map(score)));
+    run(&mut harness, on("b2", add(0..2000)));
+    let holder = harness.prepare("SET a 1, SET b3 1");
+    let blocked = steps("b3", [Op::Delete { field: None }]);
+    let pop = on_set([Pop { from: Lowest, count: 1 }]);
+    let ticket = send(&mut harness, [pop, on("b2", Count(Span::ALL)), blocked].concat());
+
+    // Both shed their rows. The next trial has two steps, and so leaves the first one's memo in place.
+    harness.shard('b').leader.set_memory(0);
+    harness.pass(100);
+    harness.shard('b').leader.set_memory(16 << 20);
+    assert!(!harness.is_answered(ticket));
+    harness.decide(&holder);
+    assert_eq!(outputs(&mut harness, ticket)[0], listed([0]));
+    harness.fail_over('b');
+    assert_eq!(run(&mut harness, on_set([score(0)])), [Output::Nil]);
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub struct Memo {
     number: usize,
     /// Every commit to the key changes one of these.
     state: (Timestamp, Chain, Value),
+    /// This falls if the cache sheds a row that the step replaces, which needs no commit.
+    old_rows: usize,
     overlay: Overlay,
     output: Output,
     work: RowWork,
@@ -32,13 +34,26 @@ impl Memo {
         output: Output,
         work: RowWork,
     ) -> Option<Box<Memo>> {
-        let state = state_of(key);
-        (work.bytes <= MAX_BYTES).then(|| Box::new(Memo { number, state, overlay, output, work }))
+        (work.bytes <= MAX_BYTES).then(|| {
+            let (state, old_rows) = (state_of(key), old_rows_at_hand(key, &overlay, &work));
+            Box::new(Memo { number, state, old_rows, overlay, output, work })
+        })
     }
 }
 
 fn state_of(key: &Key) -> (Timestamp, Chain, Value) {
     (key.version, key.past(), key.value.clone())
+}
+
+/// How many of the stored rows that a step replaces are in memory or were deduced. A commit would
+/// take any other for one that does not exist.
+fn old_rows_at_hand(key: &Key, overlay: &Overlay, work: &RowWork) -> usize {
+    if overlay.deletes_all_fields {
+        return 0;
+    }
+    let in_memory = overlay.fields.keys().filter(|row| key.fields.row(row).is_some());
+    let only_deduced = work.deduced.iter().filter(|(row, _)| key.fields.row(row).is_none());
+    in_memory.count() + only_deduced.count()
 }
 
 impl Plan {
@@ -55,6 +70,9 @@ impl Plan {
         let is_newest =
             overlay.fields.is_empty() && overlay.value == key.value && overlay.meta == key.meta;
         if !is_newest || memo.state != state_of(key) || spent.rows.rows > 0 {
+            return None;
+        }
+        if memo.old_rows != old_rows_at_hand(key, &memo.overlay, &memo.work) {
             return None;
         }
         coverage::reached("a step's trial stands for its evaluation");

@@ -1,0 +1,9 @@
+# A batch that a new shard had applied was answered with `UNKNOWN`
+
+**Open.** No test shows it, apart from `simulate replay 9000102`, which breaks `NoNeedlessUnknown`.
+
+A batch of writes without IDs prepared on shard 1 and committed. A split then carried its intent to the new shard 4, which applied it, and whose `Applied` reached the coordinator 16 ms after the split.
+The coordinator did not count that report. It credits a child's report to the parent by its own slot map, which probably did not have the child yet; this step is inferred.
+It then sent `AppliedWanted` to shard 1 for two seconds. A shard answers that only for what it has resolved itself, so the call ended in `UNKNOWN`.
+
+The writes were applied, and the answer is not wrong. A fix would have the coordinator also ask the shard that now has the participant's slot.
