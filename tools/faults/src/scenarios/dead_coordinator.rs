@@ -28,7 +28,13 @@ const STALEST_COUNT: Duration = Duration::from_millis(350);
 const LEADERS_SETTLED_AFTER: Duration = Duration::from_secs(5);
 
 pub fn alone(testbed: &mut Testbed) -> Result<()> {
-    [READERS / 10, READERS].into_iter().try_for_each(|readers| execute(testbed, readers, false))
+    execute(testbed, READERS, false)
+}
+
+/// This needs a cluster of its own. Leaders move for a while after a crowd of readers, and a deaf
+/// coordinator could not follow them.
+pub fn with_few_readers(testbed: &mut Testbed) -> Result<()> {
+    execute(testbed, READERS / 10, false)
 }
 
 pub fn with_its_anchor(testbed: &mut Testbed) -> Result<()> {
@@ -47,11 +53,6 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
     let wanted = look(guild, &lanes[1..]);
     let client_pool = ClientPool::gather(&testbed.recorder, &others, vec![wanted; readers])?;
     let mut clients: Vec<_> = (0..TRANSACTIONS).map(|_| testbed.actor(victim)).collect();
-    // A payment is retried for each leader that has moved. Its keys then count as hot, and are prepared
-    // one after another, so the readers would meet no intent.
-    for client in &mut clients {
-        client.once(look(guild, &lanes));
-    }
     for (client, guild) in clients.iter_mut().zip(guild..) {
         client.once(payment(guild, &lanes));
     }
@@ -101,7 +102,6 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
 
     testbed.cluster.start(victim)?;
     testbed.await_health()?;
-    // Otherwise it might be handed a participant in the next round, just before it is killed.
     await_return_of_leaders(testbed, victim, &leaders)
 }
 
