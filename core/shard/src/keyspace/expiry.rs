@@ -29,7 +29,7 @@ use tallyport_model::{
     step::{Output, UnixMillis},
 };
 
-use super::clocks::AwaitingClocks;
+use super::clocks::{AwaitingClocks, expiry_times};
 use crate::{
     backup::pin::{MAX_HOLD_BACK, Pins},
     context::Context,
@@ -149,6 +149,10 @@ pub fn finish_expiry(
             first_start: None,
         };
         ctx.txn_records.decide(attempt, record, ctx.outbox);
+    } else if expiry_times(plan, ctx.cache).any(|at| ctx.cache.expiry_index.may_have_reported(at)) {
+        // A pin or a count would take the key for deleted.
+        coverage::reached("the time becomes doubtful while an overdue key is loaded");
+        ctx.cache.expiry_index.note_missed_key(clock.now() + ctx.tuning.sweep);
     }
 }
 

@@ -51,6 +51,8 @@ pub struct ExpiryIndex {
     last_pass_began_after: BatchId,
     /// The time of the first row that the last complete pass did not report.
     last_pass_ended_at: UnixMillis,
+    /// The latest time of a row that has been reported since a key was last missed.
+    latest_reported: UnixMillis,
 }
 
 impl ExpiryIndex {
@@ -68,6 +70,7 @@ impl ExpiryIndex {
             pass_began_after: BatchId::NONE,
             last_pass_began_after: BatchId::NONE,
             last_pass_ended_at: UNREAD,
+            latest_reported: UNREAD,
         }
     }
 
@@ -119,10 +122,15 @@ impl ExpiryIndex {
             || is_between_passes && self.earliest.is_none_or(|at| at >= time)
     }
 
+    /// Whether a pass that still counts may have reported a key with this time.
+    pub fn may_have_reported(&self, time: UnixMillis) -> bool {
+        time <= self.latest_reported
+    }
+
     /// A key that was reported could not be deleted, so only a new pass is complete. That pass waits
     /// until `retry_at`, since one that began at once would only be refused again.
     pub fn note_missed_key(&mut self, retry_at: Instant) {
-        self.paused_until = retry_at;
+        (self.paused_until, self.latest_reported) = (retry_at, UNREAD);
         (self.pass_began_after, self.last_pass_began_after) = (BatchId::NONE, BatchId::NONE);
     }
 
@@ -189,6 +197,7 @@ impl ExpiryIndex {
                 (self.last_pass_began_after, self.last_pass_ended_at) = (self.pass_began_after, at);
                 return Ok(overdue);
             }
+            self.latest_reported = self.latest_reported.max(at);
             overdue.push(key.into());
         }
         if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE.get(), rows)) {

@@ -299,6 +299,54 @@ fn a_pin_that_falls_between_two_expiries_has_both() {
     harness.run("UNPIN");
 }
 
+/// A request has the index report `d` as overdue, but that leader's clock is set back while the key is
+/// being loaded. Its twin `e` goes, and the clock is then put right.
+fn call_off_a_deletion_for(request: impl FnOnce(&mut Harness) -> Request) -> (Harness, Ticket) {
+    let mut harness = Harness::new();
+    let request = request(&mut harness);
+    let soon = harness.shard('d').clock.wall() + 1050;
+    for name in ["d", "e"] {
+        assert_eq!(harness.run(&format!("SET {name} 1, EXPIRE {name} {soon}")), "ok");
+    }
+    let wall = harness.fail_over('d').clock.own_wall();
+    let clock = &mut harness.shard('d').clock;
+    clock.set_wall(clock.now(), wall);
+    harness.pass(1052);
+    harness.shard('d').stalls.loads = true;
+    let ticket = harness.submit(request);
+    let (load, rows) = loop {
+        harness.pass(60);
+        let shard = harness.shard('d');
+        let (load, rows) = shard.loads.pop().expect("the index is read, and then the key");
+        // The rows of the index have no values.
+        if rows.iter().any(|row| !row.value.is_empty()) {
+            break (load, rows);
+        }
+        shard.leader.loaded(load, rows, &mut shard.clock).unwrap();
+    };
+    let shard = harness.shard('d');
+    let (now, wall) = (shard.clock.now(), shard.clock.own_wall());
+    shard.clock.set_wall(now, Timestamp(wall.0 - 1_000_000_000));
+    shard.leader.loaded(load, rows, &mut shard.clock).unwrap();
+    shard.clock.set_wall(now, wall);
+    shard.stalls.loads = false;
+    (harness, ticket)
+}
+
+#[test]
+fn a_pin_has_no_key_whose_deletion_was_called_off_by_a_clock() {
+    let (mut harness, pin) = call_off_a_deletion_for(|_| Request::Pin);
+    assert_eq!(harness.wait(pin), "pinned");
+    assert_eq!(harness.run("PINNED GET d, GET e"), "nil nil");
+    harness.run("UNPIN");
+}
+
+#[test]
+fn a_count_has_no_key_whose_deletion_was_called_off_by_a_clock() {
+    let (mut harness, count) = call_off_a_deletion_for(|harness| Request::Read(counting(harness)));
+    assert_eq!(sum(&mut harness, count), 3);
+}
+
 #[test]
 fn a_read_sees_no_key_that_a_prepared_count_keeps_from_expiring() {
     let mut harness = with_twins();
