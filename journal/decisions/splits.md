@@ -43,7 +43,7 @@ A sound cut can then wait for the next chunk, up to 100 ms, while the parent goe
 
 ## What is left
 
-- From reading only: a survivor whose log ends inside a batch of several chunks would still drop its copy after a lost majority. That has not been reproduced.
+- A survivor whose log ended inside a batch of several chunks [still dropped its copy](../bugs/recovery/child-drops-its-copy.md) after a lost majority.
 - [Many splits at once](growth-runs.md) delay requests, for a reason that is not known. The cost of the cut's range deletes, of which there can be several hundred, has not been measured.
 - A split cannot be cancelled, and one that cannot end holds up all later ones.
 

@@ -2,7 +2,7 @@
 //! nothing in memory that a successor would need.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
     time::Duration,
 };
 
@@ -22,6 +22,8 @@ use crate::{Effect, ids::BatchId, outbox::Outbox, row_keys, txn::records::TxnRec
 
 /// How often it reports to a parent that says nothing. A parent's new leader finds it in no other way.
 const REPORT_INTERVAL: Duration = Duration::from_millis(150);
+/// This leaves room in an entry for the handover.
+const MAX_BATCH_BYTES: usize = MAX_ENTRY_BYTES / 4;
 
 /// How much of the copy the group's log has.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ pub struct Child {
     parent_slot: Slot,
     parent: Option<Address>,
     received: Received,
-    /// The chunks of the present session that have overtaken an earlier one.
+    /// The chunks of the present session that have overtaken an earlier one, or wait for the next batch.
     early: BTreeMap<u64, Chunk>,
     /// What each batch brings the copy to, until the engine has it.
     unstored: VecDeque<(BatchId, Received)>,
@@ -87,7 +89,7 @@ impl Child {
 
     /// Takes a message from the parent. Without room on its disks it takes only the handover.
     pub fn receive(&mut self, from: Address, message: Message, has_room: bool, clock: &mut Clock) {
-        if self.last_batch.is_some() || self.outbox.size() > MAX_ENTRY_BYTES / 4 {
+        if self.last_batch.is_some() || self.outbox.size() > MAX_BATCH_BYTES {
             return;
         }
         match message {
@@ -101,9 +103,7 @@ impl Child {
                 {
                     self.early.insert(chunk.number, chunk);
                 }
-                while let Some(chunk) = self.early.remove(&self.received.chunks) {
-                    self.log(chunk);
-                }
+                self.log_chunks_in_order();
             }
             Message::Handover(Handover { session, chunks }) if session >= self.received.session => {
                 let next = self.received.chunks;
@@ -135,9 +135,22 @@ impl Child {
         self.early.clear();
     }
 
+    /// A chunk can be nearly as large as an entry, and then needs a batch to itself.
+    fn log_chunks_in_order(&mut self) {
+        while let Entry::Occupied(next) = self.early.entry(self.received.chunks)
+            && let size = self.outbox.size()
+            && (size == 0 || size + next.get().changes.len() <= MAX_BATCH_BYTES)
+        {
+            let chunk = next.remove();
+            self.log(chunk);
+        }
+    }
+
     fn log(&mut self, chunk: Chunk) {
         Changes::decode(&chunk.changes).flatten().for_each(|change| self.outbox.log(change));
-        (self.received.chunks, self.received.keys) = (chunk.number + 1, chunk.keys);
+        // An empty chunk leaves a whole copy whole, though the parent may be unable to count it just then.
+        let keys = chunk.keys.or(self.received.keys.filter(|_| chunk.changes.is_empty()));
+        (self.received.chunks, self.received.keys) = (chunk.number + 1, keys);
     }
 
     /// Becomes a shard without the handover, which only a recovery that has lost writes can bring about.
@@ -158,6 +171,9 @@ impl Child {
 
     /// The next log entry, if there is anything new. Entries are counted from 1.
     pub fn take_batch(&mut self) -> Option<Bytes> {
+        if self.last_batch.is_none() {
+            self.log_chunks_in_order();
+        }
         let (batch, logged) = (self.outbox.open_batch(), self.unstored.back());
         if self.last_batch == Some(batch) {
             self.outbox.log(Change::Delete { row: row_keys::RECEIVED });

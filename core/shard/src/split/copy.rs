@@ -3,6 +3,9 @@
 //! No snapshot is held. A page shows the engine at some moment after it was asked for, so it follows
 //! only changes that the engine had by then, and all later ones follow it. Changes are puts and
 //! deletes, so repeating those that a page already shows does no harm.
+//!
+//! After the last page, no batch is divided between chunks. So wherever the log of one of the child's
+//! replicas then ends, it holds a state that the parent once had, and a recovery can keep it.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
@@ -136,14 +139,15 @@ impl Transfer {
 
     /// Takes a batch that has just been closed.
     pub fn follow(&mut self, batch: BatchId, entry: &[u8], cache: &Cache) {
-        let pieces = self.select(Changes::decode(entry).flatten());
+        let piece_bytes = if self.has_read_all() { usize::MAX } else { CHUNK_BYTES.get() };
+        let pieces = self.select(Changes::decode(entry).flatten(), piece_bytes);
         if !pieces.is_empty() {
             self.changes.push_back((batch, pieces, self.count.keys(cache)));
         }
     }
 
-    /// Encodes the changes that concern the child, in pieces that each fit a chunk.
-    fn select<'a>(&mut self, all: impl Iterator<Item = Change<'a>>) -> Vec<Bytes> {
+    /// Encodes the changes that concern the child, in pieces of about this size.
+    fn select<'a>(&mut self, all: impl Iterator<Item = Change<'a>>, bytes: usize) -> Vec<Bytes> {
         let (mut pieces, mut piece) = (Vec::new(), Changes::default());
         for change in all {
             let (row, change) = match change {
@@ -154,7 +158,7 @@ impl Transfer {
             };
             if rows::is_copied(row, &self.slots) {
                 piece.push(change);
-                pieces.extend((piece.size() >= CHUNK_BYTES.get()).then(|| piece.take()));
+                pieces.extend((piece.size() >= bytes).then(|| piece.take()));
             }
         }
         pieces.extend((piece.size() > 0).then(|| piece.take()));
@@ -173,8 +177,8 @@ impl Transfer {
         }
         self.is_loading = false;
         self.pages.advance(page);
-        let pieces =
-            self.select(page.iter().map(|it| Change::Put { row: &it.name, value: &it.value }));
+        let puts = page.iter().map(|it| Change::Put { row: &it.name, value: &it.value });
+        let pieces = self.select(puts, CHUNK_BYTES.get());
         self.unsent.extend(pieces.into_iter().map(|piece| (piece, None)));
         let bytes: usize = page.iter().map(Row::size).sum();
         self.next_page =
@@ -245,7 +249,7 @@ impl Transfer {
 
     fn has_open_changes(&mut self, ctx: &Context) -> bool {
         let lag = self.lag;
-        self.select(Changes::decode(ctx.outbox.open_changes()).flatten());
+        self.select(Changes::decode(ctx.outbox.open_changes()).flatten(), usize::MAX);
         std::mem::replace(&mut self.lag, lag) > lag
     }
 

@@ -504,13 +504,17 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
                             *confirmation = Confirmation::AckRequired(FOLLOWER_ACK);
                         }
                         let shard = &mut self.shards[usize::from(number)];
-                        shard.leader.receive(address(from), message, &mut shard.clock);
+                        if shard.leader.is_addressee(address(from), SHARDS, &message, self.now) {
+                            shard.leader.receive(address(from), message, &mut shard.clock);
+                        }
                     }
                     (Endpoint::Coordinator(number), Message::Coordinator(message)) => {
                         if let Some((it, clock)) = &mut self.coordinators[usize::from(number)] {
                             it.receive(address(from), message, self.pressure, clock);
                         }
                     }
+                    // Its envelope would tell of a split.
+                    (_, Message::Coordinator(ToCoordinator::LeaderPong)) => {}
                     _ => unreachable!("nothing else is sent"),
                 }
             }

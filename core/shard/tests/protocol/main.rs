@@ -40,6 +40,7 @@ mod script;
 mod shard;
 mod slow_log;
 mod sorted_sets;
+mod splits;
 mod standbys;
 mod transferee;
 mod whole_keyspace;

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tallyport_model::{
     Blob, Clock,
+    protocol::ToShard,
     rows::{Changes, Row},
+    split,
 };
 use tallyport_shard::{Effect, Leader, LoadId, Tuning};
 
@@ -37,6 +39,8 @@ pub struct Shard {
     pub loads: Vec<(LoadId, Vec<Row>)>,
     /// The size of all the rows that the leader has been given.
     pub loaded_bytes: usize,
+    /// What it has sent to the child of a split.
+    pub to_child: Vec<split::Message>,
     views: BTreeMap<u64, BTreeMap<Blob, Blob>>,
 }
 
@@ -63,6 +67,7 @@ impl Shard {
             rounds,
             loads,
             loaded_bytes: 0,
+            to_child: Vec::new(),
             views,
         }
     }
@@ -123,7 +128,8 @@ impl Shard {
                 Effect::LoadView { view, load, query } => {
                     self.loads.push((load, query.answer(&self.views[&view])));
                 }
-                Effect::Event(_) | Effect::ReadClocks => {}
+                Effect::TellLeader { message: ToShard::Split(it), .. } => self.to_child.push(*it),
+                Effect::Event(_) | Effect::ReadClocks | Effect::AskChild(_) => {}
                 Effect::CloseView { view } => drop(self.views.remove(&view)),
                 message => messages.push(message),
             }
