@@ -25,7 +25,7 @@
 //! The passing of time is not evidence. If a witness is gone for good, only a
 //! [rebuild](crate::Group::force_sole_voter) ends the wait.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
@@ -47,8 +47,9 @@ const AWAIT_RECORD_FOR: u32 = 2;
 const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
-/// A rebuild that has not come this long after a replica was read for it is taken to be called off.
-const HOLD_FOR_REBUILD: Duration = Duration::from_secs(10);
+/// A silent replica that is read for a rebuild gives it its vote, which outlasts any restart. No
+/// replica has this name, so a release that knows nothing of the hold finds only a vote that is spent.
+const VOTE_FOR_REBUILD: u64 = u64::MAX;
 
 /// What is known of this replica's disk.
 pub(crate) enum DiskStatus {
@@ -81,8 +82,6 @@ pub(crate) struct Recovery {
     is_fenced: bool,
     /// Afterwards the questions go on, until our log is as good as every witness's.
     silent: bool,
-    /// Until this age, the silence ends only if the group has got a leader without us.
-    held_until: Instant,
     has_reported_wait: bool,
     witnesses: BTreeMap<ReplicaId, Option<Response>>,
 }
@@ -205,7 +204,6 @@ impl Recovery {
             claim: None,
             is_fenced: false,
             silent: true,
-            held_until: Instant(0),
             has_reported_wait: false,
             witnesses: BTreeMap::new(),
         }
@@ -221,12 +219,19 @@ impl Recovery {
         self.required = Credibility::Unverified;
     }
 
-    pub fn hold_for_rebuild(&mut self, ctx: &Context) {
-        self.held_until = ctx.age + HOLD_FOR_REBUILD;
+    /// From now on, the silence ends only if the group has got a leader without us.
+    pub fn hold_for_rebuild(&mut self, ctx: &mut Context) {
+        if self.silent && ctx.raft.vote != VOTE_FOR_REBUILD {
+            ctx.raft.vote = VOTE_FOR_REBUILD;
+            // One that still leads will say so again.
+            for response in self.witnesses.values_mut() {
+                response.take_if(|witness| witness.leads);
+            }
+        }
     }
 
     pub fn is_held(&self, ctx: &Context) -> bool {
-        ctx.age < self.held_until && !self.responses().any(|witness| witness.leads)
+        ctx.raft.vote == VOTE_FOR_REBUILD && !self.responses().any(|witness| witness.leads)
     }
 
     pub fn note_moved(&mut self) {
@@ -370,7 +375,7 @@ impl Recovery {
             ctx.become_follower(term);
         }
         // We may have voted in this term and forgotten. A vote for ourselves elects nobody.
-        if ctx.raft.vote == raft::INVALID_ID && term > 0 {
+        if ctx.raft.vote == raft::INVALID_ID && term > 0 || ctx.raft.vote == VOTE_FOR_REBUILD {
             ctx.raft.vote = ctx.replica.0;
         }
         ctx.raft.election_elapsed = 0;

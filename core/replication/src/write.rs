@@ -92,6 +92,11 @@ impl LogWriter {
         self.numbers_write < self.pending.front().map_or(WriteId(self.latest.0 + 1), |it| it.id)
     }
 
+    pub fn is_ballot_durable(&self, ctx: &Context) -> bool {
+        self.ballot == (ctx.raft.term, ctx.raft.vote)
+            && self.pending.front().is_none_or(|oldest| self.ballot_write < oldest.id)
+    }
+
     /// Makes sure of a write if the commit index has risen since the last. A replica that is killed
     /// must still know what was committed, or it could not notice [divergence](crate::divergence).
     pub fn save_commit(&mut self, ctx: &Context) {

@@ -1,6 +1,6 @@
 # A wait ended by itself while `trust-disk` was rebuilding its group
 
-**Fixed, but for a narrow case.** A replica that has been read for a rebuild now helps to elect nobody until the rebuild has come, or ten seconds have passed.
+**Fixed.** A replica that has been read for a rebuild records that on its disk, and helps to elect nobody until its group has a leader.
 
 **How it showed.** Seeds 8202761 and 8302955 broke `Durable` at `8ef13f52`, both with `--prefer-availability`. Every node was up, but a slow disk delayed one witness's grants, so the nodes trusted their disks.
 The grants came after the logs had been read, and after the last poll had found no leader. A shard elected one and committed entries, and the plan was applied 50 to 70 ms later. A follower was then beyond the cut, and stopped as diverged.
@@ -18,6 +18,19 @@ In both seeds that leader was also the rebuild's source, so the alarm was false.
 
 A held replica goes on asking and claiming. It takes part as soon as a witness leads, so a rebuilt group gets its voters back at once.
 
-**What is left.** The hold is in memory, and ends. The race is open again if a held replica's process restarts before the plan is applied, or if that takes over ten seconds. The follower then stops as diverged, and keeps its files.
+**The first hold was in memory, and ended after ten seconds.** So the race was open again if a held replica restarted, or if the plan was slow to be applied. A plan can wait in the network or in the map's log for any time.
 
-The test is `replicas_that_were_read_for_a_rebuild_elect_nobody_before_it_and_follow_it_at_once`.
+| option | verdict |
+|---|---|
+| Renew the hold, and give the plan a deadline | Argued. It narrows the race, but rests on clocks. |
+| The source obeys only while its own hold lasts | Argued. The cut is in the map by then, so every replica that went on would stop as diverged. |
+| Release the hold by raising the group's generation, which voids the plan | Argued. A plan that founds a new group for the map is not ordered with that edit. |
+| **Make the hold durable, and let only a leader end it** | Chosen. It removes the timeout. |
+
+The hold is the replica's Raft vote, cast for a name that no replica has. A silent replica never changes its term, so the vote stands until the silence ends. That needs no new field and no gate: an older release finds a vote that is spent. The replica answers the inspection only once the vote is on its disk.
+Since a hold now lasts, only the groups that needed a rebuild before the fence are held.
+
+**The price.** If the trusted node restarts between the reading and the plan, which is about half a second, the group waits for the next `trust-disk`, even if its witness returns. `--prefer-availability` gives that word by itself at each start.
+`replicas_go_on_by_themselves_if_the_rebuild_never_comes` required the timeout, and so the bug. It was replaced by its opposite.
+
+The tests are `replicas_that_were_read_for_a_rebuild_elect_nobody_before_it_and_follow_it_at_once`, the two after it, and `a_wait_that_was_read_for_a_rebuild_outlasts_restarts_and_ends_on_the_next_word`.

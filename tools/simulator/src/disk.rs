@@ -95,6 +95,11 @@ impl Contents {
     }
 
     #[cfg(test)]
+    pub fn vote(&self, group: GroupId) -> Option<ReplicaId> {
+        self.log.replicas.get(&group)?.record.vote
+    }
+
+    #[cfg(test)]
     pub fn is_diverged(&self, group: GroupId) -> bool {
         self.log.replicas.get(&group).is_some_and(|it| it.record.verification.is_diverged)
     }

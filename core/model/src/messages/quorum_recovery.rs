@@ -21,7 +21,7 @@ use crate::{
     users::Users,
 };
 
-/// A question for one replica, whether or not it leads. Answering changes nothing on its disk.
+/// A question for one replica, whether or not it leads. Answering changes neither its log nor its rows.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Inspection {
     /// Answered by [`InspectionResult::Survivor`].
@@ -29,7 +29,7 @@ pub enum Inspection {
     /// Answered by [`InspectionResult::Audit`].
     Audit(Arc<AuditRequest>),
     /// Like `Summarize`, for a rebuild that is to lose nothing. A replica that has yet to verify its
-    /// disk helps to elect nobody meanwhile, so that the answer stays true.
+    /// disk first records that it will help to elect nobody, so that the answer stays true.
     HoldAndSummarize,
 }
 

@@ -101,16 +101,11 @@ impl Replica {
         inspection: Inspection,
         ctx: &mut WorkerContext,
     ) {
-        let Some(log) = self.raft.log_state().filter(|_| self.inspector.is_none()) else { return };
+        if self.raft.log_state().is_none() || self.inspector.is_some() {
+            return;
+        }
         if let Inspection::HoldAndSummarize = inspection {
             self.raft.hold_for_rebuild();
-        }
-        if !log.has_rows || self.group == GroupId::MAP {
-            if let Inspection::Summarize | Inspection::HoldAndSummarize = inspection {
-                let survivor = self.survivor(log, log.has_rows.then(TxnSummary::default));
-                self.answer(asker, run, InspectionResult::Survivor(survivor), ctx);
-            }
-            return;
         }
         let until = ctx.router.now() + HOLD_LIMIT;
         match &mut self.held_inspection {
@@ -143,6 +138,17 @@ impl Replica {
         let Some(log) = self.raft.log_state().filter(|_| ctx.router.now() < held.until) else {
             return;
         };
+        if matches!(held.inspection, Inspection::HoldAndSummarize) && !self.raft.is_vote_durable() {
+            self.held_inspection = Some(held);
+            return;
+        }
+        if !log.has_rows || self.group == GroupId::MAP {
+            if let Inspection::Summarize | Inspection::HoldAndSummarize = held.inspection {
+                let survivor = self.survivor(log, log.has_rows.then(TxnSummary::default));
+                self.answer(held.asker, held.run, InspectionResult::Survivor(survivor), ctx);
+            }
+            return;
+        }
         let (report, is_overdue) = (self.raft.report(), held.asks >= MAX_ASKS);
         let is_complete = match &held.inspection {
             Inspection::Audit(request) if !request.rebuilt.contains_key(&self.group) => {

@@ -6,7 +6,7 @@
 //!
 //! An absent member may only be cut off, and could make a majority with any one survivor. So every survivor
 //! first fences it, durably, and only then are the logs read from which the plan is made. A group's wait
-//! could also end by itself, so the replicas that are read then are held in it.
+//! could also end by itself, so the replicas that are read then are held in it, until some rebuild comes.
 //!
 //! Disks that are known to be old may have users who have since been deleted. If only an absent member
 //! could say, every user is switched off but the one who gave the word.
@@ -58,8 +58,8 @@ struct Fencing {
     nodes: Vec<NodeId>,
     /// The survivors that have yet to confirm it.
     awaited: BTreeSet<NodeId>,
-    /// The groups that had no leader but needed no rebuild. Only these are not held when they are read.
-    spared: BTreeSet<GroupId>,
+    /// The groups that needed a rebuild before the fence. Only these are held when they are read.
+    held: BTreeSet<GroupId>,
 }
 
 /// A `tallyport trust-disk` that is waiting for its answer.
@@ -240,7 +240,7 @@ impl Attempt {
             _ => {}
         }
 
-        let must_hold = |group| self.fencing.as_ref().is_some_and(|it| !it.spared.contains(&group));
+        let must_hold = |group| self.fencing.as_ref().is_some_and(|it| it.held.contains(&group));
         let groups = run.summarize(map, must_hold, out)?;
         let short = plan::short_of_trusted_disks(map, &groups, &run.survivors, &run.poll);
         if !short.is_empty() {
@@ -254,11 +254,8 @@ impl Attempt {
             let is_unreplaced = |node: &NodeId| map.replicas_on(*node).next().is_some();
             let nodes = absent.into_iter().chain(map.with_role(Role::Fenced).filter(is_unreplaced));
             let awaited = run.poll.live_nodes().into_iter().collect();
-            let mut spared: BTreeSet<_> = run.survivors.keys().map(|&(group, _)| group).collect();
-            for (group, _) in plan::rebuilds(&plan) {
-                spared.remove(&group);
-            }
-            self.fencing = Some(Fencing { nodes: nodes.collect(), awaited, spared });
+            let held = plan::rebuilds(&plan).map(|(group, _)| group).collect();
+            self.fencing = Some(Fencing { nodes: nodes.collect(), awaited, held });
             return Err(waiting("for the absent nodes to be fenced"));
         }
         if plan::rebuilds(&plan).any(|(group, _)| !must_hold(group)) {

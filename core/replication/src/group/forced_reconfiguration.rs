@@ -40,12 +40,19 @@ impl Group {
         })
     }
 
-    /// Says that a rebuild is being planned from this replica's state. If it is silent it stays so for a
-    /// while, unless the group gets a leader. One that it helped to elect would commit past the plan's cut.
+    /// Says that a rebuild is being planned from this replica's state. If it is silent it stays so until
+    /// the group has a leader. One that it helped to elect would commit past the plan's cut, and neither
+    /// a restart nor the passing of time shows that the plan will never be applied.
     pub fn hold_for_rebuild(&mut self) {
         if let Some(recovery) = self.disk_status.recovery_mut() {
-            recovery.hold_for_rebuild(&self.ctx);
+            recovery.hold_for_rebuild(&mut self.ctx);
+            self.wants_turn = true;
         }
+    }
+
+    /// Whether the disk has the replica's term and vote, and so any hold.
+    pub fn is_vote_durable(&self) -> bool {
+        self.writer.is_ballot_durable(&self.ctx)
     }
 
     /// The evidence under which this replica was started.

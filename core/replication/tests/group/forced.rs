@@ -3,6 +3,7 @@
 use tallyport_model::{
     GroupId, Instant,
     disk::{Applied, DiskOp, DiskRequest, Position, RecoveredReplica, ReplicaRecord},
+    placement::Participation,
     replication::TERMS_PER_GENERATION,
 };
 use tallyport_replication::{Effect, Group, Tuning};
@@ -242,8 +243,26 @@ fn replicas_that_were_read_for_a_rebuild_elect_nobody_before_it_and_follow_it_at
 }
 
 #[test]
-fn replicas_go_on_by_themselves_if_the_rebuild_never_comes() {
+fn neither_time_nor_a_restart_ends_the_hold_for_a_rebuild() {
+    for disturb in [|_: &mut Harness, _| {}, Harness::restart, Harness::reboot] {
+        let mut harness = held_as_the_wait_ends();
+        (0..3).for_each(|node| disturb(&mut harness, node));
+        harness.run(20_000);
+        assert_eq!(harness.leader(), None);
+        assert_eq!(harness.group(1).participation(), Participation::Waiting);
+        harness.rebuild_from(&[0, 1, 2]);
+        harness.within(2000, |harness| harness.is_settled());
+        harness.write(1);
+    }
+}
+
+#[test]
+fn a_hold_is_over_once_the_rebuild_has_come() {
     let mut harness = held_as_the_wait_ends();
+    harness.rebuild_from(&[0, 1, 2]);
+    harness.within(2000, |harness| harness.is_settled());
+    harness.run(1000);
+    (0..3).for_each(|node| harness.reboot(node));
     harness.within(10_000, |harness| harness.leader().is_some());
     harness.write(1);
 }

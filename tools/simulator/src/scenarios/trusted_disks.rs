@@ -3,7 +3,7 @@
 use std::{slice, sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, NodeId,
+    Blob, GroupId, NodeId, ReplicaId,
     event::Event,
     placement::{AdminAnswer, AdminRequest, Role},
     request::{Answer, IdempotencyKey, Outcome, Request},
@@ -107,7 +107,7 @@ impl Loss {
     }
 }
 
-fn reboot(run: &mut Run, machine: usize) {
+pub(super) fn reboot(run: &mut Run, machine: usize) {
     run.cluster.crash(machine);
     run.cluster.machines[machine].disk.last_marks.clear();
     run.cluster.start(machine);
@@ -120,12 +120,12 @@ fn put_back(run: &mut Run, machine: usize, disk: Contents) {
     reboot(run, machine);
 }
 
-fn is_committed(run: &mut Run, machine: usize, key: &Blob) -> bool {
+pub(super) fn is_committed(run: &mut Run, machine: usize, key: &Blob) -> bool {
     let answer = run.call(machine, write(slice::from_ref(key))).unwrap();
     matches!(answer, Some(Answer::Final(Outcome::Committed { .. })))
 }
 
-fn is_present(run: &mut Run, machine: usize, key: &Blob) -> Option<bool> {
+pub(super) fn is_present(run: &mut Run, machine: usize, key: &Blob) -> Option<bool> {
     match run.call(machine, read(slice::from_ref(key))).unwrap() {
         Some(Answer::Snapshot { outputs, .. }) => Some(outputs != [Output::Nil]),
         _ => None,
@@ -260,6 +260,35 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
     run.pass(seconds(3)).unwrap();
     let key = run.unused_key(SHARD);
     assert!(has_fenced(&run) && !is_committed(&mut run, 2, &key));
+}
+
+#[test]
+fn a_wait_that_was_read_for_a_rebuild_outlasts_restarts_and_ends_on_the_next_word() {
+    let mut run = cluster(3);
+    run.pass(seconds(5)).unwrap();
+    // Machine 0 answers the command, so it is not fenced, but it is no witness for now.
+    run.cluster.network.blocked = vec![(0, Kind::Replication)];
+    (1..3).for_each(|machine| reboot(&mut run, machine));
+    run.pass(seconds(3)).unwrap();
+    (1..3).for_each(|machine| drop(run.ask(machine, trust_request()).unwrap()));
+    let is_held = |run: &Run| {
+        let vote = |it: &Machine| it.disk.contents.vote(SHARD);
+        run.cluster.machines[1..3].iter().all(|it| vote(it) == Some(ReplicaId(u64::MAX)))
+    };
+    creep_until(&mut run, seconds(10), is_held);
+    assert!(is_held(&run));
+
+    // For all that they know afterwards, the plan is on its way.
+    (1..3).for_each(|machine| run.cluster.crash(machine));
+    (1..3).for_each(|machine| run.cluster.start(machine));
+    run.cluster.network.blocked.clear();
+    run.pass(seconds(20)).unwrap();
+    let key = run.unused_key(SHARD);
+    assert!(!is_committed(&mut run, 0, &key));
+    let verdict = run.status().verdict;
+    assert!(verdict.contains("trust-disk"), "{verdict}");
+    assert!(run.trust_disk(1).unwrap());
+    run.commit_on_every_shard().unwrap();
 }
 
 #[test]
