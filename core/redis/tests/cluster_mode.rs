@@ -191,6 +191,18 @@ fn only_one_of_a_clients_masters_lists_the_keys() {
     }
 }
 
+/// An expected failure: journal/decisions/listing-in-cluster-mode.md says why.
+#[test]
+#[should_panic(expected = "two masters each list all keys")]
+fn a_program_that_asks_every_master_by_hand_gets_each_key_once() {
+    let is_listed_twice = |greeting| {
+        let lines = format!("{greeting}; KEYS *");
+        is_listed(Connection::new(true), &lines) && is_listed(to_second_node(true), &lines)
+    };
+    let greetings = ["CLIENT SETINFO LIB-NAME redis-py", "CLUSTER SLOTS; CLIENT SETNAME all-keys"];
+    assert!(!greetings.into_iter().any(is_listed_twice), "two masters each list all keys");
+}
+
 #[test]
 fn any_node_lists_the_keys_for_a_client_that_has_one_master() {
     for (greeting, has_one_master) in [

@@ -6,6 +6,7 @@ mod clocks;
 mod expiries;
 mod fenced_nodes;
 mod full_disks;
+mod left_behind;
 mod links;
 mod loose_keys;
 mod maintenance;

@@ -10,7 +10,7 @@ use super::{SHARDS, cluster};
 use crate::{
     disk::Contents,
     faults::single::{read, write},
-    rng::seconds,
+    rng::{millis, seconds},
     run::Run,
 };
 
@@ -114,6 +114,26 @@ fn disks_that_have_no_clock_are_compared_by_their_logs() {
     run.restore(&disks, &[]);
     run.start_all(0..3);
     run.commit_on_every_shard().unwrap();
+}
+
+/// An expected failure: journal/bugs/old-disks/staggered-volumes.md says why.
+#[test]
+#[should_panic(expected = "part of a transaction is served")]
+fn disks_that_have_no_clock_serve_no_part_of_the_one_transaction_between_them() {
+    let mut run = cluster(9);
+    let nodes = run.cluster.map.as_ref().unwrap().nodes_of(GroupId(0));
+    let early: Vec<_> = nodes.into_iter().map(|node| run.cluster.home(node)).collect();
+    let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
+    let before = run.disks();
+    run.retry_until_final(write(&keys)).unwrap();
+    run.pass(millis(50)).unwrap();
+    let mut disks = [before, run.disks()];
+    disks.iter_mut().flatten().for_each(Contents::forget_sync_clock);
+    run.restore(&disks, &early);
+    run.start_all(0..9);
+    if let Some(Answer::Snapshot { outputs, .. }) = run.call(0, read(&keys)).unwrap() {
+        assert!(outputs.iter().all(|it| *it == outputs[0]), "part of a transaction is served");
+    }
 }
 
 #[test]

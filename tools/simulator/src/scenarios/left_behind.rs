@@ -1,0 +1,143 @@
+//! The files that a move has left behind, or a clone, are started by mistake.
+
+use std::{
+    slice,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use tallyport_model::{
+    GroupId, Instant,
+    placement::{AdminAnswer, AdminRequest},
+    pubsub::{Namespace, PubSubOp, Topic},
+    request::{Answer, Request},
+    step::Output,
+};
+use tallyport_node::Subscribers;
+
+use super::{
+    cluster, cluster_with,
+    trusted_disks::{is_committed, is_present, reboot},
+};
+use crate::{
+    faults::single::write,
+    network::Kind,
+    rng::{millis, seconds},
+    run::Run,
+};
+
+/// Machine 2 moves, and commits a key with 0 while 1 is cut off. Then 0 dies, and the original of 2
+/// meets 1. Returns how many of the original's replicas wait for an operator.
+fn original_makes_no_majority(has_rebooted: bool, move_node: impl FnOnce(&mut Run)) -> usize {
+    let mut run = cluster(3);
+    run.pass(seconds(5)).unwrap();
+    run.cluster.crash(2);
+    let disk = &run.cluster.machines[2].disk;
+    let original = (disk.contents.clone(), disk.last_marks.clone());
+    move_node(&mut run);
+
+    run.cut(seconds(60), |from, to| (from == 1) != (to == 1));
+    let key = run.unused_key(GroupId(0));
+    run.retry_until_final(write(slice::from_ref(&key))).unwrap();
+    (0..3).for_each(|machine| run.cluster.crash(machine));
+    run.pass(seconds(1)).unwrap();
+    run.cluster.network.cuts.clear();
+    let machine = &mut run.cluster.machines[2];
+    ((machine.disk.contents, machine.disk.last_marks), machine.disk_spoiled) = (original, true);
+    if has_rebooted {
+        machine.disk.last_marks.clear();
+    }
+    (1..3).for_each(|machine| run.cluster.start(machine));
+    run.pass(seconds(20)).unwrap();
+    for machine in 1..3 {
+        assert_eq!(is_present(&mut run, machine, &key), None);
+        assert!(!is_committed(&mut run, machine, &key));
+    }
+    let answer = run.ask(2, AdminRequest::Status).unwrap();
+    let Some(AdminAnswer::Status(status)) = answer else { panic!("{answer:?}") };
+    status.nodes.iter().map(|node| node.waiting_replicas).sum()
+}
+
+fn move_and_prefer_availability(run: &mut Run) {
+    reboot(run, 2);
+    run.recover().unwrap();
+    run.cluster.setup.tuning.placement.prefer_availability = true;
+}
+
+#[test]
+fn a_superseded_replica_waits_though_its_operator_prefers_availability() {
+    assert!(original_makes_no_majority(false, move_and_prefer_availability) > 0);
+}
+
+#[test]
+fn so_it_does_if_its_machine_has_rebooted() {
+    assert!(original_makes_no_majority(true, move_and_prefer_availability) > 0);
+}
+
+#[test]
+fn an_original_is_refused_by_a_follower_that_was_away_when_the_moved_disk_was_trusted() {
+    for prefers_availability in [false, true] {
+        original_makes_no_majority(false, |run| {
+            run.cut(seconds(60), |from, to| (from == 1) != (to == 1));
+            reboot(run, 2);
+            run.pass(seconds(3)).unwrap();
+            assert!(run.trust_disk(2).unwrap());
+            // The follower comes back when only machine 0 is there to tell it.
+            run.cluster.network.cuts.clear();
+            run.cut(seconds(60), |from, to| from + to == 3);
+            run.pass(seconds(1)).unwrap();
+            run.cluster.setup.tuning.placement.prefer_availability = prefers_availability;
+        });
+    }
+}
+
+/// Counts the messages that a node's subscribers get, and the gaps for which they are closed.
+#[derive(Default)]
+struct Heard(AtomicUsize);
+
+impl Subscribers for Heard {
+    fn serve(&self, ops: &[PubSubOp]) -> Option<Vec<Output>> {
+        self.0.fetch_add(ops.len(), Relaxed);
+        Some(vec![Output::Integer(1); ops.len()])
+    }
+
+    fn note_gap(&self, _: Instant) {
+        self.0.fetch_add(1, Relaxed);
+    }
+}
+
+/// An expected failure: journal/bugs/simulator/clone-takes-a-message.md says why.
+#[test]
+#[should_panic(expected = "is neither sent the message nor closed")]
+fn a_subscriber_hears_of_a_message_that_a_clone_of_its_node_has_taken() {
+    const CLONE: usize = 3;
+    let mut run = cluster_with(3, |setup| setup.spares = 1);
+    let heard = Arc::new(Heard::default());
+    let threads = &mut run.cluster.machines[2].process.as_mut().unwrap().threads;
+    threads.iter_mut().for_each(|it| it.worker.set_subscribers(heard.clone()));
+    let publish = |run: &mut Run| {
+        let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
+        let answer = run.call(0, Request::PubSub(vec![PubSubOp::Publish(topic, "x".into())]));
+        assert!(matches!(answer, Ok(Some(Answer::Snapshot { .. }))), "{answer:?}");
+    };
+    publish(&mut run);
+    assert_eq!(heard.0.load(Relaxed), 1);
+
+    let [original, clone] = run.cluster.machines.get_disjoint_mut([2, CLONE]).unwrap();
+    (clone.node, clone.disk.contents) = (original.node, original.disk.contents.clone());
+    (clone.address, clone.in_service) = (original.address, true);
+    (original.disk_spoiled, clone.disk_spoiled) = (true, true);
+    // Its replicas never get so far as to shut out the original's.
+    run.cluster.network.blocked.push((CLONE, Kind::Replication));
+    run.cluster.start(CLONE);
+    run.cut(millis(100), |_, to| to == 2);
+    run.pass(millis(20)).unwrap();
+    publish(&mut run);
+    run.cluster.crash(CLONE);
+    run.pass(seconds(5)).unwrap();
+    // A restart would have closed the subscriber, and dropped these references.
+    assert!(Arc::strong_count(&heard) > 1);
+    assert!(heard.0.load(Relaxed) > 1, "the subscriber is neither sent the message nor closed");
+}
