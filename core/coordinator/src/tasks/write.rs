@@ -12,20 +12,20 @@
 //! A commit whose receipt is on a participant is answered only once that shard has logged it. Until
 //! then, losing the anchor and this coordinator would block keys although the ID's shard was healthy.
 
+mod attempt;
 mod batch;
 mod cost;
 mod failure;
+mod guards;
 mod lock_order;
+mod replies;
 
 use std::time::Duration;
 
 use tallyport_model::{
-    Clock, GroupId, Instant, Slot, SlotMap, TimeLeft, Timestamp, coverage,
-    protocol::{
-        Attempt, Confirmation, Decide, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator,
-        ToShard, TxnMeta, WriteResult,
-    },
-    request::{Answer, IdempotencyKey, Outcome, max_reply_bytes},
+    Clock, GroupId, Instant, Slot, SlotMap, Timestamp, coverage,
+    protocol::{Attempt, Decide, RequestId, ToShard, TxnMeta},
+    request::{Answer, IdempotencyKey, Outcome},
     request_stage::RequestStage,
     step::{Lifetimes, Output, Reason, SMALL_WRITE_BYTES, Step, StepError},
 };
@@ -33,10 +33,9 @@ use tallyport_model::{
 use self::{batch::Batch, cost::Cost};
 use super::read::Read;
 use crate::{
-    admission::{KeyHash, Resource, hash_of},
+    admission::{KeyHash, Resource},
     context::TaskContext,
     deadline::Deadline,
-    guard_check,
     progress::Progress,
     routes::Sent,
     shard_batches::{ShardBatch, ShardBatches},
@@ -393,362 +392,10 @@ impl Write {
         batches.filter(|(index, _)| *index != self.anchor).map(|(_, batch)| batch)
     }
 
-    /// Starts an attempt.
-    fn prepare(
-        &mut self,
-        anchor: usize,
-        deadline: Deadline,
-        context: &mut TaskContext,
-        clock: &mut Clock,
-    ) {
-        debug_assert!(matches!(self.phase, Phase::Idle { .. }), "attempts overlap");
-        let attempt = context.new_request_id(clock).to_attempt();
-        let now = clock.now();
-        context.counters.retries += u64::from(self.first_start_ts.is_some());
-        self.retries = self.retries.saturating_add(self.first_start_ts.is_some().into());
-        (self.anchor, self.reply_bytes, self.edited_bytes) = (anchor, 0, 0);
-        self.lifetimes = Lifetimes::default();
-        self.batch.iter_mut().for_each(|batch| batch.reset());
-        let range = context.routes.slots.range(self.shard_batches.batches[anchor].shard);
-        let txn_meta = TxnMeta {
-            attempt,
-            first_start_ts: *self.first_start_ts.get_or_insert(attempt.start_ts),
-            // Attempts that name their anchor alike can share a counter that they read back.
-            anchor: range.expect("the anchor is a shard").first,
-        };
-        if self.shard_batches.batches.len() > 1 {
-            self.ask_anchor_for_majority(context, now);
-        }
-        (self.gives_way_at, self.awaits_first_answer, self.guard_check) = (None, false, None);
-        (self.is_receipt_logged, self.meets_only_hot_keys) = (false, true);
-        self.phase = Phase::Preparing { txn_meta, above: attempt.start_ts, since: now };
-        self.send_prepares(deadline, context, now);
-    }
-
-    /// Pings the anchor early, so that its answer arrives together with the participants' votes.
-    fn ask_anchor_for_majority(&self, context: &mut TaskContext, now: Instant) {
-        let since = earlier(now, context.tuning.majority_ttl);
-        context.confirm_majority(self.shard_batches.batches[self.anchor].shard, since, now);
-    }
-
-    /// Sends the Prepares that are due. They all leave together, except that each ordered batch waits
-    /// for the one before. See [`Write::choose_lock_order`].
-    fn send_prepares(&mut self, deadline: Deadline, context: &mut TaskContext, now: Instant) {
-        let Phase::Preparing { txn_meta, .. } = self.phase else { return };
-        if self.participants().all(|batch| batch.sent.is_some()) {
-            return;
-        }
-        let next = self.next_in_lock_order();
-        let is_claiming =
-            self.participants().any(|it| lock_order::is_claim(it) && it.outputs.is_none());
-        for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
-            let is_due = !batch.is_ordered && !is_claiming || next == Some(batch.shard);
-            if index != self.anchor && batch.sent.is_none() && is_due {
-                let key =
-                    self.idempotency_key.as_ref().filter(|_| self.receipt != Some(self.anchor));
-                let (steps, id) = (batch.steps.clone(), key.map(|key| key.id.clone()));
-                let (id, far_id) =
-                    if self.receipt == Some(index) { (id, None) } else { (None, id) };
-                let (participant, time_left) = (batch.slot, deadline.time_left(now));
-                let tied = self.batch.as_mut().and_then(|it| it.prepare(batch.shard, &steps));
-                let message =
-                    ToShard::Prepare { txn_meta, participant, steps, id, far_id, tied, time_left };
-                batch.sent = context.send(batch.shard, message, now);
-            }
-        }
-    }
-
-    /// The keys that it guards or watches.
-    pub fn guarded_keys(&self) -> impl Iterator<Item = KeyHash> {
-        self.shard_batches.batches.iter().flat_map(|batch| guarded_keys(&batch.steps))
-    }
-
-    /// Whether it is small, and has a step of this kind.
-    pub fn has_few_rows_and(&self, is_wanted: impl Fn(&Step) -> bool) -> bool {
-        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
-        !self.cost.has_many_rows && steps.any(is_wanted)
-    }
-
-    /// Tries the guards on the shards that have not been sent their steps, or only on the one that has
-    /// `key`. See [`guard_check`].
-    pub fn check_guards(
-        &mut self,
-        key: Option<KeyHash>,
-        context: &mut TaskContext,
-        clock: &mut Clock,
-    ) {
-        let now = clock.now();
-        if self.unproven_failure.is_some() {
-            return;
-        }
-        let began = self.participants().filter_map(|batch| Some(batch.sent?.at)).min();
-        let age = now - began.unwrap_or(now);
-        self.next_guard_check = now + age.max(context.tuning.sweep_interval / 8);
-        for batch in self.shard_batches.batches.iter().filter(|batch| batch.sent.is_none()) {
-            if guarded_keys(&batch.steps).any(|it| key.is_none_or(|key| it == key))
-                && context.reach(batch.shard, now)
-            {
-                let name =
-                    || *self.guard_check.get_or_insert_with(|| context.new_request_id(clock));
-                let request_id = self.phase.attempt().map_or_else(name, RequestId::from);
-                let (at, steps) = (clock.reading(), guard_check::conditions(&batch.steps));
-                let (pass, large, confirmation) =
-                    (ReadPass::GuardCheck, false, Confirmation::ReadIndex);
-                // A check is only worth having at once.
-                let time_left = TimeLeft::default();
-                context.send(
-                    batch.shard,
-                    ToShard::Read { request_id, at, pass, large, confirmation, steps, time_left },
-                    now,
-                );
-            }
-        }
-    }
-
-    fn receive_guard_check(
-        &mut self,
-        index: usize,
-        outputs: &[Output],
-        context: &mut TaskContext,
-        now: Instant,
-    ) -> Option<Progress> {
-        let error = guard_check::first_failure(&self.shard_batches.batches[index].steps, outputs)?;
-        match self.phase {
-            Phase::Idle { .. } => {}
-            Phase::Preparing { .. } => self.abandon(context, now),
-            Phase::Deciding(_) | Phase::Committed { .. } => return None,
-        }
-        coverage::reached("a waiting transaction's guard is found to be false");
-        self.handle_refusal(Refusal::Failed(error), context, now)
-    }
-
-    /// An attempt that is waiting for a lock may be part of a deadlock if it has been wounded, or if
-    /// it has taken its locks in another order than the rest. So it gives way.
-    fn yield_if_deadlock_is_possible(&mut self, context: &mut TaskContext, now: Instant) {
-        if self.shard_batches.batches.iter().all(|batch| !batch.is_waiting) {
-            return;
-        }
-        let waits_unordered =
-            self.shard_batches.batches.iter().any(|batch| batch.is_waiting && !batch.is_ordered);
-        self.has_cold_conflict |= waits_unordered;
-        let extra = match self.meets_only_hot_keys {
-            true => lock_order::grace_in_queue(context, now),
-            false => Duration::ZERO,
-        };
-        if self.gives_way_at.is_some_and(|at| now >= at + extra || waits_unordered) {
-            coverage::reached("a wounded attempt gives way");
-        } else if waits_unordered && self.has_asked_for_hot_key() {
-            coverage::reached("an attempt that waits for a cold key gives way on its hot keys");
-        } else if self.is_out_of_order(context, now) {
-            coverage::reached("an attempt that locks out of order gives way");
-        } else {
-            return;
-        }
-        match &self.phase {
-            Phase::Idle { .. } | Phase::Committed { .. } => {}
-            Phase::Preparing { .. } => self.abandon(context, now),
-            Phase::Deciding(decide) => {
-                let (anchor, attempt) =
-                    (&mut self.shard_batches.batches[self.anchor], decide.txn_meta.attempt);
-                anchor.is_waiting = false;
-                context.send(anchor.shard, ToShard::CancelWait { attempt }, now);
-            }
-        }
-    }
-
-    /// Builds the Decide, except for its steps and its time, which are added to each copy that is
-    /// sent.
-    fn decide(&mut self, txn_meta: TxnMeta, above: Timestamp) -> Box<Decide> {
-        debug_assert!(above >= txn_meta.attempt.start_ts, "a commit precedes its start");
-        let receipt = self.receipt.filter(|&index| index != self.anchor);
-        Box::new(Decide {
-            txn_meta,
-            steps: Vec::new(),
-            idempotency_key: self.idempotency_key.clone(),
-            receipt_at: receipt.map(|index| self.shard_batches.batches[index].slot),
-            participants: self.participants().map(|batch| batch.slot).collect(),
-            outputs: self.shard_batches.merge().collect(),
-            above,
-            lifetimes: self.lifetimes,
-            time_left: TimeLeft::default(),
-        })
-    }
-
-    /// Takes a shard's reply to the current attempt. `None` asks for the task to be polled.
-    pub fn receive(
-        &mut self,
-        shard: GroupId,
-        reply: ToCoordinator,
-        context: &mut TaskContext,
-        clock: &mut Clock,
-    ) -> Option<Progress> {
-        if let Some((_, read)) = &mut self.unproven_failure {
-            let progress = read.receive(shard, reply, context, clock)?;
-            return Some(self.resolve_unproven_failure(progress, context));
-        }
-        // A split may have carried this attempt's intent to a shard that it was not sent to.
-        let shard = context.routes.slots.ancestor(shard, self.shard_batches.shards);
-        if let Some(batch) = &mut self.batch {
-            if let ToCoordinator::Applied { .. } = reply {
-                batch.note_applied(shard);
-            }
-            if batch.has_committed() {
-                return None;
-            }
-        }
-        let index = self.shard_batches.find(shard)?;
-        self.meets_only_hot_keys &=
-            !matches!(reply, ToCoordinator::Waiting { contended: None, .. });
-        if matches!(reply, ToCoordinator::Waiting { .. }) && !self.cost.has_many_rows {
-            let steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
-            context.hot_keys.renew(steps, clock.now());
-        }
-        let batch = &mut self.shard_batches.batches[index];
-        let is_unanswered = batch.sent.is_some() && batch.outputs.is_none();
-        let refusal = match (reply, &mut self.phase) {
-            // The answer to a check of its guards.
-            (
-                ToCoordinator::Read {
-                    result: Ok(ReadResult { outputs: Some(outputs), .. }), ..
-                },
-                _,
-            ) => {
-                return self.receive_guard_check(index, &outputs, context, clock.now());
-            }
-            // Notices about locks, which do not answer the Prepare or the Decide.
-            (ToCoordinator::Waiting { .. }, Phase::Preparing { .. }) if is_unanswered => {
-                batch.is_waiting = true;
-                self.yield_if_deadlock_is_possible(context, clock.now());
-                return None;
-            }
-            (ToCoordinator::Waiting { .. }, Phase::Deciding(_)) if index == self.anchor => {
-                (batch.is_waiting, self.has_decide_waited) = (true, true);
-                self.yield_if_deadlock_is_possible(context, clock.now());
-                return None;
-            }
-            (ToCoordinator::NextInLine { .. }, Phase::Preparing { since, .. }) if is_unanswered => {
-                (batch.is_next_in_line, *since) = (true, clock.now());
-                if batch.steps.iter().any(Step::overwrites) {
-                    self.check_guards(None, context, clock);
-                }
-                self.ask_anchor_for_majority(context, clock.now());
-                return None;
-            }
-            (ToCoordinator::Wound { .. }, _) => {
-                // A shard wounds only an attempt to which it has granted its locks.
-                batch.is_waiting = false;
-                self.has_cold_conflict |= !batch.is_ordered;
-                self.meets_only_hot_keys &= batch.is_ordered;
-                let at = clock.now() + lock_order::grace_after_wound(batch, &context.tuning);
-                self.gives_way_at = Some(self.gives_way_at.map_or(at, |first| first.min(at)));
-                self.yield_if_deadlock_is_possible(context, clock.now());
-                return None;
-            }
-            // A participant's vote.
-            (
-                ToCoordinator::Prepared { result, edited_bytes, lifetimes, .. },
-                Phase::Preparing { above, since, .. },
-            ) if index != self.anchor && batch.outputs.is_none() => {
-                if let Some(sent) = batch.sent.filter(|_| batch.is_ordered && result.is_ok()) {
-                    let (now, ttl) = (clock.now(), context.tuning.hot_key_ttl);
-                    context.hot_keys.note_wait(now - sent.at, now, ttl);
-                }
-                if std::mem::take(&mut batch.is_waiting) && !batch.is_next_in_line {
-                    *since = clock.now();
-                }
-                match result {
-                    Ok(WriteResult { at, outputs }) => {
-                        *above = at.max(*above);
-                        self.reply_bytes += outputs.iter().map(Output::size).sum::<usize>();
-                        batch.outputs = Some(outputs);
-                        self.edited_bytes += edited_bytes as usize;
-                        self.lifetimes.merge(lifetimes);
-                        if self.reply_bytes <= max_reply_bytes(self.idempotency_key.as_ref())
-                            && self.edited_bytes <= context.tuning.max_edited_bytes
-                        {
-                            return None;
-                        }
-                        Refusal::Failed(StepError { reason: Reason::TooLarge, position: 0 })
-                    }
-                    Err(refusal) => {
-                        batch.sent = None;
-                        refusal
-                    }
-                }
-            }
-            // The receipt's shard hears from the anchor, so its report may overtake the decision.
-            (ToCoordinator::ReceiptLogged { .. }, Phase::Deciding(_)) => {
-                self.is_receipt_logged = true;
-                return None;
-            }
-            (ToCoordinator::ReceiptLogged { .. }, Phase::Committed { outputs, .. }) => {
-                let outputs = std::mem::take(outputs);
-                return Some(self.committed(outputs));
-            }
-            // The anchor's decision.
-            (ToCoordinator::Decided { attempt, result }, Phase::Deciding(_))
-                if index == self.anchor =>
-            {
-                match result {
-                    Ok(WriteResult { outputs, .. })
-                        if outputs.len() != self.shard_batches.answered() =>
-                    {
-                        // The outputs were too large for the record, and so for this answer to a
-                        // repeated Decide. The first answer has them, and may only be slower.
-                        self.awaits_first_answer = true;
-                        return None;
-                    }
-                    Ok(WriteResult { at, outputs }) => {
-                        clock.observe(at);
-                        // Only a commit that ends is evidence of a slow disk, and not of a lost shard.
-                        if let Some(sent) = self.first_decide.filter(|_| !self.has_decide_waited)
-                            && self.cost.bytes > context.tuning.large
-                            && !context.routes.leader_changed_since(shard, sent)
-                        {
-                            context.routes.note_large_commit(clock.now() - sent.at, clock.now());
-                        }
-                        if let Some(batch) = &mut self.batch {
-                            batch.note_committed(outputs);
-                            return None;
-                        }
-                        let awaited = |&it: &usize| it != self.anchor && !self.is_receipt_logged;
-                        let Some(receipt) = self.receipt.filter(awaited) else {
-                            return Some(self.committed(outputs));
-                        };
-                        self.phase = Phase::Committed { attempt, outputs, receipt };
-                        let batch = &mut self.shard_batches.batches[receipt];
-                        batch.sent = context.expect_more(batch.shard, batch.sent, clock.now());
-                        return Some(Progress::Committed);
-                    }
-                    Err(Refusal::TooOld) => return self.handle_forgotten_attempt(clock.now()),
-                    Err(refusal) => refusal,
-                }
-            }
-            _ => return None,
-        };
-        self.abandon(context, clock.now());
-        self.handle_refusal(refusal, context, clock.now())
-    }
-
     fn committed(&mut self, outputs: Vec<Output>) -> Progress {
         let memo = self.idempotency_key.take().map(|key| key.memo).unwrap_or_default();
         Progress::Done(Answer::Final(Outcome::Committed { outputs, memo }))
     }
-
-    /// Releases the locks of an attempt that will never commit.
-    fn abandon(&mut self, context: &mut TaskContext, now: Instant) {
-        let attempt = self.phase.attempt().expect("only an attempt is abandoned");
-        for batch in self.participants().filter(|batch| batch.sent.is_some()) {
-            context.send(batch.shard, ToShard::Release { attempt }, now);
-        }
-        context.recent_attempts.note_aborted(attempt, &self.shard_batches.batches);
-        self.shard_batches.reset();
-        self.phase = Phase::Idle { until: now };
-    }
-}
-
-fn guarded_keys(steps: &[Step]) -> impl Iterator<Item = KeyHash> {
-    steps.iter().filter(|step| step.is_condition()).map(|step| hash_of(&step.key))
 }
 
 fn earlier(instant: Instant, by: Duration) -> Instant {

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    GroupId, Instant, Threshold,
-    protocol::LockRank,
+    GroupId, Instant, Threshold, coverage,
+    protocol::{LockRank, ToShard},
     step::weigh,
     step::{Op, Step},
 };
 
-use super::Write;
+use super::{Phase, Write};
 use crate::{Tuning, context::TaskContext, shard_batches::ShardBatch};
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
@@ -66,16 +66,54 @@ impl Write {
         (is_claim(next) || !is_early).then_some(next.shard)
     }
 
+    /// An attempt that is waiting for a lock may be part of a deadlock if it has been wounded, or if
+    /// it has taken its locks in another order than the rest. So it gives way.
+    pub(super) fn yield_if_deadlock_is_possible(
+        &mut self,
+        context: &mut TaskContext,
+        now: Instant,
+    ) {
+        if self.shard_batches.batches.iter().all(|batch| !batch.is_waiting) {
+            return;
+        }
+        let waits_unordered =
+            self.shard_batches.batches.iter().any(|batch| batch.is_waiting && !batch.is_ordered);
+        self.has_cold_conflict |= waits_unordered;
+        let extra = match self.meets_only_hot_keys {
+            true => grace_in_queue(context, now),
+            false => Duration::ZERO,
+        };
+        if self.gives_way_at.is_some_and(|at| now >= at + extra || waits_unordered) {
+            coverage::reached("a wounded attempt gives way");
+        } else if waits_unordered && self.has_asked_for_hot_key() {
+            coverage::reached("an attempt that waits for a cold key gives way on its hot keys");
+        } else if self.is_out_of_order(context, now) {
+            coverage::reached("an attempt that locks out of order gives way");
+        } else {
+            return;
+        }
+        match &self.phase {
+            Phase::Idle { .. } | Phase::Committed { .. } => {}
+            Phase::Preparing { .. } => self.abandon(context, now),
+            Phase::Deciding(decide) => {
+                let (anchor, attempt) =
+                    (&mut self.shard_batches.batches[self.anchor], decide.txn_meta.attempt);
+                anchor.is_waiting = false;
+                context.send(anchor.shard, ToShard::CancelWait { attempt }, now);
+            }
+        }
+    }
+
     /// Whether it holds a key that is locked in order, or is in the queue of one. A claim comes before
     /// all other keys, and so does not count.
-    pub(super) fn has_asked_for_hot_key(&self) -> bool {
+    fn has_asked_for_hot_key(&self) -> bool {
         self.participants().any(|it| it.is_ordered && it.sent.is_some() && !is_claim(it))
     }
 
     /// Whether it waits for a hot key, and has asked for one that others lock later. That goes by what
     /// shards have reported since the attempt began. A shard reports a hot key and its own rank before
     /// it lets an attempt hold that key or wait for it.
-    pub(super) fn is_out_of_order(&self, context: &TaskContext, now: Instant) -> bool {
+    fn is_out_of_order(&self, context: &TaskContext, now: Instant) -> bool {
         let (hot_keys, ttl) = (&context.hot_keys, context.tuning.hot_key_ttl);
         let asked = self.shard_batches.batches.iter().filter(|batch| batch.sent.is_some());
         let hot: SmallVec<[_; 4]> = asked
@@ -170,7 +208,7 @@ pub(super) fn grace_after_wound(batch: &ShardBatch, tuning: &Tuning) -> Duration
 
 /// How much longer it may go on if it waits only in the queue of another hot key. Each turn of that key
 /// may include a wait for the next, so no fixed time tells a long queue from a deadlock.
-pub(super) fn grace_in_queue(context: &TaskContext, now: Instant) -> Duration {
+fn grace_in_queue(context: &TaskContext, now: Instant) -> Duration {
     (2 * context.hot_keys.longest_wait(now)).min(context.tuning.resend_timeout)
 }
 
