@@ -44,4 +44,4 @@
 | [overtaken-expiry](overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
 | [spinning-expiry](spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [gap-dated-early](gap-dated-early.md) | Drift between two clocks could leave a subscriber connected although it had missed a message, and a gap's age now has a margin. |
-| [deletion-called-off](deletion-called-off.md) | A snapshot or a count could include an overdue key, if the time became doubtful while that key was being loaded. |
+| [deletion-called-off](deletion-called-off.md) | A snapshot could include an overdue key, if the time became doubtful while that key was being loaded. |

@@ -6,4 +6,6 @@ A batch of writes without IDs prepared on shard 1 and committed. A split then ca
 The coordinator did not count that report. It credits a child's report to the parent by its own slot map, which probably did not have the child yet; this step is inferred.
 It then sent `AppliedWanted` to shard 1 for two seconds. A shard answers that only for what it has resolved itself, so the call ended in `UNKNOWN`.
 
-The writes were applied, and the answer is not wrong. A fix would have the coordinator also ask the shard that now has the participant's slot.
+The writes were applied, and the answer is not wrong.
+
+**What was tried.** The coordinator was made to send `AppliedWanted` also to the shard that now has the participant's slot. The seed still failed: shard 4 got every question and answered none, so it does not remember having resolved the carried intent. Why it does not is unknown, and the change was taken out.
