@@ -3,41 +3,38 @@
 //! A turn is the unit of batching. All the inputs that have arrived are taken first, and each Raft
 //! group then proposes one entry for everything that its leader did.
 
+mod commands;
+mod deliver;
 mod prefetch;
 
 use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Endpoint, Envelope, GroupId, Instant, Message, NodeId, SlotMap, Timestamp,
+    Endpoint, GroupId, Instant, NodeId, SlotMap, Timestamp,
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskCompletion, DiskEvent, Recovered},
     health::PacketCount,
-    placement::{self, Topology},
-    protocol::{ToCoordinator, ToShard},
+    placement::Topology,
     request::Ticket,
-    transport,
     wall_time::Interval,
 };
 
 use crate::{
     Config, Counters, Effect, Input, QuickLoad, Report, Stop, WorkerMessage,
-    admission::{
-        backlog::Backlog,
-        pressure::{PressureMeter, cluster_scale},
-    },
+    admission::{backlog::Backlog, pressure::PressureMeter},
     client_routes::ClientRoutes,
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
     fence::Fence,
     health::{metrics_sampler::MetricsSampler, packet_rate::PacketRate},
-    replica::{self, Replica},
+    replica::Replica,
     replica_set::ReplicaSet,
     router::Router,
     status_reporter::StatusReporter,
     supervisor::Supervisor,
     users_fence::UsersFence,
-    worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
+    worker_message::{WorkerMessageKind, WorkerReport},
 };
 
 /// How many times in a row a worker's parts may answer each other. What is left waits for the
@@ -47,11 +44,7 @@ const MAX_PASSES: usize = 8;
 /// Besides its cache, a worker may use this fraction as much again for log entries on their way,
 /// and the same for large requests. But it can always do one large thing at a time.
 const IN_FLIGHT_DIVISOR: usize = 6;
-const MIN_LOG_BYTES: usize = 2 << 20;
 const MIN_REQUEST_BYTES: usize = 16 << 20;
-/// One replica's backlog may take this fraction of the logs' memory, so that a shard with a hot key
-/// outlasts a pause of the engine for as long as the others do.
-const BURST_DIVISOR: usize = 3;
 /// A leader takes no more writes while its next log entry is this fraction of the worker's cache.
 const BATCH_DIVISOR: usize = 48;
 const MIN_BATCH_BYTES: usize = 512 << 10;
@@ -300,7 +293,7 @@ impl Worker {
         host.refuses_for_congestion(true) || host.coordinator.refuses_resent(keys, is_read, now)
     }
 
-    /// The driver has just written part of a [bulk](Envelope::is_bulk) message. Its neighbours will
+    /// The driver has just written part of a [bulk](tallyport_model::Envelope::is_bulk) message. Its neighbours will
     /// not take this node for slow because that fills its link.
     pub fn note_bulk_transfer(&mut self) {
         self.ctx.metrics_sampler.note_bulk_transfer(self.ctx.router.now());
@@ -502,162 +495,6 @@ impl Worker {
         }
     }
 
-    /// Gives a message to its receiver. Anything may arrive from the network, so only the
-    /// combinations of sender, receiver and protocol that are named here get through.
-    fn deliver(&mut self, envelope: Envelope) {
-        let ctx = &mut self.ctx;
-        // Drop what a lost node or another history sends, and forward what is only passing through.
-        if self.fence.rejects(&envelope, &mut ctx.router) {
-            return;
-        }
-        if !ctx.router.clock.accepts(envelope.latest_timestamp()) {
-            ctx.router.counters.dropped += 1;
-            return;
-        }
-        if envelope.relay.is_some() && envelope.to.node != ctx.router.node {
-            return ctx.router.forward(envelope);
-        }
-        ctx.router.note_arrival(&envelope);
-        if self.users_fence.rejects(&envelope, &mut ctx.router) {
-            ctx.router.counters.dropped += 1;
-            return;
-        }
-        let Envelope { from, to, clock, wall, pressure, message, relay, shards, .. } = envelope;
-        ctx.hear_of_shards(shards, from.node);
-        ctx.router.clock.observe(clock);
-        if from.node != ctx.router.node {
-            ctx.router.clock.hear_wall(Timestamp(wall.saturating_mul(1_000_000)));
-        }
-        self.client_routes.heard_from(from.node, ctx.router.now());
-        // A node that wants to join contacts the agent without knowing whose it is.
-        let for_this_node = to.node == ctx.router.node || to.endpoint == Endpoint::Agent;
-        if !for_this_node || !ctx.router.owns(to.endpoint) {
-            ctx.router.counters.dropped += 1;
-            return;
-        }
-        match (from.endpoint, to.endpoint, message) {
-            // The commit protocol and reads.
-            (
-                Endpoint::Coordinator(_),
-                Endpoint::Group(shard),
-                Message::Shard(ToShard::LeaderAckRequest { request_id }),
-            ) => {
-                let ack = self.replica_set.get(shard).and_then(|replica| replica.raft.leader_ack());
-                let reply = ToCoordinator::LeaderAck { request_id, ack };
-                ctx.router.send(to.endpoint, from, Message::Coordinator(reply));
-            }
-            (
-                Endpoint::Coordinator(_) | Endpoint::Group(_),
-                Endpoint::Group(shard),
-                Message::Shard(mut message),
-            ) if shard != GroupId::MAP => {
-                if self.fence.overrules(from.endpoint, &message) {
-                    return;
-                }
-                self.fence.distrust_lost_follower(&mut message);
-                self.status_reporter.note_change();
-                ctx.metrics_sampler.note_request();
-                match self.replica_set.touch(shard) {
-                    Some(replica) => replica.serve(from, shards, message, ctx),
-                    None => replica::redirect(shard, None, from, shards, message, &mut ctx.router),
-                }
-            }
-            // A shard's messages are routed by the coordinator beside it, which must hear of misses.
-            (Endpoint::Group(shard), Endpoint::Coordinator(_), Message::Coordinator(message))
-            | (
-                Endpoint::Group(shard),
-                Endpoint::Group(_),
-                Message::Coordinator(message @ ToCoordinator::NotLeading { .. }),
-            ) if ctx.coordinator_host.is_shard(shard) => {
-                ctx.coordinator_host.receive(from, message, pressure, &mut ctx.router);
-            }
-            // Between the replicas of one group.
-            (Endpoint::Group(sender), Endpoint::Group(group), Message::Replication(message))
-                if sender == group =>
-            {
-                self.replica_set.receive_raft_message(group, from.node, message);
-            }
-            (Endpoint::Group(sender), Endpoint::Group(shard), Message::LeaderTransfer(message))
-                if sender == shard && shard != GroupId::MAP =>
-            {
-                if let Some(replica) = self.replica_set.touch(shard) {
-                    replica.receive_transfer_message(from.node, message, ctx);
-                }
-            }
-            // From a loss-of-quorum recovery to a replica.
-            (Endpoint::Agent, Endpoint::Group(group), Message::Placement(message))
-                if matches!(*message, placement::Message::Inspect { .. }) =>
-            {
-                if let placement::Message::Inspect { run, inspection } = *message
-                    && let Some(replica) = self.replica_set.touch(group)
-                {
-                    replica.inspect(from.node, run, inspection, ctx);
-                }
-            }
-            // And to a coordinator, which answers the run's node.
-            (Endpoint::Agent, Endpoint::Coordinator(_), Message::Placement(ref message))
-                if let placement::Message::GiveUp { run, ref doubts } = **message =>
-            {
-                let coordinator = &mut ctx.coordinator_host.coordinator;
-                let attempts =
-                    doubts.iter().map(|&it| (it.attempt, coordinator.give_up(it))).collect();
-                let answer = Box::new(placement::Message::GivenUp { run, attempts });
-                ctx.router.send(to.endpoint, from, Message::Placement(answer));
-            }
-            (Endpoint::Agent, Endpoint::Coordinator(_), Message::Placement(ref message))
-                if let placement::Message::CommitsQuery { run, ref intents } = **message =>
-            {
-                let coordinator = &mut ctx.coordinator_host.coordinator;
-                let ended = intents.iter().filter_map(|&(shard, intent)| {
-                    Some((shard, intent.attempt, coordinator.known_commit(intent)?))
-                });
-                let answer = placement::Message::KnownCommits { run, intents: ended.collect() };
-                ctx.router.send(to.endpoint, from, Message::Placement(Box::new(answer)));
-            }
-            (Endpoint::Coordinator(_), Endpoint::Coordinator(_), Message::PubSub(message)) => {
-                ctx.coordinator_host.receive_pubsub(from, *message, &mut ctx.router);
-            }
-            // For the supervisor's parts.
-            (sender, Endpoint::Agent, Message::Placement(message))
-                if sender == Endpoint::Agent
-                    || matches!(
-                        *message,
-                        placement::Message::Inspected { .. }
-                            | placement::Message::GivenUp { .. }
-                            | placement::Message::KnownCommits { .. }
-                    ) =>
-            {
-                let now = ctx.router.now();
-                ctx.agent().receive(from.node, *message, now);
-            }
-            (Endpoint::Agent, Endpoint::Agent, Message::Link(message)) => {
-                let return_path = relay.map(|path| path.reversed()).unwrap_or_default();
-                let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_link_message(from.node, return_path, message, router);
-            }
-            (Endpoint::Agent, Endpoint::Agent, Message::SyncCheck(message)) => {
-                let (supervisor, router) = ctx.supervisor();
-                supervisor.sync_check.receive(from.node, *message, router.now());
-            }
-            (Endpoint::Agent, Endpoint::Agent, Message::Health(message)) => {
-                let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_health(from.node, *message, router.now());
-            }
-            (
-                Endpoint::Agent | Endpoint::Coordinator(_),
-                Endpoint::Agent,
-                Message::WallTime(message),
-            ) => {
-                let (supervisor, router) = ctx.supervisor();
-                supervisor.wall_clocks.receive(from, clock, message, router);
-            }
-            (Endpoint::Agent, Endpoint::Coordinator(_), Message::WallTime(message)) => {
-                ctx.coordinator_host.receive_time(message, &mut ctx.router);
-            }
-            _ => ctx.router.counters.dropped += 1,
-        }
-    }
-
     fn handle_disk_event(&mut self, event: DiskEvent) {
         let ctx = &mut self.ctx;
         match event {
@@ -689,69 +526,6 @@ impl Worker {
                 ctx.router.emit(Effect::Stop(Stop::Damaged(detail)));
             }
             DiskEvent::Failed { detail } => ctx.router.emit(Effect::Stop(Stop::Failed(detail))),
-        }
-    }
-
-    /// A turn sends a packet to each node that leads a shard, so its fixed cost grows with their number,
-    /// and so do the delay that is worth allowing and the round trip that a window must cover.
-    fn scale_admission(&mut self, map: &placement::ShardMap) {
-        let nodes = map.members.len();
-        let by_leaders = cluster_scale(nodes.min(map.shards.into()));
-        self.pressure_meter.set_target(self.ctx.tuning.delay_target.mul_f32(by_leaders));
-        let coordinator = &mut self.ctx.coordinator_host.coordinator;
-        coordinator.scale_initial_windows(by_leaders, cluster_scale(nodes));
-    }
-
-    fn handle_command(&mut self, command: SupervisorCommand) {
-        match command {
-            SupervisorCommand::Adopt(view) => {
-                self.fence.adopt(&view.map, &mut self.ctx.router);
-                self.client_routes.set_map(&view.map, self.ctx.router.now());
-                self.ctx.set_map(&view.map);
-                self.ctx.router.relay_table.patience = transport::patience(view.map.members.len());
-                self.scale_admission(&view.map);
-                self.replica_set.adopt(&view, &mut self.ctx);
-                let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
-                let replicas = self.replica_set.iter().count().max(1);
-                self.replica_set.log_budget.set_limit(budget, replicas);
-                let (each, burst) = (budget / replicas, budget / BURST_DIVISOR);
-                for replica in self.replica_set.touch_all() {
-                    replica.set_log_memory(each.max(MIN_LOG_BYTES), burst, &self.ctx.tuning);
-                }
-                self.status_reporter.send_this_turn();
-            }
-            SupervisorCommand::Reroute(peer, relays) => {
-                self.ctx.router.relay_table.set_relays(peer, relays)
-            }
-            SupervisorCommand::Run(status) => {
-                self.replica_set.set_run_status(status, &mut self.ctx)
-            }
-            SupervisorCommand::SlowNodes(nodes) => {
-                self.replica_set.set_slow_nodes(nodes);
-                let is_slow = self.replica_set.is_slow(self.ctx.router.node);
-                self.ctx.coordinator_host.coordinator.set_slow(is_slow);
-            }
-            SupervisorCommand::Leaders(leaders) => {
-                let coordinator = &mut self.ctx.coordinator_host.coordinator;
-                for (group, leader) in leaders {
-                    coordinator.note_local_leader(group, leader);
-                    self.client_routes.note_local_leader(group, leader, self.ctx.router.now());
-                }
-            }
-            SupervisorCommand::Stopped(group) => self.client_routes.forget_local_leader(group),
-            SupervisorCommand::Witnesses(witnesses, start) => {
-                self.ctx.router.clock.observe(start.unwrap_or_default());
-                if start.is_some() || !self.ctx.router.clock.has_witness() {
-                    // Leaders may have been waiting for this.
-                    self.replica_set.touch_all().for_each(drop);
-                }
-                let WorkerContext { coordinator_host, router, .. } = &mut self.ctx;
-                coordinator_host.lifetime_check.set_witnesses(witnesses, &mut router.clock);
-            }
-            SupervisorCommand::Drain => {
-                self.ctx.coordinator_host.begin_drain();
-                self.replica_set.touch_all().for_each(|replica| replica.raft.resign());
-            }
         }
     }
 }

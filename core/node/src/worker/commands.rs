@@ -1,0 +1,78 @@
+//! What a worker does when its node's supervisor tells it of a new map, or of other news.
+
+use tallyport_model::{placement, transport};
+
+use super::{IN_FLIGHT_DIVISOR, Worker};
+use crate::{
+    admission::pressure::cluster_scale, context::WorkerContext, worker_message::SupervisorCommand,
+};
+
+const MIN_LOG_BYTES: usize = 2 << 20;
+/// One replica's backlog may take this fraction of the logs' memory, so that a shard with a hot key
+/// outlasts a pause of the engine for as long as the others do.
+const BURST_DIVISOR: usize = 3;
+
+impl Worker {
+    /// A turn sends a packet to each node that leads a shard, so its fixed cost grows with their number,
+    /// and so do the delay that is worth allowing and the round trip that a window must cover.
+    fn scale_admission(&mut self, map: &placement::ShardMap) {
+        let nodes = map.members.len();
+        let by_leaders = cluster_scale(nodes.min(map.shards.into()));
+        self.pressure_meter.set_target(self.ctx.tuning.delay_target.mul_f32(by_leaders));
+        let coordinator = &mut self.ctx.coordinator_host.coordinator;
+        coordinator.scale_initial_windows(by_leaders, cluster_scale(nodes));
+    }
+
+    pub(super) fn handle_command(&mut self, command: SupervisorCommand) {
+        match command {
+            SupervisorCommand::Adopt(view) => {
+                self.fence.adopt(&view.map, &mut self.ctx.router);
+                self.client_routes.set_map(&view.map, self.ctx.router.now());
+                self.ctx.set_map(&view.map);
+                self.ctx.router.relay_table.patience = transport::patience(view.map.members.len());
+                self.scale_admission(&view.map);
+                self.replica_set.adopt(&view, &mut self.ctx);
+                let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
+                let replicas = self.replica_set.iter().count().max(1);
+                self.replica_set.log_budget.set_limit(budget, replicas);
+                let (each, burst) = (budget / replicas, budget / BURST_DIVISOR);
+                for replica in self.replica_set.touch_all() {
+                    replica.set_log_memory(each.max(MIN_LOG_BYTES), burst, &self.ctx.tuning);
+                }
+                self.status_reporter.send_this_turn();
+            }
+            SupervisorCommand::Reroute(peer, relays) => {
+                self.ctx.router.relay_table.set_relays(peer, relays)
+            }
+            SupervisorCommand::Run(status) => {
+                self.replica_set.set_run_status(status, &mut self.ctx)
+            }
+            SupervisorCommand::SlowNodes(nodes) => {
+                self.replica_set.set_slow_nodes(nodes);
+                let is_slow = self.replica_set.is_slow(self.ctx.router.node);
+                self.ctx.coordinator_host.coordinator.set_slow(is_slow);
+            }
+            SupervisorCommand::Leaders(leaders) => {
+                let coordinator = &mut self.ctx.coordinator_host.coordinator;
+                for (group, leader) in leaders {
+                    coordinator.note_local_leader(group, leader);
+                    self.client_routes.note_local_leader(group, leader, self.ctx.router.now());
+                }
+            }
+            SupervisorCommand::Stopped(group) => self.client_routes.forget_local_leader(group),
+            SupervisorCommand::Witnesses(witnesses, start) => {
+                self.ctx.router.clock.observe(start.unwrap_or_default());
+                if start.is_some() || !self.ctx.router.clock.has_witness() {
+                    // Leaders may have been waiting for this.
+                    self.replica_set.touch_all().for_each(drop);
+                }
+                let WorkerContext { coordinator_host, router, .. } = &mut self.ctx;
+                coordinator_host.lifetime_check.set_witnesses(witnesses, &mut router.clock);
+            }
+            SupervisorCommand::Drain => {
+                self.ctx.coordinator_host.begin_drain();
+                self.replica_set.touch_all().for_each(|replica| replica.raft.resign());
+            }
+        }
+    }
+}
