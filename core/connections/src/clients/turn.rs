@@ -103,7 +103,9 @@ impl<S: Stream> Clients<S> {
                 };
                 let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
                 let Some((ticket, call)) = self.next_call(scratch, shedder, now) else { continue };
-                given |= self.start(ticket, call, worker, host, now);
+                if let Some((ticket, call)) = self.intercept(ticket, call, worker, now) {
+                    given |= self.route(ticket, call, worker, host, now);
+                }
             }
             let ended = host.now();
             worker.catch_up_clock(ended);
@@ -112,20 +114,19 @@ impl<S: Stream> Clients<S> {
         given
     }
 
-    /// Starts a call, which the table may have a part in. Says whether the worker was given anything.
+    /// Does the table's own part of a call, and returns what is then left to route.
     #[inline]
-    fn start(
+    fn intercept(
         &mut self,
         ticket: Ticket,
         call: Call,
-        worker: &mut Worker,
-        host: &mut impl Host,
+        worker: &Worker,
         now: Instant,
-    ) -> bool {
-        let (ticket, call) = match call {
+    ) -> Option<(Ticket, Call)> {
+        match call {
             Call::Clients(call) => {
                 self.pass_survey_on(ticket, call, Default::default());
-                return false;
+                None
             }
             Call::Subscriptions { topics, is_adding } => {
                 let response =
@@ -136,21 +137,21 @@ impl<S: Stream> Clients<S> {
                     self.deliver_messages();
                 }
                 self.respond(ticket, response);
-                return false;
+                None
             }
             Call::InfoFields if self.wants_key_count(ticket) && worker.slots().is_some() => {
                 self.calls += 1;
                 let read = tickets::ticket(self.calls, self.worker, tickets::key_of(ticket));
                 match self.key_count.begin(ticket, read, &self.slots, now) {
-                    Some(request) => (read, Call::Request(request)),
-                    None => (ticket, call),
+                    Some(request) => Some((read, Call::Request(request))),
+                    None => Some((ticket, call)),
                 }
             }
-            call => (ticket, call),
-        };
-        self.route(ticket, call, worker, host, now)
+            call => Some((ticket, call)),
+        }
     }
 
+    /// Starts a call. Says whether the worker was given anything.
     #[inline]
     fn route(
         &mut self,
