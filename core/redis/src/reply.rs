@@ -343,7 +343,7 @@ fn value(output: &Output, replies: &mut Replies) {
         Output::Fields(pairs) => {
             replies.map(pairs.len());
             pairs.prefetch();
-            pairs.iter().for_each(|(name, value)| replies.entry(name, value));
+            replies.entries(pairs.iter());
         }
         Output::Reply(reply) => replies.transcribe(reply),
         Output::Delegated(_) => replies.error("ERR a shard gave an unfinished value"),

@@ -305,8 +305,26 @@ impl Pairs {
     pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
         self.prefetch();
         // Names tend to share a length and a prefix, so the last byte spares most calls to `memcmp`.
-        let is_name = |other: &[u8]| other.last() == name.last() && other == name;
-        self.iter().find(|(other, _)| is_name(other)).map(|(_, value)| value)
+        let mut rest = self.skip_to(|other| other.last() == name.last() && other == name);
+        codec::take_bytes(&mut rest).and_then(|_| codec::take_bytes(&mut rest))
+    }
+
+    /// The packed pairs from the first whose name is wanted.
+    #[inline]
+    fn skip_to(&self, is_wanted: impl Fn(&[u8]) -> bool) -> &[u8] {
+        let (mut rest, mut lengths) = (&*self.packed, (0, 0));
+        loop {
+            let from = rest;
+            if take_pair(&mut rest, &mut lengths).is_none_or(|(name, _)| is_wanted(name)) {
+                return from;
+            }
+            // The lengths are constant in this loop, so nearly all of its checks are made once.
+            while let Some((_, after)) =
+                split_pair(rest, lengths).filter(|((name, _), _)| !is_wanted(name))
+            {
+                rest = after;
+            }
+        }
     }
 
     /// Starts to bring the pairs into the processor's cache. A search would wait for one line after another.
@@ -317,18 +335,10 @@ impl Pairs {
 
     /// With one field set or removed. If the fields were in byte order, they still are.
     pub fn with(&self, name: &[u8], value: Option<&[u8]>) -> Pairs {
-        let (mut after, mut count) = (&*self.packed, self.count);
-        let mut rest = after;
-        let (mut before, lengths) = (0, &mut (0, 0));
-        while let Some((other, _)) =
-            take_pair(&mut rest, lengths).filter(|(other, _)| *other <= name)
-        {
-            after = rest;
-            if other == name {
-                count -= 1;
-            } else {
-                before = self.size() - rest.len();
-            }
+        let (mut after, mut count) = (self.skip_to(|other| other >= name), self.count);
+        let (before, mut rest) = (self.size() - after.len(), after);
+        if take_pair(&mut rest, &mut (0, 0)).is_some_and(|(other, _)| other == name) {
+            (after, count) = (rest, count - 1);
         }
         let mut packed = Vec::with_capacity(self.size() + 256);
         packed.extend_from_slice(&self.packed[..before]);
@@ -342,16 +352,24 @@ impl Pairs {
     }
 }
 
+/// A field's name and its value.
+type Pair<'a> = (&'a [u8], &'a [u8]);
+
+/// The first pair and the rest, if its name and its value have these lengths, which are below 128.
+#[inline]
+fn split_pair(packed: &[u8], lengths: (u8, u8)) -> Option<(Pair<'_>, &[u8])> {
+    let (name, value) = (usize::from(lengths.0), usize::from(lengths.1));
+    let (pair, rest) = packed.split_at_checked(name + value + 2)?;
+    ((pair[0], pair[name + 1]) == lengths).then(|| ((&pair[1..name + 1], &pair[name + 2..]), rest))
+}
+
 /// `lengths` are those of the last short pair. The next tends to have the same, and while that guess holds
 /// the processor need not wait for one length to learn where the next is.
 #[inline]
-fn take_pair<'a>(packed: &mut &'a [u8], lengths: &mut (u8, u8)) -> Option<(&'a [u8], &'a [u8])> {
-    let (name, value) = (usize::from(lengths.0), usize::from(lengths.1));
-    if let Some((pair, rest)) = packed.split_at_checked(name + value + 2)
-        && (pair[0], pair[name + 1]) == *lengths
-    {
+fn take_pair<'a>(packed: &mut &'a [u8], lengths: &mut (u8, u8)) -> Option<Pair<'a>> {
+    if let Some((pair, rest)) = split_pair(packed, *lengths) {
         *packed = rest;
-        return Some((&pair[1..name + 1], &pair[name + 2..]));
+        return Some(pair);
     }
     let pair = (codec::take_bytes(packed)?, codec::take_bytes(packed)?);
     if let (name @ ..0x80, value @ ..0x80) = (pair.0.len(), pair.1.len()) {

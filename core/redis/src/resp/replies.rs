@@ -191,7 +191,11 @@ impl Replies {
     }
 
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
-        let bytes = bytes.as_ref();
+        self.put_bulk(bytes.as_ref());
+    }
+
+    #[inline(always)]
+    fn put_bulk(&mut self, bytes: &[u8]) {
         // An inventory is dozens of short strings, whose lengths are not worth a call to `memcpy`.
         match bytes.len() {
             length @ ..10 => self.buffer.extend([b'$', b'0' + length as u8, b'\r', b'\n']),
@@ -273,6 +277,14 @@ impl Replies {
     pub fn entry(&mut self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
         self.bulk(name);
         self.bulk(value);
+    }
+
+    /// Many pairs of a map, with no call for each.
+    pub fn entries<'a>(&mut self, pairs: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
+        for (name, value) in pairs {
+            self.put_bulk(name);
+            self.put_bulk(value);
+        }
     }
 
     fn nil_of(&mut self, kind: u8) {
