@@ -355,7 +355,6 @@ fn bad_name(name: &[u8]) -> Malformed {
 
 /// When the UUIDv7 that ends this ID was made, if one does, in its usual hyphenated form.
 pub fn made_at(id: &[u8]) -> Option<UnixMillis> {
-    const FORM: &[u8; 36] = b"tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
     const NO_DIGIT: u8 = 16;
     const DIGITS: [u8; 256] = {
         let (mut digits, mut byte) = ([NO_DIGIT; 256], b'0');
@@ -367,20 +366,20 @@ pub fn made_at(id: &[u8]) -> Option<UnixMillis> {
         }
         digits
     };
+    let uuid = id.last_chunk::<36>()?;
+    let digit = |byte: &u8| DIGITS[usize::from(*byte)];
     // The digits are random, so a branch on whether each is a letter would often be mispredicted.
-    let (mut time, mut fits) = (0, true);
-    for (&byte, &form) in id.last_chunk::<36>()?.iter().zip(FORM) {
-        let digit = DIGITS[usize::from(byte)];
-        fits &= match form {
-            b't' | b'x' => digit != NO_DIGIT,
-            b'v' => matches!(digit, 8..=11),
-            _ => byte == form,
-        };
-        if form == b't' {
-            time = time << 4 | UnixMillis::from(digit);
-        }
-    }
-    fits.then_some(time)
+    let is_hex = |group: &[u8]| group.iter().fold(0, |all, byte| all | digit(byte)) < NO_DIGIT;
+    let number = |group: &[u8]| group.iter().fold(0, |all, it| all << 4 | i64::from(digit(it)));
+    // The form is `tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx`.
+    let fits = [uuid[8], uuid[13], uuid[14], uuid[18], uuid[23]] == *b"--7--"
+        && matches!(digit(&uuid[19]), 8..=11)
+        && is_hex(&uuid[..8])
+        && is_hex(&uuid[9..13])
+        && is_hex(&uuid[15..18])
+        && is_hex(&uuid[20..23])
+        && is_hex(&uuid[24..]);
+    fits.then(|| number(&uuid[..8]) << 16 | number(&uuid[9..13]))
 }
 
 #[cfg(test)]
@@ -411,6 +410,25 @@ mod tests {
             "order-17",
         ] {
             assert_eq!(made_at(other.as_bytes()), None, "{other}");
+        }
+    }
+
+    /// A receipt's row is named by this time, so one ID must give the same in every release.
+    #[test]
+    fn every_byte_of_a_uuid_is_checked_against_its_form() {
+        for (place, form) in b"xxxxxxxx-xxxx-7xxx-vxxx-xxxxxxxxxxxx".iter().enumerate() {
+            for byte in 0..=u8::MAX {
+                let mut id = *b"017f22e2-79b0-7cc3-98c4-dc0c0c07398f";
+                id[place] = byte;
+                let fits = match form {
+                    b'x' => byte.is_ascii_hexdigit(),
+                    b'v' => b"89abAB".contains(&byte),
+                    _ => byte == *form,
+                };
+                let time = String::from_utf8_lossy(&id[..13]).replace('-', "");
+                let expected = fits.then(|| UnixMillis::from_str_radix(&time, 16).unwrap());
+                assert_eq!(made_at(&id), expected, "{}", id.escape_ascii());
+            }
         }
     }
 }

@@ -162,6 +162,11 @@ impl SlotMap {
     #[inline]
     pub fn owner(&self, slot: Slot) -> GroupId {
         let (owners, slot) = (&self.0.owners, Slot(slot.0 % Slot::COUNT));
+        // A slot is with the shard that it was formed with, unless a split has moved it.
+        let first = slot.shard(self.formed_with());
+        if self.0.ranges[usize::from(first.0)].contains(slot) {
+            return first;
+        }
         owners[owners.partition_point(|&(last, _)| last < slot)].1
     }
 

@@ -167,10 +167,10 @@ impl CommandTable {
 
 /// A name of up to 16 letters, in lower case, as one number.
 fn pack(name: &[u8]) -> Option<u128> {
-    let mut letters = name.iter().map(|letter| u128::from(letter.to_ascii_lowercase()));
-    letters.try_fold(0u128, |packed, letter| {
-        (packed >> 120 == 0 && letter != 0).then_some(packed << 8 | letter)
-    })
+    let letters = name.iter().map(|letter| u128::from(letter.to_ascii_lowercase()));
+    // A leading zero would leave no trace in the number.
+    (name.len() <= 16 && name.first() != Some(&0))
+        .then(|| letters.fold(0, |packed, letter| packed << 8 | letter))
 }
 
 /// A subcommand's name in lower case, and its arguments.
