@@ -533,7 +533,7 @@ impl Admission {
             &mut self.limiters[permit.limiter.0 as usize];
         // A stall must not be multiplied into a still longer pause.
         let latency = latency.min(tuning.ping_delay);
-        *usual = (*usual * 7 + latency) / 8;
+        *usual = Duration::from_nanos(((usual.as_nanos() * 7 + latency.as_nanos()) / 8) as u64);
         // A trade takes several turns, and must not wait for a huge request in each of them. But a
         // client that sends huge requests one at a time is not kept waiting.
         let is_paced = matches!(resource, Resource::Shard { .. } | Resource::Key { .. })

@@ -93,9 +93,14 @@ impl TaskContext {
     /// disks, so such a write goes by the slowest.
     pub fn extra_reply_time(&self, shard: GroupId, is_large: bool, now: Instant) -> Duration {
         let Tuning { deadline, reply_timeout, ping_delay, .. } = self.tuning;
-        let for_turns = deadline / 2 * u32::from(self.routes.has_long_turns(shard, now));
+        let has_long_turns = self.routes.has_long_turns(shard, now);
+        let here = self.routes.slowest_commit(shard, now);
+        if !has_long_turns && !is_large && here.is_zero() {
+            return Duration::ZERO;
+        }
+        let for_turns = deadline / 2 * u32::from(has_long_turns);
         let elsewhere = self.routes.slowest_large_commit(now) * u32::from(is_large);
-        let slowest = self.routes.slowest_commit(shard, now).max(elsewhere);
+        let slowest = here.max(elsewhere);
         // The next commit may also wait for room in the log, and for the syncs of a new log file.
         let for_log = (3 * slowest).saturating_sub(reply_timeout);
         // However slow the shard is, a large write that has just arrived may start.

@@ -129,11 +129,17 @@ impl ReadBatches {
     }
 
     fn take(&mut self, wave: usize, number: u16) -> Option<BatchedRead> {
+        let read = self.sent[wave].reads.get_mut(usize::from(number))?.take()?;
+        self.finish(wave, number);
+        Some(read)
+    }
+
+    /// Drops a read where it lies, since it is large to move.
+    fn finish(&mut self, wave: usize, number: u16) {
         let wave = &mut self.sent[wave];
-        let read = wave.reads.get_mut(usize::from(number))?.take()?;
+        wave.reads[usize::from(number)] = None;
         wave.unfinished -= 1;
         self.len -= 1;
-        Some(read)
     }
 
     fn remove_if_finished(&mut self, wave: usize) {
@@ -325,10 +331,10 @@ impl Coordinator {
                 members.push(Member { number, steps: own.count_ones() as u8, is_alone, time_left });
             }
         }
+        if messages.iter().any(|(_, members, _)| members.len() > 1) {
+            coverage::reached("reads share a batch");
+        }
         for (shard, members, steps) in messages.drain(..) {
-            if members.len() > 1 {
-                coverage::reached("reads share a batch");
-            }
             let follower = Asked::ask(shard, request_id, context, now);
             let confirmation =
                 follower.map_or(Confirmation::ReadIndex, |it| Confirmation::FollowerAsked(it.node));
@@ -457,7 +463,7 @@ impl Coordinator {
                 let outputs = std::mem::take(&mut read.outputs);
                 self.context.counters.read_latency.record(age);
                 self.context.answer(ticket, Answer::Snapshot { at, outputs });
-                self.read_batches.take(wave, number);
+                self.read_batches.finish(wave, number);
             }
         }
     }
