@@ -67,6 +67,12 @@ a node part way; reads were refused until it was run again (8.2 s), and then eve
 With a rule taken out, of 200 simulator seeds: not waiting for intents fails 11, and forgetting versions while a pin is made fails 19.
 `pin_asks_shards` fails none, presumably because nodes that talk keep their clocks in step; only its story, where they do not, catches it.
 
+## Balancing waits for a pin
+
+Once leaders were [balanced at any load](load-balance.md), a healthy cluster began to lose snapshots. Nine seconds of the tests of scripts, on three nodes, moved eight leaders, and a pin that lived for a quarter of a second was now and then lost.
+So a leader that would hand over only for balance waits while it has a client's pin, for 30 seconds at most. The time counts from the first wait, or else overlapping audits could keep a hot shard in place for ever.
+A leader that is stopping, slow or losing its replica does not wait. Ignoring light loads again was argued and dropped, since audits matter most under a heavy one.
+
 ## What is weak
 
 - **A change of leader loses the pin,** and the backup starts again. On 400 machines that may never finish on a bad day. A made pin

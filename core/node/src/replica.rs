@@ -281,6 +281,7 @@ impl Replica {
         self.raft.postpone_transfer(
             leader.is_some_and(|it| it.is_timing_an_anchor() || it.is_copying(now)),
         );
+        self.raft.note_pins(leader.is_some_and(shard::Leader::has_client_pins));
         self.raft.turn(now);
         if self.leader_state.is_child() {
             self.raft.checkpoint_now();

@@ -24,6 +24,8 @@ const MAX_DOUBLINGS: u32 = 6;
 /// pattern with the way that groups are dealt out.
 const RETURN_TURNS: u32 = 17;
 const TURNS_PER_SETTLE: u32 = 4;
+/// How long a transfer that is only for balance waits for clients' pinned snapshots, which it would lose.
+const PIN_PATIENCE: Duration = Duration::from_secs(30);
 
 /// The facts about this node and its peers that may call for a transfer.
 #[derive(Clone, Copy)]
@@ -44,6 +46,10 @@ pub(crate) struct LeaderTransfer {
     is_disk_damaged: bool,
     /// The owner asks that a leader which is well does not hand over yet.
     is_postponed: bool,
+    /// Whether clients have snapshots pinned at this leader.
+    has_pins: bool,
+    /// When the transfer to the preferred replica first waited for them.
+    awaits_pins_since: Option<Instant>,
 
     /// The replica that placement wants as the leader.
     preferred: Option<ReplicaId>,
@@ -65,6 +71,7 @@ impl LeaderTransfer {
         if preferred != self.preferred {
             self.preferred = preferred;
             self.attempts = 0;
+            self.awaits_pins_since = None;
         }
     }
 
@@ -86,6 +93,12 @@ impl LeaderTransfer {
 
     pub fn postpone(&mut self, is_postponed: bool) {
         self.is_postponed = is_postponed;
+    }
+
+    /// Returns whether a transferee that has been chosen must be reconsidered.
+    pub fn note_pins(&mut self, has_pins: bool) -> bool {
+        let had_pins = std::mem::replace(&mut self.has_pins, has_pins);
+        has_pins && !had_pins && self.chosen.is_some()
     }
 
     pub fn declines_to_lead(&self, ctx: &Context) -> bool {
@@ -112,6 +125,7 @@ impl LeaderTransfer {
     /// Forgets the transferee, because the leadership has ended.
     pub fn cancel(&mut self) {
         self.abandoned_at = None;
+        self.awaits_pins_since = None;
         self.chosen = None;
         self.is_due = false;
     }
@@ -213,7 +227,13 @@ impl LeaderTransfer {
         }
         let preferred = self.preferred.filter(|&replica| !node.slow_nodes.hosts(replica))?;
         let peer = eligible.find(|peer| peer.id == preferred)?;
-        self.is_time_to_return(ctx, peer, since_attempt).then_some(preferred)
+        (self.is_time_to_return(ctx, peer, since_attempt) && !self.awaits_pins(ctx))
+            .then_some(preferred)
+    }
+
+    /// The wait is counted from the first pin, so that a chain of them cannot prevent balance.
+    fn awaits_pins(&mut self, ctx: &Context) -> bool {
+        self.has_pins && ctx.age - *self.awaits_pins_since.get_or_insert(ctx.age) < PIN_PATIENCE
     }
 
     /// The best eligible follower, but not the one that was tried last if there is another.

@@ -510,6 +510,12 @@ impl Run {
         self.await_answer(call)
     }
 
+    /// Makes clients keep the pins that they have, which they would otherwise release within seconds.
+    #[cfg(test)]
+    pub fn keep_pins(&mut self) {
+        self.agenda.retain(|_, action| !matches!(action, Action::Unpin(_)));
+    }
+
     pub fn await_answer(&mut self, call: usize) -> Result<Option<Answer>, Violation> {
         let answer = |run: &Run| run.cluster.history.calls[call].answer().cloned();
         self.pass_until(seconds(4), |run| answer(run).is_some())?;

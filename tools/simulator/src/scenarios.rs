@@ -11,6 +11,7 @@ mod loose_keys;
 mod maintenance;
 mod memory;
 mod moves;
+mod pins;
 mod recoveries;
 mod restarts;
 mod slow_nodes;

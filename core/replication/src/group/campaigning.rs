@@ -108,6 +108,14 @@ impl Group {
         self.transfer.postpone(is_postponed);
     }
 
+    /// Says whether clients have snapshots pinned here. A transfer that is only for balance waits for
+    /// them, for a limited time.
+    pub fn note_pins(&mut self, has_pins: bool) {
+        if self.transfer.note_pins(has_pins) {
+            self.transfer_if_due();
+        }
+    }
+
     pub(super) fn transfer_if_due(&mut self) {
         let Some(leadership) = &self.leadership else { return };
         let node = NodeConditions {

@@ -129,6 +129,44 @@ fn only_a_leader_that_is_well_postpones_a_transfer() {
 }
 
 #[test]
+fn only_a_transfer_for_balance_waits_for_pins() {
+    let endings: [fn(&mut Harness); 5] = [
+        |harness| harness.group(0).note_pins(false),
+        |harness| harness.group(0).resign(),
+        |harness| harness.group(0).set_disk_full(true),
+        |harness| harness.group(0).note_disk_damage(),
+        |harness| harness.set_target(&[1, 2, 3], Some(1)),
+    ];
+    for ending in endings {
+        let mut harness = Harness::new();
+        harness.group(0).note_pins(true);
+        harness.set_target(&[0, 1, 2], Some(1));
+        harness.run(5000);
+        harness.write(1);
+        assert_eq!(harness.leader(), Some(0));
+        ending(&mut harness);
+        harness.within(3000, |harness| harness.leader().is_some_and(|leader| leader != 0));
+    }
+}
+
+#[test]
+fn a_new_pin_ends_a_warm_up_at_once_but_a_chain_of_pins_is_waited_for_only_so_long() {
+    let mut harness = with_transferees_that_are_never_ready();
+    harness.set_target(&[0, 1, 2], Some(1));
+    harness.run(1000);
+    for _ in 0..5 {
+        assert!(harness.group(0).transferee().is_some());
+        harness.group(0).note_pins(true);
+        assert_eq!(harness.group(0).transferee(), None);
+        harness.run(5000);
+        harness.group(0).note_pins(false);
+        harness.run(500);
+    }
+    harness.group(0).note_pins(true);
+    harness.within(8000, |harness| harness.leader() == Some(1));
+}
+
+#[test]
 fn a_transferee_that_campaigns_too_late_to_win_costs_only_one_quick_election() {
     for seed in 0..10 {
         let mut harness = Harness::seeded(seed);

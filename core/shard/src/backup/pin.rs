@@ -105,6 +105,10 @@ impl Pins {
         self.held.is_empty()
     }
 
+    pub fn has_any_for_clients(&self) -> bool {
+        self.held.keys().any(|id| !id.is_backup())
+    }
+
     /// The pin's snapshot, if it is ready.
     pub fn frozen(&self, pin: Pin) -> Option<&PinnedSnapshot> {
         match self.held.get(&pin.id)? {

@@ -19,6 +19,11 @@ use crate::{
 };
 
 impl Leader {
+    /// Whether a client holds or is making a snapshot, which no successor could serve.
+    pub fn has_client_pins(&self) -> bool {
+        self.pins.has_any_for_clients()
+    }
+
     /// Serves a request about a pin, a backup, a restore, history or the retention of outcomes.
     pub(super) fn handle_control(
         &mut self,
