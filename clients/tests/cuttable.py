@@ -27,7 +27,10 @@ class Relay(socketserver.ThreadingTCPServer):
         self.server_close()
 
     def finish_request(self, caller, address):
-        ends = {self.node, self.cluster.owner_of(address[1])}
+        ends = {self.node, self.cluster.owner_of(address[1], self.server_address[1])}
+        if None in ends:
+            # No cut could stop this connection. Its node dials again.
+            return
 
         def carry(source, sink):
             with suppress(OSError):
@@ -62,15 +65,17 @@ class CuttableCluster(Cluster):
             options = f"--listen {self.hosts[node]} --cluster-listen {self.cluster_mode_hosts[node]} --threads 2"
             options += f" --peer-listen 127.0.0.1:{port + 5} --peer-advertise {peers[node]} --join {','.join(peers)}"
             command = [BINARY, "node", "--dir", f"{self.dir}/{node}", "--memory", "256MiB", *options.split()]
-            self.pids.append(self.start(command, stderr=subprocess.DEVNULL).pid)
+            with open(f"{self.dir}/node{node + 1}.log", "w") as log:
+                self.pids.append(self.start(command, stderr=log).pid)
+        self.callback(self.print_logs)
         self.callback(setattr, self, "cut_off", -1)
         eventually(lambda: all(map(is_open, self.ports)))
         subprocess.run([BINARY, "init", "--host", self.hosts[0], "--nodes", "3", "--shards", str(shards)], check=True)
 
-    def owner_of(self, port):
-        """The node that has dialled from this port."""
+    def owner_of(self, port, to):
+        """The node that has dialled from this port to that one. The kernel's list can omit a row while others change."""
         rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
-        names = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+        names = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}") and row[2].endswith(f":{to:04X}")}
         for node, pid in enumerate(self.pids):
             for descriptor in Path(f"/proc/{pid}/fd").glob("*"):
                 with suppress(OSError):

@@ -72,6 +72,7 @@ class Cluster(ExitStack):
         self.cluster_mode_hosts = [f"127.0.0.1:{port + 10}" for port in self.ports]
         self.spare_port = first + 15
         self.dir = self.enter_context(tempfile.TemporaryDirectory(prefix="tallyport-test."))
+        self.callback(self.print_logs)
         options = f"--nodes {nodes} --port {first} --http-port {first + 5} --threads 2 --memory 256MiB".split()
         options += ["--cluster-port", str(first + 10)]
         options += ["--secure"] if secure else []
@@ -90,6 +91,11 @@ class Cluster(ExitStack):
         process = self.enter_context(subprocess.Popen(command, **options))
         self.callback(process.send_signal, signal.SIGTERM)
         return process
+
+    def print_logs(self):
+        """pytest shows these only if the test has failed."""
+        for log in sorted(Path(self.dir).glob("node*.log")):
+            print(f"--- {log.name}", *log.read_text(errors="replace").splitlines()[-30:], sep="\n")
 
     def kill(self, node):
         os.kill(self.pids[node], signal.SIGKILL)

@@ -70,11 +70,8 @@ def test_with_tls_the_checks_close_the_connections_of_a_frozen_node_and_no_other
             except redis.ConnectionError:
                 return False
 
-        os.kill(cluster.pids[0], signal.SIGSTOP)
         try:
-            # A signal takes a moment to stop every thread.
-            threads = Path(f"/proc/{cluster.pids[0]}/task")
-            eventually(lambda: all("State:\tT" in status.read_text() for status in threads.glob("*/status")))
+            cluster.freeze(0)
             for connection, pid in connections:
                 assert is_answered(connection) == (pid != cluster.pids[0])
         finally:

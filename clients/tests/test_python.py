@@ -133,6 +133,8 @@ def test_no_thread_can_leave_a_snapshot_on_a_pooled_connection(cluster):
                 send(*command)
     with pytest.raises(ValueError, match="connection of its own"):
         client.insist("MULTI")
+    # A watch on a missing key would break if its leader moved.
+    cluster.redis.set("pooled", 0)
     with client.redis.pipeline() as block:
         block.watch("pooled")
         block.multi()
@@ -246,6 +248,7 @@ def test_a_block_begins_again_if_its_caller_lets_the_error_of_such_a_read_pass(c
         block.multi()
         block.incr("begun again")
 
+    cluster.redis.set("begun again", 0)
     with Proxy(cluster.ports[0], "STRLEN") as proxy:
         assert Client([f"127.0.0.1:{proxy.port}"]).redis.transaction(pay, "begun again") == [1]
         assert proxy.copies == 2

@@ -3,10 +3,11 @@
 import random
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from redis import Redis
-from redis.exceptions import ExecAbortError, NoPermissionError, NoScriptError, ResponseError
+from redis.exceptions import AuthenticationError, ExecAbortError, NoPermissionError, NoScriptError, ResponseError
 
 from rig import BINARY, Cluster, eventually
 
@@ -225,7 +226,12 @@ def test_rights_are_checked_on_every_call(own_cluster):
     admin.mset({"{ann}secret": 1, "{bob}secret": 1, "{ann}visible": 7})
     admin.execute_command("ACL", "SETUSER", "game", "on", ">sesame-sesame", "+@read", "+@write", "~*own", "%R~*visible", "%W~*drop")
     game = node(own_cluster, 1, username="game", password="sesame-sesame")
-    eventually(game.ping)
+
+    def is_known():
+        with suppress(AuthenticationError):
+            return game.ping()
+
+    eventually(is_known)
     for keys in ("{ann}own",), ("{ann}own", "{bob}own"):
         call = ("return redis.call(unpack(ARGV))", len(keys), *keys)
         for words in "GET {ann}secret", "GET {bob}secret", "DEL {ann}visible", "GET {ann}drop", "COPY {ann}secret {ann}own", "KEYS *":
