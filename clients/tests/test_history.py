@@ -258,6 +258,19 @@ def test_undo_does_not_make_an_expiring_hash_or_an_expired_key_last_for_ever(own
     assert client.insist("TTL", "rented") > 0 and not client.insist("EXISTS", "lent", "wallet:t")
 
 
+def test_undo_does_not_bring_back_a_sorted_set_or_a_list_as_a_hash(own_cluster):
+    client, redis = with_history(own_cluster), own_cluster.redis
+    redis.zadd("asks", {"sword": 7})
+    redis.rpush("mail", "shield")
+    assert redis.execute_command("TXN", "sell", "ZREM", "asks", "sword")[0] == "committed"
+    redis.pipeline().execute_command("TXID", "take").lpop("mail").execute()
+    assert undo(own_cluster, "sell", "take").splitlines() == [
+        "take: CANNOT be reversed: it changed a list",
+        "sell: CANNOT be reversed: it changed a zset",
+    ]
+    assert not client.insist("EXISTS", "asks", "mail")
+
+
 def test_a_huge_amount_is_reversed_exactly_through_a_tool_that_rounds_numbers(own_cluster):
     client = with_history(own_cluster)
     client.run(Transaction("welcome").add("wallet:mal", 100))

@@ -61,8 +61,8 @@ def place_of(change):
 
 def reversed_clauses(change):
     """A guard that the change still stands, and then the write that takes it back."""
-    if change.get("type") == "set":
-        raise Irreversible("it changed a set")
+    if "type" in change:
+        raise Irreversible(f"it changed a {change['type']}")
     place, prefix = place_of(change)
     if "add" in change:
         added = amount(change)
@@ -95,7 +95,7 @@ def changes_since(client, key, original):
 
 
 def check_expiries(client, original):
-    """A TXN cannot set an expiry time, so a key that it overwrote or made anew would last for ever."""
+    """A reversal sets no expiry time, so a key that it overwrote or made anew would last for ever."""
     for change in {json.dumps(change["key"]): change for change in original["changes"]}.values():
         key = change["key"]
         life = client.insist("PTTL", decode(key))
