@@ -4,7 +4,7 @@
 It is never on the data path, and an idle node costs the same among 1,000 nodes as among 40. [scaling-runs](scaling-runs.md) has later runs on real processes.
 The layout and the weights below have been replaced by [cells](cells.md) and by [balance by load](load-balance.md).
 
-The customer has 400 machines, some always failing. So nothing here may be on the data path, and
+The aim is 400 machines, of which some are always failing. So nothing here may be on the data path, and
 an idle node must cost the same in a fleet of 1,000 as in one of 3.
 
 All figures come from `cargo test --release -p tallyport-placement`, where real agents run over a
