@@ -5,7 +5,7 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout},
-    ffi::{c_int, c_uint},
+    ffi::{CString, c_int, c_uint},
     sync::atomic::{AtomicI32, Ordering::Relaxed},
 };
 
@@ -21,6 +21,7 @@ const MEMORY_PER_ARENA: ByteSize = ByteSize::mib(256);
 /// A node with this much memory can spare some for huge pages, and for keeping free pages longer.
 const AMPLE_MEMORY: ByteSize = ByteSize::gib(1);
 const AMPLE_DECAY_MS: isize = 10_000;
+const NO_DECAY: isize = -1;
 
 /// For Rust alone. In place of `malloc` too, it deadlocks at start with a library that wraps the clock.
 #[global_allocator]
@@ -118,6 +119,33 @@ fn choose_pages(memory: ByteSize) {
     let (value, size) = ((&raw mut decay).cast(), size_of_val(&decay));
     // SAFETY: the name is a C string, and this control takes one `ssize_t`.
     unsafe { tikv_jemalloc_sys::mallctl(for_new_arenas.as_ptr(), none, none.cast(), value, size) };
+}
+
+/// Stops giving free pages back as they age, or gives them all back and begins again. It does nothing
+/// unless the node's memory is ample.
+#[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
+pub fn keep_free_pages(keeps: bool) {
+    let (old, mut new) =
+        if keeps { (AMPLE_DECAY_MS, NO_DECAY) } else { (NO_DECAY, AMPLE_DECAY_MS) };
+    let (mut arenas, mut size, none): (c_uint, _, _) =
+        (0, size_of::<c_uint>(), std::ptr::null_mut());
+    let count = (&raw mut arenas).cast();
+    // SAFETY: the name is a C string, and this control gives one `unsigned`.
+    unsafe { tikv_jemalloc_sys::mallctl(c"arenas.narenas".as_ptr(), count, &mut size, none, 0) };
+    let change = |arena: &c_uint| {
+        let name = CString::new(format!("arena.{arena}.dirty_decay_ms")).expect("it has no zero");
+        let (mut decay, mut size) = (0_isize, size_of::<isize>());
+        let (found, wanted) = ((&raw mut decay).cast(), (&raw mut new).cast());
+        // SAFETY: this control gives or takes one `ssize_t`. It fails for an arena that is not in use.
+        unsafe {
+            tikv_jemalloc_sys::mallctl(name.as_ptr(), found, &mut size, none, 0) == 0
+                && decay == old
+                && tikv_jemalloc_sys::mallctl(name.as_ptr(), none, none.cast(), wanted, size) == 0
+        }
+    };
+    if (0..arenas).filter(change).count() > 0 && !keeps {
+        release();
+    }
 }
 
 /// Gives all free pages back now.

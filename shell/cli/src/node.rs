@@ -169,6 +169,7 @@ pub fn run(args: Args) -> Result<()> {
         may_pin: !args.no_pinning,
         memory: args.memory.as_u64() as usize,
         release_memory: crate::allocator::release,
+        keep_free_pages: crate::allocator::keep_free_pages,
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
         copy_rate: args.copy_rate.as_u64(),

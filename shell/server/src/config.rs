@@ -44,6 +44,8 @@ pub struct Config {
     pub memory: usize,
     /// Makes the allocator give its free pages back to the system at once.
     pub release_memory: fn(),
+    /// Makes the allocator keep its free pages until they are released, or ends that.
+    pub keep_free_pages: fn(bool),
     /// The node's failure domain, or empty. A shard's replicas go to different zones if they can.
     pub zone: String,
     /// How long a node may be silent before its replicas are rebuilt elsewhere.

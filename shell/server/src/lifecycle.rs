@@ -34,6 +34,7 @@ use crate::{
     resources::{
         activity::WorkerActivity,
         disposer::Disposer,
+        free_pages::FreePages,
         memory::{self, LoadMonitor, MemoryMonitor, Shares},
         meter,
     },
@@ -192,6 +193,8 @@ pub fn run_once(
         });
         shared.tls_handshaker.send(None);
         shared.broadcast(|| Mail::Exit);
+        // The allocator outlives a node's restart within the process.
+        (config.keep_free_pages)(false);
         ending
     })
     .inspect(|stop| {
@@ -232,6 +235,7 @@ fn seal(shared: &Shared, run: LastRun, has_moved: bool, stop: Option<&Stop>) {
 fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
     let mut draining = false;
     let mut memory_monitor = MemoryMonitor::new(shared.config.memory);
+    let mut free_pages = FreePages::new(shared.config.memory, shared.now());
     let mut next_console_metrics = Instant::now() + web::CONSOLE_METRICS_INTERVAL;
     let mut next_check = next_console_metrics;
     let stop = loop {
@@ -276,6 +280,11 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
             None => {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
                 let wait = memory_monitor.check(resident, || shared.relieve_memory());
+                let worked = shared.activity.working_time() / u32::from(shared.config.threads);
+                if let Some(keeps) = free_pages.update(worked, resident, shared.now()) {
+                    tracing::debug!("free pages are kept: {keeps}");
+                    (shared.config.keep_free_pages)(keeps);
+                }
                 if now >= next_console_metrics {
                     web::take_console_metrics(shared);
                     shared.fit_caches();

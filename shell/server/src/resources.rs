@@ -3,6 +3,7 @@
 pub mod activity;
 pub mod disk_forecast;
 pub mod disposer;
+pub mod free_pages;
 pub mod memory;
 pub mod meter;
 #[cfg(target_os = "linux")]
