@@ -56,6 +56,3 @@ pub use types::{
 pub type HashMap<K, V> = std::collections::HashMap<K, V, ProcessSeed>;
 /// See [`HashMap`].
 pub type HashSet<K> = std::collections::HashSet<K, ProcessSeed>;
-pub static XK: [std::sync::atomic::AtomicU64; 16] = [const { std::sync::atomic::AtomicU64::new(u64::MAX) }; 16];
-#[inline] pub fn xk(i: usize, d: u64) -> u64 { let v = XK[i].load(std::sync::atomic::Ordering::Relaxed); if v == u64::MAX { d } else { v } }
-#[inline] pub fn xus(i: usize, d: u64) -> std::time::Duration { std::time::Duration::from_micros(xk(i, d)) }

@@ -331,7 +331,7 @@ impl Replica {
         }
         let now = ctx.router.now();
         if self.raft.can_propose()
-            && self.entry_pipelining.may_begin((self.raft.proposals_in_flight()+2).saturating_sub(tallyport_model::xk(4,2)), now)
+            && self.entry_pipelining.may_begin(self.raft.proposals_in_flight(), now)
         {
             let is_last = self.is_ready_to_transfer();
             if let Some(leader) = self.leader_state.leader_mut().filter(|_| is_last) {
@@ -348,7 +348,7 @@ impl Replica {
             }
         }
         if self.raft.can_confirm()
-            && self.round_pipelining.may_begin((self.raft.rounds_in_flight()+2).saturating_sub(tallyport_model::xk(5,2)), now)
+            && self.round_pipelining.may_begin(self.raft.rounds_in_flight(), now)
             && self.leader_state.leader_mut().is_some_and(|leader| leader.take_round())
         {
             self.round_pipelining.note_begun(now);

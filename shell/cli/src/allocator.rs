@@ -125,7 +125,6 @@ fn choose_pages(memory: ByteSize) {
 /// unless the node's memory is ample.
 #[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
 pub fn keep_free_pages(keeps: bool) {
-    if std::env::var_os("XOFF").is_some() { return; }
     let (old, mut new) =
         if keeps { (AMPLE_DECAY_MS, NO_DECAY) } else { (NO_DECAY, AMPLE_DECAY_MS) };
     let (mut arenas, mut size, none): (c_uint, _, _) =

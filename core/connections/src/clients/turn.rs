@@ -335,7 +335,7 @@ impl<S: Stream> Clients<S> {
         let refusals_due = connection.session.release_refusals(&mut self.resends, now);
         let look_at = connection.review_blocked(&self.load, (self.worker, key), now);
         let (calls, delay) =
-            if self.is_congested { (1, CONGESTED_DELAY) } else { (BURST, tallyport_model::xus(2,500)) };
+            if self.is_congested { (1, CONGESTED_DELAY) } else { (BURST, COALESCE_DELAY) };
         let write_at = connection.after_last_write(delay);
         let coalesces = connection.calls.len() >= calls
             && now < write_at

@@ -107,7 +107,7 @@ impl Window {
         } else {
             self.limit * (1.0 + gain * (0.5 / excess - 0.5).min(1.0) / self.usage.min(self.limit))
         };
-        let needed = (HEADROOM * self.usage).max(self.initial).max(tallyport_model::xk(6,0) as f32);
+        let needed = (HEADROOM * self.usage).max(self.initial);
         // What is not needed fades, or a surge would begin with the windows of the last one.
         let elapsed = now - std::mem::replace(&mut self.adjusted, now);
         let kept = 1.0 - (elapsed.as_secs_f32() / tuning.resend_timeout.as_secs_f32()).min(1.0);

@@ -56,7 +56,7 @@ impl IntakeBudget {
         let share = (other_work / OTHER_WORK_DIVISOR).saturating_sub(refusing);
         // Turns vary, and what a long one did not use should not be lost to the short ones after it.
         let smoothed = (self.allowance * 3 + share) / 4;
-        self.allowance = smoothed.max(tallyport_model::xus(3,250));
+        self.allowance = smoothed.max(MIN_ALLOWANCE);
     }
 }
 

@@ -159,7 +159,7 @@ impl Readers {
             ctx.locks.get_mut(id).expect("it is held").add_reader(position, request_id);
         }
         if !blocking.is_empty() {
-            self.lookups_due.push_back((clock.now() + tallyport_model::xus(0,1000), request_id));
+            self.lookups_due.push_back((clock.now() + ctx.tuning.lookup_delay, request_id));
         }
         reader.position = Some(position);
         reader.blocked_by = blocking.len();

@@ -37,7 +37,6 @@ impl Socket {
     pub fn new(stream: TcpStream) -> Socket {
         // This fails only on a broken connection, which the first read reports.
         _ = stream.set_nodelay(true);
-        if tallyport_model::xk(9, 0) == 1 { _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"cubic"); }
         Socket {
             stream,
             tunnel: None,

@@ -110,10 +110,7 @@ pub fn monitor(workers: &WorkerActivity, disk: &Disk, may_pin: bool, stop: &Rece
     while rest(interval) {
         let busy = meter.read(workers, &mut threads);
         interval = if busy.is_some() { BUSY_INTERVAL } else { IDLE_INTERVAL };
-        let xa = workers.engine_lags.swap(false, Relaxed);
-        let xb = busy.is_some() && disk.compaction_lags();
-        if xa || xb { tracing::debug!("XLAG backlog {xa} l0 {xb}"); }
-        if xa || xb && tallyport_model::xk(8, 1) == 1 {
+        if workers.engine_lags.swap(false, Relaxed) || busy.is_some() && disk.compaction_lags() {
             lags_until = Instant::now() + CATCH_UP_TIME;
         }
         let engine_lags = Instant::now() < lags_until;

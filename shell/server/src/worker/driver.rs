@@ -133,19 +133,6 @@ impl Driver {
     /// Runs turns until the worker receives [`Mail::Exit`].
     pub fn run(mut self, turns: &TurnCounter) {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        if self.dispatcher.index == 0 { std::thread::spawn(|| loop {
-            let t = std::fs::read_to_string("knobs").unwrap_or_default();
-            let mut v = [u64::MAX; 16];
-            for p in t.trim().split(',') { if let Some((a, b)) = p.split_once('=') { v[a.parse::<usize>().unwrap()] = b.parse().unwrap(); } }
-            for i in 0..16 { tallyport_model::XK[i].store(v[i], Relaxed); }
-            std::thread::sleep(Duration::from_millis(1000 - std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().subsec_millis() as u64));
-        }); }
-        #[allow(unsafe_code)]
-        let ru = || unsafe { let mut r: libc::rusage = std::mem::zeroed(); libc::getrusage(libc::RUSAGE_THREAD, &mut r); (r.ru_minflt, r.ru_nvcsw, r.ru_nivcsw) };
-        let mono = || { let t = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic); t.tv_sec as f64 + t.tv_nsec as f64 / 1e9 };
-        let mut xf = std::fs::File::options().create(true).append(true).open("turns").unwrap();
-        let (mut xr, mut xe, mut xs, mut xn, mut xb) = (ru(), self.dispatcher.node.now(), 0u64, 0u64, Duration::ZERO);
-        let tid = rustix::thread::gettid().as_raw_pid();
         while !self.exiting {
             turns.begin_turn();
             self.await_input(&mut events);
@@ -171,16 +158,6 @@ impl Driver {
             self.handle_mail(now);
             let refusing = self.turn(now);
             let ended = self.dispatcher.node.now();
-            {
-                use std::io::Write;
-                let r = ru();
-                let sec = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
-                if ended - xe > Duration::from_micros(1500) {
-                    _ = xf.write_all(format!("S {sec} {tid} {:.6} {} {} {} {} {}\n", mono(), (ended - xe).as_micros(), (ended - now).as_micros(), r.0 - xr.0, r.1 - xr.1, r.2 - xr.2).as_bytes());
-                }
-                (xr, xe) = (r, ended); xn += 1; xb += ended - now;
-                if sec != xs { _ = xf.write_all(format!("T {xs} {tid} {xn} {}\n", xb.as_micros()).as_bytes()); (xs, xn, xb) = (sec, 0, Duration::ZERO); }
-            }
             self.intake.end_turn(ended - now, refusing);
             // Starting less work would not shorten the time that refusals take, so it is not pressure.
             self.worker.end_turn(now, now + (ended - now).saturating_sub(refusing));

@@ -101,7 +101,7 @@ impl Pacer {
             self.activity.add_working_time(self.worked);
             (self.window_began, self.inputs, self.worked) = (ended, 0, Duration::ZERO);
         }
-        tallyport_model::xus(1,100).checked_sub(ended - began).filter(|pause| self.is_busy && *pause >= MIN_PAUSE)
+        TURN_INTERVAL.checked_sub(ended - began).filter(|pause| self.is_busy && *pause >= MIN_PAUSE)
     }
 }
 

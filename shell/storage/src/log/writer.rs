@@ -125,7 +125,6 @@ impl Writer {
         let mut events = Vec::new();
         while let Some(first) = turns.pop() {
             let written_before = self.written_this_period;
-            let xb = Instant::now();
             if let Err(error) = self.write(shared, first, turns, &mut events) {
                 return shared.fail(error);
             }
@@ -135,7 +134,6 @@ impl Writer {
                 .directory
                 .update_watermarks(|watermarks| watermarks.sync_seq = self.trailer.sync_seq);
             shared.space.note_written(self.written_this_period - written_before);
-            if let Some(d) = tallyport_model::xus(7,0).checked_sub(xb.elapsed()) { std::thread::sleep(d); }
             if self.written_this_period >= self.budget / TRIM_PERIODS {
                 send(
                     maintenance_tasks,
