@@ -30,6 +30,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |
 | [follower-acks](decisions/follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
+| [free-pages](decisions/free-pages.md) | What breaks the budget in a long run of `peak`, and why a busy node keeps its free pages. |
 | [background-work](decisions/background-work.md) | What yielding a core costs, when the engine may use the workers' cores, and how to compare two builds on a noisy machine. |
 | [read-tail](decisions/read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](decisions/dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |

@@ -168,8 +168,19 @@ mod tests {
 
     use super::*;
 
-    const NAME: &str =
-        "allocator::tests::one_thread_reuses_the_long_strings_that_another_has_freed";
+    /// The allocators are set up for a whole process, so a test needs one of its own.
+    fn is_alone(test: &str) -> bool {
+        let is_alone = env::var_os("TALLYPORT_TEST_ALONE").is_some();
+        if !is_alone {
+            let mut alone = Command::new(env::current_exe().unwrap());
+            alone
+                .args([&format!("allocator::tests::{test}"), "--exact"])
+                .env("TALLYPORT_TEST_ALONE", "1");
+            let report = String::from_utf8(alone.output().unwrap().stdout).unwrap();
+            assert!(report.contains("1 passed"), "{report}");
+        }
+        is_alone
+    }
 
     fn arena_of(block: &[u8]) -> c_uint {
         let (mut arena, mut size, mut block) = (0, size_of::<c_uint>(), block.as_ptr());
@@ -183,12 +194,8 @@ mod tests {
 
     #[test]
     fn one_thread_reuses_the_long_strings_that_another_has_freed() {
-        // The allocators are set up for a whole process, so the test needs one of its own.
-        if env::var_os("TALLYPORT_TEST_ALONE").is_none() {
-            let mut alone = Command::new(env::current_exe().unwrap());
-            alone.args([NAME, "--exact"]).env("TALLYPORT_TEST_ALONE", "1");
-            let report = String::from_utf8(alone.output().unwrap().stdout).unwrap();
-            return assert!(report.contains("1 passed"), "{report}");
+        if !is_alone("one_thread_reuses_the_long_strings_that_another_has_freed") {
+            return;
         }
         fit_to(ByteSize::mib(256));
         let barrier = std::sync::Barrier::new(16);
@@ -208,5 +215,26 @@ mod tests {
         // The test's own thread had its arena before the limit was set.
         let heaps: std::collections::BTreeSet<_> = places.iter().map(|(_, heap)| heap).collect();
         assert!(heaps.len() <= 2, "{places:?}");
+    }
+
+    #[test]
+    fn free_pages_stay_resident_only_while_they_are_kept() {
+        if !is_alone("free_pages_stay_resident_only_while_they_are_kept") {
+            return;
+        }
+        let resident = || {
+            let sizes = std::fs::read_to_string("/proc/self/statm").unwrap();
+            sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
+        };
+        let burst = || drop(std::hint::black_box(vec![1_u8; 128 << 20]));
+        fit_to(AMPLE_MEMORY);
+        let halfway = resident() + (64 << 20);
+        keep_free_pages(true);
+        burst();
+        assert!(resident() > halfway);
+        keep_free_pages(false);
+        assert!(resident() < halfway);
+        burst();
+        assert!(resident() < halfway);
     }
 }
