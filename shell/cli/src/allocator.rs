@@ -5,7 +5,7 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout},
-    ffi::{c_int, c_uint},
+    ffi::{CString, c_int, c_uint},
     sync::atomic::{AtomicI32, Ordering::Relaxed},
 };
 
@@ -21,6 +21,7 @@ const MEMORY_PER_ARENA: ByteSize = ByteSize::mib(256);
 /// A node with this much memory can spare some for huge pages, and for keeping free pages longer.
 const AMPLE_MEMORY: ByteSize = ByteSize::gib(1);
 const AMPLE_DECAY_MS: isize = 10_000;
+const NO_DECAY: isize = -1;
 
 /// For Rust alone. In place of `malloc` too, it deadlocks at start with a library that wraps the clock.
 #[global_allocator]
@@ -120,6 +121,33 @@ fn choose_pages(memory: ByteSize) {
     unsafe { tikv_jemalloc_sys::mallctl(for_new_arenas.as_ptr(), none, none.cast(), value, size) };
 }
 
+/// Stops giving free pages back as they age, or gives them all back and begins again. It does nothing
+/// unless the node's memory is ample.
+#[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
+pub fn keep_free_pages(keeps: bool) {
+    let (old, mut new) =
+        if keeps { (AMPLE_DECAY_MS, NO_DECAY) } else { (NO_DECAY, AMPLE_DECAY_MS) };
+    let (mut arenas, mut size, none): (c_uint, _, _) =
+        (0, size_of::<c_uint>(), std::ptr::null_mut());
+    let count = (&raw mut arenas).cast();
+    // SAFETY: the name is a C string, and this control gives one `unsigned`.
+    unsafe { tikv_jemalloc_sys::mallctl(c"arenas.narenas".as_ptr(), count, &mut size, none, 0) };
+    let change = |arena: &c_uint| {
+        let name = CString::new(format!("arena.{arena}.dirty_decay_ms")).expect("it has no zero");
+        let (mut decay, mut size) = (0_isize, size_of::<isize>());
+        let (found, wanted) = ((&raw mut decay).cast(), (&raw mut new).cast());
+        // SAFETY: this control gives or takes one `ssize_t`. It fails for an arena that is not in use.
+        unsafe {
+            tikv_jemalloc_sys::mallctl(name.as_ptr(), found, &mut size, none, 0) == 0
+                && decay == old
+                && tikv_jemalloc_sys::mallctl(name.as_ptr(), none, none.cast(), wanted, size) == 0
+        }
+    };
+    if (0..arenas).filter(change).count() > 0 && !keeps {
+        release();
+    }
+}
+
 /// Gives all free pages back now.
 #[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
 pub fn release() {
@@ -140,8 +168,19 @@ mod tests {
 
     use super::*;
 
-    const NAME: &str =
-        "allocator::tests::one_thread_reuses_the_long_strings_that_another_has_freed";
+    /// The allocators are set up for a whole process, so a test needs one of its own.
+    fn is_alone(test: &str) -> bool {
+        let is_alone = env::var_os("TALLYPORT_TEST_ALONE").is_some();
+        if !is_alone {
+            let mut alone = Command::new(env::current_exe().unwrap());
+            alone
+                .args([&format!("allocator::tests::{test}"), "--exact"])
+                .env("TALLYPORT_TEST_ALONE", "1");
+            let report = String::from_utf8(alone.output().unwrap().stdout).unwrap();
+            assert!(report.contains("1 passed"), "{report}");
+        }
+        is_alone
+    }
 
     fn arena_of(block: &[u8]) -> c_uint {
         let (mut arena, mut size, mut block) = (0, size_of::<c_uint>(), block.as_ptr());
@@ -155,12 +194,8 @@ mod tests {
 
     #[test]
     fn one_thread_reuses_the_long_strings_that_another_has_freed() {
-        // The allocators are set up for a whole process, so the test needs one of its own.
-        if env::var_os("TALLYPORT_TEST_ALONE").is_none() {
-            let mut alone = Command::new(env::current_exe().unwrap());
-            alone.args([NAME, "--exact"]).env("TALLYPORT_TEST_ALONE", "1");
-            let report = String::from_utf8(alone.output().unwrap().stdout).unwrap();
-            return assert!(report.contains("1 passed"), "{report}");
+        if !is_alone("one_thread_reuses_the_long_strings_that_another_has_freed") {
+            return;
         }
         fit_to(ByteSize::mib(256));
         let barrier = std::sync::Barrier::new(16);
@@ -180,5 +215,26 @@ mod tests {
         // The test's own thread had its arena before the limit was set.
         let heaps: std::collections::BTreeSet<_> = places.iter().map(|(_, heap)| heap).collect();
         assert!(heaps.len() <= 2, "{places:?}");
+    }
+
+    #[test]
+    fn free_pages_stay_resident_only_while_they_are_kept() {
+        if !is_alone("free_pages_stay_resident_only_while_they_are_kept") {
+            return;
+        }
+        let resident = || {
+            let sizes = std::fs::read_to_string("/proc/self/statm").unwrap();
+            sizes.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
+        };
+        let burst = || drop(std::hint::black_box(vec![1_u8; 128 << 20]));
+        fit_to(AMPLE_MEMORY);
+        let halfway = resident() + (64 << 20);
+        keep_free_pages(true);
+        burst();
+        assert!(resident() > halfway);
+        keep_free_pages(false);
+        assert!(resident() < halfway);
+        burst();
+        assert!(resident() < halfway);
     }
 }
