@@ -16,8 +16,10 @@
 //! A link may carry small packets and lose large ones. If a connection stalls although pings are
 //! answered, the link is tested with a padded ping, and so is any relay that would replace it.
 
+mod candidates;
 mod monitor;
 mod relay_table;
+mod suspect;
 #[cfg(test)]
 mod tests;
 

@@ -13,18 +13,17 @@ use tallyport_model::{
     Instant, NodeId, coverage,
     event::Event,
     link::{Message, Purpose, RelayPath},
-    placement::{Role, ShardMap},
+    placement::ShardMap,
     transport::{self, TokenBucket},
 };
 
-use super::LinkTuning;
+use super::{
+    LinkTuning,
+    candidates::{candidates, neighbours},
+    suspect::{Doubt, FAN_OUT, FIRST_CANDIDATES, Relayed, Search, State, Suspect},
+};
 
-/// How many candidate relays one round of a search tries.
-const FAN_OUT: usize = 4;
-/// A search's urgent pings keep to this many candidates, so a dead node costs no more of them in a
-/// larger cluster.
-const FIRST_CANDIDATES: usize = 32;
-/// Its later rounds each try one of the rest too, or up to this many until all have had a turn.
+/// Later rounds each try one of the other candidates too, or up to this many until all have had a turn.
 const WIDE_FAN_OUT: usize = 16;
 /// A link that answers within this many rounds of a search has not been losing small packets.
 const PROMPT_ROUNDS: usize = 5;
@@ -74,8 +73,8 @@ pub(crate) struct LinkMonitor {
     /// Whether the node's round trips show that the network has room.
     pub has_room: bool,
     map: Option<Arc<ShardMap>>,
-    /// The nodes that share a Raft group with each node. It is worked out when first needed.
-    co_replicas: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// The nodes that share a Raft group with this one.
+    neighbours: BTreeSet<NodeId>,
     /// The peers whose direct links are in doubt.
     suspects: BTreeMap<NodeId, Suspect>,
     /// The suspects whose urgent pings have begun, and how many more each has paid for. A first round
@@ -105,76 +104,6 @@ struct TopUp {
     room_until: Instant,
 }
 
-struct Suspect {
-    /// The round is later than this if its bucket is empty.
-    next_round: Instant,
-    state: State,
-}
-
-enum State {
-    /// No path is known to work, and messages take the direct link meanwhile.
-    Searching(Search),
-    Relayed(Relayed),
-}
-
-struct Search {
-    began: Instant,
-    /// When a worker last found the peer silent.
-    wanted: Instant,
-    rounds: usize,
-    /// How many candidates have been considered, which says whose turn is next.
-    considered: usize,
-    /// The same for those that follow the first candidates.
-    considered_later: usize,
-    /// A path that has answered. The next round adopts it, unless the direct link answers first.
-    found: Option<Vec<NodeId>>,
-    doubt: Doubt,
-    /// The paths that have lately been sent a padded ping, and when.
-    padded: Vec<(Vec<NodeId>, Instant)>,
-}
-
-/// What a search holds against the direct link.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Doubt {
-    /// Any pong by the direct link ends the search.
-    Silent,
-    /// A connection has stalled, which is suspicious if small pings are answered.
-    Stalled,
-    /// They were answered, so only a padded pong shows that a path works.
-    LosesLargePackets,
-}
-
-impl Search {
-    fn new(doubt: Doubt, began: Instant) -> Search {
-        let (rounds, considered, considered_later, found, padded) = Default::default();
-        Search { began, wanted: began, rounds, considered, considered_later, found, doubt, padded }
-    }
-
-    /// Whether the first candidates could have been tried by now, so that the peer is probably dead.
-    fn is_exhausted(&self) -> bool {
-        self.rounds > FIRST_CANDIDATES / FAN_OUT
-    }
-}
-
-struct Relayed {
-    relays: Vec<NodeId>,
-    /// When the relays last brought a pong, and when its ping had been sent.
-    heard: Instant,
-    answered: Instant,
-    /// When the first and last pings were sent, of the latest unbroken run of direct answers.
-    direct_run: Option<(Instant, Instant)>,
-    /// When the last round was, and how long after the one before.
-    last_round: Instant,
-    interval: Duration,
-    /// The rounds since the relays last brought a pong, and whether a worker has found the peer
-    /// silent since then.
-    missed: usize,
-    is_silent: bool,
-    loses_large_packets: bool,
-    /// When the direct link may have the padded ping for which it is waiting.
-    padded_ping_at: Option<Instant>,
-}
-
 impl LinkMonitor {
     pub fn new(node: NodeId, tuning: LinkTuning) -> LinkMonitor {
         LinkMonitor {
@@ -183,7 +112,7 @@ impl LinkMonitor {
             grace: Duration::ZERO,
             has_room: false,
             map: None,
-            co_replicas: BTreeMap::new(),
+            neighbours: BTreeSet::new(),
             suspects: BTreeMap::new(),
             accounts: BTreeMap::new(),
             pings: Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS },
@@ -195,8 +124,8 @@ impl LinkMonitor {
     }
 
     pub fn set_map(&mut self, map: Arc<ShardMap>) {
+        self.neighbours = neighbours(&map, self.node);
         self.map = Some(map);
-        self.co_replicas.clear();
     }
 
     fn patience(&self) -> Duration {
@@ -300,13 +229,10 @@ impl LinkMonitor {
             return;
         }
         self.ticked = now;
-        if let Some(map) = self.map.as_ref().filter(|_| self.co_replicas.is_empty()) {
-            self.co_replicas = co_replicas(map);
-        }
         let due = self.suspects.iter().filter(|&(&peer, suspect)| self.due(peer, suspect) <= now);
         let order = |(&peer, suspect): (_, &Suspect)| {
             let is_tried = suspect.is_urgent() && self.accounts.contains_key(&peer);
-            let is_near = self.co_replicas.get(&self.node).is_some_and(|it| it.contains(&peer));
+            let is_near = self.neighbours.contains(&peer);
             (is_tried, !(is_near && suspect.is_urgent()), suspect.next_round, peer)
         };
         let mut due: Vec<_> = due.map(order).collect();
@@ -416,7 +342,7 @@ impl LinkMonitor {
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
         if search.rounds > 0 {
-            let all = self.candidates(peer);
+            let all = candidates(self.map.as_ref()?, self.node, peer, self.node);
             let (candidates, rest) = all.split_at(all.len().min(FIRST_CANDIDATES));
             let mut tried = 0;
             for _ in 0..candidates.len() {
@@ -640,31 +566,6 @@ impl LinkMonitor {
         self.effects.push(LinkEffect::Send { to, relays, message });
     }
 
-    /// The nodes that might reach `peer`. Those that share a Raft group with it come first, since a
-    /// leader must reach one of them. Each searcher starts elsewhere, which spreads the relaying.
-    ///
-    /// In a very large cluster a round of others goes before them. If the peer is only overloaded, all
-    /// of the cluster's searches would otherwise overload the very nodes that its shards now depend on.
-    fn candidates(&self, peer: NodeId) -> Vec<NodeId> {
-        let others = self.members_from(self.node).filter(|&node| node != peer);
-        let near = self.co_replicas.get(&peer);
-        let is_near = |node: &NodeId| near.is_some_and(|near| near.contains(node));
-        let far = others.clone().filter(|node| !is_near(node));
-        let is_stranger = !self.patience().is_zero() && !is_near(&self.node);
-        let ahead = if is_stranger { FAN_OUT } else { 0 };
-        far.clone().take(ahead).chain(others.filter(is_near)).chain(far.skip(ahead)).collect()
-    }
-
-    /// The other nodes that serve, in a circle that begins at `first`.
-    fn members_from(&self, first: NodeId) -> impl Iterator<Item = NodeId> + Clone {
-        let members = self.map.iter().map(|map| &map.members);
-        members
-            .flat_map(move |members| members.range(first..).chain(members.range(..first)))
-            .filter(|(_, member)| matches!(member.role, Role::Active | Role::Leaving))
-            .map(|(&node, _)| node)
-            .filter(|&node| node != self.node)
-    }
-
     /// The path that ends with `last`, which may itself be reached through relays.
     fn path_through(&self, last: NodeId, peer: NodeId) -> Option<Vec<NodeId>> {
         let mut relays = match self.suspects.get(&last).map(|suspect| &suspect.state) {
@@ -675,28 +576,4 @@ impl LinkMonitor {
         relays.push(last);
         (relays.len() <= RelayPath::MAX_RELAYS && !relays.contains(&peer)).then_some(relays)
     }
-}
-
-impl Suspect {
-    fn is_urgent(&self) -> bool {
-        match &self.state {
-            State::Searching(search) => !search.is_exhausted(),
-            State::Relayed(relayed) => relayed.is_silent,
-        }
-    }
-}
-
-impl State {
-    fn search(doubt: Doubt, now: Instant) -> State {
-        State::Searching(Search::new(doubt, now))
-    }
-}
-
-fn co_replicas(map: &ShardMap) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
-    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
-    for &group in map.groups.keys() {
-        let nodes = map.nodes_of(group);
-        nodes.iter().for_each(|&node| all.entry(node).or_default().extend(&nodes));
-    }
-    all
 }
