@@ -352,7 +352,8 @@ impl Routes {
         let slowdown = silent.div_ceil(FEW_SILENT).clamp(1, MAX_PING_SLOWDOWN) as u32;
         // Hundreds of coordinators may be pinging the same few nodes. So each repeats its pings only once
         // in a period, and all together, so that they share packets.
-        let period = 2 * self.patience() * silent.min(FEW_SILENT) as u32 / FEW_SILENT as u32;
+        let longest = 2 * self.patience();
+        let period = longest * silent.min(FEW_SILENT) as u32 / FEW_SILENT as u32;
         let period_began = Instant(now.0 - now.0 % (period.as_nanos() as u64).max(1));
         for shard in std::mem::take(&mut self.watched) {
             let route = &mut self.routes[usize::from(shard.0)];
@@ -385,10 +386,15 @@ impl Routes {
                         && slowdown == 1
                         && self.grace.is_zero()
                         && (now - first < tuning.ping_delay || about_to_refuse);
+                    // Among hundreds of nodes the pauses also double, during a transfer and once no
+                    // request is waiting.
+                    let has_paused = |since| now - last >= (last - since).min(longest);
                     if is_urgent {
                         now - last >= tuning.sweep_interval
+                            && (about_to_refuse || has_paused(first))
                     } else {
                         now - last >= tuning.ping_delay * slowdown + self.grace / 2
+                            && has_paused(route.wanted_at)
                             && last < period_began
                     }
                 }

@@ -8,6 +8,9 @@
 //! A node that can reach no shard at all is *cut off*, and closes its cluster-mode port, since nothing
 //! else makes a stock client fetch a new map. It must not do so while it could serve anything. So once
 //! all of its own replicas have lost their leaders, it asks every shard before it decides.
+//!
+//! Among hundreds of nodes it asks only a sample, and slowly. Those questions would each need a connection,
+//! and after a reboot or an overload, a great many nodes would ask them at once.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,6 +18,7 @@ use tallyport_coordinator::Coordinator;
 use tallyport_model::{
     GroupId, HashMap, Instant, NodeId,
     placement::{Profile, ShardMap, Topology},
+    transport,
 };
 
 use crate::Config;
@@ -34,6 +38,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// It is cut off after so many further rounds with no answer. They are counted, and not timed, since
 /// the node may stand still.
 const ROUNDS_TO_ANSWER: u32 = 4;
+/// A very large cluster asks one shard in each of this many rounds, which are this far apart.
+const SAMPLE: (u32, Duration) = (16, Duration::from_millis(500));
 
 pub(crate) struct ClientRoutes {
     /// Whether this is the worker that finds out whether the node is cut off.
@@ -97,7 +103,6 @@ impl ClientRoutes {
     }
 
     pub fn is_cut_off(&self) -> bool {
-        let rounds_to_ask = |map: &Arc<ShardMap>| u32::from(map.shards.div_ceil(SHARDS_PER_ROUND));
         self.map.as_ref().is_some_and(|map| self.rounds >= rounds_to_ask(map) + ROUNDS_TO_ANSWER)
     }
 
@@ -112,9 +117,18 @@ impl ClientRoutes {
             self.rounds = 0;
             return;
         }
-        let turns = u32::from(map.shards.div_ceil(SHARDS_PER_ROUND));
-        for shard in ((self.rounds % turns) as u16..map.shards).step_by(turns as usize) {
-            coordinator.leader(GroupId(shard), now);
+        let turns = rounds_to_ask(map);
+        let turn = self.rounds % turns;
+        if is_sampled(map) {
+            // Each node has its own sample, which is spread over all the shards.
+            let shards = u32::from(map.shards);
+            let shard = (u32::from(self.me.id.0 as u16) + turn * shards / turns) % shards;
+            coordinator.leader(GroupId(shard as u16), now);
+            self.next_round = now + SAMPLE.1;
+        } else {
+            for shard in (turn as u16..map.shards).step_by(turns as usize) {
+                coordinator.leader(GroupId(shard), now);
+            }
         }
         self.rounds += 1;
     }
@@ -162,4 +176,12 @@ impl ClientRoutes {
         };
         heard.into_iter().chain(running).find(will_do).unwrap_or(self.me.id)
     }
+}
+
+fn is_sampled(map: &ShardMap) -> bool {
+    !transport::patience(map.members.len()).is_zero()
+}
+
+fn rounds_to_ask(map: &ShardMap) -> u32 {
+    if is_sampled(map) { SAMPLE.0 } else { map.shards.div_ceil(SHARDS_PER_ROUND).into() }
 }

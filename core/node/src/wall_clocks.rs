@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId, Timestamp,
     placement::ShardMap,
-    transport::TokenBucket,
+    transport::{self, TokenBucket},
     wall_time::{self, MAX_ROUND_TRIP, Reading, Witnesses},
 };
 use tallyport_placement::{PlacementView, slow_nodes::next_round};
@@ -35,6 +35,8 @@ pub(crate) struct WallClocks {
     strangers: Vec<NodeId>,
     next_neighbour: usize,
     next_stranger: usize,
+    /// Each stranger costs a new connection, so a very large cluster asks them only now and then.
+    strangers_due: Instant,
     questions: TokenBucket,
     /// Added to the instant of each question, so that no answer to an earlier process fits.
     token_offset: u64,
@@ -58,6 +60,7 @@ impl WallClocks {
             strangers,
             next_neighbour: next_stranger,
             next_stranger,
+            strangers_due: Instant(0),
             questions: QUESTIONS,
             token_offset: seed,
             answered: BTreeSet::new(),
@@ -106,7 +109,10 @@ impl WallClocks {
         let mut asked: BTreeSet<_> = self.witnesses.fresh(own, now).collect();
         if asked.len() < WITNESSES_NEEDED {
             asked.extend(in_turn(&self.neighbours, &mut self.next_neighbour, NEIGHBOURS_PER_ROUND));
-            asked.extend(in_turn(&self.strangers, &mut self.next_stranger, WITNESSES_NEEDED));
+            if now >= self.strangers_due {
+                asked.extend(in_turn(&self.strangers, &mut self.next_stranger, WITNESSES_NEEDED));
+                self.strangers_due = now + 2 * transport::patience(self.strangers.len());
+            }
         }
         let token = now.0.wrapping_add(self.token_offset);
         let question = wall_time::Message::Ask { token, askers: own.0 };

@@ -64,6 +64,9 @@ use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery, settings};
 const MAX_MEMBERS: usize = 16_384;
 /// Beyond this, a decommissioned node is forgotten, and would join afresh if it were started.
 const MAX_LEFT: usize = 256;
+/// More silent members than this are invited in turns. A planner that is late misses them all, and each
+/// invitation needs a connection of its own.
+const MAX_INVITES: usize = 32;
 
 pub(crate) struct Planner {
     tuning: Tuning,
@@ -74,6 +77,8 @@ pub(crate) struct Planner {
     planned: Instant,
     plan_at: Instant,
     invite_at: Instant,
+    /// The member that was last invited.
+    invited: NodeId,
     save_sync_seqs_at: Instant,
     /// The group at which the next round of rebalancing begins.
     cursor: GroupId,
@@ -111,6 +116,7 @@ impl Planner {
             planned: now,
             plan_at: now + tuning.plan_interval,
             invite_at: now,
+            invited: NodeId(0),
             save_sync_seqs_at: now,
             cursor: GroupId(0),
             tuning,
@@ -539,20 +545,23 @@ impl Planner {
     }
 
     /// A node that lost its disk, or was fenced, may have only itself in `--join`, so it has to be found.
-    fn invite_silent_members(&self, now: Instant, out: &mut Outbox) {
+    fn invite_silent_members(&mut self, now: Instant, out: &mut Outbox) {
         let members = &self.map_store.draft().members;
         let is_vacant =
             |peer| members.values().all(|it| it.role.is_lost() || it.profile.peer != peer);
-        for (&node, member) in members {
+        let later = members.range(self.invited..).filter(|(node, _)| **node != self.invited);
+        let missed = later.chain(members.range(..=self.invited)).filter(|&(&node, member)| {
             let peer = member.profile.peer.as_str();
             let is_missed = match member.role {
                 Role::Active | Role::Leaving => self.liveness.has_missed_a_report(node, now),
                 Role::Fenced => is_vacant(peer),
                 Role::Replaced | Role::Left | Role::Lost => false,
             };
-            if is_missed && !peer.is_empty() {
-                out.send_to_address(peer, Message::Invite);
-            }
+            is_missed && !peer.is_empty()
+        });
+        for (&node, member) in missed.take(MAX_INVITES).collect::<Vec<_>>() {
+            out.send_to_address(&member.profile.peer, Message::Invite);
+            self.invited = node;
         }
     }
 }

@@ -465,6 +465,9 @@ impl Peers {
     /// Drops a link. If its dial failed, or its peer misbehaved, the next dial backs off.
     fn close(&mut self, key: usize, error: LinkError, now: Instant) {
         let link = self.links.remove(key);
+        if let LinkError::Unresponsive = error {
+            link.abandon();
+        }
         self.failed_dials.extend(link.unanswered_dial(Duration::ZERO, now));
         let Some(target) = link.dialled.or(link.peer.map(Target::Node)) else { return };
         let route = (target.clone(), link.lane);

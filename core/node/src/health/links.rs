@@ -11,13 +11,15 @@
 //!
 //! While links work, replies show that they do, and nothing is pinged. A congested network looks like
 //! many broken links, and pings would keep it congested. So all of a node's pings are paid for from
-//! a few token buckets, and the more peers are in doubt, the less often each is pinged.
+//! a few token buckets, and the more peers are in doubt, the less often each is pinged. Among hundreds
+//! of nodes, searches also have a [`ration`].
 //!
 //! A link may carry small packets and lose large ones. If a connection stalls although pings are
 //! answered, the link is tested with a padded ping, and so is any relay that would replace it.
 
 mod candidates;
 mod monitor;
+mod ration;
 mod relay_table;
 mod suspect;
 #[cfg(test)]

@@ -14,6 +14,7 @@ use tallyport_model::{
     GroupId, Instant,
     disk::Recovered,
     placement::{Message, Role, RunRequest, ShardMap},
+    transport,
 };
 
 use crate::{
@@ -26,7 +27,8 @@ use crate::{
 
 /// How many of its latest runs a disk names, besides the last that it knows to be recorded.
 const KEPT_RUNS: usize = 32;
-/// A node asks again after an eighth of the time that it has waited, within these bounds.
+/// A node asks again after an eighth of the time that it has waited, within these bounds. In a very
+/// large cluster, whose nodes may all be starting, it also waits for the patience.
 const MIN_RETRY: Duration = Duration::from_millis(50);
 const MAX_RETRY: Duration = Duration::from_secs(1);
 
@@ -124,7 +126,8 @@ impl RunRecorder {
                     sync_seq: heartbeater.sync_seq,
                 };
                 heartbeater.send_to_planner(&map, Message::RecordRun(request), out);
-                let next = now + ((now - since) / 8).clamp(MIN_RETRY, MAX_RETRY);
+                let retry = ((now - since) / 8).clamp(MIN_RETRY, MAX_RETRY);
+                let next = now + retry + transport::patience(map.members.len());
                 self.stage = Stage::Asking { since, next };
             }
             Stage::Recorded { .. } if is_witnessed != is_large(&map) => {

@@ -268,6 +268,18 @@ impl Link {
         self.lane != Lane::PING && in_vain >= self.patience
     }
 
+    /// Keeps the kernel from retransmitting for a link that is closing for its silence. Among hundreds of
+    /// nodes, each such link's successor would compete with it. Only the end that dialled may do this, since
+    /// a reset that ends a dial says that the process has exited.
+    pub fn abandon(&self) {
+        if let Some(socket) = &self.socket
+            && self.dialled.is_some()
+            && !self.patience.is_zero()
+        {
+            socket.discard_on_close();
+        }
+    }
+
     /// Fails if the link should close. In a late cluster, a new one would only add to the load.
     pub fn check_timeouts(&self, grace: Duration, now: Instant) -> Result<(), LinkError> {
         let timeout = DEAD_TIMEOUT + 2 * grace + DEAD_PATIENCES * self.patience;

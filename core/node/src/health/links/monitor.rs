@@ -20,6 +20,7 @@ use tallyport_model::{
 use super::{
     LinkTuning,
     candidates::{candidates, neighbours},
+    ration::{Ration, Round},
     suspect::{Doubt, FAN_OUT, FIRST_CANDIDATES, Relayed, Search, State, Suspect},
 };
 
@@ -84,6 +85,10 @@ pub(crate) struct LinkMonitor {
     pings: Buckets,
     padded_pings: Buckets,
     top_up: TopUp,
+    ration: Ration,
+    /// Where the circle of a rationed search's candidates begins, which is at the relay that last worked.
+    /// Otherwise each searcher begins at itself, which spreads the relaying.
+    first_candidate: NodeId,
     ticked: Instant,
     effects: Vec<LinkEffect>,
 }
@@ -118,6 +123,8 @@ impl LinkMonitor {
             pings: Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS },
             padded_pings: Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS },
             top_up: TopUp::default(),
+            ration: Ration::new(Duration::ZERO),
+            first_candidate: node,
             ticked: Instant(0),
             effects: Vec::new(),
         }
@@ -126,6 +133,19 @@ impl LinkMonitor {
     pub fn set_map(&mut self, map: Arc<ShardMap>) {
         self.neighbours = neighbours(&map, self.node);
         self.map = Some(map);
+        self.ration.set_patience(self.patience());
+    }
+
+    /// Only a peer that holds replicas can be wanted by the whole cluster at once.
+    fn new_search(&self, peer: NodeId, doubt: Doubt, began: Instant) -> Search {
+        let is_rationed = !self.patience().is_zero()
+            && self.map.as_ref().is_some_and(|map| map.replicas_on(peer).next().is_some());
+        Search::new(doubt, is_rationed, began)
+    }
+
+    /// What the search's next round costs of the ration.
+    fn cost(&self, peer: NodeId, search: &Search) -> Option<Round> {
+        search.is_rationed.then(|| Round::after(search.rounds, self.neighbours.contains(&peer)))?
     }
 
     fn patience(&self) -> Duration {
@@ -155,7 +175,10 @@ impl LinkMonitor {
         if member.is_some_and(|member| !member.role.is_gone()) {
             self.suspect(peer, now);
         }
-        if let Some(Suspect { state: State::Relayed(relayed), .. }) = self.suspects.get_mut(&peer) {
+        if let Some(Suspect { state: State::Relayed(relayed), next_round }) =
+            self.suspects.get_mut(&peer)
+        {
+            *next_round = (*next_round).min(relayed.last_round + self.tuning.relayed_interval);
             relayed.is_silent = true;
         }
     }
@@ -176,9 +199,13 @@ impl LinkMonitor {
         if !is_member || peer == self.node {
             return;
         }
-        let new = || Suspect { next_round: now, state: State::search(Doubt::Silent, now) };
-        if let State::Searching(search) = &mut self.suspects.entry(peer).or_insert_with(new).state {
-            search.wanted = now;
+        match self.suspects.get_mut(&peer).map(|suspect| &mut suspect.state) {
+            Some(State::Searching(search)) => search.wanted = now,
+            Some(State::Relayed(_)) => {}
+            None => {
+                let state = State::Searching(self.new_search(peer, Doubt::Silent, now));
+                self.suspects.insert(peer, Suspect { next_round: now, state });
+            }
         }
     }
 
@@ -229,6 +256,7 @@ impl LinkMonitor {
             return;
         }
         self.ticked = now;
+        self.ration.expire_rewards(now);
         let due = self.suspects.iter().filter(|&(&peer, suspect)| self.due(peer, suspect) <= now);
         let order = |(&peer, suspect): (_, &Suspect)| {
             let is_tried = suspect.is_urgent() && self.accounts.contains_key(&peer);
@@ -247,7 +275,13 @@ impl LinkMonitor {
                 self.open_account(peer, &suspect.state, now);
             }
             let next = match suspect.state {
-                State::Searching(Search { found: Some(relays), doubt, .. }) => {
+                State::Searching(Search {
+                    found: Some(relays), doubt, is_found_promptly, ..
+                }) => {
+                    if is_found_promptly {
+                        self.ration.reward(now);
+                        self.first_candidate = relays[0];
+                    }
                     let loses_large_packets = doubt == Doubt::LosesLargePackets;
                     let purpose = Purpose::Adoption { loses_large_packets };
                     self.ping(peer, relays.clone(), purpose, is_urgent, now);
@@ -322,11 +356,13 @@ impl LinkMonitor {
     fn due(&self, peer: NodeId, suspect: &Suspect) -> Instant {
         let is_prepaid = self.accounts.get(&peer).is_some_and(|&prepaid| prepaid > 0);
         let bucket = if suspect.is_urgent() { &self.pings.urgent } else { &self.pings.routine };
-        match suspect.state {
-            State::Searching(Search { found: Some(_), .. }) => suspect.next_round,
-            _ if is_prepaid && suspect.is_urgent() => suspect.next_round,
-            _ => suspect.next_round.max(bucket.ready_at()),
-        }
+        let cost = match &suspect.state {
+            State::Searching(Search { found: Some(_), .. }) => return suspect.next_round,
+            State::Searching(search) => self.cost(peer, search),
+            State::Relayed(_) => None,
+        };
+        let due = suspect.next_round.max(cost.map_or(Instant(0), |it| self.ration.ready_at(it)));
+        if is_prepaid && suspect.is_urgent() { due } else { due.max(bucket.ready_at()) }
     }
 
     /// Pings directly, and from the second round on through a few more candidates.
@@ -340,9 +376,13 @@ impl LinkMonitor {
         if now - search.wanted > self.tuning.search_ttl + 2 * (self.grace + self.patience()) {
             return None;
         }
+        if let Some(round) = self.cost(peer, &search) {
+            self.ration.pay(round, now);
+        }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
         if search.rounds > 0 {
-            let all = candidates(self.map.as_ref()?, self.node, peer, self.node);
+            let first = if search.is_rationed { self.first_candidate } else { self.node };
+            let all = candidates(self.map.as_ref()?, self.node, peer, first);
             let (candidates, rest) = all.split_at(all.len().min(FIRST_CANDIDATES));
             let mut tried = 0;
             for _ in 0..candidates.len() {
@@ -368,7 +408,7 @@ impl LinkMonitor {
 
     /// Tries the next of the `rest` of the candidates, and more if there are routine pings to spare.
     fn search_further(&mut self, peer: NodeId, search: &mut Search, rest: &[NodeId], now: Instant) {
-        for _ in 0..WIDE_FAN_OUT {
+        for _ in 0..if search.is_rationed { FAN_OUT } else { WIDE_FAN_OUT } {
             let candidate = rest[search.considered_later % rest.len()];
             search.considered_later += 1;
             if let Some(relays) = self.path_through(candidate, peer) {
@@ -396,8 +436,11 @@ impl LinkMonitor {
             let doubt =
                 if relayed.loses_large_packets { Doubt::LosesLargePackets } else { Doubt::Silent };
             // The last round has pinged the direct link, as a search's first round would.
-            let search =
-                Search { wanted: now, rounds: 1, ..Search::new(doubt, relayed.last_round) };
+            let search = Search {
+                wanted: now,
+                rounds: 1,
+                ..self.new_search(peer, doubt, relayed.last_round)
+            };
             return Suspect { next_round: now, state: State::Searching(search) };
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
@@ -406,7 +449,13 @@ impl LinkMonitor {
         relayed.missed += 1;
         relayed.interval = (now - relayed.last_round).max(self.tuning.relayed_interval);
         relayed.last_round = now;
-        Suspect { next_round: now + self.tuning.relayed_interval, state: State::Relayed(relayed) }
+        // Hundreds of strangers may be relaying to one peer. Their workers say so if a relay fails.
+        let may_rest = !relayed.is_silent && !self.neighbours.contains(&peer);
+        let rest = if may_rest { self.patience() } else { Duration::ZERO };
+        Suspect {
+            next_round: now + self.tuning.relayed_interval + rest,
+            state: State::Relayed(relayed),
+        }
     }
 
     fn direct_pong(&mut self, peer: NodeId, sent: Instant, is_padded: bool, now: Instant) {
@@ -415,10 +464,14 @@ impl LinkMonitor {
             State::Searching(_) if is_padded => {}
             State::Searching(Search { doubt: Doubt::LosesLargePackets, .. }) => return,
             State::Searching(Search {
-                doubt: Doubt::Stalled, rounds: ..=PROMPT_ROUNDS, ..
+                doubt: Doubt::Stalled,
+                rounds: ..=PROMPT_ROUNDS,
+                is_rationed,
+                ..
             }) if self.padded_pings.urgent.ready_at() <= now => {
                 self.padded_pings.urgent.reserve(now);
-                suspect.state = State::search(Doubt::LosesLargePackets, now);
+                suspect.state =
+                    State::Searching(Search::new(Doubt::LosesLargePackets, *is_rationed, now));
                 return self.padded_ping(peer, Vec::new(), now);
             }
             State::Searching(_) => {}
@@ -461,11 +514,12 @@ impl LinkMonitor {
     ) {
         let Some(suspect) = self.suspects.get_mut(&peer) else { return };
         let is_urgent = suspect.is_urgent();
+        let is_prompt = now - sent <= self.tuning.search_interval * 2;
         match &mut suspect.state {
             State::Relayed(relayed) if relayed.relays == relays => {
                 (relayed.heard, relayed.missed, relayed.is_silent) = (now, 0, false);
                 relayed.answered = relayed.answered.max(sent);
-                if now - sent <= self.tuning.search_interval * 2 {
+                if is_prompt {
                     self.top_up.room_until = now + self.tuning.relayed_interval;
                 }
                 self.close_account(peer);
@@ -490,7 +544,7 @@ impl LinkMonitor {
                 let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
                 let grace =
                     if search.is_exhausted() { retry_interval } else { search_interval / 2 };
-                search.found = Some(relays);
+                (search.found, search.is_found_promptly) = (Some(relays), is_prompt);
                 suspect.next_round = now + grace + self.grace;
                 self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
             }

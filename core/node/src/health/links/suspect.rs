@@ -33,7 +33,10 @@ pub struct Search {
     pub considered_later: usize,
     /// A path that has answered. The next round adopts it, unless the direct link answers first.
     pub found: Option<Vec<NodeId>>,
+    pub is_found_promptly: bool,
     pub doubt: Doubt,
+    /// Whether its rounds are paid for from the [`Ration`](super::ration::Ration).
+    pub is_rationed: bool,
     /// The paths that have lately been sent a padded ping, and when.
     pub padded: Vec<(Vec<NodeId>, Instant)>,
 }
@@ -50,9 +53,20 @@ pub enum Doubt {
 }
 
 impl Search {
-    pub fn new(doubt: Doubt, began: Instant) -> Search {
+    pub fn new(doubt: Doubt, is_rationed: bool, began: Instant) -> Search {
         let (rounds, considered, considered_later, found, padded) = Default::default();
-        Search { began, wanted: began, rounds, considered, considered_later, found, doubt, padded }
+        Search {
+            began,
+            wanted: began,
+            rounds,
+            considered,
+            considered_later,
+            found,
+            is_found_promptly: false,
+            doubt,
+            is_rationed,
+            padded,
+        }
     }
 
     /// Whether the first candidates could have been tried by now, so that the peer is probably dead.
@@ -86,11 +100,5 @@ impl Suspect {
             State::Searching(search) => !search.is_exhausted(),
             State::Relayed(relayed) => relayed.is_silent,
         }
-    }
-}
-
-impl State {
-    pub fn search(doubt: Doubt, now: Instant) -> State {
-        State::Searching(Search::new(doubt, now))
     }
 }
