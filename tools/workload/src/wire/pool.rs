@@ -17,6 +17,7 @@
 //! and dialled again, and its requests are resent. An `ASYNC` request is sent again on another
 //! connection while the first copy stays in flight, and the first final reply to any copy ends it.
 //! A shared connection that has answered nothing for that long gets no new requests, if another can.
+//! No copy is made while no socket will take it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -471,9 +472,10 @@ impl<T> Pool<T> {
             }
             let first = rand::random_range(0..self.links.len());
             let mut others = (first..self.links.len()).chain(0..first).filter(|&it| it != last);
-            let index = others.find(|&index| self.links[index].is_open()).unwrap_or(last);
+            let has_room = |&index: &usize| self.links[index].room(usize::MAX) > 0;
+            let index = others.find(has_room).unwrap_or(last);
             let sent = Sent { at: now, ..sent };
-            if self.links[index].is_open() {
+            if has_room(&index) {
                 self.links[index].push(&flight.request.command, sent, self.is_async);
                 flight.copies += 1;
                 flight.request.resends += 1;

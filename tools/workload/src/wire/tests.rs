@@ -38,6 +38,14 @@ fn serve(mut stream: TcpStream, script: &Script) -> Option<()> {
     }
 }
 
+fn pool_for(listener: &TcpListener, flags: &str) -> Pool<()> {
+    let line =
+        format!("run drop --connections 1 --host {} {flags}", listener.local_addr().unwrap());
+    let matches = Options::augment_args(clap::Command::new("run"));
+    let options = Options::from_arg_matches(&matches.get_matches_from(line.split_whitespace()));
+    Pool::new(&Cluster::new(&options.unwrap()).unwrap(), &[Kind::Write], 1).unwrap()
+}
+
 /// Sends one request. Returns it, whether it got a final reply, and how many refusals were timed.
 fn send(
     flags: &str,
@@ -45,17 +53,13 @@ fn send(
     replies: &[Option<&'static str>],
 ) -> (Request<()>, bool, usize) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let line =
-        format!("run drop --connections 1 --host {} {flags}", listener.local_addr().unwrap());
+    let mut pool = pool_for(&listener, flags);
     let script: Script = Arc::new(Mutex::new(replies.iter().rev().copied().collect()));
     std::thread::spawn(move || {
         for (stream, script) in listener.incoming().flatten().zip(std::iter::repeat(script)) {
             std::thread::spawn(move || serve(stream, &script));
         }
     });
-    let matches = Options::augment_args(clap::Command::new("run"));
-    let options = Options::from_arg_matches(&matches.get_matches_from(line.split_whitespace()));
-    let mut pool = Pool::new(&Cluster::new(&options.unwrap()).unwrap(), &[Kind::Write], 1).unwrap();
 
     let deadline = Instant::now() + Duration::from_secs(60);
     let request = Request::new(Kind::Write, Command::new(&[b"TXN", b"id"]), deadline, ());
@@ -89,4 +93,21 @@ fn a_refused_request_is_in_doubt_only_if_some_copy_may_have_taken_effect() {
     }
     let (request, answered, _) = send("--resend-after 300", 1, &[None, refusal]);
     assert_eq!((answered, request.in_doubt), (false, true));
+}
+
+#[test]
+fn no_copies_pile_up_behind_sockets_that_are_full() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut pool = pool_for(&listener, "--resend-after 20 --async");
+    std::thread::spawn(move || {
+        // Each connection is greeted, and then kept open but never read.
+        let greet = |mut stream: TcpStream| stream.write_all(b"+PONG\r\n").map(|()| stream);
+        Vec::from_iter(listener.incoming().flatten().map(greet))
+    });
+    let (command, now) = (Command::new(&[b"SET", b"key", &vec![0; 16 << 20]]), Instant::now());
+    pool.submit(Request::new(Kind::Write, command, now + Duration::from_secs(1), ()), now);
+    while !pool.is_empty() {
+        pool.turn(None, |request, _, _| assert!(request.resends < 8, "{}", request.resends))
+            .unwrap();
+    }
 }
