@@ -250,7 +250,7 @@ impl Liveness {
     pub fn update_weights(&mut self, now: Instant) {
         let shards = self.groups.iter_mut().filter(|(group, _)| **group != GroupId::MAP);
         self.weighing.update(
-            shards.map(|(_, shard)| &mut shard.traffic).collect(),
+            shards.map(|(_, shard)| (shard.leader, &mut shard.traffic)).collect(),
             &self.tuning,
             now,
         );

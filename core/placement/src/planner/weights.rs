@@ -4,11 +4,12 @@
 //! moves no leaders, and an even load, or none, is balanced by count.
 //!
 //! In an overload, a shard's rate depends on where it is led, so moves could cause more moves. Weighings
-//! that follow each other closely therefore take an ever longer view.
+//! that follow each other closely therefore take an ever longer view. And a saturated node serves little of every
+//! shard that it leads, which must not be taken for room.
 
 use std::time::Duration;
 
-use tallyport_model::Instant;
+use tallyport_model::{HashMap, Instant, NodeId};
 
 use crate::Tuning;
 
@@ -30,6 +31,8 @@ const FREE_WEIGHINGS: u32 = 3;
 const MAX_DOUBLINGS: u32 = 3;
 /// One doubling is undone after this many reports without a weighing.
 const FORGIVENESS: u32 = 120;
+/// Fewer shards than this on one node may well all be quiet by chance.
+const TELLING_SHARDS: usize = 4;
 
 /// One shard's traffic.
 pub(super) struct Traffic {
@@ -40,6 +43,8 @@ pub(super) struct Traffic {
     smoothing: u32,
     /// Requests a second, smoothed.
     rate: f64,
+    /// What `rate` would probably be if its leader refused nothing.
+    demand: f64,
     /// Whether the last sample had no request.
     is_idle: bool,
     weight: u32,
@@ -56,6 +61,7 @@ impl Traffic {
             samples: 0,
             smoothing: SMOOTHING,
             rate: 0.0,
+            demand: 0.0,
             is_idle: true,
             weight: ORDINARY,
             exact: ORDINARY.into(),
@@ -97,13 +103,16 @@ pub(super) struct Weighing {
 }
 
 impl Weighing {
-    pub fn update(&mut self, mut shards: Vec<&mut Traffic>, tuning: &Tuning, now: Instant) {
-        shards.retain(|shard| shard.samples > 0);
+    pub fn update(&mut self, mut led: Vec<(NodeId, &mut Traffic)>, tuning: &Tuning, now: Instant) {
+        led.retain(|(_, shard)| shard.samples > 0);
+        estimate_demand(&mut led);
+        let mut shards = Vec::from_iter(led.into_iter().map(|(_, shard)| shard));
         // Whole numbers add up to the same in any order.
-        let total: u128 = shards.iter().map(|shard| u128::from(shard.rate.round() as u64)).sum();
+        let total: u128 = shards.iter().map(|shard| u128::from(shard.demand.round() as u64)).sum();
         let mean = total as f64 / shards.len().max(1) as f64;
         let idle_rate = f64::from(tuning.idle_rate);
-        let exact = |it: &Traffic| f64::from(ORDINARY) * (it.rate + idle_rate) / (mean + idle_rate);
+        let exact =
+            |it: &Traffic| f64::from(ORDINARY) * (it.demand + idle_rate) / (mean + idle_rate);
         if now - self.recent.1 >= tuning.report_interval * FORGIVENESS {
             self.recent = (self.recent.0.saturating_sub(1), now);
         }
@@ -140,5 +149,23 @@ impl Weighing {
                 shard.weight = (shard.exact.round() as u32).max(1);
             }
         }
+    }
+}
+
+/// Hashing makes it unlikely that all of one node's shards are quiet. So if even its busiest serves less than
+/// the median shard, the node is taken to be the cause, and their rates are scaled up until that one does not.
+fn estimate_demand(led: &mut [(NodeId, &mut Traffic)]) {
+    let mut rates = Vec::from_iter(led.iter().map(|(_, shard)| shard.rate));
+    rates.sort_unstable_by(f64::total_cmp);
+    let Some(&median) = rates.get(rates.len().saturating_sub(1) / 2) else { return };
+    let mut nodes = HashMap::<NodeId, (usize, f64)>::default();
+    for (leader, shard) in led.iter() {
+        let (shards, busiest) = nodes.entry(*leader).or_default();
+        (*shards, *busiest) = (*shards + 1, busiest.max(shard.rate));
+    }
+    for (leader, shard) in led {
+        let (shards, busiest) = nodes[leader];
+        let is_held_back = shards >= TELLING_SHARDS && (1.0..median).contains(&busiest);
+        shard.demand = if is_held_back { shard.rate * median / busiest } else { shard.rate };
     }
 }

@@ -100,3 +100,15 @@ fn rates_that_swing_about_one_mean_soon_stop_moving_leaders() {
     });
     assert!(moves[2] + moves[3] <= 20, "{moves:?} in each minute");
 }
+
+#[test]
+fn a_saturated_node_is_given_no_leaders_because_its_shards_serve_so_little() {
+    let mut harness = Harness::in_zones(9, 3, 4);
+    for _ in 0..60 {
+        let is_starved = |&shard: &GroupId| harness.leader_of(shard) == Some(0);
+        let shards = harness.shards();
+        assert_eq!(shards.iter().filter(|it| is_starved(it)).count(), 8);
+        let rates = Vec::from_iter(shards.iter().map(|it| if is_starved(it) { 400 } else { 1000 }));
+        offer(&mut harness, &rates, seconds(1));
+    }
+}
