@@ -115,3 +115,18 @@ fn among_a_thousand_nodes_an_idle_route_follows_the_map_to_another_leader() {
     coordinator.set_routes(Arc::new(Thousand(2)));
     assert_eq!(coordinator.route(Slot(7), true, &clock).unwrap().node, NodeId(2));
 }
+
+#[test]
+fn among_a_thousand_nodes_the_pauses_double_once_no_request_waits_for_a_silent_shard() {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(Thousand(1)));
+    coordinator.route(Slot(7), false, &clock);
+    let is_pinged_at = |&milliseconds: &u64| {
+        clock.advance(Instant(0) + Duration::from_millis(milliseconds));
+        coordinator.tick(&mut clock);
+        coordinator.effects().count() > 0
+    };
+    let rounds = Vec::from_iter((0..10_000).step_by(10).filter(is_pinged_at));
+    assert_eq!(rounds, [0, 190, 380, 760, 1520, 3040, 6040, 9040]);
+}

@@ -3,6 +3,8 @@
 //! A report goes to the node that answered the last one. After an unanswered report, it goes to
 //! every replica of the map's group, and only the leader answers. During a quiet period that the
 //! planner has granted, a node leaves out any report that is the same as the last.
+//!
+//! Among hundreds of nodes, an answer is awaited for longer, so a planner that is late gets fewer reports.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,6 +16,7 @@ use tallyport_model::{
         DiskDoubt, LeaderStatus, Message, NodeReport, Participation, Profile, ReplicaReport,
         ShardMap, StallCause,
     },
+    transport,
     version::{Release, Version},
 };
 
@@ -237,6 +240,12 @@ impl Heartbeater {
     }
 
     pub fn tick(&mut self, record: &Record, now: Instant, out: &mut Outbox) {
+        // The longest wait leaves time for another report before the planner would call this node down.
+        let nodes = record.map.as_ref().map_or(0, |map| map.members.len());
+        let awaited_until = self.last + transport::patience(nodes) * 5 / 6;
+        if self.unanswered > 0 && (self.next..awaited_until).contains(&now) {
+            self.next = awaited_until.min(now + self.interval / 2);
+        }
         if now >= self.next
             && let Some(map) = &record.map
             && let Some(report) = self.report(record, &out.me)

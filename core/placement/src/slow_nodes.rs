@@ -28,6 +28,7 @@ use tallyport_model::{
     event::Event,
     health::{Cause, Message, NodeMetrics, Ping, Pong, Slowness, SuspicionReport},
     placement::ShardMap,
+    transport,
 };
 
 use self::{
@@ -267,7 +268,10 @@ impl SlowNodeDetector {
         self.next_ping = self.period_ends;
         if now < self.active_until {
             // In a late cluster these pings can be most of the load, so they wait for its grace too.
-            let soon = next_multiple(now + self.grace, PING_UNIT) + PING_UNIT * self.rng.u32(..2);
+            // Among hundreds of nodes, which have late neighbours whenever they are busy, they always wait.
+            let nodes = self.map.as_ref().map_or(0, |map| map.members.len());
+            let wait = self.grace + transport::patience(nodes) / 6;
+            let soon = next_multiple(now + wait, PING_UNIT) + PING_UNIT * self.rng.u32(..2);
             self.next_ping = self.next_ping.min(soon);
         }
     }

@@ -168,6 +168,8 @@ pub struct Tuning {
 
     /// How long a replica that has evidence for its disk waits for one that does not answer.
     pub restart_timeout: Duration,
+    /// Its questions to its witnesses are repeated ever more rarely, until they are this far apart.
+    pub max_recovery_pause: Duration,
     /// Where the node runs now.
     pub site: Option<Site>,
     /// The shard map has yet to [record](crate::Group::note_run_recorded) this run of the node. Until
@@ -201,6 +203,7 @@ impl Default for Tuning {
             warm_up: Duration::from_secs(4),
             catch_up_timeout: Duration::from_secs(10),
             restart_timeout: Duration::from_millis(500),
+            max_recovery_pause: Duration::ZERO,
             site: None,
             is_run_unrecorded: false,
         }

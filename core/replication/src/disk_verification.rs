@@ -64,6 +64,8 @@ pub(crate) struct Recovery {
     /// Tells the answers to this round of questions from those to an earlier one.
     nonce: u64,
     began: Instant,
+    /// When the questions were last repeated.
+    repeated: Instant,
     /// The disk is known to be current, so the answers only decide who campaigns first.
     has_evidence: bool,
     /// The disk is as a clean stop left it. That will do for evidence if too few witnesses answer.
@@ -197,6 +199,7 @@ impl Recovery {
         Recovery {
             nonce: ctx.rng.u64(..),
             began: ctx.age,
+            repeated: ctx.age,
             has_evidence,
             is_sealed: false,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
@@ -251,6 +254,16 @@ impl Recovery {
         if !std::mem::replace(&mut self.has_reported_wait, true) {
             ctx.log_event(Event::ReplicaWaiting { group: ctx.group });
         }
+    }
+
+    /// Whether to repeat the request now. Each pause is a quarter of the wait so far, up to a limit.
+    pub fn take_repeat(&mut self, ctx: &Context) -> bool {
+        let pause = ((self.repeated - self.began) / 4).min(ctx.tuning.max_recovery_pause);
+        let is_due = ctx.age - self.repeated >= pause;
+        if is_due {
+            self.repeated = ctx.age;
+        }
+        is_due
     }
 
     pub fn request(&self) -> Body {

@@ -29,7 +29,8 @@ impl Worker {
                 self.fence.adopt(&view.map, &mut self.ctx.router);
                 self.client_routes.set_map(&view.map, self.ctx.router.now());
                 self.ctx.set_map(&view.map);
-                self.ctx.router.relay_table.patience = transport::patience(view.map.members.len());
+                let patience = transport::patience(view.map.members.len());
+                self.ctx.router.relay_table.patience = patience;
                 self.scale_admission(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
@@ -38,6 +39,7 @@ impl Worker {
                 let (each, burst) = (budget / replicas, budget / BURST_DIVISOR);
                 for replica in self.replica_set.touch_all() {
                     replica.set_log_memory(each.max(MIN_LOG_BYTES), burst, &self.ctx.tuning);
+                    replica.raft.set_max_recovery_pause(patience / 2);
                 }
                 self.status_reporter.send_this_turn();
             }

@@ -112,9 +112,16 @@ impl Group {
             self.disk_status = DiskStatus::Verified;
             self.is_rolled_back = false;
             self.writer.mark_record_stale();
-        } else {
+        } else if recovery.take_repeat(&self.ctx) {
             self.ask_witnesses();
+        } else {
+            self.advance_recovery();
         }
+    }
+
+    /// Changes [`max_recovery_pause`](crate::Tuning::max_recovery_pause).
+    pub fn set_max_recovery_pause(&mut self, pause: std::time::Duration) {
+        self.ctx.tuning.max_recovery_pause = pause;
     }
 
     fn ask_witnesses(&mut self) {

@@ -278,7 +278,7 @@ impl LinkMonitor {
                 State::Searching(Search {
                     found: Some(relays), doubt, is_found_promptly, ..
                 }) => {
-                    if is_found_promptly {
+                    if is_found_promptly && self.grace.is_zero() {
                         self.ration.reward(now);
                         self.first_candidate = relays[0];
                     }
@@ -403,6 +403,9 @@ impl LinkMonitor {
         search.rounds += 1;
         let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
         let interval = if search.is_exhausted() { retry_interval } else { search_interval };
+        // A neighbour's relays are free, so it gets what time an election leaves to show that it is only late.
+        let is_spared = search.rounds == 1 && self.neighbours.contains(&peer);
+        let interval = if is_spared { interval + self.patience() / 8 } else { interval };
         Some(Suspect { next_round: now + interval + self.grace, state: State::Searching(search) })
     }
 
@@ -449,13 +452,7 @@ impl LinkMonitor {
         relayed.missed += 1;
         relayed.interval = (now - relayed.last_round).max(self.tuning.relayed_interval);
         relayed.last_round = now;
-        // Hundreds of strangers may be relaying to one peer. Their workers say so if a relay fails.
-        let may_rest = !relayed.is_silent && !self.neighbours.contains(&peer);
-        let rest = if may_rest { self.patience() } else { Duration::ZERO };
-        Suspect {
-            next_round: now + self.tuning.relayed_interval + rest,
-            state: State::Relayed(relayed),
-        }
+        Suspect { next_round: now + self.tuning.relayed_interval, state: State::Relayed(relayed) }
     }
 
     fn direct_pong(&mut self, peer: NodeId, sent: Instant, is_padded: bool, now: Instant) {
@@ -512,6 +509,7 @@ impl LinkMonitor {
         is_padded: bool,
         now: Instant,
     ) {
+        let patience = self.patience();
         let Some(suspect) = self.suspects.get_mut(&peer) else { return };
         let is_urgent = suspect.is_urgent();
         let is_prompt = now - sent <= self.tuning.search_interval * 2;
@@ -519,6 +517,10 @@ impl LinkMonitor {
             State::Relayed(relayed) if relayed.relays == relays => {
                 (relayed.heard, relayed.missed, relayed.is_silent) = (now, 0, false);
                 relayed.answered = relayed.answered.max(sent);
+                // Hundreds of strangers may be relaying to one peer. Their workers say so if a relay fails.
+                if !patience.is_zero() && !self.neighbours.contains(&peer) {
+                    suspect.next_round = suspect.next_round.max(relayed.last_round + patience);
+                }
                 if is_prompt {
                     self.top_up.room_until = now + self.tuning.relayed_interval;
                 }

@@ -15,8 +15,8 @@ use tallyport_model::{Instant, transport::TokenBucket};
 const BURST: u32 = 4;
 /// A search for a neighbour has this many rounds free, in which it tries that peer's other neighbours.
 const FREE_FOR_NEIGHBOUR: usize = 3;
-/// Each success earns this many rounds, so a node that has lost hundreds of links doubles its searches.
-const REWARD: u32 = 2;
+/// Each success earns this many rounds, so a node that has lost hundreds of links triples its searches.
+const REWARD: u32 = 3;
 /// They lapse when there has been no success for this long.
 const REWARD_TTL: Duration = Duration::from_secs(4);
 

@@ -1,4 +1,8 @@
 //! Link monitors behind one switch of limited capacity, in clusters too large to simulate whole.
+//!
+//! The nodes here hold no replicas, so their searches have no ration. Those in `rationed` do.
+
+mod rationed;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
