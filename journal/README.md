@@ -129,6 +129,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [messages-and-packets](decisions/messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [fleet](decisions/fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
 | [fleet-runs](decisions/fleet-runs.md) | The peak on 60 machines, and the storm that 1,000 nodes had to be cured of. |
+| [background traffic](decisions/background-traffic.md) | Why 1,000 nodes stayed down when their load had gone, and the limits on what they now send. |
 | [fleet-generator](decisions/fleet-generator.md) | How generators start together, share a check and time the bare network. |
 | [scaling-runs](decisions/scaling-runs.md) | Every run on 5 to 40 machines and on 1,000 nodes, and an estimate for 400 machines. |
 | [broken-links](decisions/broken-links.md) | Relaying around a link that has failed, at no cost while links work. |

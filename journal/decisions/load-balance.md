@@ -30,3 +30,9 @@ Moving a shard only where the total is lower was argued and dropped. A node with
 Nine overloaded machines moved leaders 458 times in 200 seconds, among 108 shards, and each move chilled a cache. A shard's rate was then what it could serve, which seems to have swung with each round of moves.
 Resting while nodes shed load was rejected, since a crowd on one node makes it shed, and is just when leaders should move. Instead, weighings that follow each other closely double their smoothing and their patience, up to eight times.
 With rates that swing by 60% every five seconds, four minutes had 129, 62, 51 and 38 moves before, and 95, 0, 0 and 0 after. The cost is that a real change soon after such swings is noticed in 16 seconds or more, and not in two.
+
+## A saturated node looked light
+
+Weights come from the requests that are served, and coordinators hold back those for a saturated node. So on 60 machines, the planner gave more leaders to the nodes that refused most.
+A field for pressure in the reports would say so directly, but needs a new cluster version, and was not built. The planner infers it instead: if a node leads four shards or more, and even its busiest serves less than the median shard, their rates are scaled up until that one does not.
+Such a node keeps the leaders that it has, and is not relieved of any. Only a scenario of the planner shows this, and no real cluster.

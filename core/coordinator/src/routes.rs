@@ -355,6 +355,8 @@ impl Routes {
         let longest = 2 * self.patience();
         let period = longest * silent.min(FEW_SILENT) as u32 / FEW_SILENT as u32;
         let period_began = Instant(now.0 - now.0 % (period.as_nanos() as u64).max(1));
+        // Many silent leaders are more likely late than dead, so each is also doubted later.
+        let grace = self.grace + period / 4;
         for shard in std::mem::take(&mut self.watched) {
             let route = &mut self.routes[usize::from(shard.0)];
             let Some(unanswered_since) =
@@ -365,11 +367,11 @@ impl Routes {
             };
             self.watched.push(shard);
             let due = match route.pinged {
-                None => now - unanswered_since >= tuning.ping_delay + self.grace,
+                None => now - unanswered_since >= tuning.ping_delay + grace,
                 Some((first, _))
                     if route.leader.is_some()
                         && now - first
-                            >= route.scaled_timeout(tuning.leader_timeout, now) + self.grace =>
+                            >= route.scaled_timeout(tuning.leader_timeout, now) + grace =>
                 {
                     coverage::reached("a silent leader is given up");
                     route.suspect = route.leader;

@@ -40,6 +40,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const ROUNDS_TO_ANSWER: u32 = 4;
 /// A very large cluster asks one shard in each of this many rounds, which are this far apart.
 const SAMPLE: (u32, Duration) = (16, Duration::from_millis(500));
+/// Once the node is cut off, it asks in only one round of this many, which still gives each shard its turn.
+const SAMPLE_REST: u32 = SAMPLE.0 - 1;
 
 pub(crate) struct ClientRoutes {
     /// Whether this is the worker that finds out whether the node is cut off.
@@ -123,7 +125,9 @@ impl ClientRoutes {
             // Each node has its own sample, which is spread over all the shards.
             let shards = u32::from(map.shards);
             let shard = (u32::from(self.me.id.0 as u16) + turn * shards / turns) % shards;
-            coordinator.leader(GroupId(shard as u16), now);
+            if !self.is_cut_off() || self.rounds.is_multiple_of(SAMPLE_REST) {
+                coordinator.leader(GroupId(shard as u16), now);
+            }
             self.next_round = now + SAMPLE.1;
         } else {
             for shard in (turn as u16..map.shards).step_by(turns as usize) {

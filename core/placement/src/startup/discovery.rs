@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::{GroupId, Instant, NodeId, placement::Message};
+use tallyport_model::{GroupId, Instant, NodeId, placement::Message, transport};
 
 use crate::{local_map_store::Record, outbox::Outbox};
 
@@ -58,8 +58,13 @@ impl Discovery {
         if now < self.next {
             return;
         }
-        // A member that has lost the planner is in no hurry, since it serves meanwhile.
-        self.next = now + if record.map.is_some() { self.interval * 10 } else { self.interval };
+        // A member that has lost the planner is in no hurry, since it serves meanwhile. All the others
+        // may have lost it too, and greet the same few nodes.
+        self.next = now
+            + match &record.map {
+                Some(map) => (self.interval + transport::patience(map.members.len())) * 10,
+                None => self.interval,
+            };
         self.greeters.retain(|_, heard| now - *heard < self.interval * FORGET_AFTER_GREETINGS);
 
         let holds = record.map.as_ref().map(|map| (map.cluster, map.version));

@@ -111,10 +111,18 @@ impl RunRecorder {
     ) {
         let Some(map) = store.record().map.clone() else { return };
         let is_witnessed = store.record().runs.is_witnessed;
+        let patience = transport::patience(map.members.len());
+        let retry = |since: Instant| ((now - since) / 8).clamp(MIN_RETRY, MAX_RETRY);
         match self.stage {
             Stage::Unneeded if is_witnessed || is_large(&map) => {
                 store.edit_runs(|runs| runs.begin(self.run), now, out);
                 self.stage = Stage::Asking { since: now, next: now };
+            }
+            // Its reports will find the planner. Until then, hundreds of nodes would only delay the election.
+            Stage::Asking { since, next }
+                if now >= next && !patience.is_zero() && !heartbeater.is_map_current() =>
+            {
+                self.stage = Stage::Asking { since, next: now + retry(since) };
             }
             Stage::Asking { since, next } if now >= next && self.is_durable(store) => {
                 let history = &store.record().runs;
@@ -126,8 +134,7 @@ impl RunRecorder {
                     sync_seq: heartbeater.sync_seq,
                 };
                 heartbeater.send_to_planner(&map, Message::RecordRun(request), out);
-                let retry = ((now - since) / 8).clamp(MIN_RETRY, MAX_RETRY);
-                let next = now + retry + transport::patience(map.members.len());
+                let next = now + retry(since) + patience;
                 self.stage = Stage::Asking { since, next };
             }
             Stage::Recorded { .. } if is_witnessed != is_large(&map) => {
