@@ -17,6 +17,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tallyport_client::{Client, Location};
 use tallyport_model::placement::Status;
+use tempfile::TempDir;
 
 use crate::{
     actor::Recorder,
@@ -54,6 +55,9 @@ pub struct Cluster {
     processes: Vec<Option<Child>>,
     binary: PathBuf,
     dir: PathBuf,
+    /// A node with a fast clock takes any mark in its `--run-dir` for an old one, so such a
+    /// cluster shares none with other tests.
+    run_dirs: Option<TempDir>,
     pub extra: Extra,
     first_port: u16,
     _ports: File,
@@ -89,6 +93,7 @@ fn faketime() -> Option<PathBuf> {
 impl Cluster {
     pub fn form(binary: &Path, dir: &Path, nodes: usize, extra: Extra) -> Result<Cluster> {
         let (first_port, ports) = reserve_ports().context("no ports are free")?;
+        let in_memory = || TempDir::with_prefix_in("tallyport-faults.", "/dev/shm");
         let mut cluster = Cluster {
             recorder: Recorder::new(Vec::new()),
             network: Arc::default(),
@@ -97,6 +102,7 @@ impl Cluster {
             processes: Vec::new(),
             binary: binary.into(),
             dir: dir.into(),
+            run_dirs: (extra == Extra::FalseClocks).then(in_memory).transpose()?,
             extra,
             first_port,
             _ports: ports,
@@ -148,6 +154,8 @@ impl Cluster {
         command.arg("--dir").arg(self.data(node));
         if self.extra == Extra::Volumes {
             command.arg("--run-dir").arg(self.run_dir(node));
+        } else if let Some(run_dirs) = &self.run_dirs {
+            command.arg("--run-dir").arg(run_dirs.path().join(node.to_string()));
         }
         command.stderr(File::options().create(true).append(true).open(self.log(node))?);
         if let (Extra::FalseClocks, Some(library)) = (self.extra, faketime()) {

@@ -154,7 +154,7 @@ impl Run {
 
         ensure!(failed.is_empty(), "these scenarios failed: {failed:?}");
         if !not_run.is_empty() {
-            let news = format!("none failed, but these could not run here: {not_run:?}");
+            let news = format!("NOT RUN: {}, though none of the others failed", not_run.join(", "));
             ensure!(self.skip_missing, news);
             println!("{news}");
         }
