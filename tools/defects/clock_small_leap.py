@@ -10,12 +10,16 @@ import time
 from rig import CONTROL, judge, require
 from wrong_clock import RacingCluster
 
+# Leaps look like pauses, so every second one has the node found slow, and its time without leaders doubles at
+# each relapse. The fourth time it leads again after 30 s, and a fifth would take 54 s.
+LEADS_WITHIN = 120
+
 
 def check():
     with RacingCluster(memory_mib=512) as cluster:
         client = cluster.client(1)
         for attempt in range(10):
-            key, began = f"{cluster.tag_led_by_node_0()}{attempt}", time.monotonic()
+            key, began = f"{cluster.tag_led_by_node_0(LEADS_WITHIN)}{attempt}", time.monotonic()
             client.insist("SET", key, 1, "PX", 1000)
             (cluster.root / "next").write_text(f"+{0 if CONTROL else 1.4 * (attempt + 1):.1f}")
             (cluster.root / "next").replace(cluster.root / "clock")

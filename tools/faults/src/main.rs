@@ -34,7 +34,7 @@ use crate::{
     actor::Recorder,
     check::Verdict,
     harness::{Cluster, Extra},
-    history::{Answer, History},
+    history::{Answer, History, Try},
     load::{Load, Pace},
     scenarios::Scenario,
     testbed::Testbed,
@@ -225,6 +225,13 @@ fn summarise(history: &History) {
         reads.len(),
         refusals.count(),
     );
+    let was_away = |it: &&Try| {
+        let mut absences = history.absences.iter().flatten();
+        absences.any(|away| away.host == it.host && away.from <= it.ended && it.sent <= away.until)
+    };
+    let tries = history.ops.iter().flat_map(|op| &op.tries).filter(|it| !was_away(it));
+    let longest = tries.map(|it| it.ended - it.sent).max().unwrap_or_default();
+    println!("  the longest wait for a running node was {longest:.2?}");
 }
 
 fn save(history: &History, path: &Path) -> Result<()> {
