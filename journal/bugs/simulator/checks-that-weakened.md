@@ -17,8 +17,8 @@ moment, and that looks at its condition only when a call ends or an action is du
 A first rule for pins was a wrong guess. It let a pin include expiries only up to a time with which some key had expired, and failed dozens of
 seeds, because a pin takes that time from the shards' clocks. The rule that stayed is about each key that the pin leaves out.
 
-The script `called_off_move` is not mended. It waits for a holder of the moving shard that is outside the map's group, and among five nodes there
-is none, so it ends with a failed set-up. Its mark, `timing`, keeps that out of `make test`. A version with six nodes, which paused the two that must keep
+The script `called_off_move` was mended only later, by killing the fifth node before the newcomer joins. It waited for a holder of the moving shard that is outside the map's group, and among five nodes there
+was none, so it ended with a failed set-up. Its mark, `timing`, kept that out of `make test`. A version with six nodes, which paused the two that must keep
 an old map, failed too: the map's majority then needs a live node without the shard, and the planner sends the move there instead of calling it off.
 It does so even if that node shares a zone with another holder, while the replica that was to leave is alive in a zone of its own.
 The rule still has a deterministic test, which catches the planted bug `released_by_generation`.
