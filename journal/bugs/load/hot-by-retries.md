@@ -10,4 +10,4 @@ After many leaders had moved, one transaction's retries made its keys count as h
 
 **The test** is `the_retries_of_one_transaction_make_none_of_its_keys_hot`, in which a busy anchor causes the retries.
 
-**What did not help.** Reading the keys before that payment freshened the routes, but the round failed again when a leader moved just as the victim was made deaf. So each round of `dead-coordinator` was given a cluster of its own, with the same limits. Its earlier form has not been run with this fix.
+**What did not help.** Reading the keys before that payment freshened the routes, but the round failed again when a leader moved just as the victim was made deaf. So each round of `dead-coordinator` was given a cluster of its own, with the same limits. Its earlier form has not been run with this fix. The simulator kills a coordinator after leaders have moved.
