@@ -323,6 +323,29 @@ fn a_backup_of_the_first_format_is_restored() {
     session.expect("TXN kept ADD a 1; GET a", "1");
 }
 
+/// Their directories do not open, so this is how their users upgrade.
+#[test]
+fn backups_that_the_first_two_releases_wrote_are_restored() {
+    for release in ["779f5c6", "68ee86e"] {
+        let target = Cluster::start(1);
+        let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored");
+        run(restore(&target, &stored.join(format!("backup-{release}"))));
+        let mut session = Session::open(target.host(0));
+        let first = "TXN start SET wallet:{ann} 100 HSET inv:{bob} sword +3 HSET inv:{bob} axe +1";
+        session.expect(first, "[committed []]");
+        session.expect("MULTI; TXID block; INCRBY visits 5; EXEC", "[OK :5]");
+        session.expect("PEEK order-1", "[committed [70]]");
+        session.expect("PEEK order-2", "[aborted guard :1]");
+        session.expect("PEEK order-3", "[aborted fenced :0]");
+        session.expect("MGET wallet:{ann} wallet:{bob} visits pass", "[70 30 5 gold]");
+        session.expect("HGETALL inv:{ann}", "[sword +3]");
+        session.expect("HGETALL inv:{bob}", "[axe +1]");
+        session.expect("SMEMBERS guild", "[ann bob]");
+        session.expect("PEXPIRETIME pass", ":7258118400000");
+        session.expect("DBSIZE", ":7");
+    }
+}
+
 #[test]
 fn a_backup_of_the_second_format_is_restored() {
     let target = Cluster::start(1);
