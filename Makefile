@@ -7,7 +7,7 @@ STAGES = @scripts/stage --all $(MAKE) --no-print-directory --keep-going --jobs $
 
 # The binary: target/release/tallyport, optimised for a profile of the workloads.
 build: unprofiled
-	@scripts/optimize || echo "Could not optimise for a profile. target/release/tallyport is the ordinary build, which is about a sixth slower."
+	@scripts/optimize || echo "Could not optimise for a profile. target/release/tallyport is the ordinary build, which is slower."
 
 # The same without the profile, which saves five minutes.
 unprofiled: rocksdb

@@ -21,7 +21,7 @@ The flags are gone from `.cargo/config.toml`, so every build takes this one rout
 On 2 KiB values, the library that one real `cargo install --git` compiled checksums 1.8 GB/s by itself, and 33 GB/s behind the build script's object, with the same results.
 That binary made 11,407, 11,486 and 12,460 trades a second, in turn with 10,647, 10,260 and 11,412 for a release build from a checkout a few commits older. Three nodes and the load shared two busy cores, so this shows only that it is no slower.
 
-Cargo cannot be made to optimise for a profile, so `make build` and `make dist` stay about a sixth faster than any `cargo install`.
+Cargo cannot be made to optimise for a profile, so `make build` and `make dist` stay [faster](#what-the-profile-gains) than any `cargo install`.
 
 ## The package
 
@@ -44,3 +44,14 @@ In a virtual machine with Debian 12 and systemd 252, the package installed with 
 No container engine was at hand, so the image has not been built, and no Dockerfile linter was to be had. The chart was applied to a real API server, controller manager and scheduler (1.34.3, with the gate for topology labels on), with nine machines that existed only as objects.
 Six pods went to six machines, two in each zone, and each got its zone's label. The budget allowed one eviction and refused a second. With `hostMounts=false`, the `restricted` standard admitted the pods.
 Helm is built from its Go module for the tests, which costs 200 s of CPU once.
+
+## What the profile gains
+
+The training in `scripts/optimize` ran only the workloads, so it never reached pipelines of plain writes, TLS, history or a backup, and the compiler treats such code as cold. It now runs all four. What that addition gains by itself was not measured, since each build took half an hour.
+
+These are both builds of `1c9518f6`, in turn, on a machine that was busy with other work. Each run was `SERVER_CPUS=0-2 CLIENT_CPUS=3 THREADS=1 NODE_FLAGS=--no-pinning scripts/bench peak --async --threads 1 --closed-loop --connections 768 --duration 8 --players 10000`.
+
+| build | commits a second | CPU µs a commit |
+|---|---|---|
+| `make unprofiled` | 12,455, 14,100 and 13,942 | 155, 138 and 139 |
+| `make build` | 14,946, 19,998 and 17,766 | 122, 103 and 114 |
