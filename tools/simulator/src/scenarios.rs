@@ -3,6 +3,7 @@
 mod bad_disks;
 mod client_routes;
 mod clocks;
+mod dead_coordinators;
 mod expiries;
 mod fenced_nodes;
 mod full_disks;
@@ -12,6 +13,7 @@ mod loose_keys;
 mod maintenance;
 mod memory;
 mod moves;
+mod pins;
 mod recoveries;
 mod restarts;
 mod slow_nodes;
