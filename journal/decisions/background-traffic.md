@@ -1,7 +1,7 @@
 # Background traffic among 1,000 nodes
 
-**Conclusion.** Several remedies for a silent peer sent more as the cluster got later, and one dialled every node. Above 128 nodes they are now rationed or back off. No wire format changed, and smaller clusters behave as before.
-One busy machine could not show that this is enough.
+**Conclusion.** Several remedies for a silent peer sent more as the cluster got later, and one dialled every node. Above 128 nodes they are now rationed or back off. No wire format changed, and only the limit on invitations applies to smaller clusters.
+**That helped, and was not enough.** On 40 machines, commits resumed 8 s after a reboot of all, where before no shard had served after 100. But after both the overload and the reboot, one or two machines stayed down, and the p99 stayed over 10 s. No data was lost.
 
 ## The problem
 
@@ -47,6 +47,31 @@ This was written before any was borrowed. On one machine, 880 idle nodes already
 *Do 1,000 nodes on 40 machines, with default options, now return to normal under 5,000 trades a second after an overload of 32,000, after one machine is rebooted, and after all are? Is every coin, item and ID there afterwards?*
 
 Nine servers rehearse the steps first.
+
+## On 40 machines
+
+**The answer is no,** except that the data was whole. Both runs used a quick build of `1caebb65`, on machines of 8 cores that were not chosen, and took 183 core-hours together.
+
+In the rehearsal, 225 nodes served 12,000 trades a second, over ten times their base load, so it was hardly an overload. One machine's reboot cost one second with a p99 of 464 ms. All shards served 3 s after a reboot of all, and the check was clean.
+
+The thousand nodes held 200 GB. [docs/scaling.md](../../docs/scaling.md#an-overload-and-reboots) has what clients saw, and `scripts/fleet-plans/recovery.plan` has the steps. A reboot there is SIGKILL and the loss of the run directory, so peers got resets and the page cache survived. The p99 was already 140 to 990 ms in the ten seconds before the overload, while the mesh was still being dialled.
+
+| a second, from one machine | before, at `4ea37df2` | now |
+|---|---|---|
+| dials just after the reboot of all, at the median | 4,200, with no load | 580, under load |
+| retransmissions in the half minute after it, at the median | 18,000 to 28,000 | 300 to 440 |
+| packets with no load while some machines are down, at the median | 14,000 to 17,000 | 4,400 |
+| dials of a machine that is down | 1,000 to 2,200 | 150 to 930 |
+| its retransmissions | 20,000 to 40,000 | 7,000 to 28,000 |
+
+- **The machines that fell had lost cores to their hosts.** The one that fell in the overload had lost three to four and a half. It was getting up two minutes later, once they had come back, as another that had lost three or four fell. The one that never rejoined had lost five since just before the reboot.
+- **It is still a loop, and not only a weak machine.** With no load, that machine sent 21,600 packets a second, of which 7,300 were retransmissions. A minute later it had 6,900 handshakes from peers unfinished, and 2,700 of its own. Its nodes were stopped for 15 s and started 1.5 s apart. It then sent 6,200, with 39 retransmissions, although it still lacked 4.7 cores.
+- **What its peers were dialling it for was not counted.** Shards without leaders keep being wanted, for their unresolved intents. A dial that gets no answer is made again after 7.75 s, for ever.
+- **One machine that is half alive costs far more than a dead one.** After the overload `status` found only 2 shards without leaders, yet a seventh of the trades did not commit. Why is not known. The map's leader seems to have been on a machine that fell.
+
+The next things to try are a back-off for strangers' dials that grows with the silence, and a limit that a node sets on its own handshakes while they go unanswered. The second was set aside below, perhaps wrongly.
+
+The bulk load gave no figure. A mistake in the steps had one of the six generators load its share after the others.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # Brindlewick's peak, and 1,000 nodes, on separate machines
 
 **Conclusion.** Sixty chosen servers held 600,000 trades a second for five minutes through the faults. With `--memory 16GiB` they met the aim for failures, with 0.014%, and missed the aim for the p99, with 342 ms. With default settings they missed both. Forty servers were not tried.
-A thousand nodes first fell in a storm of pings and dials. With *patience* they loaded 200 GB and held 15,000 trades a second with a machine lost. **They still do not recover from an overload or a reboot.**
+A thousand nodes first fell in a storm of pings and dials. With *patience* they loaded 200 GB and held 15,000 trades a second with a machine lost. **They recovered from neither an overload nor a reboot,** and with [limits on their background traffic](background-traffic.md) they still do so only in part.
 Every check that could finish was clean. [docs/scaling.md](../../docs/scaling.md) has the final figures.
 
 Each row is one run on 2027-01-08, on virtual machines of 8 cores, and latencies are the median / p99 in ms. Each try had other machines, so only large differences mean anything.

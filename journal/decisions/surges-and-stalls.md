@@ -1,7 +1,7 @@
 # Making the three surges hold, and telling a stall from a surge
 
 **Conclusion.** All three cases of `scripts/surges` hold, in three runs of three. Resolves had to wait for the [grace](lateness.md), and resent trades had to get the same chance as resent reads. A backlog that no surge has brought is waited out.
-A fleet of 720 nodes on one machine recovers from a tenfold surge. **One of 971 did not,** and the [mend for that](#the-planner-is-a-fourth-loop) has not been tried at that size. The three probers were [not merged](#probers-and-limiters).
+A fleet of 720 nodes on one machine recovers from a tenfold surge. **One of 971 did not,** and the [mend for that](#the-planner-is-a-fourth-loop) was not enough for [880 on a busy machine](background-traffic.md#what-was-measured). The three probers were [not merged](#probers-and-limiters).
 
 All runs used the `quick` profile on seven cores of a machine whose other cores were busy. A fixed computation on one of them took between 32 and 58 units of time from one second to the next, so small differences mean nothing.
 
