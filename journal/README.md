@@ -30,6 +30,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |
 | [follower-acks](decisions/follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
+| [free-pages](decisions/free-pages.md) | What breaks the budget in a long run of `peak`, and why a busy node keeps its free pages. |
 | [background-work](decisions/background-work.md) | What yielding a core costs, when the engine may use the workers' cores, and how to compare two builds on a noisy machine. |
 | [read-tail](decisions/read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](decisions/dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
@@ -129,6 +130,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [messages-and-packets](decisions/messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [fleet](decisions/fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
 | [fleet-runs](decisions/fleet-runs.md) | The peak on 60 machines, and the storm that 1,000 nodes had to be cured of. |
+| [background traffic](decisions/background-traffic.md) | Why 1,000 nodes stayed down when their load had gone, and the limits on what they now send. |
 | [fleet-generator](decisions/fleet-generator.md) | How generators start together, share a check and time the bare network. |
 | [scaling-runs](decisions/scaling-runs.md) | Every run on 5 to 40 machines and on 1,000 nodes, and an estimate for 400 machines. |
 | [broken-links](decisions/broken-links.md) | Relaying around a link that has failed, at no cost while links work. |

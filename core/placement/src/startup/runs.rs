@@ -14,6 +14,7 @@ use tallyport_model::{
     GroupId, Instant,
     disk::Recovered,
     placement::{Message, Role, RunRequest, ShardMap},
+    transport,
 };
 
 use crate::{
@@ -26,7 +27,8 @@ use crate::{
 
 /// How many of its latest runs a disk names, besides the last that it knows to be recorded.
 const KEPT_RUNS: usize = 32;
-/// A node asks again after an eighth of the time that it has waited, within these bounds.
+/// A node asks again after an eighth of the time that it has waited, within these bounds. In a very
+/// large cluster, whose nodes may all be starting, it also waits for the patience.
 const MIN_RETRY: Duration = Duration::from_millis(50);
 const MAX_RETRY: Duration = Duration::from_secs(1);
 
@@ -109,10 +111,18 @@ impl RunRecorder {
     ) {
         let Some(map) = store.record().map.clone() else { return };
         let is_witnessed = store.record().runs.is_witnessed;
+        let patience = transport::patience(map.members.len());
+        let retry = |since: Instant| ((now - since) / 8).clamp(MIN_RETRY, MAX_RETRY);
         match self.stage {
             Stage::Unneeded if is_witnessed || is_large(&map) => {
                 store.edit_runs(|runs| runs.begin(self.run), now, out);
                 self.stage = Stage::Asking { since: now, next: now };
+            }
+            // Its reports will find the planner. Until then, hundreds of nodes would only delay the election.
+            Stage::Asking { since, next }
+                if now >= next && !patience.is_zero() && !heartbeater.is_map_current() =>
+            {
+                self.stage = Stage::Asking { since, next: now + retry(since) };
             }
             Stage::Asking { since, next } if now >= next && self.is_durable(store) => {
                 let history = &store.record().runs;
@@ -124,7 +134,7 @@ impl RunRecorder {
                     sync_seq: heartbeater.sync_seq,
                 };
                 heartbeater.send_to_planner(&map, Message::RecordRun(request), out);
-                let next = now + ((now - since) / 8).clamp(MIN_RETRY, MAX_RETRY);
+                let next = now + retry(since) + patience;
                 self.stage = Stage::Asking { since, next };
             }
             Stage::Recorded { .. } if is_witnessed != is_large(&map) => {
