@@ -6,8 +6,8 @@
 use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Address, Clock, Endpoint, Envelope, Instant, Message, NodeId, Pressure, event::Event,
-    link::RelayPath, placement::HistoryId, wall_time::Witnesses,
+    Address, Clock, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Pressure, event::Event,
+    link::RelayPath, placement::HistoryId, protocol::ToShard, wall_time::Witnesses,
 };
 
 use crate::{
@@ -37,6 +37,7 @@ pub(crate) struct Router {
     /// What this worker has sent to itself. Each pass of a turn empties it, so it needs no cap.
     local: VecDeque<Input>,
     effects: Vec<Effect>,
+    bundles: Vec<(Address, Vec<(GroupId, GroupId, Message)>)>,
     event_limiter: EventLimiter,
 }
 
@@ -60,6 +61,7 @@ impl Router {
             echo_local: config.echo_local,
             local: VecDeque::new(),
             effects: Vec::new(),
+            bundles: Vec::new(),
             event_limiter: EventLimiter::default(),
         }
     }
@@ -87,6 +89,19 @@ impl Router {
     }
 
     pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {
+        if let (Endpoint::Group(sender), Endpoint::Group(receiver)) = (from, to.endpoint)
+            && to.node != self.node
+            && matches!(message, Message::Shard(ToShard::Resolve { .. } | ToShard::Resolved { .. }))
+        {
+            // This supposes that every node has as many workers as this one.
+            let worker = |it: &Address| (it.node, it.endpoint.worker(self.workers));
+            let place = self.bundles.iter().position(|it| worker(&it.0) == worker(&to));
+            let place = place.unwrap_or_else(|| {
+                self.bundles.push((to, Vec::with_capacity(16)));
+                self.bundles.len() - 1
+            });
+            return self.bundles[place].1.push((sender, receiver, message));
+        }
         let mut envelope = self.envelope(from, to, message);
         if let Endpoint::Coordinator(_) = to.endpoint {
             envelope.pressure = self.pressure;
@@ -214,6 +229,9 @@ impl Router {
     }
 
     pub fn effects(&mut self) -> Drain<'_, Effect> {
+        while let Some((to, bundle)) = self.bundles.pop() {
+            self.send(Endpoint::Group(bundle[0].0), to, Message::Bundle(bundle));
+        }
         self.effects.drain(..)
     }
 }

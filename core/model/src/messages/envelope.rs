@@ -136,6 +136,8 @@ pub enum Message {
     SyncCheck(Box<sync_clock::Message>),
     /// What clients publish, on its way to the subscribers of each node.
     PubSub(Box<pubsub::Message>),
+    /// A turn's messages between the groups of two workers, each with its sender and its receiver.
+    Bundle(Vec<(GroupId, GroupId, Message)>),
 }
 
 impl Envelope {
@@ -145,6 +147,10 @@ impl Envelope {
         match &self.message {
             Message::Shard(message) => self.clock.max(message.latest_timestamp()),
             Message::Coordinator(message) => self.clock.max(message.latest_timestamp()),
+            Message::Bundle(all) => all.iter().fold(self.clock, |latest, it| match &it.2 {
+                Message::Shard(message) => latest.max(message.latest_timestamp()),
+                _ => latest,
+            }),
             _ => self.clock,
         }
     }

@@ -43,6 +43,27 @@ impl Worker {
             return;
         }
         match (from.endpoint, to.endpoint, message) {
+            (Endpoint::Group(_), Endpoint::Group(_), Message::Bundle(bundle)) => {
+                for (sender, group, message) in bundle {
+                    let from =
+                        tallyport_model::Address { endpoint: Endpoint::Group(sender), ..from };
+                    match message {
+                        Message::Replication(message) => {
+                            self.replica_set.receive_raft_message(group, from.node, message)
+                        }
+                        Message::Shard(message)
+                            if !self.fence.overrules(from.endpoint, &message) =>
+                        {
+                            self.status_reporter.note_change();
+                            ctx.metrics_sampler.note_request();
+                            if let Some(replica) = self.replica_set.touch(group) {
+                                replica.serve(from, shards, message, ctx);
+                            }
+                        }
+                        _ => ctx.router.counters.dropped += 1,
+                    }
+                }
+            }
             // The commit protocol and reads.
             (
                 Endpoint::Coordinator(_),

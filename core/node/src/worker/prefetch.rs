@@ -16,6 +16,16 @@ impl Worker {
         let (mut prefetch, mut count) = (Prefetch::default(), 0);
         for input in inputs.take(Worker::PREFETCH_INPUTS) {
             count += 1;
+            if let Some(Input::Envelope(Envelope { message: Message::Bundle(all), .. })) = input {
+                for (_, shard, message) in all {
+                    if let Message::Shard(message) = message
+                        && let Some(leader) =
+                            self.replica_set.get(*shard).and_then(Replica::shard_leader)
+                    {
+                        prefetch.add_message(leader, message);
+                    }
+                }
+            }
             if let Some(Input::Envelope(Envelope {
                 message: Message::Coordinator(reply), ..
             })) = input
