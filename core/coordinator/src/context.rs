@@ -35,6 +35,7 @@ pub struct TaskContext {
     pub pins: BTreeMap<PinId, Instant>,
     incarnation: u64,
     pub effects: Vec<Effect>,
+    pub scratch: Vec<u8>,
 }
 
 impl TaskContext {
@@ -52,6 +53,7 @@ impl TaskContext {
             pins: BTreeMap::new(),
             incarnation,
             effects: Vec::new(),
+            scratch: Vec::new(),
         }
     }
 

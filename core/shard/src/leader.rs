@@ -232,7 +232,8 @@ impl Leader {
         let requester = |left: TimeLeft| Requester { from, deadline: left.deadline(now) };
         match message {
             ToShard::Prepare { txn_meta, participant, steps, id, far_id, tied, time_left } => {
-                let prepare = Prepare { txn_meta, participant, far_id, tied };
+                let (steps, encoded) = steps.into_parts();
+                let prepare = Prepare { txn_meta, participant, far_id, tied, encoded };
                 self.prepare(requester(time_left), prepare, steps, id, clock)
             }
             ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),

@@ -121,6 +121,21 @@ impl Outbox {
         self.changes.push(Change::Create { row, value: &self.scratch });
     }
 
+    /// As [`Outbox::create`], for a value whose middle is already encoded.
+    pub fn create_around(
+        &mut self,
+        row: &[u8],
+        before: &impl Serialize,
+        middle: &[u8],
+        after: &impl Serialize,
+    ) {
+        self.scratch.clear();
+        codec::encode_into(before, &mut self.scratch);
+        self.scratch.extend_from_slice(middle);
+        codec::encode_into(after, &mut self.scratch);
+        self.changes.push(Change::Create { row, value: &self.scratch });
+    }
+
     pub fn send(&mut self, effect: Effect) {
         self.ready.push(effect);
     }

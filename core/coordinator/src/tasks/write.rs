@@ -446,11 +446,17 @@ impl Write {
             if index != self.anchor && batch.sent.is_none() && is_due {
                 let key =
                     self.idempotency_key.as_ref().filter(|_| self.receipt != Some(self.anchor));
-                let (steps, id) = (batch.steps.clone(), key.map(|key| key.id.clone()));
+                let (steps, id) = (
+                    tallyport_model::protocol::EncodedSteps::new(
+                        &batch.steps,
+                        &mut context.scratch,
+                    ),
+                    key.map(|key| key.id.clone()),
+                );
                 let (id, far_id) =
                     if self.receipt == Some(index) { (id, None) } else { (None, id) };
                 let (participant, time_left) = (batch.slot, deadline.time_left(now));
-                let tied = self.batch.as_mut().and_then(|it| it.prepare(batch.shard, &steps));
+                let tied = self.batch.as_mut().and_then(|it| it.prepare(batch.shard, &batch.steps));
                 let message =
                     ToShard::Prepare { txn_meta, participant, steps, id, far_id, tied, time_left };
                 batch.sent = context.send(batch.shard, message, now);

@@ -43,7 +43,7 @@ pub enum ToShard {
         /// The slot by which the anchor will know this shard.
         participant: Slot,
         /// The transaction's steps on this shard.
-        steps: Vec<Step>,
+        steps: Box<EncodedSteps>,
         /// The client's ID, if its receipt belongs on this shard.
         id: Option<Blob>,
         /// The client's ID, if its receipt belongs on another participant.
@@ -187,6 +187,37 @@ pub enum ToShard {
     },
     /// Between a shard and the one that is being split from it.
     Split(Box<crate::split::Message>),
+}
+
+/// Steps that their coordinator has encoded. The shard decodes them once, and logs the same bytes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedSteps {
+    bytes: Blob,
+    #[serde(skip)]
+    decoded: std::cell::OnceCell<Vec<Step>>,
+}
+
+impl EncodedSteps {
+    /// Encodes the steps by way of `scratch`.
+    pub fn new(steps: &[Step], scratch: &mut Vec<u8>) -> Box<EncodedSteps> {
+        scratch.clear();
+        crate::codec::encode_into(steps, scratch);
+        Box::new(EncodedSteps { bytes: Blob::new(scratch), decoded: Default::default() })
+    }
+
+    /// The steps, and their encoding.
+    pub fn into_parts(mut self) -> (Vec<Step>, Blob) {
+        let _ = self.len();
+        (self.decoded.take().unwrap_or_default(), self.bytes)
+    }
+}
+
+impl std::ops::Deref for EncodedSteps {
+    type Target = [Step];
+
+    fn deref(&self) -> &[Step] {
+        self.decoded.get_or_init(|| crate::codec::decode(&self.bytes).unwrap_or_default())
+    }
 }
 
 /// A reader's question about an intent that it has met. Unlike a `Push`, it aborts nothing.

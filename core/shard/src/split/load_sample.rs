@@ -20,9 +20,8 @@ impl LoadSample {
     #[inline]
     pub fn note(&mut self, message: &ToShard) {
         let steps = match message {
-            ToShard::Prepare { steps, .. }
-            | ToShard::Read { steps, .. }
-            | ToShard::ReadBatch { steps, .. } => steps,
+            ToShard::Prepare { steps, .. } => &steps[..],
+            ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. } => steps,
             ToShard::Decide(decide) => &decide.steps,
             _ => return,
         };

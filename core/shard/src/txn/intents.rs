@@ -285,6 +285,7 @@ impl Intents {
     pub(super) fn log_intent(
         &mut self,
         new: NewIntent,
+        steps: &[u8],
         arrived: Instant,
         clock: &Clock,
         ctx: &mut TxnContext,
@@ -300,7 +301,9 @@ impl Intents {
         (intent.suspect_at, intent.logged_at) = (suspect_at, clock.wall_earliest());
         let intent = &self.open[&attempt];
         let id = intent.plan.receipt.map(|id| &ctx.cache[id].name);
-        ctx.outbox.create(&row_keys::intent(attempt), &intent.row(id));
+        let before = (intent.holder.owner.priority.start_ts, intent.anchor, intent.participant);
+        let after = (id, intent.coordinator, &intent.far_id, &intent.tied);
+        ctx.outbox.create_around(&row_keys::intent(attempt), &before, steps, &after);
     }
 
     /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on

@@ -86,6 +86,7 @@ pub struct Prepare {
     /// The transaction's ID, if that belongs on another participant.
     pub far_id: Option<Blob>,
     pub tied: TiedKeys,
+    pub encoded: Blob,
 }
 
 enum Task {

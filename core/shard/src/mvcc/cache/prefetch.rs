@@ -47,9 +47,8 @@ impl<'a> Prefetch<'a> {
         };
         id.into_iter().for_each(|id| leader.cache.receipts.prefetch(NameHash::of(id)));
         let steps: &[Step] = match message {
-            ToShard::Prepare { steps, .. }
-            | ToShard::Read { steps, .. }
-            | ToShard::ReadBatch { steps, .. } => steps,
+            ToShard::Prepare { steps, .. } => &steps[..],
+            ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. } => steps,
             ToShard::Decide(decide) => &decide.steps,
             ToShard::Resolve { attempt, .. } if let Some(intent) = leader.intents.get(attempt) => {
                 self.intents.push((leader, intent));

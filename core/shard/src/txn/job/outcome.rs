@@ -41,7 +41,7 @@ impl Leader {
         }
         let Job { from, attempt, task, plan, requests, arrived, .. } = *job;
         let message = match task {
-            Task::Prepare(Prepare { txn_meta, participant, far_id, tied }) => {
+            Task::Prepare(Prepare { txn_meta, participant, far_id, tied, encoded }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
                 let intent = NewIntent {
                     coordinator: from,
@@ -52,7 +52,7 @@ impl Leader {
                     plan,
                     requests,
                 };
-                self.intents.log_intent(intent, arrived, clock, txn_context!(self));
+                self.intents.log_intent(intent, &encoded, arrived, clock, txn_context!(self));
                 delegation::join_delegations(
                     txn_meta.anchor,
                     delegated,
