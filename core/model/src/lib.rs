@@ -56,3 +56,5 @@ pub use types::{
 pub type HashMap<K, V> = std::collections::HashMap<K, V, ProcessSeed>;
 /// See [`HashMap`].
 pub type HashSet<K> = std::collections::HashSet<K, ProcessSeed>;
+
+pub use types::spares::Spares;

@@ -10,5 +10,6 @@ pub mod probe;
 pub mod script_pace;
 pub mod slot;
 pub mod slot_map;
+pub mod spares;
 pub mod time;
 pub mod wall_time;

@@ -171,6 +171,7 @@ pub struct LockTable {
     /// The locks' wound timers. An entry that differs from its lock's `wound_due` is obsolete.
     wound_timers: BTreeSet<(Instant, LockId)>,
     grace: Grace,
+    spare: Vec<Box<Lock>>,
 }
 
 /// How long holders are safe from wounds. See [`Tuning::wound_grace`].
@@ -185,6 +186,7 @@ impl LockTable {
         LockTable {
             locks: HashMap::default(),
             to_wake: Vec::new(),
+            spare: Vec::new(),
             wound_timers: BTreeSet::new(),
             grace: Grace { ordinary: tuning.wound_grace, delegated: tuning.delegation_grace },
         }
@@ -333,7 +335,8 @@ impl LockTable {
     /// The only way in which a lock gains a holder or a waiter, so that none escapes wound-wait.
     #[inline]
     fn add_to(&mut self, id: &LockId, now: Instant, add: impl FnOnce(&mut Lock)) {
-        let lock = self.locks.entry(id.clone()).or_default();
+        let lock =
+            self.locks.entry(id.clone()).or_insert_with(|| self.spare.pop().unwrap_or_default());
         add(lock);
         if let Some(due) = lock.set_wound_timer(now + self.grace.ordinary, self.grace.delegated) {
             self.wound_timers.insert((due, id.clone()));
@@ -344,7 +347,10 @@ impl LockTable {
         let lock = self.locks.get_mut(id).expect("only a lock that is in use is changed");
         change(lock);
         if lock.is_unused() {
-            self.locks.remove(id);
+            if let Some(mut lock) = self.locks.remove(id).filter(|_| self.spare.len() < 64) {
+                *lock = Lock::default();
+                self.spare.push(lock);
+            }
         } else if lock.is_awaited() && !std::mem::replace(&mut lock.is_to_wake, true) {
             self.to_wake.push(id.clone());
         }

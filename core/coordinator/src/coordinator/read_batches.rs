@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, GroupId, Instant, Pressure, coverage,
+    Clock, GroupId, Instant, Pressure, Spares, coverage,
     cpu_cost::CpuCost,
     prefetch,
     protocol::{Confirmation, LeaderAck, ReadResult, RequestId, ToCoordinator, ToShard},
@@ -52,6 +52,9 @@ pub(super) struct ReadBatches {
     spare: Vec<Wave>,
     /// The members and the steps of each batch of the wave that is being sent.
     messages: Vec<(GroupId, Vec<Member>, Vec<Step>)>,
+    spare_members: Spares<Member>,
+    spare_steps: Spares<Step>,
+    spare_outputs: Spares<Output>,
     /// How many reads all the waves hold.
     len: usize,
 }
@@ -307,7 +310,8 @@ impl Coordinator {
 
     /// Sends the simple reads that have been submitted since the last call.
     pub fn send_reads(&mut self, clock: &mut Clock) {
-        let ReadBatches { open, sent, spare, messages, .. } = &mut self.read_batches;
+        let ReadBatches { open, sent, spare, messages, spare_members, spare_steps, .. } =
+            &mut self.read_batches;
         if open.reads.is_empty() {
             return;
         }
@@ -322,7 +326,7 @@ impl Coordinator {
             let time_left = Deadline::after(read.submitted, &context.tuning).time_left(now);
             for shard in distinct(&read.shards) {
                 let place = messages.iter().position(|it| it.0 == shard).unwrap_or_else(|| {
-                    messages.push((shard, Vec::with_capacity(room), Vec::with_capacity(room)));
+                    messages.push((shard, spare_members.take(1), spare_steps.take(room)));
                     messages.len() - 1
                 });
                 let ((_, members, steps), own) = (&mut messages[place], read.steps_on(shard));
@@ -396,7 +400,7 @@ impl Coordinator {
     /// Gives each member its outputs. If the leader is not confirmed, they are left to their tasks.
     fn use_reply(&mut self, wave: usize, place: usize, reply: Reply, clock: &mut Clock) {
         let Reply { pressure, result } = reply;
-        let BatchResult { members, outputs, expired, required_ack } = result;
+        let BatchResult { members, outputs: mut given, expired, required_ack } = result;
         let Wave { request_id, sent_at, ref batches, ref mut unfinished, .. } =
             self.read_batches.sent[wave];
         let (Batch { shard, follower, .. }, now) = (&batches[place], clock.now());
@@ -419,8 +423,8 @@ impl Coordinator {
         answered.clone().for_each(prefetch);
         answered.flatten().for_each(|read| prefetch(&*read.steps));
 
-        let mut outputs = outputs.into_iter();
-        for Member { number, steps, .. } in members {
+        let mut outputs = given.drain(..);
+        for &Member { number, steps, .. } in &members {
             if outputs.len() < usize::from(steps) {
                 break;
             }
@@ -441,6 +445,9 @@ impl Coordinator {
             let own = read.steps_on(shard) & read.unanswered;
             if own.count_ones() != u32::from(steps) {
                 break;
+            }
+            if read.outputs.is_empty() {
+                read.outputs = self.read_batches.spare_outputs.take(read.steps.len());
             }
             read.outputs.resize_with(read.steps.len(), || Output::Nil);
             places(own).zip(outputs).for_each(|(step, output)| read.outputs[step] = output);
@@ -463,9 +470,13 @@ impl Coordinator {
                 let outputs = std::mem::take(&mut read.outputs);
                 self.context.counters.read_latency.record(age);
                 self.context.answer(ticket, Answer::Snapshot { at, outputs });
+                self.read_batches.spare_steps.give(std::mem::take(&mut read.steps));
                 self.read_batches.finish(wave, number);
             }
         }
+        drop(outputs);
+        self.read_batches.spare_outputs.give(given);
+        self.read_batches.spare_members.give(members);
     }
 
     /// A shard has spoken of this request. If it is a batched read, the shard took it as an ordinary one.
