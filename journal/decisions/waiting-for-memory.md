@@ -122,6 +122,8 @@ No instruction has more than 0.7% of the samples. Copying memory takes 6.4%, spr
 
 ## What was not built
 
+The first two items were [tried later](core-instructions.md).
+
 - Steps encoded once, allocation by the turn, and one append and round for all of a worker's shards. The codec and Raft together take about a tenth of the time, so the first and last cannot halve the cost.
 - Resolutions as arrays, estimated at 0.5%.
 - A bound on receipts at the leader, estimated at 3%. A mistake there would apply a trade twice.
