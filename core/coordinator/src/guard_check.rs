@@ -39,7 +39,8 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// The transactions that are queued for hot keys, by the keys that they guard.
 #[derive(Default)]
 pub struct Racers {
-    calls: BTreeSet<(KeyHash, usize)>,
+    /// Each call has its serial number before its index, so the newest is last.
+    calls: BTreeSet<(KeyHash, u64, usize)>,
     /// The calls that are checked without evidence, by when they next are.
     pub checks_due: BTreeSet<(Instant, usize)>,
     /// The keys on which guards have lately failed, the latest last.
@@ -50,23 +51,28 @@ pub struct Racers {
 }
 
 impl Racers {
-    pub fn insert(&mut self, key: KeyHash, call: usize) {
-        self.calls.insert((key, call));
+    pub fn insert(&mut self, key: KeyHash, serial: u64, call: usize) {
+        self.calls.insert((key, serial, call));
     }
 
-    pub fn remove(&mut self, key: KeyHash, call: usize) {
-        self.calls.remove(&(key, call));
+    pub fn remove(&mut self, key: KeyHash, serial: u64, call: usize) {
+        self.calls.remove(&(key, serial, call));
     }
 
     /// Takes out one of the calls that guard this key.
     pub fn pop(&mut self, key: KeyHash) -> Option<usize> {
-        let call = self.any(key)?;
-        self.remove(key, call);
+        let &(_, serial, call) = self.guarding(key).next()?;
+        self.remove(key, serial, call);
         Some(call)
     }
 
-    pub fn any(&self, key: KeyHash) -> Option<usize> {
-        self.calls.range((key, 0)..=(key, usize::MAX)).next().map(|&(_, call)| call)
+    /// The call to check first, since a false guard of its own fails all that came before it.
+    pub fn newest(&self, key: KeyHash) -> Option<usize> {
+        self.guarding(key).next_back().map(|&(.., call)| call)
+    }
+
+    fn guarding(&self, key: KeyHash) -> impl DoubleEndedIterator<Item = &(KeyHash, u64, usize)> {
+        self.calls.range((key, 0, 0)..=(key, u64::MAX, usize::MAX))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -137,10 +143,12 @@ pub fn conditions(steps: &[Step]) -> Vec<Step> {
 }
 
 /// The first of a shard's [`conditions`] that a read found to be false.
-pub fn first_failure(steps: &[Step], outputs: &[Output]) -> Option<StepError> {
+pub fn first_failure(steps: &[Step], outputs: &[Output]) -> Option<(Step, StepError)> {
     let is_false =
         |output: &Output| matches!(output, Output::Failed(Reason::Guard | Reason::Watch));
     let index = outputs.iter().position(is_false)?;
     let Output::Failed(reason) = outputs[index] else { return None };
-    Some(StepError { reason, position: conditions(steps).get(index)?.position })
+    let condition = conditions(steps).into_iter().nth(index)?;
+    let error = StepError { reason, position: condition.position };
+    Some((condition, error))
 }

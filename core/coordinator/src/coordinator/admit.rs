@@ -176,6 +176,7 @@ impl Coordinator {
             *bulk > 0 && call.large.is_none() && self.bulk > tuning.max_request_bytes / 2;
         let is_in_line = |id: &&LimiterId| {
             self.admission.rationed_lock(**id).is_some_and(|lock| needs_lock(task, lock))
+                && !(crate::x('e') && !self.admission.is_line_overloaded(**id) && matches!(task, Task::Write(it) if it.is_fresh_racer(&self.context, now)))
         };
         let line =
             (call.is_hot && !call.has_room).then(|| limiters.iter().find(is_in_line).copied());
@@ -270,7 +271,18 @@ impl Coordinator {
             }
         }
         self.check_for_winners(clock);
-        self.admission.ask_for_room(&mut self.context, clock.now());
+        self.on_their_way.retain(|&(id, shard, (index, serial))| {
+            let call = self.calls.get(index).filter(|it| it.serial == serial);
+            let is_on_its_way = call.is_some_and(|it| {
+                matches!(&it.task, Task::Write(write) if write.is_locking_before(shard))
+            });
+            if !is_on_its_way {
+                self.admission.ask_again(id);
+            }
+            is_on_its_way
+        });
+        let has_unused_room = |id| self.on_their_way.iter().any(|it| it.0 == id);
+        self.admission.ask_for_room(has_unused_room, &mut self.context, clock.now());
     }
 
     /// A key's leader has said what may be sent for one of its locks.
@@ -300,6 +312,9 @@ impl Coordinator {
             let call = &mut self.calls[index].admission;
             (call.queues_passed, call.has_room) = (call.queues_passed.saturating_add(1), true);
             let progress = self.admit(index, clock);
+            if crate::x('d') {
+                self.on_their_way.push((id, shard, (index, self.calls[index].serial)));
+            }
             self.proceed(index, progress, clock);
         }
     }

@@ -86,6 +86,8 @@ pub struct Write {
     next_guard_check: Instant,
     /// The key on which one of its guards has just been found to be false.
     pub lost_on: Option<KeyHash>,
+    /// That guard, if it was a check that found it so.
+    pub false_guard: Option<Box<Step>>,
     /// A failure that stands only if this read finds nothing changed. See
     /// [`Write::handle_step_error`].
     unproven_failure: Option<(failure::Failure, Box<Read>)>,
@@ -158,6 +160,7 @@ impl Write {
             guard_check: None,
             next_guard_check: now,
             lost_on: None,
+            false_guard: None,
             unproven_failure: None,
             batch: None,
         }
@@ -273,7 +276,11 @@ impl Write {
                 }
                 self.has_used_admission = true;
                 self.choose_lock_order(context, now);
-                let anchor = self.choose_anchor(context, now);
+                let mut anchor = self.choose_anchor(context, now);
+                if crate::x('a') && self.shard_batches.answered() > 1 {
+                    self.shard_batches.batches.iter_mut().for_each(|it| it.is_ordered = false);
+                    anchor = self.shard_batches.find_or_add(Slot(0), &context.routes.slots);
+                }
                 self.prepare(anchor, deadline, context, clock);
             }
         }

@@ -242,8 +242,11 @@ impl Jobs {
         }
         for LockRequest { lock, mode, .. } in &job.requests {
             let key = &mut ctx.cache[lock.key];
-            let counts = matches!(mode, Mode::Exclusive | Mode::Delegated)
+            let is_unshared = matches!(mode, Mode::Exclusive | Mode::Delegated)
                 || *mode == Mode::Read && key.has_history();
+            // A retry keeps a key hot, but does not make it so, or one transaction alone could.
+            let counts = is_unshared
+                && (job.attempt == job.priority || key.heat.rate(job.arrived) >= ctx.tuning.hot);
             // A counter that everybody adds to needs no anchor, but its flood must be told from others.
             if *mode == Mode::Add
                 && ctx.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
