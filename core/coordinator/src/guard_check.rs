@@ -8,9 +8,11 @@
 //! A transaction that waits in a shard is checked at once, and then each time that its age has doubled.
 //! Those that queue for admission are far more numerous, and are checked only on evidence of a race:
 //! when a guard on one key is found to be false, so are the queued guards on that key, most likely.
+//! Those that are the same guard need no read of their own, if their transactions came before the one that
+//! was checked. The read then began after they did, so they too can be ordered at its moment.
 //!
 //! Among many coordinators, each has too few racers to get that evidence. So those that queue to
-//! overwrite a key, which serves only one at a time, are also checked each time that their age doubles.
+//! overwrite a key, which serves only one at a time, are also checked as they grow older.
 //! Checks without evidence pause while a worker is overloaded, since admission control does not see them.
 
 use std::{

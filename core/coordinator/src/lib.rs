@@ -39,11 +39,3 @@ mod tasks;
 pub use api::{Counters, Directory, Effect, Tuning};
 pub use coordinator::Coordinator;
 pub use latency::Latency;
-
-/// A switch for trials.
-#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
-pub(crate) fn x(name: char) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    ON.contains(name)
-}

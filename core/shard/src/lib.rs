@@ -58,11 +58,3 @@ pub use mvcc::cache::prefetch::Prefetch;
 pub use split::{SplitOrder, child::Child, cut_in};
 pub use transferee_warm_up::Standby;
 pub use txn::records::{commits_in, drops_in};
-
-/// A switch for trials.
-#[allow(clippy::disallowed_methods, clippy::disallowed_types)]
-pub(crate) fn x(name: char) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    ON.contains(name)
-}

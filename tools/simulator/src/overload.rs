@@ -140,7 +140,7 @@ impl OverloadRun {
         let first_call = self.run.cluster.history.calls.len();
         let goodput = defer_shortfall(match self.scenario.disturbance {
             Disturbance::Steady(rate) => self.hold_steady(rate),
-            Disturbance::Surge(factor, length) => self.surge(factor, if std::env::var("TRIAL").is_ok() { length.min(seconds(10)) } else { length }),
+            Disturbance::Surge(factor, length) => self.surge(factor, length),
             Disturbance::Pause | Disturbance::Death | Disturbance::Delay => self.stall(),
         })?;
         self.clients.bystander_rate = 0.0;

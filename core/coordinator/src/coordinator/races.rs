@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, Instant, coverage,
+    Clock, Instant, Threshold, coverage,
     protocol::Refusal,
     request::{Answer, Outcome},
     step::Step,
@@ -10,6 +10,11 @@ use tallyport_model::{
 
 use super::{Call, Coordinator};
 use crate::{admission::KeyHash, context::TaskContext, progress::Progress, tasks::Task};
+
+/// A queued racer is checked after this many sweeps, then after one more, and then ever less often.
+const FIRST_CHECK_SWEEPS: u32 = 3;
+/// This many calls that guard one key share a check, even if the budget is spent.
+const CROWD: Threshold = Threshold::new(8, 2);
 
 impl Coordinator {
     fn guarded_keys(&self, index: usize) -> SmallVec<[KeyHash; 4]> {
@@ -22,6 +27,9 @@ impl Coordinator {
     /// A call has been queued for a hot key. If it comes too late for a race, it is checked at once.
     pub(super) fn add_racer(&mut self, index: usize, clock: &mut Clock) {
         let keys = self.guarded_keys(index);
+        if let Task::Write(write) = &self.calls[index].task {
+            write.renew_hot_keys(&mut self.context, clock.now());
+        }
         let TaskContext { hot_keys, tuning, .. } = &self.context;
         let takes_turn = |step: &Step| {
             step.overwrites()
@@ -56,31 +64,31 @@ impl Coordinator {
 
     fn schedule_check(&mut self, index: usize, now: Instant) {
         let call = &mut self.calls[index];
-        let due = now + (now - call.submitted).max(2 * self.context.tuning.sweep_interval);
-        let age = now - call.submitted;
-        let ms = std::time::Duration::from_millis;
-        let due = if crate::x('h') { now + if age < ms(5) { ms(30) } else { (age / 3).max(ms(10)) } } else { due };
+        let first = call.submitted + FIRST_CHECK_SWEEPS * self.context.tuning.sweep_interval;
+        let due = first.max(now + (now - call.submitted) / FIRST_CHECK_SWEEPS);
         call.check_due = Some(due);
         self.racers.checks_due.insert((due, index));
     }
 
-    /// Checks the queued calls whose age has doubled, as far as the budget goes.
+    /// Checks one of each crowd of queued calls that is due, and then the others as far as the budget goes.
     pub(super) fn check_racers_by_age(&mut self, clock: &mut Clock) {
         let now = clock.now();
-        let mut guarded = Vec::new();
+        let (mut due, mut guarded) = (Vec::new(), Vec::new());
         while self.racers.checks_due.first().is_some_and(|&(due, _)| due <= now) {
             let (_, index) = self.racers.checks_due.pop_first().expect("it is due");
             self.schedule_check(index, now);
-            if self.context.check_budget.try_spend(now) {
-                self.check_guard(index, None, clock);
-            } else if crate::x('f') {
-                guarded.extend(self.guarded_keys(index));
-            }
+            due.push(index);
+            guarded.extend(self.guarded_keys(index));
         }
         guarded.sort_unstable();
-        for crowd in guarded.chunk_by(|a, b| a == b).filter(|it| it.len() >= 8) {
+        for crowd in guarded.chunk_by(|a, b| a == b).filter(|it| it.len() >= CROWD.get()) {
             if let Some(newest) = self.racers.newest(crowd[0]) {
                 self.check_guard(newest, Some(crowd[0]), clock);
+            }
+        }
+        for index in due {
+            if self.context.check_budget.try_spend(now) {
+                self.check_guard(index, None, clock);
             }
         }
     }
@@ -104,7 +112,8 @@ impl Coordinator {
                 self.racers.note_lost(key);
                 while let Some(other) = self.racers.pop(key) {
                     // The read may have been over before a later call was made.
-                    let verdict = false_guard.as_deref().filter(|_| crate::x('k') && self.calls[other].serial < serial);
+                    let verdict =
+                        false_guard.as_deref().filter(|_| self.calls[other].serial < serial);
                     if !verdict.is_some_and(|guard| self.fail_if_it_has(other, guard, clock)) {
                         self.check_guard(other, Some(key), clock);
                     }
@@ -135,7 +144,8 @@ impl Coordinator {
 
     /// Fails a queued call if it has this guard, which a read has found to be false since the call was made.
     fn fail_if_it_has(&mut self, index: usize, guard: &Step, clock: &mut Clock) -> bool {
-        let Call { task: Task::Write(write), is_revoked: false, .. } = &mut self.calls[index] else {
+        let Call { task: Task::Write(write), is_revoked: false, .. } = &mut self.calls[index]
+        else {
             return false;
         };
         let Some(error) = write.error_if_false(guard) else { return false };

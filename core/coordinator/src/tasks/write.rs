@@ -276,11 +276,7 @@ impl Write {
                 }
                 self.has_used_admission = true;
                 self.choose_lock_order(context, now);
-                let mut anchor = self.choose_anchor(context, now);
-                if crate::x('a') && self.shard_batches.answered() > 1 {
-                    self.shard_batches.batches.iter_mut().for_each(|it| it.is_ordered = false);
-                    anchor = self.shard_batches.find_or_add(Slot(0), &context.routes.slots);
-                }
+                let anchor = self.choose_anchor(context, now);
                 self.prepare(anchor, deadline, context, clock);
             }
         }

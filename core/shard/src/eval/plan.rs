@@ -271,7 +271,7 @@ impl Plan {
             for steps in by_field {
                 let lock = LockId { key, field: steps[0].0.op.field().cloned() };
                 let escrow = Escrow::of(steps.iter().map(|(step, _)| *step));
-                let commutes = steps.iter().all(|(step, _)| step.commutes() || crate::locks::escrow::holds_for_any_integer(step));
+                let commutes = steps.iter().all(|(step, _)| step.commutes());
                 let mode = if commutes { Mode::on_counter } else { Mode::unshared };
                 requests
                     .push(LockRequest { escrow, ..LockRequest::new(lock, mode(writes(steps))) });

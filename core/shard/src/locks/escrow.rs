@@ -110,7 +110,7 @@ impl Escrow {
             too_high: None,
             returns_value: false,
         };
-        for step in steps.filter(|step| !holds_for_any_integer(step)) {
+        for step in steps {
             escrow.returns_value |= step.answered && !step.is_condition();
             let (least, most, reason) = match step.is_counter_operation().then_some(&step.op)? {
                 Op::Get { .. } => continue,
@@ -162,10 +162,6 @@ impl Escrow {
     fn limits(&self) -> (i128, i128) {
         (self.least + self.amount.min(0), self.most + self.amount.max(0))
     }
-}
-
-pub fn holds_for_any_integer(step: &Step) -> bool {
-    matches!(&step.op, Op::Guard { test: Test::NotEqual(text), .. } if crate::x('c') && tallyport_model::integer(text).is_none())
 }
 
 #[cfg(test)]

@@ -87,7 +87,6 @@ pub struct Lock {
     blocked_requests_by_anchor: BTreeSet<(Slot, Owner)>,
     /// Whether a delegation has begun, and the blocked requests with its anchor have yet to be woken.
     has_new_delegation: bool,
-    has_been_delegated: bool,
     /// How many waiters would go on to hold it exclusively.
     exclusive_waiters: usize,
 
@@ -179,7 +178,6 @@ impl Lock {
     pub(super) fn delegate(&mut self, delegation: Delegation) {
         assert!(self.delegation.is_none(), "a counter is delegated to one anchor at a time");
         (self.delegation, self.has_new_delegation) = (Some(delegation), true);
-        self.has_been_delegated = true;
     }
 
     pub(super) fn note_resolved(&mut self, amount: i64) {
@@ -367,10 +365,6 @@ impl Lock {
                 && (waiter.holds || owner.priority == EXPIRY_PRIORITY)
                 && mode.conflicts_with(other)
         })
-    }
-
-    pub fn is_wanted_by_delegates(&self) -> bool {
-        self.has_been_delegated
     }
 
     pub fn oldest_waiter(&self) -> Option<Owner> {

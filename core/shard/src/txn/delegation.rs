@@ -109,9 +109,7 @@ pub fn prefer_delegation(requests: &mut [LockRequest], locks: &LockTable, cache:
 
 /// Whether [`prefer_delegation`] would change this request.
 pub fn is_preferred(request: &LockRequest, locks: &LockTable, cache: &Cache) -> bool {
-    (request.can_be_delegated()
-        || crate::x('b') && request.mode == Mode::Read && request.escrow.is_some_and(|it| it.returns_value)
-            && locks.get(&request.lock).is_some_and(|it| it.is_wanted_by_delegates()))
+    request.can_be_delegated()
         && locks.get(&request.lock).is_some()
         && cache.counter(&request.lock).is_some()
 }

@@ -50,3 +50,26 @@ fn a_resolve_that_is_lost_with_a_leader_holds_up_no_writer_for_long() {
     harness.pass(40);
     assert_eq!(harness.answer(writer), "ok");
 }
+
+#[test]
+fn the_retries_of_one_transaction_make_none_of_its_keys_hot() {
+    const WIDE: &str = "SET a 1, SET b 1, SET c 1, SET d 1";
+    let mut harness = Harness::new();
+    harness.delay(Decide);
+    let retried = harness.send(&format!("ID a1, {WIDE}"));
+    for _ in 0..100 {
+        harness.intercept(Decide).iter().for_each(|decide| harness.refuse_as_busy(decide));
+        harness.delay(Decide);
+        harness.pass(1);
+    }
+    assert!(harness.sent(Prepare) >= 4 * 3, "so many first attempts would make the keys hot");
+    harness.allow(Decide);
+    assert_eq!(harness.wait(retried), "ok");
+
+    let before = harness.sent(Prepare);
+    harness.delay(Prepared);
+    let next = harness.send(&format!("ID a2, {WIDE}"));
+    assert_eq!(harness.sent(Prepare) - before, 3, "its Prepares leave together");
+    harness.allow(Prepared);
+    assert_eq!(harness.answer(next), "ok");
+}

@@ -69,7 +69,8 @@ impl Write {
         context: &mut TaskContext,
         now: Instant,
     ) -> Option<Progress> {
-        let (guard, error) = guard_check::first_failure(&self.shard_batches.batches[index].steps, outputs)?;
+        let (guard, error) =
+            guard_check::first_failure(&self.shard_batches.batches[index].steps, outputs)?;
         match self.phase {
             Phase::Idle { .. } => {}
             Phase::Preparing { .. } => self.abandon(context, now),
@@ -83,10 +84,12 @@ impl Write {
     /// How it fails if another transaction's guard is false, as it does if that is also its own first step
     /// on a shard. Any earlier step might fail instead, or change the key.
     pub fn error_if_false(&self, guard: &Step) -> Option<StepError> {
-        let is_between_attempts = matches!(self.phase, Phase::Idle { .. }) && self.unproven_failure.is_none();
+        let is_between_attempts =
+            matches!(self.phase, Phase::Idle { .. }) && self.unproven_failure.is_none();
         let mut firsts = self.shard_batches.batches.iter().filter_map(|batch| batch.steps.first());
         let Step { position, .. } = *firsts.find(|it| it.key == guard.key && it.op == guard.op)?;
-        (is_between_attempts && matches!(guard.op, Op::Guard { .. })).then_some(StepError { reason: Reason::Guard, position })
+        (is_between_attempts && matches!(guard.op, Op::Guard { .. }))
+            .then_some(StepError { reason: Reason::Guard, position })
     }
 }
 

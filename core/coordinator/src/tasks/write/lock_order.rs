@@ -104,14 +104,18 @@ impl Write {
         }
     }
 
+    /// It has to wait, in a lock or for admission, so the hot keys that it overwrites stay hot.
+    pub fn renew_hot_keys(&self, context: &mut TaskContext, now: Instant) {
+        if !self.cost.has_many_rows {
+            context.hot_keys.renew(self.shard_batches.batches.iter().flat_map(|it| &it.steps), now);
+        }
+    }
+
+    /// Whether it is about to ask this shard for locks, once the earlier ones have answered.
     pub fn is_locking_before(&self, shard: GroupId) -> bool {
         matches!(self.phase, Phase::Preparing { .. })
             && self.participants().any(|it| it.shard == shard && it.sent.is_none())
             && self.participants().all(|it| !it.is_waiting)
-    }
-
-    pub fn is_fresh_racer(&self, context: &TaskContext, now: Instant) -> bool {
-        self.first_start_ts.is_none() && self.shard_batches.batches.iter().any(|it| rank_of(it, context, now) == CLAIM_RANK)
     }
 
     /// Whether it holds a key that is locked in order, or is in the queue of one. A claim comes before
@@ -147,7 +151,7 @@ impl Write {
         };
         let mut unsent = self.shard_batches.batches.iter().filter(|batch| batch.sent.is_none());
         unsent.any(|batch| batch.steps.iter().any(Step::is_condition))
-            && (waiting.steps.iter().any(Step::overwrites) || (!crate::x('j') || now - self.submitted >= context.tuning.ping_delay) && context.check_budget.try_spend(now))
+            && (waiting.steps.iter().any(Step::overwrites) || context.check_budget.try_spend(now))
     }
 
     /// The anchor takes its locks last and holds none. So it is the last of the ordered batches, or
