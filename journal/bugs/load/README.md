@@ -23,4 +23,4 @@
 | [unknown-on-shared-disks](unknown-on-shared-disks.md) | This bug is open again: where several shards share a saturated disk, a few large writes can still get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
 | [wound-thrashing](wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
 | [two-surges-near-limits](two-surges-near-limits.md) | Two overload seeds missed their limits, because refusals counted as pressure and because adders held a key that others read. |
-| [hot-by-retries](hot-by-retries.md) | After many leaders have moved, a transaction's own retries can make its keys count as hot. |
+| [hot-by-retries](hot-by-retries.md) | After many leaders have moved, a transaction's own retries made its keys count as hot. |
