@@ -25,7 +25,7 @@
 //! The passing of time is not evidence. If a witness is gone for good, only a
 //! [rebuild](crate::Group::force_sole_voter) ends the wait.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
@@ -47,8 +47,9 @@ const AWAIT_RECORD_FOR: u32 = 2;
 const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
-/// A rebuild that has not come this long after a replica was read for it is taken to be called off.
-const HOLD_FOR_REBUILD: Duration = Duration::from_secs(10);
+/// A silent replica that is read for a rebuild gives it its vote, which outlasts any restart. No
+/// replica has this name, so a release that knows nothing of the hold finds only a vote that is spent.
+const VOTE_FOR_REBUILD: u64 = u64::MAX;
 
 /// What is known of this replica's disk.
 pub(crate) enum DiskStatus {
@@ -64,6 +65,8 @@ pub(crate) struct Recovery {
     /// Tells the answers to this round of questions from those to an earlier one.
     nonce: u64,
     began: Instant,
+    /// When the questions were last repeated.
+    repeated: Instant,
     /// The disk is known to be current, so the answers only decide who campaigns first.
     has_evidence: bool,
     /// The disk is as a clean stop left it. That will do for evidence if too few witnesses answer.
@@ -81,8 +84,6 @@ pub(crate) struct Recovery {
     is_fenced: bool,
     /// Afterwards the questions go on, until our log is as good as every witness's.
     silent: bool,
-    /// Until this age, the silence ends only if the group has got a leader without us.
-    held_until: Instant,
     has_reported_wait: bool,
     witnesses: BTreeMap<ReplicaId, Option<Response>>,
 }
@@ -197,6 +198,7 @@ impl Recovery {
         Recovery {
             nonce: ctx.rng.u64(..),
             began: ctx.age,
+            repeated: ctx.age,
             has_evidence,
             is_sealed: false,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
@@ -205,7 +207,6 @@ impl Recovery {
             claim: None,
             is_fenced: false,
             silent: true,
-            held_until: Instant(0),
             has_reported_wait: false,
             witnesses: BTreeMap::new(),
         }
@@ -221,12 +222,19 @@ impl Recovery {
         self.required = Credibility::Unverified;
     }
 
-    pub fn hold_for_rebuild(&mut self, ctx: &Context) {
-        self.held_until = ctx.age + HOLD_FOR_REBUILD;
+    /// From now on, the silence ends only if the group has got a leader without us.
+    pub fn hold_for_rebuild(&mut self, ctx: &mut Context) {
+        if self.silent && ctx.raft.vote != VOTE_FOR_REBUILD {
+            ctx.raft.vote = VOTE_FOR_REBUILD;
+            // One that still leads will say so again.
+            for response in self.witnesses.values_mut() {
+                response.take_if(|witness| witness.leads);
+            }
+        }
     }
 
     pub fn is_held(&self, ctx: &Context) -> bool {
-        ctx.age < self.held_until && !self.responses().any(|witness| witness.leads)
+        ctx.raft.vote == VOTE_FOR_REBUILD && !self.responses().any(|witness| witness.leads)
     }
 
     pub fn note_moved(&mut self) {
@@ -251,6 +259,16 @@ impl Recovery {
         if !std::mem::replace(&mut self.has_reported_wait, true) {
             ctx.log_event(Event::ReplicaWaiting { group: ctx.group });
         }
+    }
+
+    /// Whether to repeat the request now. Each pause is a quarter of the wait so far, up to a limit.
+    pub fn take_repeat(&mut self, ctx: &Context) -> bool {
+        let pause = ((self.repeated - self.began) / 4).min(ctx.tuning.max_recovery_pause);
+        let is_due = ctx.age - self.repeated >= pause;
+        if is_due {
+            self.repeated = ctx.age;
+        }
+        is_due
     }
 
     pub fn request(&self) -> Body {
@@ -370,7 +388,7 @@ impl Recovery {
             ctx.become_follower(term);
         }
         // We may have voted in this term and forgotten. A vote for ourselves elects nobody.
-        if ctx.raft.vote == raft::INVALID_ID && term > 0 {
+        if ctx.raft.vote == raft::INVALID_ID && term > 0 || ctx.raft.vote == VOTE_FOR_REBUILD {
             ctx.raft.vote = ctx.replica.0;
         }
         ctx.raft.election_elapsed = 0;

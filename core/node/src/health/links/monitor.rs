@@ -13,18 +13,18 @@ use tallyport_model::{
     Instant, NodeId, coverage,
     event::Event,
     link::{Message, Purpose, RelayPath},
-    placement::{Role, ShardMap},
+    placement::ShardMap,
     transport::{self, TokenBucket},
 };
 
-use super::LinkTuning;
+use super::{
+    LinkTuning,
+    candidates::{candidates, neighbours},
+    ration::{Ration, Round},
+    suspect::{Doubt, FAN_OUT, FIRST_CANDIDATES, Relayed, Search, State, Suspect},
+};
 
-/// How many candidate relays one round of a search tries.
-const FAN_OUT: usize = 4;
-/// A search's urgent pings keep to this many candidates, so a dead node costs no more of them in a
-/// larger cluster.
-const FIRST_CANDIDATES: usize = 32;
-/// Its later rounds each try one of the rest too, or up to this many until all have had a turn.
+/// Later rounds each try one of the other candidates too, or up to this many until all have had a turn.
 const WIDE_FAN_OUT: usize = 16;
 /// A link that answers within this many rounds of a search has not been losing small packets.
 const PROMPT_ROUNDS: usize = 5;
@@ -74,8 +74,8 @@ pub(crate) struct LinkMonitor {
     /// Whether the node's round trips show that the network has room.
     pub has_room: bool,
     map: Option<Arc<ShardMap>>,
-    /// The nodes that share a Raft group with each node. It is worked out when first needed.
-    co_replicas: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// The nodes that share a Raft group with this one.
+    neighbours: BTreeSet<NodeId>,
     /// The peers whose direct links are in doubt.
     suspects: BTreeMap<NodeId, Suspect>,
     /// The suspects whose urgent pings have begun, and how many more each has paid for. A first round
@@ -85,6 +85,10 @@ pub(crate) struct LinkMonitor {
     pings: Buckets,
     padded_pings: Buckets,
     top_up: TopUp,
+    ration: Ration,
+    /// Where the circle of a rationed search's candidates begins, which is at the relay that last worked.
+    /// Otherwise each searcher begins at itself, which spreads the relaying.
+    first_candidate: NodeId,
     ticked: Instant,
     effects: Vec<LinkEffect>,
 }
@@ -105,76 +109,6 @@ struct TopUp {
     room_until: Instant,
 }
 
-struct Suspect {
-    /// The round is later than this if its bucket is empty.
-    next_round: Instant,
-    state: State,
-}
-
-enum State {
-    /// No path is known to work, and messages take the direct link meanwhile.
-    Searching(Search),
-    Relayed(Relayed),
-}
-
-struct Search {
-    began: Instant,
-    /// When a worker last found the peer silent.
-    wanted: Instant,
-    rounds: usize,
-    /// How many candidates have been considered, which says whose turn is next.
-    considered: usize,
-    /// The same for those that follow the first candidates.
-    considered_later: usize,
-    /// A path that has answered. The next round adopts it, unless the direct link answers first.
-    found: Option<Vec<NodeId>>,
-    doubt: Doubt,
-    /// The paths that have lately been sent a padded ping, and when.
-    padded: Vec<(Vec<NodeId>, Instant)>,
-}
-
-/// What a search holds against the direct link.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Doubt {
-    /// Any pong by the direct link ends the search.
-    Silent,
-    /// A connection has stalled, which is suspicious if small pings are answered.
-    Stalled,
-    /// They were answered, so only a padded pong shows that a path works.
-    LosesLargePackets,
-}
-
-impl Search {
-    fn new(doubt: Doubt, began: Instant) -> Search {
-        let (rounds, considered, considered_later, found, padded) = Default::default();
-        Search { began, wanted: began, rounds, considered, considered_later, found, doubt, padded }
-    }
-
-    /// Whether the first candidates could have been tried by now, so that the peer is probably dead.
-    fn is_exhausted(&self) -> bool {
-        self.rounds > FIRST_CANDIDATES / FAN_OUT
-    }
-}
-
-struct Relayed {
-    relays: Vec<NodeId>,
-    /// When the relays last brought a pong, and when its ping had been sent.
-    heard: Instant,
-    answered: Instant,
-    /// When the first and last pings were sent, of the latest unbroken run of direct answers.
-    direct_run: Option<(Instant, Instant)>,
-    /// When the last round was, and how long after the one before.
-    last_round: Instant,
-    interval: Duration,
-    /// The rounds since the relays last brought a pong, and whether a worker has found the peer
-    /// silent since then.
-    missed: usize,
-    is_silent: bool,
-    loses_large_packets: bool,
-    /// When the direct link may have the padded ping for which it is waiting.
-    padded_ping_at: Option<Instant>,
-}
-
 impl LinkMonitor {
     pub fn new(node: NodeId, tuning: LinkTuning) -> LinkMonitor {
         LinkMonitor {
@@ -183,20 +117,35 @@ impl LinkMonitor {
             grace: Duration::ZERO,
             has_room: false,
             map: None,
-            co_replicas: BTreeMap::new(),
+            neighbours: BTreeSet::new(),
             suspects: BTreeMap::new(),
             accounts: BTreeMap::new(),
             pings: Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS },
             padded_pings: Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS },
             top_up: TopUp::default(),
+            ration: Ration::new(Duration::ZERO),
+            first_candidate: node,
             ticked: Instant(0),
             effects: Vec::new(),
         }
     }
 
     pub fn set_map(&mut self, map: Arc<ShardMap>) {
+        self.neighbours = neighbours(&map, self.node);
         self.map = Some(map);
-        self.co_replicas.clear();
+        self.ration.set_patience(self.patience());
+    }
+
+    /// Only a peer that holds replicas can be wanted by the whole cluster at once.
+    fn new_search(&self, peer: NodeId, doubt: Doubt, began: Instant) -> Search {
+        let is_rationed = !self.patience().is_zero()
+            && self.map.as_ref().is_some_and(|map| map.replicas_on(peer).next().is_some());
+        Search::new(doubt, is_rationed, began)
+    }
+
+    /// What the search's next round costs of the ration.
+    fn cost(&self, peer: NodeId, search: &Search) -> Option<Round> {
+        search.is_rationed.then(|| Round::after(search.rounds, self.neighbours.contains(&peer)))?
     }
 
     fn patience(&self) -> Duration {
@@ -226,7 +175,10 @@ impl LinkMonitor {
         if member.is_some_and(|member| !member.role.is_gone()) {
             self.suspect(peer, now);
         }
-        if let Some(Suspect { state: State::Relayed(relayed), .. }) = self.suspects.get_mut(&peer) {
+        if let Some(Suspect { state: State::Relayed(relayed), next_round }) =
+            self.suspects.get_mut(&peer)
+        {
+            *next_round = (*next_round).min(relayed.last_round + self.tuning.relayed_interval);
             relayed.is_silent = true;
         }
     }
@@ -247,9 +199,13 @@ impl LinkMonitor {
         if !is_member || peer == self.node {
             return;
         }
-        let new = || Suspect { next_round: now, state: State::search(Doubt::Silent, now) };
-        if let State::Searching(search) = &mut self.suspects.entry(peer).or_insert_with(new).state {
-            search.wanted = now;
+        match self.suspects.get_mut(&peer).map(|suspect| &mut suspect.state) {
+            Some(State::Searching(search)) => search.wanted = now,
+            Some(State::Relayed(_)) => {}
+            None => {
+                let state = State::Searching(self.new_search(peer, Doubt::Silent, now));
+                self.suspects.insert(peer, Suspect { next_round: now, state });
+            }
         }
     }
 
@@ -300,13 +256,11 @@ impl LinkMonitor {
             return;
         }
         self.ticked = now;
-        if let Some(map) = self.map.as_ref().filter(|_| self.co_replicas.is_empty()) {
-            self.co_replicas = co_replicas(map);
-        }
+        self.ration.expire_rewards(now);
         let due = self.suspects.iter().filter(|&(&peer, suspect)| self.due(peer, suspect) <= now);
         let order = |(&peer, suspect): (_, &Suspect)| {
             let is_tried = suspect.is_urgent() && self.accounts.contains_key(&peer);
-            let is_near = self.co_replicas.get(&self.node).is_some_and(|it| it.contains(&peer));
+            let is_near = self.neighbours.contains(&peer);
             (is_tried, !(is_near && suspect.is_urgent()), suspect.next_round, peer)
         };
         let mut due: Vec<_> = due.map(order).collect();
@@ -321,7 +275,13 @@ impl LinkMonitor {
                 self.open_account(peer, &suspect.state, now);
             }
             let next = match suspect.state {
-                State::Searching(Search { found: Some(relays), doubt, .. }) => {
+                State::Searching(Search {
+                    found: Some(relays), doubt, is_found_promptly, ..
+                }) => {
+                    if is_found_promptly && self.grace.is_zero() {
+                        self.ration.reward(now);
+                        self.first_candidate = relays[0];
+                    }
                     let loses_large_packets = doubt == Doubt::LosesLargePackets;
                     let purpose = Purpose::Adoption { loses_large_packets };
                     self.ping(peer, relays.clone(), purpose, is_urgent, now);
@@ -396,11 +356,13 @@ impl LinkMonitor {
     fn due(&self, peer: NodeId, suspect: &Suspect) -> Instant {
         let is_prepaid = self.accounts.get(&peer).is_some_and(|&prepaid| prepaid > 0);
         let bucket = if suspect.is_urgent() { &self.pings.urgent } else { &self.pings.routine };
-        match suspect.state {
-            State::Searching(Search { found: Some(_), .. }) => suspect.next_round,
-            _ if is_prepaid && suspect.is_urgent() => suspect.next_round,
-            _ => suspect.next_round.max(bucket.ready_at()),
-        }
+        let cost = match &suspect.state {
+            State::Searching(Search { found: Some(_), .. }) => return suspect.next_round,
+            State::Searching(search) => self.cost(peer, search),
+            State::Relayed(_) => None,
+        };
+        let due = suspect.next_round.max(cost.map_or(Instant(0), |it| self.ration.ready_at(it)));
+        if is_prepaid && suspect.is_urgent() { due } else { due.max(bucket.ready_at()) }
     }
 
     /// Pings directly, and from the second round on through a few more candidates.
@@ -414,9 +376,13 @@ impl LinkMonitor {
         if now - search.wanted > self.tuning.search_ttl + 2 * (self.grace + self.patience()) {
             return None;
         }
+        if let Some(round) = self.cost(peer, &search) {
+            self.ration.pay(round, now);
+        }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
         if search.rounds > 0 {
-            let all = self.candidates(peer);
+            let first = if search.is_rationed { self.first_candidate } else { self.node };
+            let all = candidates(self.map.as_ref()?, self.node, peer, first);
             let (candidates, rest) = all.split_at(all.len().min(FIRST_CANDIDATES));
             let mut tried = 0;
             for _ in 0..candidates.len() {
@@ -437,12 +403,15 @@ impl LinkMonitor {
         search.rounds += 1;
         let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
         let interval = if search.is_exhausted() { retry_interval } else { search_interval };
+        // A neighbour's relays are free, so it gets what time an election leaves to show that it is only late.
+        let is_spared = search.rounds == 1 && self.neighbours.contains(&peer);
+        let interval = if is_spared { interval + self.patience() / 8 } else { interval };
         Some(Suspect { next_round: now + interval + self.grace, state: State::Searching(search) })
     }
 
     /// Tries the next of the `rest` of the candidates, and more if there are routine pings to spare.
     fn search_further(&mut self, peer: NodeId, search: &mut Search, rest: &[NodeId], now: Instant) {
-        for _ in 0..WIDE_FAN_OUT {
+        for _ in 0..if search.is_rationed { FAN_OUT } else { WIDE_FAN_OUT } {
             let candidate = rest[search.considered_later % rest.len()];
             search.considered_later += 1;
             if let Some(relays) = self.path_through(candidate, peer) {
@@ -470,8 +439,11 @@ impl LinkMonitor {
             let doubt =
                 if relayed.loses_large_packets { Doubt::LosesLargePackets } else { Doubt::Silent };
             // The last round has pinged the direct link, as a search's first round would.
-            let search =
-                Search { wanted: now, rounds: 1, ..Search::new(doubt, relayed.last_round) };
+            let search = Search {
+                wanted: now,
+                rounds: 1,
+                ..self.new_search(peer, doubt, relayed.last_round)
+            };
             return Suspect { next_round: now, state: State::Searching(search) };
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
@@ -489,10 +461,14 @@ impl LinkMonitor {
             State::Searching(_) if is_padded => {}
             State::Searching(Search { doubt: Doubt::LosesLargePackets, .. }) => return,
             State::Searching(Search {
-                doubt: Doubt::Stalled, rounds: ..=PROMPT_ROUNDS, ..
+                doubt: Doubt::Stalled,
+                rounds: ..=PROMPT_ROUNDS,
+                is_rationed,
+                ..
             }) if self.padded_pings.urgent.ready_at() <= now => {
                 self.padded_pings.urgent.reserve(now);
-                suspect.state = State::search(Doubt::LosesLargePackets, now);
+                suspect.state =
+                    State::Searching(Search::new(Doubt::LosesLargePackets, *is_rationed, now));
                 return self.padded_ping(peer, Vec::new(), now);
             }
             State::Searching(_) => {}
@@ -533,13 +509,19 @@ impl LinkMonitor {
         is_padded: bool,
         now: Instant,
     ) {
+        let patience = self.patience();
         let Some(suspect) = self.suspects.get_mut(&peer) else { return };
         let is_urgent = suspect.is_urgent();
+        let is_prompt = now - sent <= self.tuning.search_interval * 2;
         match &mut suspect.state {
             State::Relayed(relayed) if relayed.relays == relays => {
                 (relayed.heard, relayed.missed, relayed.is_silent) = (now, 0, false);
                 relayed.answered = relayed.answered.max(sent);
-                if now - sent <= self.tuning.search_interval * 2 {
+                // Hundreds of strangers may be relaying to one peer. Their workers say so if a relay fails.
+                if !patience.is_zero() && !self.neighbours.contains(&peer) {
+                    suspect.next_round = suspect.next_round.max(relayed.last_round + patience);
+                }
+                if is_prompt {
                     self.top_up.room_until = now + self.tuning.relayed_interval;
                 }
                 self.close_account(peer);
@@ -564,7 +546,7 @@ impl LinkMonitor {
                 let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
                 let grace =
                     if search.is_exhausted() { retry_interval } else { search_interval / 2 };
-                search.found = Some(relays);
+                (search.found, search.is_found_promptly) = (Some(relays), is_prompt);
                 suspect.next_round = now + grace + self.grace;
                 self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
             }
@@ -640,31 +622,6 @@ impl LinkMonitor {
         self.effects.push(LinkEffect::Send { to, relays, message });
     }
 
-    /// The nodes that might reach `peer`. Those that share a Raft group with it come first, since a
-    /// leader must reach one of them. Each searcher starts elsewhere, which spreads the relaying.
-    ///
-    /// In a very large cluster a round of others goes before them. If the peer is only overloaded, all
-    /// of the cluster's searches would otherwise overload the very nodes that its shards now depend on.
-    fn candidates(&self, peer: NodeId) -> Vec<NodeId> {
-        let others = self.members_from(self.node).filter(|&node| node != peer);
-        let near = self.co_replicas.get(&peer);
-        let is_near = |node: &NodeId| near.is_some_and(|near| near.contains(node));
-        let far = others.clone().filter(|node| !is_near(node));
-        let is_stranger = !self.patience().is_zero() && !is_near(&self.node);
-        let ahead = if is_stranger { FAN_OUT } else { 0 };
-        far.clone().take(ahead).chain(others.filter(is_near)).chain(far.skip(ahead)).collect()
-    }
-
-    /// The other nodes that serve, in a circle that begins at `first`.
-    fn members_from(&self, first: NodeId) -> impl Iterator<Item = NodeId> + Clone {
-        let members = self.map.iter().map(|map| &map.members);
-        members
-            .flat_map(move |members| members.range(first..).chain(members.range(..first)))
-            .filter(|(_, member)| matches!(member.role, Role::Active | Role::Leaving))
-            .map(|(&node, _)| node)
-            .filter(|&node| node != self.node)
-    }
-
     /// The path that ends with `last`, which may itself be reached through relays.
     fn path_through(&self, last: NodeId, peer: NodeId) -> Option<Vec<NodeId>> {
         let mut relays = match self.suspects.get(&last).map(|suspect| &suspect.state) {
@@ -675,28 +632,4 @@ impl LinkMonitor {
         relays.push(last);
         (relays.len() <= RelayPath::MAX_RELAYS && !relays.contains(&peer)).then_some(relays)
     }
-}
-
-impl Suspect {
-    fn is_urgent(&self) -> bool {
-        match &self.state {
-            State::Searching(search) => !search.is_exhausted(),
-            State::Relayed(relayed) => relayed.is_silent,
-        }
-    }
-}
-
-impl State {
-    fn search(doubt: Doubt, now: Instant) -> State {
-        State::Searching(Search::new(doubt, now))
-    }
-}
-
-fn co_replicas(map: &ShardMap) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
-    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
-    for &group in map.groups.keys() {
-        let nodes = map.nodes_of(group);
-        nodes.iter().for_each(|&node| all.entry(node).or_default().extend(&nodes));
-    }
-    all
 }
