@@ -27,28 +27,14 @@ pub struct ContentionRate {
     window: u32,
     requests: u16,
     requests_before: u16,
-    /// Of the requests that have been served, a second. It is complete as each window ends.
+    /// In requests a second, over the last few windows that have ended.
     smoothed_rate: u16,
     rank: LockRank,
 }
 
 impl ContentionRate {
-    /// Counts a request that is served at once. Returns its number in this window, and the rate a second.
+    /// Counts one request. Returns its number in this window, and the rate a second.
     pub fn count(&mut self, now: Instant) -> (u16, u32) {
-        let counted = self.count_waiter(now);
-        self.note_served();
-        counted
-    }
-
-    /// Only a request that is served counts towards the rank. Many more wait for the first of two keys than
-    /// ever reach the second, so otherwise the first would overtake the second, again and again.
-    pub fn note_served(&mut self) {
-        let gain = (WINDOWS_A_SECOND / SMOOTHING_DIVISOR) as u16;
-        self.smoothed_rate = self.smoothed_rate.saturating_add(gain);
-    }
-
-    /// As [`ContentionRate::count`], for a request that must wait.
-    pub fn count_waiter(&mut self, now: Instant) -> (u16, u32) {
         let window = window_at(now);
         // A job that waited for a load is counted late, and belongs to the current window.
         if window > self.window {
@@ -76,18 +62,19 @@ impl ContentionRate {
     }
 
     fn begin_window(&mut self, window: u32) {
-        let fade = |rate: u32| rate * (SMOOTHING_DIVISOR - 1) / SMOOTHING_DIVISOR;
+        let smooth = |old: u32, new: u32| (old * (SMOOTHING_DIVISOR - 1) + new) / SMOOTHING_DIVISOR;
         let idle = window - self.window - 1;
-        let mut rate = u32::from(self.smoothed_rate);
+        let mut rate =
+            smooth(self.smoothed_rate.into(), u32::from(self.requests) * WINDOWS_A_SECOND);
         for _ in 0..idle.min(MAX_IDLE_WINDOWS) {
             if rate == 0 {
                 break;
             }
-            rate = fade(rate);
+            rate = smooth(rate, 0);
         }
         let rank_of = |rate: u32| LockRank((rate / RANK_UNIT.get() as u32).max(1).ilog2() as u8);
         self.rank = self.rank.clamp(rank_of(rate * 3 / 4), rank_of(rate * 4 / 3));
-        self.smoothed_rate = fade(rate) as u16;
+        self.smoothed_rate = rate.try_into().unwrap_or(u16::MAX);
         self.requests_before = if idle == 0 { self.requests } else { 0 };
         (self.window, self.requests) = (window, 0);
     }
@@ -170,16 +157,6 @@ mod tests {
             shard.update(LockRank(rank), Instant(0) + RANK_PERIOD * period).0
         });
         assert_eq!(ranks, [5, 5, 5, 1, 0]);
-    }
-
-    #[test]
-    fn waiters_that_are_never_served_make_a_key_hot_but_do_not_raise_its_rank() {
-        let mut heat = ContentionRate::default();
-        for window in 0..16 {
-            (0..200).for_each(|_| _ = heat.count_waiter(Instant(0) + WINDOW * window));
-            (0..5).for_each(|_| heat.note_served());
-        }
-        assert_eq!((heat.rate(Instant(0) + WINDOW * 16), heat.rank().0), (1600, 0));
     }
 
     #[test]

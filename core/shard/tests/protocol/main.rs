@@ -31,7 +31,6 @@ mod once;
 mod ordered_kinds;
 mod overload;
 mod pins;
-mod races;
 mod ranges;
 mod reads;
 mod receipt_gc;

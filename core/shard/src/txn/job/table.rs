@@ -237,20 +237,13 @@ impl Jobs {
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
     pub(super) fn report_hot_keys(&mut self, job: &Job, must_wait: bool, ctx: &mut TxnContext) {
-        if job.is_queued && must_wait || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire)
-        {
+        if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire) {
             return;
         }
         for LockRequest { lock, mode, .. } in &job.requests {
             let key = &mut ctx.cache[lock.key];
             let is_unshared = matches!(mode, Mode::Exclusive | Mode::Delegated)
                 || *mode == Mode::Read && key.has_history();
-            if job.is_queued {
-                if is_unshared && Some(lock.key) != job.plan.receipt {
-                    key.heat.note_served();
-                }
-                continue;
-            }
             // A retry keeps a key hot, but does not make it so, or one transaction alone could.
             let counts = is_unshared
                 && (job.attempt == job.priority || key.heat.rate(job.arrived) >= ctx.tuning.hot);
@@ -274,10 +267,7 @@ impl Jobs {
                 }
                 continue;
             }
-            let (number, heat) = match must_wait {
-                true => key.heat.count_waiter(job.arrived),
-                false => key.heat.count(job.arrived),
-            };
+            let (number, heat) = key.heat.count(job.arrived);
             self.rank.update(key.heat.rank(), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
             let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
