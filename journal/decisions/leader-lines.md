@@ -1,7 +1,7 @@
 # Admitting a hot key at its leader
 
 **Conclusion.** A full lock's leader keeps one line for all coordinators and hands out the room, and the windows that each coordinator guessed for a key's writes are gone. That is fair, and it takes fewer limiters.
-**The aim of 97 passing overload seeds in 100 was missed: [82 pass](#what-is-left).** Twelve of the 18 that fail are not prompt even before their trouble begins, because a lock's turns take too long, which no admission changes.
+**The aim of 97 passing overload seeds in 100 was missed: [82 pass](#what-is-left).** Twelve of the 18 that fail are not prompt even before their trouble begins, because a lock's turns take too long, which no admission changes. [A later entry](races-and-turns.md) has further attempts, and the latest count.
 
 **The problem.** [Three](overload.md) [earlier](admission-control.md) [designs](pressure.md) tuned a window for each key in each coordinator. A third of fresh overload seeds failed, and [one node's callers could starve](../bugs/load/starved-coordinator.md).
 
