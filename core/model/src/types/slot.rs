@@ -31,8 +31,8 @@ impl Slot {
         Blob::new(&NUMBERS[usize::from(self.0 % Slot::COUNT)].to_be_bytes())
     }
 
-    /// The shard that a cluster formed with `shards` gives this slot to. It is for tests and tools
-    /// that formed the cluster themselves: the product asks a [`SlotMap`](crate::SlotMap).
+    /// The shard that a cluster formed with `shards` gives this slot to. A split may have moved it
+    /// since, so the owner must be found in a [`SlotMap`](crate::SlotMap).
     pub fn shard(self, shards: u16) -> GroupId {
         let slot = u32::from(self.0 % Slot::COUNT);
         GroupId((slot * u32::from(shards) / u32::from(Slot::COUNT)) as u16)
