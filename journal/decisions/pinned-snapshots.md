@@ -71,6 +71,7 @@ With a rule taken out, of 200 simulator seeds: not waiting for intents fails 11,
 
 Once leaders were [balanced at any load](load-balance.md), a healthy cluster began to lose snapshots. Nine seconds of the tests of scripts, on three nodes, moved eight leaders, and a pin that lived for a quarter of a second was now and then lost.
 So a leader that would hand over only for balance waits while it has a client's pin, for 30 seconds at most. The time counts from the first wait, or else overlapping audits could keep a hot shard in place for ever.
+With one reader whose key changed every four seconds, 5 of 40 pins of 0.3 s were lost before, and none of 47 after, while leaders moved 29 and 35 times (one run each).
 A leader that is stopping, slow or losing its replica does not wait. Ignoring light loads again was argued and dropped, since audits matter most under a heavy one.
 
 ## What is weak

@@ -137,19 +137,8 @@ impl Cluster {
         }
     }
 
-    /// On a busy machine a node's threads run on for a while after SIGSTOP, so this waits for them.
     pub fn signal(&self, node: usize, signal: Signal) {
-        let pid = self.nodes[node].pid.expect("it is up");
-        kill_process(pid, signal).unwrap();
-        let runs = |thread: fs::DirEntry| {
-            fs::read_to_string(thread.path().join("status"))
-                .is_ok_and(|it| !it.contains("(stopped)"))
-        };
-        let threads = || fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
-        if signal == Signal::STOP {
-            let has_stopped = || !threads().into_iter().flatten().flatten().any(runs);
-            eventually("the node to stop", || has_stopped().then_some(()));
-        }
+        send_signal(self.nodes[node].pid.expect("it is up"), signal);
     }
 
     pub fn http_address(&self, node: usize) -> &str {
@@ -263,6 +252,19 @@ impl Drop for Cluster {
                 );
             }
         }
+    }
+}
+
+/// On a busy machine a node's threads run on for a while after SIGSTOP, so this waits for them.
+pub fn send_signal(pid: Pid, signal: Signal) {
+    kill_process(pid, signal).unwrap();
+    let runs = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|it| !it.contains("(stopped)"))
+    };
+    let threads = || fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+    if signal == Signal::STOP {
+        let has_stopped = || !threads().into_iter().flatten().flatten().any(runs);
+        eventually("the node to stop", || has_stopped().then_some(()));
     }
 }
 

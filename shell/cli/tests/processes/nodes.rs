@@ -9,12 +9,12 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::{
-    harness::{Ports, eventually, tallyport},
+    harness::{Ports, eventually, send_signal, tallyport},
     session::{Session, had_no_effect},
 };
 
@@ -101,7 +101,7 @@ impl Nodes {
     }
 
     pub fn signal(&self, node: usize, signal: Signal) {
-        kill_process(Pid::from_child(&self.running[&node]), signal).unwrap();
+        send_signal(Pid::from_child(&self.running[&node]), signal);
     }
 
     /// Returns when they are gone. SIGINT leaves all their rows in the engine's files.

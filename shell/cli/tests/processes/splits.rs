@@ -23,8 +23,16 @@ fn lines(cluster: &Cluster, arguments: &str) -> Vec<Value> {
     run(cluster, arguments).lines().map(|line| line.parse().unwrap()).collect()
 }
 
+/// Sends a read again if it is refused, as it may be during an election.
+fn read<T: redis::FromRedisValue>(session: &mut Session, command: &redis::Cmd) -> T {
+    eventually("a final reply", || match command.query(&mut session.0) {
+        Err(error) if matches!(error.code(), Some("UNAVAILABLE" | "OVERLOADED")) => None,
+        reply => Some(reply.unwrap()),
+    })
+}
+
 fn keys(session: &mut Session) -> BTreeSet<Vec<u8>> {
-    redis::cmd("KEYS").arg("*").query(&mut session.0).unwrap()
+    read(session, redis::cmd("KEYS").arg("*"))
 }
 
 #[test]
@@ -49,7 +57,7 @@ fn shards_split_under_trades_and_a_crash_while_the_feed_a_scan_and_a_backup_go_o
     let mut unscanned = keys(&mut session);
     let mut scan = |session: &mut Session, from: u64| {
         let (next, page): (u64, Vec<Vec<u8>>) =
-            redis::cmd("SCAN").arg(from).arg("COUNT").arg(40).query(&mut session.0).unwrap();
+            read(session, redis::cmd("SCAN").arg(from).arg("COUNT").arg(40));
         page.iter().for_each(|key| _ = unscanned.remove(key));
         next
     };

@@ -7,7 +7,7 @@ use tallyport_model::{
     disk::{Applied, DiskCompletion, DiskEvent, DiskOp, DiskRequest, Entry, ReplicaRecord},
     rows::{Query, Row},
 };
-use tallyport_storage::{Config, Disk};
+use tallyport_storage::{Config, Disk, OpenError};
 
 use crate::harness::TIMEOUT;
 
@@ -29,7 +29,12 @@ pub struct Replica {
 pub fn read(dir: &Path) -> Contents {
     let (sender, events) = mpsc::channel();
     let deliver = move |_, all: Vec<_>| all.into_iter().for_each(|event| _ = sender.send(event));
-    let (disk, recovered) = Disk::open(&Config::new(dir, 64 << 20, 1), deliver).unwrap();
+    // A process that another test's thread is starting shares this one's file locks for a moment.
+    let is_locked = |error: &OpenError| {
+        matches!(error, OpenError::Locked) || error.to_string().contains("Failed to lock file")
+    };
+    let open = || Disk::open(&Config::new(dir, 64 << 20, 1), deliver.clone());
+    let (disk, recovered) = tallyport_server::retry_while_held(open, is_locked).unwrap();
     let mut replicas = BTreeMap::new();
     for found in recovered.replicas {
         let (group, record) = (found.group, found.record);
