@@ -3,9 +3,11 @@
 mod bad_disks;
 mod client_routes;
 mod clocks;
+mod dead_coordinators;
 mod expiries;
 mod fenced_nodes;
 mod full_disks;
+mod left_behind;
 mod links;
 mod loose_keys;
 mod maintenance;
