@@ -99,7 +99,7 @@ class Cluster(ExitStack):
 
     def kill(self, node):
         os.kill(self.pids[node], signal.SIGKILL)
-        eventually(lambda: not is_open(self.ports[node]))
+        eventually(lambda: not is_running(self.pids[node]))
 
     def freeze(self, node):
         """A signal takes a moment to stop every thread, and the node serves until it has."""

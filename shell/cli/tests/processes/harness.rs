@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -130,7 +130,7 @@ impl Cluster {
     /// Sends SIGKILL to all of these at once, and returns when they are gone.
     pub fn kill(&mut self, nodes: &[usize]) {
         for &node in nodes {
-            kill_process(self.nodes[node].pid.take().expect("it is up"), Signal::KILL).unwrap();
+            kill_process(self.nodes[node].pid.expect("it is up"), Signal::KILL).unwrap();
         }
         for &node in nodes {
             self.nodes[node].await_death();
@@ -153,7 +153,6 @@ impl Cluster {
     }
 
     pub fn await_exit(&mut self, node: usize) {
-        self.nodes[node].pid = None;
         self.nodes[node].await_death();
     }
 
@@ -224,9 +223,13 @@ impl Cluster {
 }
 
 impl Node {
+    /// A node closes its clients' port well before it lets go of its other ports and its files.
     fn await_death(&mut self) {
+        let pid = self.pid.take().expect("it was up");
         if let Some(mut child) = self.child.take() {
             child.wait().unwrap();
+        } else {
+            eventually("`dev` to see its node end", || test_kill_process(pid).err());
         }
         eventually("a killed node's port to close", || TcpStream::connect(&self.host).err());
     }
