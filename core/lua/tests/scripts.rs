@@ -200,10 +200,11 @@ fn round_trip(read: &str, write: &str) -> String {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 
-    /// A bare `redis` turns the search for blind calls off.
+    /// A bare `redis` turns the search for blind calls off. The number is as long, since a syntax
+    /// error may name a column.
     #[test]
     fn finding_blind_calls_changes_no_result(expression in expressions()) {
-        let [marked, plain] = ["1", "redis"].map(|it| run(&format!("local _, x = {it} return {{{expression}, x}}")));
+        let [marked, plain] = ["12345", "redis"].map(|it| run(&format!("local _, x = {it} return {{{expression}, x}}")));
         prop_assert_eq!(marked, plain);
     }
 
