@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -130,26 +130,15 @@ impl Cluster {
     /// Sends SIGKILL to all of these at once, and returns when they are gone.
     pub fn kill(&mut self, nodes: &[usize]) {
         for &node in nodes {
-            kill_process(self.nodes[node].pid.take().expect("it is up"), Signal::KILL).unwrap();
+            kill_process(self.nodes[node].pid.expect("it is up"), Signal::KILL).unwrap();
         }
         for &node in nodes {
             self.nodes[node].await_death();
         }
     }
 
-    /// On a busy machine a node's threads run on for a while after SIGSTOP, so this waits for them.
     pub fn signal(&self, node: usize, signal: Signal) {
-        let pid = self.nodes[node].pid.expect("it is up");
-        kill_process(pid, signal).unwrap();
-        let runs = |thread: fs::DirEntry| {
-            fs::read_to_string(thread.path().join("status"))
-                .is_ok_and(|it| !it.contains("(stopped)"))
-        };
-        let threads = || fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
-        if signal == Signal::STOP {
-            let has_stopped = || !threads().into_iter().flatten().flatten().any(runs);
-            eventually("the node to stop", || has_stopped().then_some(()));
-        }
+        send_signal(self.nodes[node].pid.expect("it is up"), signal);
     }
 
     pub fn http_address(&self, node: usize) -> &str {
@@ -164,7 +153,6 @@ impl Cluster {
     }
 
     pub fn await_exit(&mut self, node: usize) {
-        self.nodes[node].pid = None;
         self.nodes[node].await_death();
     }
 
@@ -235,9 +223,13 @@ impl Cluster {
 }
 
 impl Node {
+    /// A node closes its clients' port well before it lets go of its other ports and its files.
     fn await_death(&mut self) {
+        let pid = self.pid.take().expect("it was up");
         if let Some(mut child) = self.child.take() {
             child.wait().unwrap();
+        } else {
+            eventually("`dev` to see its node end", || test_kill_process(pid).err());
         }
         eventually("a killed node's port to close", || TcpStream::connect(&self.host).err());
     }
@@ -263,6 +255,19 @@ impl Drop for Cluster {
                 );
             }
         }
+    }
+}
+
+/// On a busy machine a node's threads run on for a while after SIGSTOP, so this waits for them.
+pub fn send_signal(pid: Pid, signal: Signal) {
+    kill_process(pid, signal).unwrap();
+    let runs = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("status")).is_ok_and(|it| !it.contains("(stopped)"))
+    };
+    let threads = || fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+    if signal == Signal::STOP {
+        let has_stopped = || !threads().into_iter().flatten().flatten().any(runs);
+        eventually("the node to stop", || has_stopped().then_some(()));
     }
 }
 
