@@ -1,6 +1,6 @@
 # Runs on three nodes, from `1e0e825` to `582a540b`
 
-**These figures are superseded, except for [the last comparison](#release-020-against-fd0a86f8).** [Performance](../../docs/performance.md) has the current ones. This entry keeps the runs and comparisons that it once held.
+**These figures are superseded by [a later comparison](release-comparison.md),** except for the loads that it did not reach. [Performance](../../docs/performance.md) has the current ones. This entry keeps the runs and comparisons that it once held.
 
 
 Three nodes with four cores each commit about **49,000 mixed trades a second**, with five reads for each, within a p99 of 25 ms for trades and 5 ms for reads. That is with `ASYNC`.
