@@ -23,7 +23,7 @@ Add a row for each run. `kept` means only that the run did not break a promise, 
 | 2027-01-08 | `95f5c6ea` | 58657349499575 | Kept all 71, in 146 faults and 2,941,170 requests, on 11 cores of its own. This was the only run of that build. Seals and the removal of the one node that answered for all keys account for P9 and P65. P35 and P36 held under a heavier surge than before, but on more cores and with other code, so the cause of their earlier break is still unknown. |
 | 2027-01-08 | `2fd96b1b` | 88747655636001 | Kept all 71, in 148 faults. A separate record of 310,584 requests with scripts and sorted sets, under 60 faults, had no violation. |
 | 2027-01-08 | `dd7dba1e` | 160738761823161 | Kept all 96, in 238 faults, 66 splits and 4,908,977 requests. It took 747 s on 24 cores, and was the only run of that build. It was the first whole run with [every feature at once](#every-feature-at-once). The other 98 promises have no check here. |
-| 2027-01-09 | `4cec7f14` | 9112679056087 | The run had not ended when this was written, so it has no totals. It used a release build on 24 cores, and `contract` had passed. |
+| 2027-01-09 | `4cec7f14` | 9112679056087 | Kept 95 and broke one, with a release build on 24 cores. No rule about data broke. **P65:** around a SIGTERM, 6 of 27,679 requests to other nodes got `OVERLOADED`, in two of the runs. |
 
 ## Every feature at once
 
@@ -88,3 +88,5 @@ The check does not reach these triggers, so a promise holds only when its script
 | a backup restores (P90 to P93) | `s3_late_manifest`, `backup_run_twice`, `backup_older_disks`, `clock_restore_until`, `backup_large_record`, `restore_until_again` |
 | rights hold (P95 to P97) | the group `access` |
 | later additions (P102 to P104) | `moved_pipeline`, the group `recipes`, `overload_never_ends`, `throttled_key`, `deep_pipelines` |
+
+The cause of P65's failure at `4cec7f14` is not known. The rule that a retry makes no key hot was suspected, so `promises -history -delay=1ms -faults=term` ran twice on that build and twice on the one before the rule, all at once on a saturated machine. It broke `hands-over` 2 and 15 times with the rule, and 19 and 14 times without. So the failure does not need the rule, though a quiet machine was not tried.
