@@ -29,8 +29,6 @@ pub struct ClientLoad {
     pub rejected: AtomicU64,
     /// How many commands have been taken up.
     pub commands: AtomicU64,
-    /// The same, for each worker.
-    pub commands_by_worker: Vec<AtomicU64>,
     /// How many subscribers have been closed because they could not be given every message.
     pub subscribers_closed: AtomicU64,
     pub(crate) subscriptions: Mutex<Subscriptions>,
@@ -60,7 +58,6 @@ impl ClientLoad {
                 accepted: AtomicU64::new(0),
                 rejected: AtomicU64::new(0),
                 commands: AtomicU64::new(0),
-                commands_by_worker: (0..workers).map(|_| AtomicU64::new(0)).collect(),
                 subscribers_closed: AtomicU64::new(0),
                 subscriptions: Mutex::default(),
                 undelivered: AtomicUsize::new(0),

@@ -69,8 +69,6 @@ pub struct Acceptor {
     pending_peers: Slab<(PendingPeer, Instant)>,
     max_pending_peers: usize,
     last_client_id: u64,
-    /// When the workers' commands were last counted, and each one's total then and since the count before.
-    commands: (Instant, Vec<(u64, u64)>),
 }
 
 impl Acceptor {
@@ -106,7 +104,6 @@ impl Acceptor {
             pending_peers: Slab::new(),
             max_pending_peers: MAX_PENDING_PEERS.min(files / 16).max(1),
             last_client_id: 0,
-            commands: (Instant::now(), vec![(0, 0); config.threads.into()]),
         })
     }
 
@@ -173,15 +170,6 @@ impl Acceptor {
             let limit = timers.flatten().fold(deadline - Instant::now(), Ord::min);
             self.receiver.sleep(limit, &mut events, &mut mail);
             self.notices.extend(mail.drain(..));
-            if self.commands.0.elapsed() >= MAX_SLEEP / 2 {
-                self.commands.0 = Instant::now();
-                for (seen, total) in
-                    self.commands.1.iter_mut().zip(&node.clients.commands_by_worker)
-                {
-                    let total = total.load(Relaxed);
-                    *seen = (total, total.saturating_sub(seen.0));
-                }
-            }
 
             for event in &events {
                 if let Some((peer, _)) = self.pending_peers.get_mut(event.token().0) {
@@ -238,7 +226,7 @@ impl Acceptor {
         }
     }
 
-    /// Gives the client to the worker whose shares of the connections and of the commands add up to least.
+    /// Gives the client to the worker that has fewest.
     fn admit_client(
         &mut self,
         mut stream: TcpStream,
@@ -255,14 +243,8 @@ impl Acceptor {
             |security: &Security| security.tls.accept_client(security.require_client_certificates);
         let Ok(tunnel) = node.config.security.as_ref().map(accept).transpose() else { return };
         let counts = (0..node.config.threads).zip(&node.clients.connections);
-        let all_commands = self.commands.1.iter().map(|it| it.1).sum::<u64>() + 1000;
-        let all_connections = node.clients.total_connections() as u64;
-        let (worker, count) = counts
-            .min_by_key(|&(worker, count)| {
-                count.load(Relaxed) as u64 * all_commands
-                    + self.commands.1[usize::from(worker)].1 * all_connections
-            })
-            .expect("a worker");
+        let (worker, count) =
+            counts.min_by_key(|(_, count)| count.load(Relaxed)).expect("a worker");
         count.fetch_add(1, Relaxed);
         self.last_client_id += 1;
         let socket = Socket::new(stream).with_tls(tunnel);

@@ -313,8 +313,6 @@ impl<S: Stream> Clients<S> {
         self.to_flush = to_flush;
         self.delivered_in_turn = 0;
         if self.commands > 0 {
-            self.load.commands_by_worker[usize::from(self.worker)]
-                .fetch_add(self.commands, Relaxed);
             self.load.commands.fetch_add(std::mem::take(&mut self.commands), Relaxed);
         }
         self.check_large_page(now);
