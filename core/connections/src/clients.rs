@@ -16,14 +16,17 @@
 //! After a [standstill](tallyport_node::standstill), nobody knows how long the bytes in a socket have waited. They
 //! are given to the session as stale, and so is all that follows until the [`backlog`] has ended.
 //! A node that is cut off sends its cluster-mode clients away; see [`departure`].
+//! A busy worker gives connections to one that has less to do; see [`balance`] and [`moves`].
 
 mod backlog;
+pub mod balance;
 mod connection;
 mod departure;
 mod key_count;
 mod large_pages;
 mod large_requests;
 mod memory;
+pub mod moves;
 mod notices;
 mod rotation;
 mod subscribers;
@@ -50,8 +53,10 @@ use tallyport_redis::{
 
 use self::{
     backlog::{Backlog, LOOK_INTERVAL},
+    balance::Period,
     connection::Connection,
     large_requests::LargeRequests,
+    moves::Move,
     rotation::Rotation,
 };
 use crate::{
@@ -125,6 +130,8 @@ pub struct Clients<S> {
     backlogs: usize,
     /// When next to look at the connections that have backlogs or are being sent away, if there may be any.
     look_at: Option<Instant>,
+    period: Period,
+    moving: Option<Move>,
     calls: u64,
     /// The commands that `load` does not include yet.
     commands: u64,
@@ -169,6 +176,8 @@ impl<S: Stream> Clients<S> {
             backlogs: 0,
             look_at: None,
             is_congested: false,
+            period: Period::default(),
+            moving: None,
             calls: 0,
             commands: 0,
             evicted: 0,
@@ -205,12 +214,7 @@ impl<S: Stream> Clients<S> {
         let before = self.awake_at.replace(now);
         if before.is_some_and(|before| has_stood_still(now - before, MAX_SLEEP)) {
             for key in 0..self.connections.capacity() {
-                let Some(connection) = self.connections.get_mut(key) else { continue };
-                connection.session.mark_input_stale(now);
-                // A read since the time was last taken may have come after the standstill.
-                let (awake_at, earlier) = connection.last_read;
-                let received = connection.wire.socket.received();
-                self.begin_backlog(key, if awake_at == before { earlier } else { received });
+                self.note_standstill(key, before, now);
             }
         }
         if self.load.is_cut_off() {
@@ -219,6 +223,16 @@ impl<S: Stream> Clients<S> {
         if self.look_at.take_if(|at| *at <= now).is_some() {
             self.look(now);
         }
+    }
+
+    /// `before` is the last time that the connection's worker took before the standstill.
+    fn note_standstill(&mut self, key: usize, before: Option<Instant>, now: Instant) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        connection.session.mark_input_stale(now);
+        // A read since the time was last taken may have come after the standstill.
+        let (awake_at, earlier) = connection.last_read;
+        let received = connection.wire.socket.received();
+        self.begin_backlog(key, if awake_at == before { earlier } else { received });
     }
 
     /// `received` is what the socket had received before the standstill.
@@ -374,11 +388,14 @@ impl<S: Stream> Clients<S> {
             || !self.deliveries.is_empty()
     }
 
-    /// When some replies or a large command will have waited for long enough, or a look is due.
+    /// When some replies or a large command will have waited for long enough, or a look is due,
+    /// or a move must be given up.
     pub fn deadline(&self) -> Option<Instant> {
-        let others = [self.large_requests.recheck_at, self.look_at, self.key_count.deadline()]
-            .into_iter()
-            .flatten();
+        let moving = self.moving.map(|it| it.deadline);
+        let others =
+            [self.large_requests.recheck_at, self.look_at, self.key_count.deadline(), moving]
+                .into_iter()
+                .flatten();
         self.timers.peek().map(|it| it.0.0).into_iter().chain(others).min()
     }
 
@@ -432,6 +449,12 @@ impl<S: Stream> Clients<S> {
     }
 
     fn close(&mut self, key: usize) {
+        let unpin = self.remove(key).session.close();
+        self.pending_unpins.extend(unpin);
+    }
+
+    /// Takes a connection out of the table and out of its accounts.
+    fn remove(&mut self, key: usize) -> Connection<S> {
         self.collect_audit_entries(key);
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
         self.connections[key].stop_waiting(&self.load);
@@ -439,13 +462,13 @@ impl<S: Stream> Clients<S> {
         if self.connections[key].has_large_page {
             self.release_large_page();
         }
-        let Connection { session, buffered, is_pipelining, backlog, .. } =
-            self.connections.remove(key);
-        self.backlogs -= usize::from(backlog.is_some());
-        self.pipelining -= usize::from(is_pipelining);
-        self.pending_unpins.extend(session.close());
-        self.buffered -= buffered;
+        let connection = self.connections.remove(key);
+        self.moving.take_if(|_| connection.is_leaving);
+        self.backlogs -= usize::from(connection.backlog.is_some());
+        self.pipelining -= usize::from(connection.is_pipelining);
+        self.buffered -= connection.buffered;
         self.load.connections[usize::from(self.worker)].fetch_sub(1, Relaxed);
+        connection
     }
 }
 

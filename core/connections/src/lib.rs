@@ -4,9 +4,9 @@
 //! [`Stream`], the disk for [spools](spool), and a [`Host`] that starts the calls. In each turn they do this:
 //!
 //! ```text
-//! note_time, then accept, note_event, note_spooled and respond for all that has arrived
+//! note_time, then accept, adopt, note_event, note_spooled and respond for all that has arrived
 //! take_calls, and the worker's own turn, until there are no more
-//! flush, and sleep until deadline unless is_busy
+//! flush, balance and take_mover, and sleep until deadline unless is_busy
 //! ```
 
 #![warn(missing_docs)]
@@ -24,6 +24,7 @@ mod wire;
 
 pub use clients::{
     Clients, NewConnection,
+    moves::Mover,
     turn::{Host, Origin, Route},
 };
 pub use load::ClientLoad;

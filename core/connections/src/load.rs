@@ -9,6 +9,7 @@ use std::sync::{
 use tallyport_redis::RefusalMarks;
 
 use crate::{
+    clients::{balance::WorkTotals, moves::Moves},
     inbox::{Inbox, Notice},
     spool::{Job, Spooler},
     subscriptions::Subscriptions,
@@ -27,8 +28,8 @@ pub struct ClientLoad {
     pub accepted: AtomicU64,
     /// How many more have been turned away.
     pub rejected: AtomicU64,
-    /// How many commands have been taken up.
-    pub commands: AtomicU64,
+    /// How many times one has moved to another worker.
+    pub moved: AtomicU64,
     /// How many subscribers have been closed because they could not be given every message.
     pub subscribers_closed: AtomicU64,
     pub(crate) subscriptions: Mutex<Subscriptions>,
@@ -40,6 +41,8 @@ pub struct ClientLoad {
     pub(crate) refusal_marks: Arc<RefusalMarks>,
     pub(crate) waiters: Mutex<Waiters>,
     pub(crate) inboxes: Vec<Inbox>,
+    pub(crate) work: Vec<WorkTotals>,
+    pub(crate) moves: Mutex<Moves>,
     wake: Box<dyn Fn(u16) + Send + Sync>,
     is_cut_off: AtomicBool,
 }
@@ -57,7 +60,7 @@ impl ClientLoad {
                 blocked: AtomicUsize::new(0),
                 accepted: AtomicU64::new(0),
                 rejected: AtomicU64::new(0),
-                commands: AtomicU64::new(0),
+                moved: AtomicU64::new(0),
                 subscribers_closed: AtomicU64::new(0),
                 subscriptions: Mutex::default(),
                 undelivered: AtomicUsize::new(0),
@@ -67,6 +70,8 @@ impl ClientLoad {
                 refusal_marks: Arc::new(RefusalMarks::new(workers)),
                 waiters: Mutex::default(),
                 inboxes: (0..workers).map(|_| Inbox::default()).collect(),
+                work: (0..workers).map(|_| WorkTotals::default()).collect(),
+                moves: Mutex::default(),
                 wake: Box::new(drop),
                 is_cut_off,
             },
@@ -95,6 +100,11 @@ impl ClientLoad {
         if self.is_cut_off() != is_cut_off {
             self.is_cut_off.store(is_cut_off, Relaxed);
         }
+    }
+
+    /// How many commands have been taken up.
+    pub fn commands(&self) -> u64 {
+        self.work.iter().map(|totals| totals.commands.load(Relaxed)).sum()
     }
 
     /// How many connections the node has.

@@ -37,6 +37,11 @@ impl<S: Stream> Wire<S> {
         Wire { socket, input: None, output: None, has_ended: false, spools }
     }
 
+    /// Says where the connection now is. It must have no spool.
+    pub fn reseat(&mut self, worker: u16, key: usize) {
+        (self.spools.worker, self.spools.key) = (worker, key);
+    }
+
     /// Whether [`Wire::read`] has anything to do.
     pub fn is_readable(&self) -> bool {
         self.input

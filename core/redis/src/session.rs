@@ -201,6 +201,20 @@ impl Session {
         self.is_between_commands() && awaited.is_none() && !block.is_in_use() && pin.is_none()
     }
 
+    /// Whether it has nothing that lasts from one command to the next and that its worker may know of,
+    /// and no command that waits by its client's wish.
+    pub fn may_change_workers(&self) -> bool {
+        let Client { block, pin, closing, .. } = &self.client;
+        self.is_logged_in()
+            && !(*closing || block.is_in_use() || pin.is_some() || self.blocked.is_some())
+            && self.subscriptions().next().is_none()
+    }
+
+    /// Whether every whole command that it has been given is answered, and the replies have been sent.
+    pub fn is_at_rest(&self) -> bool {
+        !self.is_waiting() && !self.needs_poll && self.needs_input() && self.output().is_empty()
+    }
+
     /// Whether its input looks like the commands of many callers, and not like one pipeline.
     pub fn is_shared(&self) -> bool {
         self.overload.is_shared()

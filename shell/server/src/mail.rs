@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tallyport_connections::spool::Progress;
+use tallyport_connections::{Mover, spool::Progress};
 use tallyport_model::{
     ClusterId, Envelope, NodeId,
     disk::ShardCuts,
@@ -29,6 +29,8 @@ pub enum Mail {
     Response(Ticket, Box<Response>),
     /// A new connection.
     Client(NewClient),
+    /// A connection from a worker that has more to do.
+    Mover(Box<Mover<Socket>>),
     /// The spooler has done something for a client of this worker.
     Spooled(Box<Progress>),
     /// Another worker has left something for this one's table of connections.

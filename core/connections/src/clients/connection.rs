@@ -69,6 +69,11 @@ pub(super) struct Connection<S> {
     pub is_pipelining: bool,
     /// Since when it has had some subscription, if it has any.
     pub subscribed_at: Instant,
+    /// Its commands in the current period of [`balance`](super::balance).
+    pub recent_commands: u64,
+    /// Whether it is left unread so that it can move to another worker, and when that may next be tried.
+    pub is_leaving: bool,
+    pub stays_until: Instant,
     /// Set while a blocking pop waits.
     place: Option<Box<Place>>,
 }
@@ -95,6 +100,9 @@ impl<S: Stream> Connection<S> {
             arriving: None,
             is_pipelining: false,
             subscribed_at: Instant(0),
+            recent_commands: 0,
+            is_leaving: false,
+            stays_until: Instant(0),
             place: None,
             wire,
             session,
@@ -102,9 +110,31 @@ impl<S: Stream> Connection<S> {
         }
     }
 
+    /// Readies a connection that was at rest for another table. Of what the last one noted, only the times are kept.
+    pub fn reseat(&mut self, worker: u16, key: usize) {
+        self.wire.reseat(worker, key);
+        (self.to_flush, self.in_rotation, self.was_read, self.timer) = (false, false, false, None);
+        (self.buffered, self.is_pipelining) = (0, false);
+        (self.recent_commands, self.is_leaving) = (0, false);
+    }
+
+    /// Whether it would soon be [at rest](Connection::is_at_rest), if it were not read and its calls were answered.
+    pub fn may_move(&self) -> bool {
+        self.session.may_change_workers()
+            && !(self.ended || self.is_backed_up || self.has_large_page)
+            && (self.backlog.is_none() && self.departure.is_none() && self.arriving.is_none())
+            && !(self.wire.has_spooled_input() || self.wire.has_spooled_output())
+    }
+
+    /// Whether its worker holds nothing for it, and owes it nothing.
+    pub fn is_at_rest(&self) -> bool {
+        self.may_move() && self.calls.is_empty() && self.session.is_at_rest()
+    }
+
     pub fn may_read(&self) -> bool {
         self.session.wants_input()
             && !self.ended
+            && !self.is_leaving
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
     }
 

@@ -33,14 +33,13 @@ impl<S: Stream> Clients<S> {
         }
     }
 
-    pub(super) fn pass_survey_on(
-        &self,
-        ticket: Ticket,
-        call: Box<ClientsCall>,
-        found: ClientsFound,
-    ) {
-        let next = (self.worker + 1) % self.load.connections.len() as u16;
-        self.load.notify(next, Notice::Survey(ticket, call, found));
+    pub(super) fn begin_survey(&self, ticket: Ticket, call: Box<ClientsCall>) {
+        let survey = Notice::Survey(ticket, call, ClientsFound::default());
+        self.load.begin_survey(self.next_worker(), survey);
+    }
+
+    fn next_worker(&self) -> u16 {
+        (self.worker + 1) % self.load.connections.len() as u16
     }
 
     fn survey(
@@ -73,8 +72,10 @@ impl<S: Stream> Clients<S> {
             }
         }
         if tickets::worker_of(ticket) != self.worker {
-            self.pass_survey_on(ticket, call, found);
-        } else if found.lines.len() > MAX_REQUEST_BYTES {
+            return self.load.notify(self.next_worker(), Notice::Survey(ticket, call, found));
+        }
+        self.load.end_survey();
+        if found.lines.len() > MAX_REQUEST_BYTES {
             self.respond(ticket, Response::Refused(TOO_MANY.into()));
         } else {
             self.respond(ticket, Response::Clients(found));

@@ -125,7 +125,7 @@ impl<S: Stream> Clients<S> {
     ) -> Option<(Ticket, Call)> {
         match call {
             Call::Clients(call) => {
-                self.pass_survey_on(ticket, call, Default::default());
+                self.begin_survey(ticket, call);
                 None
             }
             Call::Subscriptions { topics, is_adding } => {
@@ -313,7 +313,8 @@ impl<S: Stream> Clients<S> {
         self.to_flush = to_flush;
         self.delivered_in_turn = 0;
         if self.commands > 0 {
-            self.load.commands.fetch_add(std::mem::take(&mut self.commands), Relaxed);
+            let totals = &self.load.work[usize::from(self.worker)];
+            totals.commands.fetch_add(std::mem::take(&mut self.commands), Relaxed);
         }
         self.check_large_page(now);
         self.keep_within_budget();
@@ -324,7 +325,9 @@ impl<S: Stream> Clients<S> {
         let has_backlog = self.connections.get(key).is_some_and(|it| it.backlog.is_some());
         let (unit, spare) = (self.unit(), if has_backlog { self.spare_share() } else { 0 });
         let Some(connection) = self.connections.get_mut(key) else { return };
-        self.commands += connection.session.take_command_count();
+        let commands = connection.session.take_command_count();
+        self.commands += commands;
+        self.period.count(key, &mut connection.recent_commands, commands);
         match connection.wire.send_spooled(unit) {
             Ok(0) => {}
             Ok(_) => connection.written_at = Some(now),

@@ -22,6 +22,7 @@ pub fn node_metrics(
         ("Clients", "connected_clients", node.clients.total_connections() as u64),
         ("Clients", "blocked_clients", node.clients.blocked.load(Relaxed) as u64),
         ("Clients", "total_subscribers_closed", node.clients.subscribers_closed.load(Relaxed)),
+        ("Clients", "total_connections_moved", node.clients.moved.load(Relaxed)),
         ("Clients", "requests_in_flight", sum(|metrics| metrics.in_flight)),
         ("Memory", "maxmemory", node.config.memory as u64),
         ("Memory", "used_memory_rss", memory::resident().unwrap_or(0) as u64),

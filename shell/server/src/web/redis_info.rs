@@ -27,7 +27,7 @@ pub fn fields(node: &Shared) -> impl Iterator<Item = InfoField> {
         ("Persistence", "aof_enabled", "1".into()),
         ("Stats", "total_connections_received", node.clients.accepted.load(Relaxed).to_string()),
         ("Stats", "rejected_connections", node.clients.rejected.load(Relaxed).to_string()),
-        ("Stats", "total_commands_processed", node.clients.commands.load(Relaxed).to_string()),
+        ("Stats", "total_commands_processed", node.clients.commands().to_string()),
         ("Stats", "instantaneous_ops_per_sec", (rate as u64).to_string()),
         ("Stats", "pubsub_channels", node.clients.topics(Namespace::Channel).to_string()),
         ("Stats", "pubsub_patterns", node.clients.topics(Namespace::Pattern).to_string()),

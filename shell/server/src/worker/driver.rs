@@ -13,7 +13,7 @@ use std::{
 };
 
 use mio::Events;
-use tallyport_connections::{Clients, Host, NewConnection, Origin, Route, tickets};
+use tallyport_connections::{Clients, Host, Origin, Route, tickets};
 use tallyport_model::{
     ClusterId, Envelope, HashMap, Instant, NodeId,
     disk::{DiskRequest, Stop},
@@ -25,8 +25,8 @@ use tallyport_redis::{Call, Location, Moment, Response};
 
 use crate::{
     auth,
-    clients::{console_requests::ConsoleResponse, timing::RequestTimes},
-    mail::{Forwarded, Mail, NewClient, Notice},
+    clients::{console_requests::ConsoleResponse, sockets, timing::RequestTimes},
+    mail::{Forwarded, Mail, Notice},
     mailbox::{MAIL, MailboxReceiver},
     net::socket::Socket,
     observe::audit,
@@ -164,6 +164,9 @@ impl Driver {
             if self.worker.take_engine_lag() {
                 self.dispatcher.node.activity.engine_lags.store(true, Relaxed);
             }
+            self.clients.balance(ended - now, ended);
+            let node = &self.dispatcher.node;
+            sockets::hand_over(&mut self.clients, self.receiver.registry(), node, ended);
             self.pacer.end_turn(now, ended);
         }
     }
@@ -341,7 +344,20 @@ impl Driver {
                     self.clients.respond(ticket, *response);
                 }
                 Mail::Client(client) => {
-                    accept(client, &mut self.clients, &self.receiver, &self.dispatcher)
+                    let Dispatcher { node, index, .. } = &self.dispatcher;
+                    sockets::accept(
+                        client,
+                        &mut self.clients,
+                        self.receiver.registry(),
+                        node,
+                        *index,
+                    )
+                }
+                Mail::Mover(mover) => {
+                    // Its last worker may have heard of new users before this one.
+                    let node = &self.dispatcher.node;
+                    enforce_policy(node, &mut self.clients, &mut self.worker, now);
+                    sockets::adopt(mover, &mut self.clients, self.receiver.registry(), node)
                 }
                 Mail::Spooled(progress) => {
                     if let Err(error) = self.clients.note_spooled(*progress) {
@@ -352,11 +368,7 @@ impl Driver {
                 }
                 Mail::Wake => {}
                 Mail::PolicyChanged => {
-                    let policy = self.dispatcher.node.authenticator.policy();
-                    let edition = policy.users.edition;
-                    if let Some(allowed) = self.clients.enforce(policy) {
-                        self.worker.handle(now, Input::UsersEnforced { edition, allowed });
-                    }
+                    enforce_policy(&self.dispatcher.node, &mut self.clients, &mut self.worker, now)
                 }
                 Mail::CacheAllowance(bytes) => self.worker.set_cache_allowance(bytes),
                 Mail::Peer(peer) => self.dispatcher.peers.accept(*peer, now),
@@ -380,18 +392,13 @@ impl Driver {
     }
 }
 
-fn accept(
-    NewClient { mut socket, id, is_cluster_mode, not_before }: NewClient,
-    clients: &mut Clients<Socket>,
-    receiver: &MailboxReceiver<Mail>,
-    dispatcher: &Dispatcher,
-) {
-    if socket.register(receiver.registry(), mio::Token(clients.next_key())).is_err() {
-        dispatcher.node.clients.connections[usize::from(dispatcher.index)].fetch_sub(1, Relaxed);
-        return;
+/// Holds a worker and its clients to the node's latest users.
+fn enforce_policy(node: &Shared, clients: &mut Clients<Socket>, worker: &mut Worker, now: Instant) {
+    let policy = node.authenticator.policy();
+    let edition = policy.users.edition;
+    if let Some(allowed) = clients.enforce(policy) {
+        worker.handle(now, Input::UsersEnforced { edition, allowed });
     }
-    let (address, waited) = (socket.peer_address(), not_before.elapsed());
-    clients.accept(NewConnection { socket, address, id, is_cluster_mode, waited });
 }
 
 impl Host for Dispatcher {

@@ -12,6 +12,7 @@ pub fn help(name: &str) -> &'static str {
         "subscribers_closed" => {
             "Subscribers that were disconnected, since they would miss messages."
         }
+        "connections_moved" => "Client connections that a busy worker gave to another.",
         "requests_in_flight" => "Requests that have started and have no answer yet.",
         "maxmemory" => "The node's --memory, in bytes.",
         "used_memory_rss" => "The node's resident size, in bytes.",
