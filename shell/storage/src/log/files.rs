@@ -8,7 +8,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom, Write},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
@@ -39,8 +39,6 @@ pub(crate) struct Files {
 
 pub(crate) struct LogFile {
     file: File,
-    /// The same file, opened so that each write goes past the page cache and is durable when it returns.
-    direct: Option<File>,
     files: Files,
     /// Where the file would end, if it had been cut although it is read-only.
     cut_at: AtomicU64,
@@ -59,9 +57,6 @@ pub(crate) struct Cursor {
     allocated: u64,
     /// Whether the file is full, and has been cut at `length`.
     is_cut: bool,
-    /// Room for aligned pages, and the contents of the last page up to the offset beside them.
-    pages: Vec<u8>,
-    tail: (Vec<u8>, u64),
 }
 
 /// A trim period lasts until this fraction of the log's budget has been written.
@@ -116,12 +111,9 @@ impl FileSystem for Files {
         self.unopened.lock().expect("not poisoned").remove(path.as_ref());
         let is_finished = permission == Permission::ReadOnly;
         let writable = !is_finished && self.access == Access::ReadWrite;
-        let file = File::options().read(true).write(writable).open(&path)?;
-        let flags = (rustix::fs::OFlags::DIRECT | rustix::fs::OFlags::DSYNC).bits() as i32;
-        let open_direct = || File::options().write(true).custom_flags(flags).open(&path).ok();
+        let file = File::options().read(true).write(writable).open(path)?;
         Ok(LogFile {
             file,
-            direct: writable.then(open_direct).flatten(),
             files: self.clone(),
             cut_at: u64::MAX.into(),
             is_finished,
@@ -138,15 +130,7 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor {
-            log,
-            offset: 0,
-            length: 0,
-            allocated: 0,
-            is_cut: false,
-            pages: Vec::new(),
-            tail: Default::default(),
-        })
+        Ok(Cursor { log, offset: 0, length: 0, allocated: 0, is_cut: false })
     }
 
     fn new_writer(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
@@ -156,8 +140,6 @@ impl FileSystem for Files {
             offset: 0,
             allocated: 0,
             is_cut: false,
-            pages: Vec::new(),
-            tail: Default::default(),
         })
     }
 }
@@ -209,29 +191,6 @@ impl Read for Cursor {
 }
 
 impl Cursor {
-    /// Writes whole pages, and zeros ahead if the file must grow.
-    fn write_direct(&mut self, direct: &File, bytes: &[u8]) -> io::Result<()> {
-        let (kept, end) = (self.offset as usize % PAGE_BYTES, self.offset + bytes.len() as u64);
-        let room = if end > self.length { self.allocated.saturating_sub(end) } else { 0 };
-        let (start, used) = (self.offset - kept as u64, kept + bytes.len());
-        let size =
-            (used + room.min(end).min(ZEROS.len() as u64) as usize).next_multiple_of(PAGE_BYTES);
-        self.pages.resize(self.pages.len().max(size + PAGE_BYTES), 0);
-        let skip = self.pages.as_ptr().align_offset(PAGE_BYTES);
-        let pages = &mut self.pages[skip..][..size];
-        match self.tail.1 == self.offset {
-            true => pages[..kept].copy_from_slice(&self.tail.0),
-            false => self.log.file.read_exact_at(&mut pages[..kept], start)?,
-        }
-        pages[kept..used].copy_from_slice(bytes);
-        pages[used..].fill(0);
-        let files = &self.log.files;
-        files.change(|| files.space.with_retries(|| direct.write_all_at(pages, start)))?;
-        self.tail = (pages[used - used % PAGE_BYTES..used].to_vec(), end);
-        self.length = self.length.max(start + size as u64);
-        Ok(())
-    }
-
     /// A recycled file has left the page cache, and to change part of one of its pages the kernel
     /// first reads that page. The log would then queue for the device behind every cache miss. So
     /// the first write to enter a page fills the rest of it with zeros.
@@ -254,10 +213,7 @@ impl Cursor {
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.is_cut = false;
-        match &self.log.clone().direct {
-            Some(direct) => self.write_direct(direct, bytes)?,
-            None => self.write_whole_pages(bytes)?,
-        }
+        self.write_whole_pages(bytes)?;
         self.offset += bytes.len() as u64;
         if self.offset >= self.log.files.full_length {
             // raft-engine will cut the file here and sync it again. Now this write's sync does for both.
