@@ -11,6 +11,7 @@ use crate::pipe::Pipe;
 
 mod departures;
 mod harness;
+mod moves;
 mod pauses;
 mod resends;
 mod unread;

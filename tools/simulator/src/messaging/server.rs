@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyport_connections::{
-    ClientLoad, Clients, Host, NewConnection, Origin, Route,
+    ClientLoad, Clients, Host, Mover, NewConnection, Origin, Route,
     pipe::{self, Peer, Pipe},
     spool::MemoryDisk,
     tickets,
@@ -28,6 +28,8 @@ use crate::{
 
 /// Tables that still have something to do after so many turns in one instant are spinning.
 const MAX_TURNS: usize = 100_000;
+/// One connection of a node is asked to move to another worker in one of this many drives.
+const DRIVES_PER_MOVE: usize = 5;
 
 pub struct Connection {
     pub machine: usize,
@@ -69,6 +71,9 @@ struct Server {
     highest_key: usize,
     /// The calls in flight, with their tickets.
     calls: Vec<(usize, Ticket)>,
+    /// The connections that are between two tables until the next drive.
+    movers: Vec<Box<Mover<Pipe>>>,
+    drives: usize,
     scratch: Vec<u8>,
 }
 
@@ -122,7 +127,24 @@ impl Server {
             _disk: disk,
             highest_key: 0,
             calls: Vec::new(),
+            movers: Vec::new(),
+            drives: 0,
             scratch: vec![0; BUFFER_BYTES],
+        }
+    }
+
+    /// No load here is high enough to move a connection, so each is asked in turn.
+    fn move_connections(&mut self, now: Instant) {
+        for mover in self.movers.drain(..) {
+            let table = &mut self.tables[usize::from(mover.to)];
+            self.highest_key = self.highest_key.max(table.next_key());
+            table.adopt(mover, now);
+        }
+        self.drives += 1;
+        if self.drives.is_multiple_of(DRIVES_PER_MOVE) {
+            let (turn, workers) = (self.drives / DRIVES_PER_MOVE, self.tables.len());
+            let key = turn / workers % (self.highest_key + 1);
+            self.tables[turn % workers].begin_move(key, ((turn + 1) % workers) as u16, now);
         }
     }
 
@@ -130,6 +152,7 @@ impl Server {
         let cluster = &mut run.cluster;
         let process = cluster.machines[machine].process.as_mut().expect("it is running");
         let (now, wall) = (process.clock.read(cluster.now), process.wall(cluster.now));
+        self.move_connections(now);
         for table in &mut self.tables {
             table.note_time(now);
             (0..=self.highest_key).for_each(|key| table.note_event(key, Pipe::collect_event));
@@ -151,6 +174,7 @@ impl Server {
                 let host = &mut Gatherer { moment, started: &mut started };
                 table.take_calls((worker, intake), host, &mut self.scratch, now);
                 table.flush(now);
+                self.movers.extend(table.take_mover(now));
             }
             if !self.tables.iter().any(Clients::is_busy) {
                 break;

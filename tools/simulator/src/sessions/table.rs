@@ -29,6 +29,8 @@ use crate::{
 
 /// A table that still has something to do after so many turns in one instant is spinning.
 const MAX_TURNS: usize = 1_000_000;
+/// A connection begins to move at one in this many drives.
+const DRIVES_PER_MOVE: usize = 32;
 
 pub struct Table {
     pub machine: usize,
@@ -46,6 +48,7 @@ pub struct Table {
     may_evict: bool,
     /// How many of its evictions have been matched with a connection that has ended.
     evictions_seen: u64,
+    drives: usize,
     pub due: Time,
     /// When it last ran, and the wall time then.
     told: Option<(Instant, Option<[i64; 2]>)>,
@@ -70,6 +73,7 @@ impl Table {
             listen_queue: Vec::new(),
             may_evict: budget < 1 << 20,
             evictions_seen: 0,
+            drives: 0,
             due: Time::NEVER,
             told: None,
         }
@@ -130,6 +134,12 @@ impl Table {
                 waited,
             });
         }
+        self.drives += 1;
+        if self.drives.is_multiple_of(DRIVES_PER_MOVE) {
+            let chosen = self.drives / DRIVES_PER_MOVE % self.open.len().max(1);
+            let key = self.open.values().nth(chosen).and_then(Client::key);
+            key.into_iter().for_each(|key| self.clients.begin_move(key, 0, now));
+        }
         for turns in 0.. {
             ensure!(turns < MAX_TURNS, Recovers, "the connections of m{} spin", self.machine);
             if !self.collect_events(rng) && turns > 0 {
@@ -142,6 +152,10 @@ impl Table {
                 ));
             }
             self.clients.flush(now);
+            // This table has no sibling, so it takes the connection back, under the key that has just been freed.
+            if let Some(mover) = self.clients.take_mover(now) {
+                self.clients.adopt(mover, now);
+            }
             self.serve_clients(cluster, now, clock.read(paused_until))?;
         }
         let due = self.clients.deadline().into_iter().fold(now + MAX_SLEEP, Instant::min);

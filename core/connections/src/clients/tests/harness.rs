@@ -9,6 +9,7 @@ use tallyport_node::standstill;
 
 use super::*;
 use crate::{
+    Mover,
     pipe::{self, Peer},
     spool::MemoryDisk,
 };
@@ -29,7 +30,8 @@ pub enum Reads {
 pub struct Client {
     pub peer: Peer,
     pub reads: Cell<Reads>,
-    key: usize,
+    pub key: Cell<usize>,
+    worker: Cell<u16>,
     replies: RefCell<Vec<u8>>,
 }
 
@@ -70,14 +72,27 @@ pub struct Node {
 
 impl Node {
     pub fn new(max_buffered: usize) -> Node {
-        let (load, jobs) = ClientLoad::new(1, max_buffered);
-        let clients = Clients::new(Arc::new(load), 0, Arc::default(), usize::MAX);
-        Node {
-            clients,
-            disk: MemoryDisk::new(jobs),
+        let [node] = Node::workers(max_buffered);
+        node
+    }
+
+    /// The tables of a node's workers. Only the first has a disk that is given any work.
+    pub fn workers<const COUNT: usize>(max_buffered: usize) -> [Node; COUNT] {
+        let (load, jobs) = ClientLoad::new(COUNT as u16, max_buffered);
+        let (load, policy, mut jobs) = (Arc::new(load), Arc::default(), Some(jobs));
+        std::array::from_fn(|worker| Node {
+            clients: Clients::new(load.clone(), worker as u16, Arc::clone(&policy), usize::MAX),
+            disk: MemoryDisk::new(jobs.take().unwrap_or_else(|| std::sync::mpsc::channel().1)),
             scratch: vec![0; BUFFER_BYTES],
             peers: Vec::new(),
-        }
+        })
+    }
+
+    pub fn adopt(&mut self, mover: Box<Mover<Pipe>>, client: &Rc<Client>, now: Instant) {
+        client.key.set(self.clients.next_key());
+        client.worker.set(self.clients.worker);
+        self.peers.push(client.clone());
+        self.clients.adopt(mover, now);
     }
 
     pub fn connect(&mut self) -> Rc<Client> {
@@ -87,7 +102,7 @@ impl Node {
     /// The connection may have waited this long to be accepted.
     pub fn connect_after(&mut self, waited: Duration, is_cluster_mode: bool) -> Rc<Client> {
         let ((socket, peer), key) = (pipe::open(KERNEL_BYTES), self.clients.next_key());
-        self.clients.load.connections[0].fetch_add(1, Relaxed);
+        self.clients.load.connections[usize::from(self.clients.worker)].fetch_add(1, Relaxed);
         self.clients.accept(NewConnection {
             socket,
             address: None,
@@ -98,7 +113,8 @@ impl Node {
         let client = Rc::new(Client {
             peer,
             reads: Cell::new(Reads::Never),
-            key,
+            key: Cell::new(key),
+            worker: Cell::new(self.clients.worker),
             replies: RefCell::default(),
         });
         self.peers.push(client.clone());
@@ -107,9 +123,10 @@ impl Node {
 
     /// Lets the clients read and the disk work. Says whether the node has anything to do.
     pub fn collect_events(&mut self) -> bool {
+        self.peers.retain(|client| client.worker.get() == self.clients.worker);
         self.peers.iter().for_each(|client| client.read());
         for client in self.peers.iter().filter(|client| client.peer.has_event()) {
-            self.clients.note_event(client.key, Pipe::collect_event);
+            self.clients.note_event(client.key.get(), Pipe::collect_event);
         }
         while let Some(progress) = self.disk.work() {
             self.clients.note_spooled(progress).unwrap();
