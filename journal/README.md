@@ -92,6 +92,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [storage-engine](decisions/storage-engine.md) | One log and one engine for each node, and how RocksDB is set. |
 | [staging](decisions/staging.md) | Sorted runs before RocksDB, so that it hears of each row once. |
 | [log-latency](decisions/log-latency.md) | Why a sync was slow, which was seldom the disk's fault. |
+| [sync-cost](decisions/sync-cost.md) | What a sync writes and costs, and why neither preallocation nor direct writes made the log cheaper. |
 | [hash-layout](decisions/hash-layout.md) | One row a field against one stored value, and what 10,000 items cost. |
 | [larger-than-memory](decisions/larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
 | [heads-and-fields](decisions/heads-and-fields.md) | Wallets and inventories that do not fit: fewer device reads, and a log that read before it wrote. |
@@ -114,6 +115,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [worker](decisions/worker.md) | What is pure, and what a turn costs. |
 | [threads-and-sockets](decisions/threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |
 | [connection-table](decisions/connection-table.md) | Why the policy for connections is in the core, and what the simulator found when it first ran it. |
+| [spreading-connections](decisions/spreading-connections.md) | Why busy connections move between workers, and why choosing at accept is not enough. |
 | [closing-when-cut-off](decisions/closing-when-cut-off.md) | Why no node answers `MOVED`, how one that is cut off sends its clients away, and why most do not come back by themselves. |
 | [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
 | [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |
