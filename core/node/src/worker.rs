@@ -16,7 +16,7 @@ use tallyport_model::{
     disk::{DiskCompletion, DiskEvent, Recovered},
     health::PacketCount,
     placement::Topology,
-    request::Ticket,
+    request::{Request, Ticket},
     wall_time::Interval,
 };
 
@@ -28,6 +28,7 @@ use crate::{
     coordinator_host::CoordinatorHost,
     fence::Fence,
     health::{metrics_sampler::MetricsSampler, packet_rate::PacketRate},
+    pubsub::Publisher,
     replica::Replica,
     replica_set::ReplicaSet,
     router::Router,
@@ -262,6 +263,13 @@ impl Worker {
     /// Asks for an [`Effect::Slow`] about each request that takes at least this long.
     pub fn set_slow_threshold(&mut self, threshold: Option<Duration>) {
         self.ctx.coordinator_host.coordinator.set_slow_threshold(threshold);
+    }
+
+    /// Whether a worker may go on sending this request's messages after it has answered it. Its client's
+    /// later messages follow those only if they go to the same worker.
+    #[inline]
+    pub fn may_publish(request: &Request) -> bool {
+        Publisher::has_part_in(request)
     }
 
     /// Tells how many clients are connected to this worker. Calling it is optional, and lets a fixed

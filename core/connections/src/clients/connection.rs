@@ -74,6 +74,8 @@ pub(super) struct Connection<S> {
     /// Whether it is left unread so that it can move to another worker, and when that may next be tried.
     pub is_leaving: bool,
     pub stays_until: Instant,
+    /// Whether its worker may have been given messages of its to publish, which later ones must follow.
+    pub has_published: bool,
     /// Set while a blocking pop waits.
     place: Option<Box<Place>>,
 }
@@ -103,6 +105,7 @@ impl<S: Stream> Connection<S> {
             recent_commands: 0,
             is_leaving: false,
             stays_until: Instant(0),
+            has_published: false,
             place: None,
             wire,
             session,
@@ -121,7 +124,7 @@ impl<S: Stream> Connection<S> {
     /// Whether it would soon be [at rest](Connection::is_at_rest), if it were not read and its calls were answered.
     pub fn may_move(&self) -> bool {
         self.session.may_change_workers()
-            && !(self.ended || self.is_backed_up || self.has_large_page)
+            && !(self.ended || self.is_backed_up || self.has_large_page || self.has_published)
             && (self.backlog.is_none() && self.departure.is_none() && self.arriving.is_none())
             && !(self.wire.has_spooled_input() || self.wire.has_spooled_output())
     }

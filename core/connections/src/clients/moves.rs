@@ -2,6 +2,7 @@
 //!
 //! A connection moves only while it is at rest: all that was read from it is answered and written, and
 //! it has no block, watch, snapshot or subscription. No ticket, queue or coordinator then knows of it.
+//! One that has ever published stays, since only its worker can keep its messages in order.
 //! A busy one is never at rest by chance, so its input is left in the socket until it is. If that takes
 //! long, as when a shard is lost, the connection stays and is left alone for a while.
 //!

@@ -230,6 +230,7 @@ impl<S: Stream> Clients<S> {
         let ticket = tickets::ticket(self.calls, self.worker, key);
         let connection = &mut self.connections[key];
         connection.calls.insert(ticket, id);
+        connection.has_published |= matches!(&call, Call::Request(it) if Worker::may_publish(it));
         if matches!(call, Call::Request(_) | Call::EditUsers(..) | Call::Admin { .. }) {
             self.charge_if_large(key, ticket);
         }

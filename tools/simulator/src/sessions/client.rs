@@ -26,6 +26,8 @@ pub struct Client {
     pub peer: Peer,
     /// Its key in the node's table, once it has been accepted.
     key: Option<usize>,
+    /// How many times it has moved to the next worker.
+    pub moves: usize,
     bytes_sent: u64,
     /// The beginning of a reply.
     partial_reply: Vec<u8>,
@@ -62,6 +64,7 @@ impl Client {
             machine,
             peer,
             key: None,
+            moves: 0,
             bytes_sent: 0,
             partial_reply: Vec::new(),
             unanswered: VecDeque::new(),

@@ -109,7 +109,8 @@ impl Table {
     ) -> Result<Vec<(usize, Ticket)>, Violation> {
         let mut calls = Vec::new();
         let Some(process) = self.process(cluster) else { return Ok(calls) };
-        let (clock, paused_until) = (process.clock, process.paused_until);
+        let (clock, paused_until, workers) =
+            (process.clock, process.paused_until, process.threads.len());
         if paused_until > cluster.now {
             self.due = paused_until;
             return Ok(calls);
@@ -145,15 +146,18 @@ impl Table {
             if !self.collect_events(rng) && turns > 0 {
                 break;
             }
-            for Started { ticket, request, exchanges } in self.take_calls(cluster, now, rng)? {
-                calls.push((
-                    cluster.request_for(self.machine, self.worker, request, exchanges),
-                    ticket,
-                ));
+            for Started { ticket, request, exchanges, moves } in
+                self.take_calls(cluster, now, rng)?
+            {
+                let worker = (self.worker + moves) % workers;
+                calls.push((cluster.request_for(self.machine, worker, request, exchanges), ticket));
             }
             self.clients.flush(now);
-            // This table has no sibling, so it takes the connection back, under the key that has just been freed.
+            // This table has no sibling, so it takes the connection back, under the key that has just
+            // been freed. The next worker coordinates its requests from then on.
             if let Some(mover) = self.clients.take_mover(now) {
+                let key = Some(self.clients.next_key());
+                self.open.values_mut().find(|it| it.key() == key).expect("it is open").moves += 1;
                 self.clients.adopt(mover, now);
             }
             self.serve_clients(cluster, now, clock.read(paused_until))?;
@@ -230,6 +234,8 @@ struct Started {
     ticket: Ticket,
     request: Request,
     exchanges: Vec<usize>,
+    /// How many times its connection has moved.
+    moves: usize,
 }
 
 /// Notes in the history what each call is for, and gathers the requests.
@@ -289,7 +295,12 @@ impl Host for Recorder<'_> {
                 let only_reserves = matches!(inner, Request::Read(steps) if steps.iter().all(|it| matches!(it.op, Op::Reserve(_))));
                 let only_waits = matches!(inner, Request::ScriptTime { .. });
                 let exchanges = if only_reserves || only_waits { Vec::new() } else { exchanges };
-                self.started.push(Started { ticket: origin.ticket, request, exchanges });
+                self.started.push(Started {
+                    ticket: origin.ticket,
+                    request,
+                    exchanges,
+                    moves: client.moves,
+                });
                 Route::Elsewhere
             }
             call => panic!("no simulated command makes {call:?}"),

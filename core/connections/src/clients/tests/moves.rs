@@ -76,7 +76,8 @@ fn a_connection_that_is_not_answered_in_time_stays_and_is_read_again() {
 #[test]
 fn a_connection_stays_if_it_turns_out_to_have_state_that_its_worker_knows() {
     let pin = Pin { id: PinId::of_backup(1), at: Timestamp(1), expired_through: None, shards: 1 };
-    for command in ["MULTI", "WATCH k", "SNAPSHOT BEGIN", "SUBSCRIBE news", "BLPOP queue 0"] {
+    for command in ["MULTI", "WATCH k", "SNAPSHOT BEGIN", "SUBSCRIBE c", "PUBLISH c m", "BLPOP q 0"]
+    {
         let [mut from, _] = Node::workers(usize::MAX);
         let client = from.connect();
         client.peer.send(format!("GET k\r\n{command}\r\n"));
@@ -89,7 +90,7 @@ fn a_connection_stays_if_it_turns_out_to_have_state_that_its_worker_knows() {
                 Call::Subscriptions { topics, .. } => {
                     from.clients.change_subscriptions(0, &topics, true, NOW)
                 }
-                _ if command == "WATCH k" => Response::Answer(Answer::Overloaded),
+                _ if command != "BLPOP q 0" => Response::Answer(Answer::Overloaded),
                 _ => continue,
             };
             from.clients.respond(ticket, response);
