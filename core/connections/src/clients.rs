@@ -211,6 +211,7 @@ impl<S: Stream> Clients<S> {
 
     /// Takes the time, which must be read afresh before any connection is served.
     pub fn note_time(&mut self, now: Instant) {
+        self.load.work[usize::from(self.worker)].note_progress(now);
         let before = self.awake_at.replace(now);
         if before.is_some_and(|before| has_stood_still(now - before, MAX_SLEEP)) {
             for key in 0..self.connections.capacity() {

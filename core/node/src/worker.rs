@@ -356,6 +356,16 @@ impl Worker {
         self.ctx.router.clock.reading_at(now)
     }
 
+    /// The reading of that clock that a message sent now would carry. No answer so far is later.
+    pub fn latest_timestamp(&self) -> Timestamp {
+        self.ctx.router.clock.reading()
+    }
+
+    /// Takes the [latest timestamp](Worker::latest_timestamp) of a worker whose client has come to this one.
+    pub fn observe(&mut self, timestamp: Timestamp) {
+        self.ctx.router.clock.observe(timestamp);
+    }
+
     /// Brings that clock up to date within a turn. Call it after reading requests, so that none
     /// commits at a timestamp from before it was sent.
     pub fn catch_up_clock(&mut self, now: Instant) {

@@ -30,6 +30,8 @@ const GAP_DIVISOR: u64 = 4;
 const LEAST_DIVISOR: u64 = 64;
 /// Fewer commands than this in a period say too little about the next.
 const LEAST_COMMANDS: u64 = 500;
+/// A worker whose turn has shown no progress for this long is given nothing, however little it has done.
+pub(super) const STUCK_AFTER: Duration = Duration::from_millis(10);
 
 /// What a worker has done since it started. Each is written in every turn, so it has cache lines of its own.
 #[derive(Default)]
@@ -37,6 +39,20 @@ const LEAST_COMMANDS: u64 = 500;
 pub(crate) struct WorkTotals {
     pub commands: AtomicU64,
     nanos: AtomicU64,
+    /// When its turn last showed progress, or zero between turns. A turn's time counts only once it ends.
+    progressed_at: AtomicU64,
+}
+
+impl WorkTotals {
+    #[inline]
+    pub fn note_progress(&self, now: Instant) {
+        self.progressed_at.store(now.0, Relaxed);
+    }
+
+    fn is_stuck(&self, now: Instant) -> bool {
+        let at = self.progressed_at.load(Relaxed);
+        at != 0 && now - Instant(at) >= STUCK_AFTER
+    }
 }
 
 /// What a worker has done in some time.
@@ -91,12 +107,13 @@ impl<S: Stream> Clients<S> {
     pub fn balance(&mut self, worked: Duration, now: Instant) {
         let own = usize::from(self.worker);
         self.load.work[own].nanos.fetch_add(worked.as_nanos() as u64, Relaxed);
+        self.load.work[own].progressed_at.store(0, Relaxed);
         let began = self.period.began;
         if now - began < PERIOD {
             return;
         }
         let work = self.period.restart(&self.load.work, now);
-        let target = find_target(&work, own, now - began);
+        let target = find_target(&work, own, now - began, |it| !self.load.work[it].is_stuck(now));
         let gap = target.map_or(0, |to| work[own].commands - work[to].commands);
         let counts = self.period.active.drain(..).filter_map(|key| {
             let connection = self.connections.get_mut(key)?;
@@ -114,7 +131,12 @@ impl<S: Stream> Clients<S> {
 }
 
 /// The least busy of the workers that have clearly less to do than `own`.
-fn find_target(work: &[Work], own: usize, period: Duration) -> Option<usize> {
+fn find_target(
+    work: &[Work],
+    own: usize,
+    period: Duration,
+    is_running: impl Fn(usize) -> bool,
+) -> Option<usize> {
     let own = work.get(own)?;
     let share = |it: &Work| it.nanos as f64 / period.as_nanos() as f64;
     if share(own) < BUSY_SHARE || own.commands < LEAST_COMMANDS {
@@ -124,7 +146,9 @@ fn find_target(work: &[Work], own: usize, period: Duration) -> Option<usize> {
         share(it) + SHARE_GAP <= share(own)
             && it.commands + own.commands / GAP_DIVISOR <= own.commands
     };
-    (0..work.len()).filter(|&it| has_less(&work[it])).min_by_key(|&it| work[it].nanos)
+    (0..work.len())
+        .filter(|&it| has_less(&work[it]) && is_running(it))
+        .min_by_key(|&it| work[it].nanos)
 }
 
 /// Whether to move so many commands across this gap. With two thirds of it, a third is left the other way.

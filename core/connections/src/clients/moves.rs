@@ -9,13 +9,16 @@
 //! Between two tables a connection is in neither. The one that takes it therefore applies any change of
 //! the users and any standstill that it has missed. `CLIENT LIST` and `CLIENT KILL` visit the tables in
 //! turn, and must meet each connection once, so they and moves wait for each other.
+//!
+//! A connection's commits are in order because its worker's clock has passed each before the next begins.
+//! So the connection brings that clock's reading with it, as a message does.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use tallyport_model::{Instant, coverage};
+use tallyport_model::{Instant, Timestamp, coverage};
 use tallyport_node::standstill::{MAX_SLEEP, has_stood_still};
 use tallyport_redis::Policy;
 
@@ -98,6 +101,7 @@ pub struct Mover<S> {
     /// The worker that is to adopt it.
     pub to: u16,
     connection: Connection<S>,
+    clock: Timestamp,
     /// The policy and `Clients::awake_at` of the table that it has left.
     policy: Arc<Policy>,
     awake_at: Option<Instant>,
@@ -123,12 +127,13 @@ impl<S: Stream> Clients<S> {
     }
 
     /// Gives up the connection that is to move, once it is at rest. It must be called after each [`Clients::flush`].
+    /// `clock` is the worker's [latest timestamp](tallyport_node::Worker::latest_timestamp).
     #[inline]
-    pub fn take_mover(&mut self, now: Instant) -> Option<Box<Mover<S>>> {
+    pub fn take_mover(&mut self, clock: Timestamp, now: Instant) -> Option<Box<Mover<S>>> {
         let Move { key, to, deadline } = self.moving?;
         let connection = &mut self.connections[key];
         if connection.is_at_rest() && self.load.begin_transit() {
-            return Some(self.release(key, to));
+            return Some(self.release(key, to, clock));
         }
         if now >= deadline || !connection.may_move() {
             coverage::reached("connections: a move is given up");
@@ -139,19 +144,26 @@ impl<S: Stream> Clients<S> {
         None
     }
 
-    fn release(&mut self, key: usize, to: u16) -> Box<Mover<S>> {
+    fn release(&mut self, key: usize, to: u16, clock: Timestamp) -> Box<Mover<S>> {
         self.load.connections[usize::from(to)].fetch_add(1, Relaxed);
         let connection = self.remove(key);
         self.report_buffered();
-        Box::new(Mover { to, connection, policy: self.policy.clone(), awake_at: self.awake_at })
+        Box::new(Mover {
+            to,
+            connection,
+            clock,
+            policy: self.policy.clone(),
+            awake_at: self.awake_at,
+        })
     }
 
     /// Takes a connection from another table, under [`Clients::next_key`]. This table's policy must be no older
     /// than that one's, and the time must be read afresh.
-    pub fn adopt(&mut self, mover: Box<Mover<S>>, now: Instant) {
+    #[must_use = "the worker must observe this timestamp before it takes the connection's calls"]
+    pub fn adopt(&mut self, mover: Box<Mover<S>>, now: Instant) -> Timestamp {
         coverage::reached("connections: a connection moves");
         self.note_time(now);
-        let Mover { mut connection, policy, awake_at, .. } = *mover;
+        let Mover { mut connection, clock, policy, awake_at, .. } = *mover;
         let key = self.next_key();
         connection.reseat(self.worker, key);
         connection.ended = self.closing;
@@ -166,5 +178,6 @@ impl<S: Stream> Clients<S> {
         self.schedule_flush(key);
         self.load.moved.fetch_add(1, Relaxed);
         self.load.end_transit();
+        clock
     }
 }

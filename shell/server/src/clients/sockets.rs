@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use mio::{Registry, Token};
 use tallyport_connections::{Clients, Mover, NewConnection};
 use tallyport_model::Instant;
+use tallyport_node::Worker;
 
 use crate::{
     mail::{Mail, NewClient},
@@ -28,8 +29,14 @@ pub fn accept(
 }
 
 /// Sends a connection to its next worker, if one is ready to go.
-pub fn hand_over(clients: &mut Clients<Socket>, registry: &Registry, node: &Shared, now: Instant) {
-    if let Some(mut mover) = clients.take_mover(now) {
+pub fn hand_over(
+    clients: &mut Clients<Socket>,
+    worker: &Worker,
+    registry: &Registry,
+    node: &Shared,
+    now: Instant,
+) {
+    if let Some(mut mover) = clients.take_mover(worker.latest_timestamp(), now) {
         // This fails only if the poller does not have the socket.
         _ = mover.socket().deregister(registry);
         node.mailbox(mover.to).send(Mail::Mover(mover));
@@ -40,10 +47,11 @@ pub fn hand_over(clients: &mut Clients<Socket>, registry: &Registry, node: &Shar
 pub fn adopt(
     mover: Box<Mover<Socket>>,
     clients: &mut Clients<Socket>,
+    worker: &mut Worker,
     registry: &Registry,
     node: &Shared,
 ) {
     let key = clients.next_key();
-    clients.adopt(mover, node.now());
+    worker.observe(clients.adopt(mover, node.now()));
     clients.note_event(key, |socket| socket.register(registry, Token(key)).is_err());
 }

@@ -165,8 +165,8 @@ impl Driver {
                 self.dispatcher.node.activity.engine_lags.store(true, Relaxed);
             }
             self.clients.balance(ended - now, ended);
-            let node = &self.dispatcher.node;
-            sockets::hand_over(&mut self.clients, self.receiver.registry(), node, ended);
+            let (node, registry) = (&self.dispatcher.node, self.receiver.registry());
+            sockets::hand_over(&mut self.clients, &self.worker, registry, node, ended);
             self.pacer.end_turn(now, ended);
         }
     }
@@ -355,9 +355,9 @@ impl Driver {
                 }
                 Mail::Mover(mover) => {
                     // Its last worker may have heard of new users before this one.
-                    let node = &self.dispatcher.node;
+                    let (node, registry) = (&self.dispatcher.node, self.receiver.registry());
                     enforce_policy(node, &mut self.clients, &mut self.worker, now);
-                    sockets::adopt(mover, &mut self.clients, self.receiver.registry(), node)
+                    sockets::adopt(mover, &mut self.clients, &mut self.worker, registry, node)
                 }
                 Mail::Spooled(progress) => {
                     if let Err(error) = self.clients.note_spooled(*progress) {

@@ -134,11 +134,12 @@ impl Server {
     }
 
     /// No load here is high enough to move a connection, so each is asked in turn.
-    fn move_connections(&mut self, now: Instant) {
+    fn move_connections(&mut self, threads: &mut [Thread], now: Instant) {
         for mover in self.movers.drain(..) {
-            let table = &mut self.tables[usize::from(mover.to)];
+            let to = usize::from(mover.to);
+            let table = &mut self.tables[to];
             self.highest_key = self.highest_key.max(table.next_key());
-            table.adopt(mover, now);
+            threads[to].worker.observe(table.adopt(mover, now));
         }
         self.drives += 1;
         if self.drives.is_multiple_of(DRIVES_PER_MOVE) {
@@ -152,7 +153,7 @@ impl Server {
         let cluster = &mut run.cluster;
         let process = cluster.machines[machine].process.as_mut().expect("it is running");
         let (now, wall) = (process.clock.read(cluster.now), process.wall(cluster.now));
-        self.move_connections(now);
+        self.move_connections(&mut process.threads, now);
         for table in &mut self.tables {
             table.note_time(now);
             (0..=self.highest_key).for_each(|key| table.note_event(key, Pipe::collect_event));
@@ -174,7 +175,7 @@ impl Server {
                 let host = &mut Gatherer { moment, started: &mut started };
                 table.take_calls((worker, intake), host, &mut self.scratch, now);
                 table.flush(now);
-                self.movers.extend(table.take_mover(now));
+                self.movers.extend(table.take_mover(worker.latest_timestamp(), now));
             }
             if !self.tables.iter().any(Clients::is_busy) {
                 break;

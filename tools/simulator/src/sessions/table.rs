@@ -153,13 +153,7 @@ impl Table {
                 calls.push((cluster.request_for(self.machine, worker, request, exchanges), ticket));
             }
             self.clients.flush(now);
-            // This table has no sibling, so it takes the connection back, under the key that has just
-            // been freed. The next worker coordinates its requests from then on.
-            if let Some(mover) = self.clients.take_mover(now) {
-                let key = Some(self.clients.next_key());
-                self.open.values_mut().find(|it| it.key() == key).expect("it is open").moves += 1;
-                self.clients.adopt(mover, now);
-            }
+            self.finish_move(cluster, now);
             self.serve_clients(cluster, now, clock.read(paused_until))?;
         }
         let due = self.clients.deadline().into_iter().fold(now + MAX_SLEEP, Instant::min);
@@ -167,6 +161,20 @@ impl Table {
             self.open.values().map(|client| client.reads_from).filter(|&it| it > cluster.now);
         self.due = reads.fold(clock.when(due), Time::min).max(Time(cluster.now.0 + 1));
         Ok(calls)
+    }
+
+    /// This table has no sibling, so it takes a mover back, under the key that has just been freed.
+    /// The next worker coordinates that connection's requests from then on.
+    fn finish_move(&mut self, cluster: &mut Cluster, now: Instant) {
+        // Which worker it is leaving is not known until it has been taken.
+        let Some(mover) = self.clients.take_mover(Timestamp(0), now) else { return };
+        let key = Some(self.clients.next_key());
+        let client = self.open.values_mut().find(|it| it.key() == key).expect("it is open");
+        let process = cluster.machines[self.machine].process.as_mut().expect("it is running");
+        let [from, to] = [0, 1].map(|it| (self.worker + client.moves + it) % process.threads.len());
+        let clock = process.threads[from].worker.latest_timestamp();
+        process.threads[to].worker.observe(self.clients.adopt(mover, now).max(clock));
+        client.moves += 1;
     }
 
     /// Says whether there is anything to do. A read may end in the middle of a command.

@@ -88,11 +88,16 @@ impl Node {
         })
     }
 
-    pub fn adopt(&mut self, mover: Box<Mover<Pipe>>, client: &Rc<Client>, now: Instant) {
+    pub fn adopt(
+        &mut self,
+        mover: Box<Mover<Pipe>>,
+        client: &Rc<Client>,
+        now: Instant,
+    ) -> Timestamp {
         client.key.set(self.clients.next_key());
         client.worker.set(self.clients.worker);
         self.peers.push(client.clone());
-        self.clients.adopt(mover, now);
+        self.clients.adopt(mover, now)
     }
 
     pub fn connect(&mut self) -> Rc<Client> {

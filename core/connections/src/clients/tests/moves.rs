@@ -6,13 +6,14 @@ use super::*;
 use crate::{
     Mover,
     clients::{
-        balance::PERIOD,
+        balance::{PERIOD, STUCK_AFTER},
         moves::{PATIENCE, RESPITE},
     },
     tickets::worker_of,
 };
 
 const NOW: Instant = Instant(0);
+const CLOCK: Timestamp = Timestamp(7);
 
 fn answer(node: &mut Node, ticket: Ticket, value: &str) {
     let outputs = vec![Output::String(value.into())];
@@ -22,7 +23,7 @@ fn answer(node: &mut Node, ticket: Ticket, value: &str) {
 /// Takes the first connection of worker 0 out of its table.
 fn send_off(from: &mut Node) -> Box<Mover<Pipe>> {
     from.clients.begin_move(0, 1, NOW);
-    from.clients.take_mover(NOW).expect("it is at rest")
+    from.clients.take_mover(CLOCK, NOW).expect("it is at rest")
 }
 
 #[test]
@@ -34,12 +35,12 @@ fn a_connection_moves_once_it_is_answered_and_goes_on_in_the_middle_of_a_command
     from.clients.begin_move(0, 1, NOW);
     client.peer.send("ET c\r\nCLIENT GETNAME\r\n");
     for (ticket, value) in [(second, "B"), (first, "A")] {
-        assert!(from.turn(NOW).is_empty() && from.clients.take_mover(NOW).is_none());
+        assert!(from.turn(NOW).is_empty() && from.clients.take_mover(CLOCK, NOW).is_none());
         answer(&mut from, ticket, value);
-        assert!(from.clients.take_mover(NOW).is_none(), "a reply is unsent");
+        assert!(from.clients.take_mover(CLOCK, NOW).is_none(), "a reply is unsent");
     }
     assert!(from.turn(NOW).is_empty());
-    to.adopt(from.clients.take_mover(NOW).unwrap(), &client, NOW);
+    assert_eq!(to.adopt(from.clients.take_mover(CLOCK, NOW).unwrap(), &client, NOW), CLOCK);
 
     let ticket = to.await_call(NOW);
     assert_eq!((worker_of(ticket), key_of(ticket)), (1, 1));
@@ -68,7 +69,7 @@ fn a_connection_that_is_not_answered_in_time_stays_and_is_read_again() {
     client.peer.send("ASYNC 2 GET other\r\n");
     assert!(from.turn(NOW).is_empty() && !from.clients.is_busy());
     assert_eq!(from.clients.deadline(), Some(NOW + PATIENCE));
-    assert!(from.clients.take_mover(NOW + PATIENCE).is_none());
+    assert!(from.clients.take_mover(CLOCK, NOW + PATIENCE).is_none());
     assert_eq!(from.turn(NOW + PATIENCE).len(), 1);
     assert_eq!(from.clients.connections[0].stays_until, NOW + PATIENCE + RESPITE);
 }
@@ -96,7 +97,7 @@ fn a_connection_stays_if_it_turns_out_to_have_state_that_its_worker_knows() {
             from.clients.respond(ticket, response);
         }
         from.turn(NOW);
-        assert!(from.clients.take_mover(NOW).is_none(), "after {command}");
+        assert!(from.clients.take_mover(CLOCK, NOW).is_none(), "after {command}");
         assert!(from.clients.connections[0].may_read(), "after {command}");
     }
 }
@@ -109,7 +110,7 @@ fn a_move_ends_with_its_connection_and_does_not_pass_to_the_next_with_that_key()
     client.peer.reset();
     from.turn(NOW);
     from.connect();
-    assert!(from.clients.take_mover(NOW).is_none());
+    assert!(from.clients.take_mover(CLOCK, NOW).is_none());
 }
 
 #[test]
@@ -155,8 +156,8 @@ fn client_kill_meets_a_connection_that_is_moving_or_about_to() {
         from.clients.begin_survey(ticket, call);
         to.clients.take_notices(NOW);
         from.clients.begin_move(0, 1, NOW);
-        assert!(from.clients.take_mover(NOW).is_none());
-        mover.take().into_iter().for_each(|mover| to.adopt(mover, &victim, NOW));
+        assert!(from.clients.take_mover(CLOCK, NOW).is_none());
+        mover.take().into_iter().for_each(|mover| _ = to.adopt(mover, &victim, NOW));
         for node in [&mut to, &mut from] {
             node.clients.take_notices(NOW);
             node.turn(NOW);
@@ -167,7 +168,7 @@ fn client_kill_meets_a_connection_that_is_moving_or_about_to() {
         from.connect();
         let key = from.clients.connections.iter().next().unwrap().0;
         from.clients.begin_move(key, 1, NOW);
-        assert!(from.clients.take_mover(NOW).is_some(), "the survey is over");
+        assert!(from.clients.take_mover(CLOCK, NOW).is_some(), "the survey is over");
     }
 }
 
@@ -197,7 +198,7 @@ fn settle(rates: &[usize], cost: Duration, others_work: Duration) -> ([usize; 3]
         }
         for worker in 0..3 {
             nodes[worker].clients.balance(Duration::ZERO, now);
-            let Some(mover) = nodes[worker].clients.take_mover(now) else { continue };
+            let Some(mover) = nodes[worker].clients.take_mover(CLOCK, now) else { continue };
             let is_gone =
                 |client: &Client| nodes[worker].clients.session(client.key.get()).is_none();
             let seat = seats.iter_mut().find(|it| it.0 == worker && is_gone(&it.1)).unwrap();
@@ -217,4 +218,20 @@ fn busy_connections_are_spread_and_then_left_alone() {
     // The first worker needs no help, and then the others have no time to give any.
     assert_eq!(settle(&[900; 3], cheap, none), ([2700, 0, 0], 0));
     assert_eq!(settle(&[300; 3], dear, PERIOD), ([900, 0, 0], 0));
+}
+
+#[test]
+fn a_worker_that_is_stuck_in_a_turn_is_given_no_connection() {
+    for (silence, is_given) in [(STUCK_AFTER / 2, true), (STUCK_AFTER, false)] {
+        let [mut from, mut to] = Node::workers(usize::MAX);
+        let (began, ended) = (NOW + PERIOD, NOW + 2 * PERIOD);
+        from.clients.balance(Duration::ZERO, began);
+        [from.connect(), from.connect()].iter().for_each(|it| it.peer.send("PING\r\n".repeat(900)));
+        while from.collect_events() {
+            from.turn(began);
+        }
+        to.clients.note_time(began + (PERIOD - silence));
+        from.clients.balance(PERIOD, ended);
+        assert_eq!(from.clients.take_mover(CLOCK, ended).is_some(), is_given);
+    }
 }
