@@ -14,6 +14,7 @@ mod maintenance;
 mod memory;
 mod moves;
 mod pins;
+mod probing;
 mod recoveries;
 mod restarts;
 mod slow_nodes;

@@ -206,3 +206,45 @@ impl fmt::Display for MessageCounts {
         Ok(())
     }
 }
+
+#[test]
+#[ignore = "it only prints figures"]
+fn traffic_of_each_node() {
+    const SECONDS: u64 = 9;
+    for (nodes, rate) in [3, 9, 36, 144].into_iter().flat_map(|it| [(it, 0), (it, 20)]) {
+        let load = FleetLoad {
+            nodes,
+            workers: 1,
+            rate,
+            routing: Routing::Routed,
+            round_trip: 1000,
+            packet_rate: DEFAULT_PACKET_RATE,
+            players: None,
+            warm_up: 0,
+            length: 0,
+        };
+        let mut cluster =
+            MeasuredCluster::form(nodes, 1, load.round_trip(), load.packet_rate).unwrap();
+        cluster.run.pass(millis(20_000)).unwrap();
+        cluster.offer(load, millis(2000)).unwrap();
+        let counts = cluster.offer(load, millis(SECONDS * 1000)).unwrap().counts;
+        let (mut all, mut probes) = <(Count, Count)>::default();
+        for ((_, name), &count) in &counts {
+            all.add(count);
+            if ["Health", "WallTime", "Link", "Ping"]
+                .iter()
+                .any(|it| *name == format!("other: {it}"))
+            {
+                probes.add(count);
+            }
+        }
+        let each = |count: u64| count as f64 / (nodes as u64 * SECONDS) as f64;
+        println!(
+            "{nodes:3} nodes at {rate:2}: {:7.1} packets {:7.0} bytes; probes: {:6.1} messages {:6.0} bytes",
+            each(all.packets),
+            each(all.bytes),
+            each(probes.messages),
+            each(probes.bytes)
+        );
+    }
+}
