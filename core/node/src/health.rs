@@ -8,4 +8,5 @@ pub mod lateness;
 pub mod links;
 pub mod metrics_sampler;
 pub mod packet_rate;
+pub mod prober;
 pub mod watchdog;

@@ -190,6 +190,7 @@ impl Message {
                     | Body::RecoveryResponse { .. }
             ),
             Message::Link(_) | Message::WallTime(_) => true,
+            Message::Ping(message) => message.lane() != crate::ping::Lane::Data,
             Message::Health(message) => matches!(**message, health::Message::SuspicionReport(_)),
             _ => false,
         }

@@ -3,6 +3,7 @@
 use tallyport_model::{
     Endpoint, Envelope, GroupId, Message, Timestamp, placement,
     protocol::{ToCoordinator, ToShard},
+    wall_time,
 };
 
 use super::Worker;
@@ -146,17 +147,18 @@ impl Worker {
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.sync_check.receive(from.node, *message, router.now());
             }
-            (Endpoint::Agent, Endpoint::Agent, Message::Health(message)) => {
+            (Endpoint::Agent, Endpoint::Agent, Message::Ping(message)) => {
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_health(from.node, *message, router.now());
+                supervisor.receive_ping(from.node, clock, *message, router);
             }
             (
-                Endpoint::Agent | Endpoint::Coordinator(_),
+                Endpoint::Coordinator(_),
                 Endpoint::Agent,
-                Message::WallTime(message),
+                Message::WallTime(wall_time::Message::Ask { token, askers }),
             ) => {
-                let (supervisor, router) = ctx.supervisor();
-                supervisor.wall_clocks.receive(from, clock, message, router);
+                let own = ctx.router.clock.own_wall().0;
+                let answer = wall_time::Message::Tell { token, askers, own };
+                ctx.router.send(Endpoint::Agent, from, Message::WallTime(answer));
             }
             (Endpoint::Agent, Endpoint::Coordinator(_), Message::WallTime(message)) => {
                 ctx.coordinator_host.receive_time(message, &mut ctx.router);

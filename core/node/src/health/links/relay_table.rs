@@ -78,7 +78,7 @@ impl RelayTable {
     /// of the other direction.
     pub fn note_arrival(&mut self, envelope: &Envelope) {
         let peer = envelope.from.node;
-        if !matches!(envelope.message, Message::Health(_) | Message::WallTime(_))
+        if !matches!(envelope.message, Message::Ping(_) | Message::WallTime(_))
             && (envelope.relay.is_none() || self.is_relayed(peer))
         {
             self.stop_awaiting(peer);
@@ -171,7 +171,7 @@ fn expects_reply(message: &Message) -> bool {
                 | DeclaredLost { .. }
         ),
         // The slow-node detector's traffic alone is not worth a relay.
-        Message::Health(_) | Message::WallTime(_) | Message::SyncCheck(_) => false,
+        Message::Ping(_) | Message::WallTime(_) | Message::SyncCheck(_) => false,
         _ => true,
     }
 }
