@@ -12,8 +12,7 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskRequest, Recovered},
-    health,
-    link::{self, RelayPath},
+    health, link,
     ping::{self, Lane, Ping, Pong},
     placement::AdminAnswer,
     wall_time::Reading,
@@ -146,7 +145,7 @@ impl Supervisor {
     }
 
     /// `return_path` is the reverse of the path by which the message came.
-    pub fn receive_link_message(
+    fn receive_link_message(
         &mut self,
         from: NodeId,
         return_path: Vec<NodeId>,
@@ -164,10 +163,7 @@ impl Supervisor {
         for effect in self.links.effects() {
             match effect {
                 LinkEffect::Send { to, relays, message } => {
-                    let to = Address { node: to, endpoint: Endpoint::Agent };
-                    let mut envelope = router.envelope(Endpoint::Agent, to, Message::Link(message));
-                    envelope.relay = (!relays.is_empty()).then(|| RelayPath::through(relays));
-                    router.emit(Effect::Send(envelope));
+                    self.prober.test_path(to, relays, message, router)
                 }
                 LinkEffect::Event(event) => router.record(event),
                 LinkEffect::Reroute { peer, relays } => {
@@ -183,6 +179,7 @@ impl Supervisor {
     pub fn receive_ping(
         &mut self,
         from: NodeId,
+        return_path: Vec<NodeId>,
         stamp: Timestamp,
         message: ping::Message,
         router: &mut Router,
@@ -190,6 +187,10 @@ impl Supervisor {
         let now = router.now();
         let own_metrics = self.samples.total(now);
         match message {
+            ping::Message::Ping(Ping { token, lane: Lane::Link(purpose), padding, .. }) => {
+                let ping = link::Message::Ping { sent: token, purpose, padding };
+                self.receive_link_message(from, return_path, ping, router);
+            }
             ping::Message::Ping(Ping { token, lane, wall, report, answer_padding, .. }) => {
                 if let Some(report) = report.map(health::Message::SuspicionReport) {
                     self.detector.receive(from, report, own_metrics, now);
@@ -204,6 +205,10 @@ impl Supervisor {
             }
             ping::Message::Pong(mut pong) => {
                 let asked = self.prober.receive(from, &mut pong, now);
+                if let Lane::Link(_) = pong.lane {
+                    let pong = link::Message::Pong { sent: asked.0, padding: pong.padding };
+                    return self.receive_link_message(from, return_path, pong, router);
+                }
                 if let Some((askers, theirs)) = pong.walls {
                     let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
                     let reading =

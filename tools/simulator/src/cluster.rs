@@ -583,9 +583,7 @@ impl Cluster {
             );
             return Ok(());
         }
-        if self.network.is_too_large((from, to), size)
-            && !matches!(envelope.message, Message::Link(_))
-        {
+        if self.network.is_too_large((from, to), size) && !envelope.message.is_link_test() {
             // A real connection would stall, and the server would say so.
             self.post(from, 0, Input::Stalled(envelope.next_hop()));
         }

@@ -83,6 +83,7 @@ impl Kind {
             | Message::Coordinator(_)
             | Message::LeaderTransfer(_)
             | Message::Link(_) => Kind::Routing,
+            message if message.is_link_test() => Kind::Routing,
             Message::Replication(_) => Kind::Replication,
             Message::Placement(_)
             | Message::Health(_)
@@ -269,7 +270,7 @@ impl Network {
         encoded: &[u8],
         now: Time,
     ) -> [Option<Time>; 2] {
-        self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
+        self.link_messages += u64::from(envelope.message.is_link_test());
         self.time_questions[from] += u64::from(match &envelope.message {
             Message::Ping(it) => matches!(**it, ping::Message::Ping(Ping { wall: Some(_), .. })),
             message => matches!(message, Message::WallTime(wall_time::Message::Ask { .. })),

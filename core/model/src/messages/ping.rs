@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::health::{NodeMetrics, SuspicionReport};
+use crate::{
+    health::{NodeMetrics, SuspicionReport},
+    link::Purpose,
+};
 
 /// From one node's prober to another's. Either may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -21,6 +24,8 @@ pub enum Lane {
     Data,
     /// Beside heartbeats, which no backlog delays.
     Control,
+    /// By a path that the link monitor has chosen, on connections that their senders dialled.
+    Link(Purpose),
 }
 
 /// The start of one measurement.

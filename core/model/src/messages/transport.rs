@@ -196,6 +196,14 @@ impl Message {
         }
     }
 
+    /// Whether it tests a path for a link monitor.
+    pub fn is_link_test(&self) -> bool {
+        match self {
+            Message::Ping(message) => matches!(message.lane(), crate::ping::Lane::Link(_)),
+            message => matches!(message, Message::Link(_)),
+        }
+    }
+
     /// Whether no request waits for this message, so that it is worth no packet of its own.
     pub fn is_deferrable(&self) -> bool {
         matches!(self, Message::Shard(ToShard::Resolved { .. }))

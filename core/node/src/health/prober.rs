@@ -13,10 +13,11 @@ use bytes::Bytes;
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId,
     health::{self, SuspicionReport},
+    link::{self, Purpose, RelayPath},
     ping::{self, Lane, Ping, Pong},
 };
 
-use crate::router::Router;
+use crate::{Effect, router::Router};
 
 const PROMPT: Duration = Duration::from_millis(20);
 
@@ -83,6 +84,30 @@ impl Prober {
             }
             self.send_urgent(peer, urgent, router);
         }
+    }
+
+    /// Sends what the link monitor wants to, by exactly these relays.
+    pub fn test_path(
+        &self,
+        node: NodeId,
+        relays: Vec<NodeId>,
+        message: link::Message,
+        router: &mut Router,
+    ) {
+        let message = match message {
+            link::Message::Ping { purpose, padding, .. } => {
+                let ping = self.ping(Lane::Link(purpose), Urgent::default(), router);
+                ping::Message::Ping(Ping { padding, ..ping })
+            }
+            link::Message::Pong { sent: token, padding } => {
+                let lane = Lane::Link(Purpose::Trial);
+                ping::Message::Pong(Pong { token, lane, walls: None, metrics: None, padding })
+            }
+        };
+        let to = Address { node, endpoint: Endpoint::Agent };
+        let mut envelope = router.envelope(Endpoint::Agent, to, Message::Ping(Box::new(message)));
+        envelope.relay = (!relays.is_empty()).then(|| RelayPath::through(relays));
+        router.emit(Effect::Send(envelope));
     }
 
     fn send_urgent(&self, peer: NodeId, urgent: Urgent, router: &mut Router) {

@@ -138,18 +138,14 @@ impl Worker {
                 let now = ctx.router.now();
                 ctx.agent().receive(from.node, *message, now);
             }
-            (Endpoint::Agent, Endpoint::Agent, Message::Link(message)) => {
-                let return_path = relay.map(|path| path.reversed()).unwrap_or_default();
-                let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_link_message(from.node, return_path, message, router);
-            }
             (Endpoint::Agent, Endpoint::Agent, Message::SyncCheck(message)) => {
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.sync_check.receive(from.node, *message, router.now());
             }
             (Endpoint::Agent, Endpoint::Agent, Message::Ping(message)) => {
+                let return_path = relay.map(|path| path.reversed()).unwrap_or_default();
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_ping(from.node, clock, *message, router);
+                supervisor.receive_ping(from.node, return_path, clock, *message, router);
             }
             (
                 Endpoint::Coordinator(_),
