@@ -51,7 +51,7 @@ fn time_to_outvote(run: &mut Run, victim: usize) -> Option<Duration> {
     run.cluster.machines[victim].process.as_mut().unwrap().wall_fault = YEAR;
     let mut was_in_doubt = false;
     while run.cluster.now < began + LIMIT {
-        run.pass(millis(1)).unwrap();
+        run.pass(Duration::from_micros(20)).unwrap();
         let process = run.cluster.machines[victim].process.as_ref().unwrap();
         let time = process.threads[0].worker.agreed_wall(process.clock.read(run.cluster.now));
         let truth = crate::rng::wall_time(run.cluster.now);
