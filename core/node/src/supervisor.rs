@@ -196,15 +196,12 @@ impl Supervisor {
                     self.detector.receive(from, report, own_metrics, now);
                 }
                 let walls = wall.map(|theirs| (theirs, router.clock.own_wall().0));
-                let metrics = (lane == Lane::Data).then_some(own_metrics);
-                if walls.is_some() || lane != Lane::Control {
-                    let padding = self.detector.padding(answer_padding);
-                    let pong = Pong { token, lane, walls, metrics, padding };
-                    prober::send(from, ping::Message::Pong(pong), router);
-                }
+                let padding = self.detector.padding(answer_padding);
+                let pong = Pong { token, lane, walls, metrics: Some(own_metrics), padding };
+                prober::send(from, ping::Message::Pong(pong), router);
             }
-            ping::Message::Pong(mut pong) => {
-                let asked = self.prober.receive(from, &mut pong, now);
+            ping::Message::Pong(pong) => {
+                let asked = self.prober.sent(&pong);
                 if let Lane::Link(_) = pong.lane {
                     let pong = link::Message::Pong { sent: asked.0, padding: pong.padding };
                     return self.receive_link_message(from, return_path, pong, router);
@@ -274,7 +271,6 @@ impl Supervisor {
             self.links.deadline(),
             self.detector.deadline(),
             self.wall_clocks.deadline(),
-            self.prober.deadline(),
             self.sync_check.deadline(),
         ];
         let due = timers.into_iter().flatten().fold(self.agent.deadline(), Instant::min);

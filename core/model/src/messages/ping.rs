@@ -22,8 +22,6 @@ pub enum Message {
 pub enum Lane {
     /// Behind requests, so as to measure the queue that they meet.
     Data,
-    /// Beside heartbeats, which no backlog delays.
-    Control,
     /// By a path that the link monitor has chosen, on connections that their senders dialled.
     Link(Purpose),
 }
