@@ -31,7 +31,7 @@ pub use diagnostics::{activity, event, request_stage};
 pub use messages::{
     control,
     envelope::{Address, Endpoint, Envelope, Message},
-    health, leader_transfer, link, ping, placement, protocol, pubsub, quorum_recovery, read_batch,
+    health, leader_transfer, link, placement, protocol, pubsub, quorum_recovery, read_batch,
     replication, room, split, transport,
 };
 pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};

@@ -8,5 +8,4 @@ pub mod lateness;
 pub mod links;
 pub mod metrics_sampler;
 pub mod packet_rate;
-pub mod prober;
 pub mod watchdog;

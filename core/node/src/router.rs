@@ -130,7 +130,7 @@ impl Router {
                     && path.relays.len() <= RelayPath::MAX_RELAYS =>
             {
                 path.forwarded += 1;
-                if envelope.message.is_link_test()
+                if matches!(envelope.message, Message::Link(_))
                     && self.relay_table.is_relayed(envelope.next_hop())
                 {
                     self.counters.dropped += 1;

@@ -8,14 +8,13 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Endpoint, Instant, Message, NodeId, Timestamp,
+    Address, Endpoint, Instant, Message, NodeId,
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskRequest, Recovered},
-    health, link,
-    ping::{self, Lane, Ping, Pong},
+    health,
+    link::{self, RelayPath},
     placement::AdminAnswer,
-    wall_time::Reading,
 };
 use tallyport_placement::{
     self as placement, Agent,
@@ -27,7 +26,6 @@ use crate::{
     Config, Effect, Stop,
     health::links::{LinkEffect, LinkMonitor},
     health::metrics_sampler::WorkerSamples,
-    health::prober::{self, Prober},
     router::Router,
     wall_clocks::WallClocks,
     worker_message::{SupervisorCommand, WorkerReport, WorkerStatus},
@@ -40,8 +38,7 @@ pub(crate) struct Supervisor {
     may_have_changed: bool,
     detector: SlowNodeDetector,
     samples: WorkerSamples,
-    prober: Prober,
-    wall_clocks: WallClocks,
+    pub wall_clocks: WallClocks,
     pub sync_check: SyncCheck,
     /// The agent's newest view and its messages, while that check holds the node back.
     held_view: Option<placement::PlacementView>,
@@ -79,7 +76,6 @@ impl Supervisor {
             may_have_changed: true,
             detector: SlowNodeDetector::new(config.node, !seed, &config.tuning.placement, now),
             samples: WorkerSamples::new(config.workers),
-            prober: Prober::new(seed),
             wall_clocks: WallClocks::new(seed),
             sync_check: SyncCheck::new(
                 config.node,
@@ -118,8 +114,7 @@ impl Supervisor {
             WorkerReport::Stalled(peer) => self.links.note_stall(peer, router.now()),
             WorkerReport::NeedsTime(reading) => {
                 router.clock.observe(reading);
-                self.wall_clocks.ask_again(&mut self.prober, router);
-                self.prober.flush(router);
+                self.wall_clocks.ask_again(router);
             }
             WorkerReport::OldUsers(peer) => self.agent().update_users_of(peer, router.now()),
             WorkerReport::NewerMap(peer) => self.agent().ask_for_map(peer),
@@ -145,7 +140,7 @@ impl Supervisor {
     }
 
     /// `return_path` is the reverse of the path by which the message came.
-    fn receive_link_message(
+    pub fn receive_link_message(
         &mut self,
         from: NodeId,
         return_path: Vec<NodeId>,
@@ -163,7 +158,10 @@ impl Supervisor {
         for effect in self.links.effects() {
             match effect {
                 LinkEffect::Send { to, relays, message } => {
-                    self.prober.test_path(to, relays, message, router)
+                    let to = Address { node: to, endpoint: Endpoint::Agent };
+                    let mut envelope = router.envelope(Endpoint::Agent, to, Message::Link(message));
+                    envelope.relay = (!relays.is_empty()).then(|| RelayPath::through(relays));
+                    router.emit(Effect::Send(envelope));
                 }
                 LinkEffect::Event(event) => router.record(event),
                 LinkEffect::Reroute { peer, relays } => {
@@ -175,49 +173,8 @@ impl Supervisor {
         }
     }
 
-    /// `stamp` is the sender's hybrid clock.
-    pub fn receive_ping(
-        &mut self,
-        from: NodeId,
-        return_path: Vec<NodeId>,
-        stamp: Timestamp,
-        message: ping::Message,
-        router: &mut Router,
-    ) {
-        let now = router.now();
-        let own_metrics = self.samples.total(now);
-        match message {
-            ping::Message::Ping(Ping { token, lane: Lane::Link(purpose), padding, .. }) => {
-                let ping = link::Message::Ping { sent: token, purpose, padding };
-                self.receive_link_message(from, return_path, ping, router);
-            }
-            ping::Message::Ping(Ping { token, lane, wall, report, answer_padding, .. }) => {
-                if let Some(report) = report.map(health::Message::SuspicionReport) {
-                    self.detector.receive(from, report, own_metrics, now);
-                }
-                let walls = wall.map(|theirs| (theirs, router.clock.own_wall().0));
-                let padding = self.detector.padding(answer_padding);
-                let pong = Pong { token, lane, walls, metrics: Some(own_metrics), padding };
-                prober::send(from, ping::Message::Pong(pong), router);
-            }
-            ping::Message::Pong(pong) => {
-                let asked = self.prober.sent(&pong);
-                if let Lane::Link(_) = pong.lane {
-                    let pong = link::Message::Pong { sent: asked.0, padding: pong.padding };
-                    return self.receive_link_message(from, return_path, pong, router);
-                }
-                if let Some((askers, theirs)) = pong.walls {
-                    let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
-                    let reading =
-                        Reading { node: from, time, stamp, asked, own_when_asked, answered: now };
-                    self.wall_clocks.receive(reading, router);
-                }
-                if let Some(metrics) = pong.metrics {
-                    let pong = health::Pong { sent: asked.0, metrics, padding: pong.padding };
-                    self.detector.receive(from, health::Message::Pong(pong), own_metrics, now);
-                }
-            }
-        }
+    pub fn receive_health(&mut self, from: NodeId, message: health::Message, now: Instant) {
+        self.detector.receive(from, message, self.samples.total(now), now);
     }
 
     /// Begins a graceful shutdown, which ends when no worker leads or after `limit`.
@@ -257,9 +214,7 @@ impl Supervisor {
             self.detector.grace = router.grace();
             self.detector.tick(self.samples.total(now), now);
         }
-        self.wall_clocks.tick(&mut self.prober, router);
-        self.route_detector_effects(router);
-        self.prober.flush(router);
+        self.wall_clocks.tick(router);
         self.sync_check.tick(now);
         if matches!(self.drain, Drain::Until(limit) if limit <= now) {
             self.end_drain(router);
@@ -376,7 +331,9 @@ impl Supervisor {
     fn route_detector_effects(&mut self, router: &mut Router) {
         for effect in self.detector.effects() {
             match effect {
-                slow_nodes::Effect::Send { to, message } => self.prober.add(to, message),
+                slow_nodes::Effect::Send { to, message } => {
+                    router.send(Endpoint::Agent, agent_of(to), Message::Health(Box::new(message)));
+                }
                 slow_nodes::Effect::Event(event) => router.record(event),
                 slow_nodes::Effect::SlowNodes(slow) => {
                     let nodes: Vec<_> = slow.iter().map(|&(node, _)| node).collect();

@@ -8,14 +8,14 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Instant, NodeId,
+    Address, Endpoint, Instant, Message, NodeId, Timestamp,
     placement::ShardMap,
     transport::{self, TokenBucket},
-    wall_time::{MAX_ROUND_TRIP, Reading, Witnesses},
+    wall_time::{self, MAX_ROUND_TRIP, Reading, Witnesses},
 };
 use tallyport_placement::{PlacementView, slow_nodes::next_round};
 
-use crate::{health::prober::Prober, router::Router, worker_message::SupervisorCommand};
+use crate::{router::Router, worker_message::SupervisorCommand};
 
 /// The interval while the node has only its own clock, since its leaders wait for another.
 const URGENT_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +38,8 @@ pub(crate) struct WallClocks {
     /// Each stranger costs a new connection, so a very large cluster asks them only now and then.
     strangers_due: Instant,
     questions: TokenBucket,
+    /// Added to the instant of each question, so that no answer to an earlier process fits.
+    token_offset: u64,
     /// The witnesses that have answered since they were last asked out of turn, and when that was.
     answered: BTreeSet<NodeId>,
     last_extra_round: Instant,
@@ -60,6 +62,7 @@ impl WallClocks {
             next_stranger,
             strangers_due: Instant(0),
             questions: QUESTIONS,
+            token_offset: seed,
             answered: BTreeSet::new(),
             last_extra_round: Instant(0),
             last_round,
@@ -93,7 +96,7 @@ impl WallClocks {
         self.next_round
     }
 
-    pub fn tick(&mut self, prober: &mut Prober, router: &mut Router) {
+    pub fn tick(&mut self, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
         let Some(due) = &mut self.next_round else { return };
         let has_witness = router.clock.has_witness();
@@ -111,35 +114,68 @@ impl WallClocks {
                 self.strangers_due = now + 2 * transport::patience(self.strangers.len());
             }
         }
-        asked.iter().for_each(|_| _ = self.questions.reserve(now));
-        prober.ask_time(asked);
+        let token = now.0.wrapping_add(self.token_offset);
+        let question = wall_time::Message::Ask { token, askers: own.0 };
+        for node in asked {
+            self.questions.reserve(now);
+            send(node, question, router);
+        }
     }
 
     /// Asks the witnesses out of turn. Each such question is paid for by an answer, so these cannot
     /// fill the network either.
-    pub fn ask_again(&mut self, prober: &mut Prober, router: &mut Router) {
+    pub fn ask_again(&mut self, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
         if now - self.last_extra_round < LEAST_INTERVAL {
             return;
         }
         self.last_extra_round = now;
-        prober.ask_time(self.witnesses.fresh(own, now).filter(|node| self.answered.remove(node)));
+        let token = now.0.wrapping_add(self.token_offset);
+        for node in self.witnesses.fresh(own, now).filter(|node| self.answered.remove(node)) {
+            send(node, wall_time::Message::Ask { token, askers: own.0 }, router);
+        }
     }
 
-    pub fn receive(&mut self, reading: Reading, router: &mut Router) {
-        let (now, own, from) = (router.now(), router.clock.own_wall(), reading.node);
-        if reading.asked > now || now - reading.asked > MAX_ROUND_TRIP || from == router.node {
-            return;
+    /// `stamp` is the sender's hybrid clock.
+    pub fn receive(
+        &mut self,
+        from: Address,
+        stamp: Timestamp,
+        message: wall_time::Message,
+        router: &mut Router,
+    ) {
+        let (now, own) = (router.now(), router.clock.own_wall());
+        match message {
+            wall_time::Message::Ask { token, askers } => {
+                let answer = wall_time::Message::Tell { token, askers, own: own.0 };
+                router.send(Endpoint::Agent, from, Message::WallTime(answer));
+            }
+            wall_time::Message::Tell { token, askers, own: theirs } => {
+                let asked = Instant(token.wrapping_sub(self.token_offset));
+                if asked <= now && now - asked <= MAX_ROUND_TRIP && from.node != router.node {
+                    let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
+                    let reading = Reading {
+                        node: from.node,
+                        time,
+                        stamp,
+                        asked,
+                        own_when_asked,
+                        answered: now,
+                    };
+                    // A machine whose disk is emptied comes back as a new node, with the same clock.
+                    // So each address has one vote, and a node that the map has dropped may share any.
+                    let address = |node| Some(&self.map.as_ref()?.profile(node)?.peer);
+                    let Some(theirs) = address(from.node) else { return };
+                    self.witnesses.forget(|it| {
+                        it != from.node && address(it).is_none_or(|other| other == theirs)
+                    });
+                    self.witnesses.add(reading, own);
+                    self.answered.insert(from.node);
+                    self.answered.retain(|&it| self.witnesses.fresh(own, now).any(|one| one == it));
+                    self.publish(router);
+                }
+            }
         }
-        // A machine whose disk is emptied comes back as a new node, with the same clock.
-        // So each address has one vote, and a node that the map has dropped may share any.
-        let address = |node| Some(&self.map.as_ref()?.profile(node)?.peer);
-        let Some(theirs) = address(from) else { return };
-        self.witnesses.forget(|it| it != from && address(it).is_none_or(|other| other == theirs));
-        self.witnesses.add(reading, own);
-        self.answered.insert(from);
-        self.answered.retain(|&it| self.witnesses.fresh(own, now).any(|one| one == it));
-        self.publish(router);
     }
 
     fn publish(&mut self, router: &mut Router) {
@@ -159,4 +195,9 @@ fn in_turn(nodes: &[NodeId], next: &mut usize, count: usize) -> impl Iterator<It
         *next = (*next + 1) % nodes.len();
         nodes[*next]
     })
+}
+
+fn send(node: NodeId, message: wall_time::Message, router: &mut Router) {
+    let to = Address { node, endpoint: Endpoint::Agent };
+    router.send(Endpoint::Agent, to, Message::WallTime(message));
 }

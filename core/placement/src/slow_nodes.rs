@@ -226,11 +226,6 @@ impl SlowNodeDetector {
         }
     }
 
-    /// The padding for the answer to a ping that asks for so many bytes.
-    pub fn padding(&self, bytes: usize) -> bytes::Bytes {
-        self.bandwidth_test.padding(bytes)
-    }
-
     /// A node with few shards may be nobody's choice, so the nodes that it chooses watch it too.
     fn watch_on_request(&mut self, node: NodeId, now: Instant) {
         let is_new = !self.peers.get(&node).is_some_and(|peer| peer.watched);

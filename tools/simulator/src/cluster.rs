@@ -583,7 +583,9 @@ impl Cluster {
             );
             return Ok(());
         }
-        if self.network.is_too_large((from, to), size) && !envelope.message.is_link_test() {
+        if self.network.is_too_large((from, to), size)
+            && !matches!(envelope.message, Message::Link(_))
+        {
             // A real connection would stall, and the server would say so.
             self.post(from, 0, Input::Stalled(envelope.next_hop()));
         }

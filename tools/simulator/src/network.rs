@@ -8,7 +8,6 @@ use std::{
 
 use tallyport_model::{
     Envelope, Message,
-    ping::{self, Ping},
     protocol::{ToCoordinator, ToShard},
     split,
     transport::MAX_DEFERRAL,
@@ -83,11 +82,9 @@ impl Kind {
             | Message::Coordinator(_)
             | Message::LeaderTransfer(_)
             | Message::Link(_) => Kind::Routing,
-            message if message.is_link_test() => Kind::Routing,
             Message::Replication(_) => Kind::Replication,
             Message::Placement(_)
             | Message::Health(_)
-            | Message::Ping(_)
             | Message::WallTime(_)
             | Message::PubSub(_)
             | Message::SyncCheck(_) => Kind::Placement,
@@ -270,11 +267,11 @@ impl Network {
         encoded: &[u8],
         now: Time,
     ) -> [Option<Time>; 2] {
-        self.link_messages += u64::from(envelope.message.is_link_test());
-        self.time_questions[from] += u64::from(match &envelope.message {
-            Message::Ping(it) => matches!(**it, ping::Message::Ping(Ping { wall: Some(_), .. })),
-            message => matches!(message, Message::WallTime(wall_time::Message::Ask { .. })),
-        });
+        self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
+        self.time_questions[from] += u64::from(matches!(
+            envelope.message,
+            Message::WallTime(wall_time::Message::Ask { .. })
+        ));
         if self.cuts.contains(&(from, to))
             || self.is_too_large((from, to), encoded.len())
             || self.blocked.contains(&(to, Kind::of(&envelope.message)))

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     GroupId, NodeId, Pressure, Probe, Timestamp, health, leader_transfer,
     link::{self, RelayPath},
-    ping, placement,
+    placement,
     protocol::{ToCoordinator, ToShard},
     pubsub, replication, sync_clock, wall_time,
 };
@@ -136,8 +136,6 @@ pub enum Message {
     SyncCheck(Box<sync_clock::Message>),
     /// What clients publish, on its way to the subscribers of each node.
     PubSub(Box<pubsub::Message>),
-    /// A measurement of another node, between probers.
-    Ping(Box<ping::Message>),
 }
 
 impl Envelope {

@@ -190,17 +190,8 @@ impl Message {
                     | Body::RecoveryResponse { .. }
             ),
             Message::Link(_) | Message::WallTime(_) => true,
-            Message::Ping(message) => message.lane() != crate::ping::Lane::Data,
             Message::Health(message) => matches!(**message, health::Message::SuspicionReport(_)),
             _ => false,
-        }
-    }
-
-    /// Whether it tests a path for a link monitor.
-    pub fn is_link_test(&self) -> bool {
-        match self {
-            Message::Ping(message) => matches!(message.lane(), crate::ping::Lane::Link(_)),
-            message => matches!(message, Message::Link(_)),
         }
     }
 

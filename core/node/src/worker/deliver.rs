@@ -3,7 +3,6 @@
 use tallyport_model::{
     Endpoint, Envelope, GroupId, Message, Timestamp, placement,
     protocol::{ToCoordinator, ToShard},
-    wall_time,
 };
 
 use super::Worker;
@@ -138,23 +137,26 @@ impl Worker {
                 let now = ctx.router.now();
                 ctx.agent().receive(from.node, *message, now);
             }
+            (Endpoint::Agent, Endpoint::Agent, Message::Link(message)) => {
+                let return_path = relay.map(|path| path.reversed()).unwrap_or_default();
+                let (supervisor, router) = ctx.supervisor();
+                supervisor.receive_link_message(from.node, return_path, message, router);
+            }
             (Endpoint::Agent, Endpoint::Agent, Message::SyncCheck(message)) => {
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.sync_check.receive(from.node, *message, router.now());
             }
-            (Endpoint::Agent, Endpoint::Agent, Message::Ping(message)) => {
-                let return_path = relay.map(|path| path.reversed()).unwrap_or_default();
+            (Endpoint::Agent, Endpoint::Agent, Message::Health(message)) => {
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_ping(from.node, return_path, clock, *message, router);
+                supervisor.receive_health(from.node, *message, router.now());
             }
             (
-                Endpoint::Coordinator(_),
+                Endpoint::Agent | Endpoint::Coordinator(_),
                 Endpoint::Agent,
-                Message::WallTime(wall_time::Message::Ask { token, askers }),
+                Message::WallTime(message),
             ) => {
-                let own = ctx.router.clock.own_wall().0;
-                let answer = wall_time::Message::Tell { token, askers, own };
-                ctx.router.send(Endpoint::Agent, from, Message::WallTime(answer));
+                let (supervisor, router) = ctx.supervisor();
+                supervisor.wall_clocks.receive(from, clock, message, router);
             }
             (Endpoint::Agent, Endpoint::Coordinator(_), Message::WallTime(message)) => {
                 ctx.coordinator_host.receive_time(message, &mut ctx.router);

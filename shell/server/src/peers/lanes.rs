@@ -10,7 +10,7 @@
 //! entries flow, a leader sends no heartbeats, so the twin adds no packets to a busy node's work.
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Endpoint, Envelope, transport::PacketBudget};
+use tallyport_model::{Endpoint, Envelope, Message, transport::PacketBudget};
 
 /// Up to this many peers, every worker has links of its own and writes to them on every turn.
 const FEW_PEERS: usize = 2;
@@ -40,7 +40,7 @@ impl Lane {
     /// The lane for `envelope` on a node that has `workers` threads and knows `peers` others.
     pub fn of(envelope: &Envelope, workers: u16, peers: usize) -> Lane {
         let class = match &envelope.message {
-            message if message.is_link_test() => return Lane::PING,
+            Message::Link(_) => return Lane::PING,
             message if message.is_control() => Class::Control,
             _ => Class::Data,
         };
@@ -71,7 +71,7 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use tallyport_model::{
-        Address, GroupId, HashSet, Instant, Message, NodeId, Timestamp, protocol::ToShard,
+        Address, GroupId, HashSet, Instant, NodeId, Timestamp, protocol::ToShard,
         transport::WritePacer,
     };
 

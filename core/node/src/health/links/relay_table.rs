@@ -6,11 +6,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Envelope, HashMap, Instant, Message, NodeId,
-    link::RelayPath,
-    ping::{self, Lane, Ping},
-    placement,
-    protocol::ToShard,
+    Envelope, HashMap, Instant, Message, NodeId, link::RelayPath, placement, protocol::ToShard,
     replication::Body,
 };
 
@@ -82,12 +78,9 @@ impl RelayTable {
     /// of the other direction.
     pub fn note_arrival(&mut self, envelope: &Envelope) {
         let peer = envelope.from.node;
-        let is_unasked = match &envelope.message {
-            message if message.is_link_test() => false,
-            Message::Ping(message) => matches!(**message, ping::Message::Ping(_)),
-            message => matches!(message, Message::WallTime(_)),
-        };
-        if !is_unasked && (envelope.relay.is_none() || self.is_relayed(peer)) {
+        if !matches!(envelope.message, Message::Health(_) | Message::WallTime(_))
+            && (envelope.relay.is_none() || self.is_relayed(peer))
+        {
             self.stop_awaiting(peer);
         }
     }
@@ -177,10 +170,8 @@ fn expects_reply(message: &Message) -> bool {
                 | KnownCommits { .. }
                 | DeclaredLost { .. }
         ),
-        Message::Ping(message) => {
-            matches!(**message, ping::Message::Ping(Ping { lane: Lane::Data, .. }))
-        }
-        Message::WallTime(_) | Message::SyncCheck(_) => false,
+        // The slow-node detector's traffic alone is not worth a relay.
+        Message::Health(_) | Message::WallTime(_) | Message::SyncCheck(_) => false,
         _ => true,
     }
 }
