@@ -14,7 +14,6 @@ mod maintenance;
 mod memory;
 mod moves;
 mod pins;
-mod probing;
 mod recoveries;
 mod restarts;
 mod slow_nodes;
