@@ -138,6 +138,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [scaling-runs](decisions/scaling-runs.md) | Every run on 5 to 40 machines and on 1,000 nodes, and an estimate for 400 machines. |
 | [broken-links](decisions/broken-links.md) | Relaying around a link that has failed, at no cost while links work. |
 | [slow-links](decisions/slow-links.md) | Keeping large transfers from delaying heartbeats, and from being sent twice. |
+| [one prober](decisions/one-prober.md) | Three ways to merge the pings for links, slow nodes and clocks, and why none was kept. |
 | [slow-nodes](decisions/slow-nodes.md) | Moving leaders off a machine that is slow but not dead, and off no other. |
 | [events](decisions/events.md) | Letting a core that cannot log say what it does, and why. |
 | [security](decisions/security.md) | TLS and users that cost nothing when unused. |

@@ -84,7 +84,7 @@ The bulk load gave no figure. A mistake in the steps had one of the six generato
 
 | option | why not |
 |---|---|
-| One prober in place of three | Most of the sources above belong to none of the three, and the [reasons against merging](slow-nodes.md#one-prober-for-links-and-slow-nodes) stand. |
+| One prober in place of three | Most of the sources above belong to none of the three. It was [built later](one-prober.md), at `baecf79b`, and an idle node among 144 sent 45 packets a second with it or without. |
 | A cap on a node's unanswered dials | Dead peers would fill it, and `status` must dial every node in 1.4 s. |
 | A back-off for each peer, with no ration | A steady load keeps bringing new searchers, each with a first try. |
 | Searching only for a leader that a follower vouches for | A node that has lost its links to a whole cell would hear no follower. |

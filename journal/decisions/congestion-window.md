@@ -68,4 +68,4 @@ The grace that [remained between distant zones](lateness.md#a-grace-that-remains
 In a simulated backlog of 25 s, a dozen leaderships moved although no node was at fault. After a long overload, a load of 80% was still not served in full 4 s later.
 This adds one limiter, and made none needless: the others guard single shards, keys, turns and pings, and all must work in clusters too small for this measure.
 All three cases of `scripts/surges`, the process tests and the overload seeds have yet to be run on the final build.
-The three probers were not merged. Lateness needs no ping, and the [reasons against merging](slow-nodes.md#one-prober-for-links-and-slow-nodes) the others stand.
+The three probers were not merged. Lateness needs no ping, and a [later merge](one-prober.md) of the others gained too little to keep.

@@ -166,7 +166,9 @@ follower is no longer promoted. Commits need only a majority, and the log that i
 
 ## One prober for links and slow nodes
 
-Merging this detector's pings and peer table with the link monitor's was considered, and not built. The two share only a timestamp that the answer repeats.
+One prober has since been [built, measured and reverted](one-prober.md), at `baecf79b`. It saved 1 to 2% of a loaded node's packets, for 252 more lines. What follows is the argument from before that.
+
+This detector and the link monitor share only a timestamp that the answer repeats.
 The link monitor pings any member, only while it is silent, through relays, on a connection that nothing can delay. This detector pings a few neighbours all the time, behind their requests, so as to measure the queue.
 Their tables have no field in common, so one prober would have to keep both sets of rules, or lose one of those properties.
 

@@ -1,7 +1,7 @@
 # Making the three surges hold, and telling a stall from a surge
 
 **Conclusion.** All three cases of `scripts/surges` hold, in three runs of three. Resolves had to wait for the [grace](lateness.md), and resent trades had to get the same chance as resent reads. A backlog that no surge has brought is waited out.
-A fleet of 720 nodes on one machine recovers from a tenfold surge. **One of 971 did not,** and the [mend for that](#the-planner-is-a-fourth-loop) was not enough for [880 on a busy machine](background-traffic.md#what-was-measured). The three probers were [not merged](#probers-and-limiters).
+A fleet of 720 nodes on one machine recovers from a tenfold surge. **One of 971 did not,** and the [mend for that](#the-planner-is-a-fourth-loop) was not enough for [880 on a busy machine](background-traffic.md#what-was-measured). The three probers were later [merged, measured and parted again](one-prober.md).
 
 All runs used the `quick` profile on seven cores of a machine whose other cores were busy. A fixed computation on one of them took between 32 and 58 units of time from one second to the next, so small differences mean nothing.
 
@@ -84,7 +84,7 @@ No run had 1,000 nodes, since each has 31 threads and the machine allowed 32,768
 
 ## Probers and limiters
 
-The link monitor, the slow-node detector and the wall clocks still have a ping each. The [reasons](slow-nodes.md#one-prober-for-links-and-slow-nodes) stand: one must queue behind requests, one must not, and one must use a connection that its sender dialled.
+The link monitor, the slow-node detector and the wall clocks still have a ping each. [One prober](one-prober.md) was built at `baecf79b`, and saved 1 to 2% of the packets under load for 252 more lines. Their needs differ: one ping must queue behind requests, one must not, and one must use a connection that its sender dialled.
 They do share more. The one measure of lateness replaced the monitor's own soundings, and questions about the time go in the detector's rounds. What that saves in packets was not measured.
 
 Since `fd0a86f8`, this work has added two limiters, the congestion window and the held refusals, and removed two, the buckets for refunded pings and for first dials. The [lines at leaders](leader-lines.md) are counted in their own entry.
