@@ -154,21 +154,31 @@ impl<'a> Replay<'a> {
         self.calls[version.call].expiry.is_some()
     }
 
-    /// None of these keys may be there if another with the same time has gone. If most clocks were fast for a
-    /// while, one may have gone before that time has truly come, and nothing is promised of the others.
-    pub(super) fn check_expire_together(
+    /// Those of these keys that are there although another with the same time has gone. If most clocks were fast
+    /// for a while, one may have gone before that time has truly come, and nothing is promised of the others.
+    pub(super) fn outliving_twins<'k>(
         &self,
         number: usize,
-        keys: &BTreeSet<&Blob>,
+        keys: &BTreeSet<&'k Blob>,
         moment: Moment,
-    ) -> Verdict {
+    ) -> BTreeSet<&'k Blob> {
         let call = &self.calls[number];
         let now = millis_of(wall_time(call.heard.as_ref().map_or(call.sent, |(heard, _)| *heard)));
         let gone = keys.iter().filter_map(|key| self.seen(key, moment).1);
         let gone: BTreeSet<_> = gone.filter(|&time| time <= now).collect();
         let has_outlived =
             |key: &&&Blob| self.seen(key, moment).0.expires().is_some_and(|it| gone.contains(&it));
-        let left = keys.iter().filter(|_| !gone.is_empty()).find(has_outlived);
+        keys.iter().filter(|_| !gone.is_empty()).filter(has_outlived).copied().collect()
+    }
+
+    /// None of these keys may outlive another.
+    pub(super) fn check_expire_together(
+        &self,
+        number: usize,
+        keys: &BTreeSet<&Blob>,
+        moment: Moment,
+    ) -> Verdict {
+        let left = self.outliving_twins(number, keys, moment).pop_first();
         ensure!(
             left.is_none(),
             WholeReads,

@@ -14,6 +14,7 @@ use tallyport_model::{
 use super::{
     Replay,
     commands::{Model, works_across_keys},
+    sequential::Value,
     timeline::Timeline,
 };
 use crate::{
@@ -130,13 +131,23 @@ impl Replay<'_> {
                 let keys = BTreeSet::from_iter(self.keys_for(statement));
                 let heard = self.history.exchanges[number].replies.last();
                 let number = *calls.last()?;
-                let mut moments = self.moments(last, *at);
-                moments.retain(|&it| self.check_expire_together(number, &keys, it).is_ok());
-                let replies = moments.into_iter().map(|moment| {
-                    let before =
+                let is_read = |key: &&Blob| {
+                    calls.iter().any(|&call| self.keys_of(&self.calls[call]).contains(key))
+                };
+                let replies = self.moments(last, *at).into_iter().filter_map(|moment| {
+                    // Nobody has made the shard of an unread key delete it, but the reply must be
+                    // right for a state in which it has gone with its twin.
+                    let overdue = self.outliving_twins(number, &keys, moment);
+                    if overdue.iter().any(is_read) {
+                        return None;
+                    }
+                    let mut before =
                         self.model(keys.iter().copied(), *wall, |it| self.seen(it, moment).0);
+                    before
+                        .values
+                        .extend(overdue.into_iter().map(|it| (it.clone(), Value::Missing)));
                     let mut after = before.clone();
-                    after.run(statement).ok().filter(|_| after.values == before.values)
+                    Some(after.run(statement).ok().filter(|_| after.values == before.values))
                 });
                 let reply = replies.min_by_key(|reply| reply.as_ref() != heard)?;
                 // An error may come from several reads, of which the last proves nothing by itself.
@@ -209,15 +220,15 @@ impl Replay<'_> {
         })
     }
 
-    fn latest(&self, key: &Blob) -> &super::Value {
-        self.keys.get(key).map_or(&super::Value::Missing, Timeline::latest)
+    fn latest(&self, key: &Blob) -> &Value {
+        self.keys.get(key).map_or(&Value::Missing, Timeline::latest)
     }
 
     fn model<'k, 'v>(
         &self,
         keys: impl Iterator<Item = &'k Blob>,
         wall: UnixMillis,
-        pick: impl Fn(&Blob) -> &'v super::Value,
+        pick: impl Fn(&Blob) -> &'v Value,
     ) -> Model {
         let keys = BTreeSet::from_iter(keys).into_iter();
         Model { values: keys.map(|key| (key.clone(), pick(key).clone())).collect(), wall }

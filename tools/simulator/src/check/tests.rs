@@ -211,6 +211,46 @@ fn a_read_of_one_key_includes_a_later_expiry_only_if_it_reserves_another() {
     }
 }
 
+/// Two sets have one expiry time, and only the first has been deleted by the timestamp of a command's read.
+#[test]
+fn a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half() {
+    let keys = ["from{1}", "to{2}"].map(Blob::from);
+    let smove = Command::new("SMOVE", keys.iter().cloned().chain(["sword".into()]));
+    let exists = Command::new("EXISTS", keys.clone());
+    for (command, found, reply, broken) in [
+        (&smove, &[0][..], 0, None),
+        (&smove, &[0], 1, Some(Promise::Serializable)),
+        (&smove, &[0, 0], 0, None),
+        (&smove, &[0, 1], 0, Some(Promise::WholeReads)),
+        (&exists, &[0, 0], 0, None),
+        (&exists, &[0, 1], 1, Some(Promise::Serializable)),
+        (&exists, &[0], 1, Some(Promise::Serializable)),
+    ] {
+        let mut story = Story::new();
+        let expire = WriteOp::Expire { lifetime: Lifetime::Until(5), only: Default::default() };
+        let edits = [WriteOp::Insert("sword".into()), expire]
+            .map(|edit| Op::WriteOp { field: None, edit: edit.into() });
+        let steps = keys.iter().flat_map(|key| edits.clone().map(|op| step(key, op))).collect();
+        story.tell(Request::Write { steps, idempotency_key: None }, Some(20), committed(None));
+        for (key, at) in keys.iter().zip([25, 40].map(Timestamp)) {
+            let attempt = story.history.saw_expiry(key, at, 6, Time(4));
+            story.history.saw_commit(attempt, at, Time(60));
+        }
+
+        story.history.exchanges.push(Exchange {
+            replies: vec![Reply::Integer(reply)],
+            heard: Some(Time(100)),
+            ..Exchange::new(0, Statement::Lone(command.clone()), false)
+        });
+        let steps = keys[..found.len()].iter().map(|it| answered(it, Op::Exists { field: None }));
+        let mut read = Request::Read(steps.collect());
+        let call = story.history.send_for(&mut read, vec![0], Time(5), Timestamp(0));
+        let outputs = found.iter().copied().map(Output::Integer).collect();
+        story.history.hear(call, Answer::Snapshot { at: Timestamp(30), outputs }, Time(6));
+        assert_eq!(story.breaks(), broken, "{command:?} finds {found:?}, and replies {reply}");
+    }
+}
+
 #[test]
 fn overselling() {
     let mut story = Story::new();
