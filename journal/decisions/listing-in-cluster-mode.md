@@ -2,7 +2,7 @@
 
 **Conclusion.** No node answers `SCAN`, `KEYS` or `DBSIZE` for part of the keys. On the cluster-mode port it answers in full if it knows that none of its asker's other masters will, and otherwise refuses with the remedy.
 A client named `all-keys` is shown a cluster of one node, so all of its own ways of listing are exact. The aim was exact answers for every client with its default settings. That was reached for redis-py alone, and the others get an error where they got a wrong count.
-A program that asks each master by hand can still count a key many times, so `a_program_that_asks_every_master_by_hand_gets_each_key_once` is expected to fail.
+A program that asks each master by hand can still count a key many times, so `a_program_that_asks_every_master_by_hand_gets_each_key_once` is expected to fail. So is `no_master_refuses_a_listing_from_a_client_with_its_default_settings`.
 
 **The problem.** Every node has all keys, and a cluster client [adds up what its masters say](../bugs/commands/cluster-scan-counts-twice.md). This is how many of 200 keys each client found on five nodes, as scan / keys / dbsize:
 

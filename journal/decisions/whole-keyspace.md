@@ -50,7 +50,7 @@ A count waits until the overdue keys have been deleted, so a million keys that e
 **What went wrong.** A read whose key was held by an intent past its time went round between the coordinator and the shard without a pause. The scenario for it found that, and the read now waits at the shard.
 
 The simulator found two more. A prepared count keeps its shard's keys from expiring, and a read saw them after their time. It now waits. And when several clocks were hours apart, one leader reported a time as passed
-that another would not reach for hours, so reads of both waited for ever. A time that is over ten seconds off by a leader's own reckoning now tears no read or transaction. A pin names its time, so it is still refused then.
+that another would not reach for hours, so reads of both waited for ever. A time that is over ten seconds off by a leader's own reckoning now tears no read or transaction. A pin names its time, so it is still refused then, which the expected failure `a_pin_is_made_although_leaders_differ_by_an_hour_about_an_expiry` shows.
 A third was a leader whose only other clock was a year slow. It reported that nothing had expired since then, and a read missed a tear. It now reports the expiries that it knows of. To suppose that all was due by the faster clock
 was wrong too, since a pin then named a time a year ahead. So a leader that was elected during such a dispute could miss its predecessor's last expiries.
 I had hoped to store nothing, but no clock can stand in for that. An expiry that is the latest so far logs its time in one row, of about ten bytes, and the next leader reads it (mutant `expiries_are_inherited`).

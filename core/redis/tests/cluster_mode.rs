@@ -203,6 +203,18 @@ fn a_program_that_asks_every_master_by_hand_gets_each_key_once() {
     assert!(!greetings.into_iter().any(is_listed_twice), "two masters each list all keys");
 }
 
+/// An expected failure, for the same reason.
+#[test]
+#[should_panic(expected = "a client with its default settings is refused")]
+fn no_master_refuses_a_listing_from_a_client_with_its_default_settings() {
+    let lines = "CLIENT SETINFO LIB-NAME ioredis; CLUSTER SLOTS; SCAN 0";
+    assert!(is_listed(Connection::new(true), lines));
+    assert!(
+        is_listed(to_second_node(true), lines),
+        "a client with its default settings is refused"
+    );
+}
+
 #[test]
 fn any_node_lists_the_keys_for_a_client_that_has_one_master() {
     for (greeting, has_one_master) in [

@@ -9,3 +9,5 @@ A block that counts the keys blocks every write on a healthy shard if it loses i
 **What it means.** This is the guarantees' limit for a transaction that loses its coordinator and its anchor, where the transaction's keys are all of them. Shard 0 cannot know that the attempt aborted, and if it had committed, a write would falsify its count. The simulator's check excuses a shard's keys only while such a transaction has no known end and another shard does not serve.
 
 **What could be done.** Repeating a `Release` sooner might shorten the window, but not close it. That has not been tried.
+
+**The test.** `a_block_that_counts_and_loses_its_coordinator_and_its_anchor_blocks_only_its_own_keys` is expected to fail. It first shows that the same block without the count blocks no other key.

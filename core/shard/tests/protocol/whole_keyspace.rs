@@ -194,6 +194,37 @@ fn a_flush_whose_coordinator_dies_has_no_effect_and_holds_nobody_for_long() {
     assert_eq!(count(&mut harness), 4);
 }
 
+/// What a write of another key gets on a healthy shard, after a transaction that had prepared there has
+/// lost its coordinator and its anchor.
+fn write_beside_an_orphan(also_counts: bool) -> String {
+    let mut harness = Harness::new();
+    let line = format!("SET a {}, SET d 1", "x".repeat(2000));
+    let Request::Write { mut steps, .. } = script::request(&line, Timestamp(0)) else { panic!() };
+    if also_counts {
+        steps.extend(counting(&mut harness));
+    }
+    harness.delay(Decide);
+    harness.submit(Request::Write { steps, idempotency_key: None });
+    harness.pass(8);
+    let decides = harness.intercept(Decide);
+    assert!(!decides.is_empty() && decides.iter().all(|letter| letter.involves('a')));
+    harness.shard('a').cut_off();
+    harness.kill_coordinator();
+    harness.pass(20_000);
+    assert_eq!(harness.report('d').open_intents, 1);
+    harness.run("SET d1 1")
+}
+
+/// An expected failure: journal/bugs/transactions/gate-hostage.md says why.
+#[test]
+#[should_panic(expected = "a healthy shard refuses every write")]
+fn a_block_that_counts_and_loses_its_coordinator_and_its_anchor_blocks_only_its_own_keys() {
+    assert_eq!(write_beside_an_orphan(false), "ok");
+    let answer = write_beside_an_orphan(true);
+    assert_ne!(answer, "Unavailable", "a healthy shard refuses every write");
+    assert_eq!(answer, "ok");
+}
+
 #[test]
 fn transactions_that_count_take_turns_and_see_their_own_writes() {
     let mut harness = Harness::new();
@@ -388,6 +419,40 @@ fn no_read_or_write_waits_for_a_time_that_only_another_leader_takes_to_have_pass
     set_ahead(&mut harness, 'd');
     harness.pass(2000);
     assert_eq!(harness.run("GET d"), "nil");
+}
+
+/// What a pin gets once one leader has deleted a key by a clock that is so far ahead of the others.
+fn pin_beside_a_leader_ahead_by(seconds: i64) -> String {
+    let mut harness = Harness::new();
+    let wall = harness.shard('d').clock.wall() + seconds * 1000;
+    let (sooner, later) = (wall - 200, wall - 100);
+    let line = format!("SET d 1, SET e 1, EXPIRE d {sooner}, EXPIRE e {later}");
+    assert_eq!(harness.run(&line), "ok");
+    harness.pass(50);
+    let set_ahead = |harness: &mut Harness, shard| {
+        let clock = &mut harness.shard(shard).clock;
+        clock.set_wall(clock.now(), Timestamp(wall as u64 * 1_000_000));
+    };
+    set_ahead(&mut harness, 'e');
+    assert_eq!(harness.run("GET e"), "nil");
+    harness.pass(5000);
+    let answer = harness.run("PIN");
+    if answer == "pinned" {
+        harness.run("UNPIN");
+    }
+    set_ahead(&mut harness, 'd');
+    harness.pass(2000);
+    assert_eq!(harness.run("PIN"), "pinned", "the clocks of the two now agree");
+    harness.run("UNPIN");
+    answer
+}
+
+/// An expected failure: journal/decisions/whole-keyspace.md says why.
+#[test]
+#[should_panic(expected = "no snapshot can begin")]
+fn a_pin_is_made_although_leaders_differ_by_an_hour_about_an_expiry() {
+    assert_eq!(pin_beside_a_leader_ahead_by(5), "pinned");
+    assert_eq!(pin_beside_a_leader_ahead_by(3600), "pinned", "no snapshot can begin");
 }
 
 #[test]
