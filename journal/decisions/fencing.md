@@ -65,4 +65,4 @@ The simulator found the first three in its first 900 seeds.
 - One seed of 2,500 lost an anchor two seconds after a trust, and a key stayed locked. While a group is being rebuilt no shard takes a coordinator's word, which is needless if nothing was lost.
 - One disaster of 2,000 stopped a learner as diverged. A leader had outlasted its majority, and had filled the learner after the logs were read. A recovery now waits for such a leader to step down.
 - The command could say that no replica was waiting after it had fenced a node, in two of five runs in which the absent node returned about four seconds in. That answer comes only from a node that has forgotten the command, probably because its disk was proved old and it restarted. Printing the answer's list of fenced nodes would not help, since it is empty. The command remembers that it saw progress, and warns of what may have happened.
-- One seed of 2,000 had an old copy found the map's new group, and then wiped it while it was the only voter. The founder is now a node with a sound disk, if there is one. The loss of the founder's disk in that first second or two still needs `recover`, which then loses nothing.
+- One seed of 2,000 had an old copy found the map's new group, and then wiped it while it was the only voter. The founder is now a node with a sound disk, if there is one. The loss of the founder's disk in that first second or two still needs `recover`, which then loses nothing. `the_new_group_for_the_map_outlives_its_founder_from_the_start` is the expected failure.

@@ -9,3 +9,5 @@ That seed's bound also runs 60 seconds ahead, while a successor waits only half 
 A real node's bound runs no further ahead than its successor waits, so its clock does not leap.
 
 **What would mend it.** A leader that is well could be given a heartbeat's time to log its last entry, and not just one poll. That has not been tried.
+
+**The test.** `a_leader_that_cannot_log_at_once_still_lowers_its_bound_before_a_transfer` is expected to fail. Its bound runs eight seconds ahead, and the shard pauses for over four. It first shows that a leader with room for another entry causes no such pause.

@@ -12,5 +12,6 @@ In that run the moved node had kept the lead of the shard map. So we changed a c
 **The test.** `an_old_copy_of_the_planners_own_node_is_reported_by_another_and_told_so` fails without the fix.
 
 **What remains.** Until the original is closed, it still takes some of the moved node's messages. In 41 of those 54 runs the moved node was itself found old, and had to be copied afresh. The likely reason is that the original claimed a replica and accepted entries in its place. Having links prefer the address in the map was argued. It might prevent that, but it changes how every moved node is reached, and the simulator does not run that code.
+`a_moved_node_keeps_its_files_although_its_original_is_started` is an expected failure that shows the same effect in the simulator. There the moved node lost its name in all 24 runs in which it was cut off as the original started, and in 8 of 12 in which it was not.
 
 **The wrong guess** was that every process can reach the planner by its ID. **The cost** is one more message for each report of such a copy.

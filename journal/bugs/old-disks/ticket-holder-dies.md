@@ -7,3 +7,5 @@
 So the seed had two faults where its check allows one. The simulator ought to wait for a node that is shutting down. That has not been changed.
 
 Tickets from several peers would not do, since two copies of the disk could each redeem one.
+
+**The test.** `a_planned_reboot_serves_whichever_peer_dies_meanwhile` is expected to fail. It first shows that the death of the other peer stops nothing.

@@ -13,6 +13,7 @@ mod loose_keys;
 mod maintenance;
 mod memory;
 mod moves;
+mod overdue_transfers;
 mod pins;
 mod recoveries;
 mod restarts;
@@ -22,6 +23,7 @@ mod splits;
 mod staggered_disks;
 mod stalls;
 mod trial_reads;
+mod trust_amid_changes;
 mod trusted_disks;
 mod wrong_clocks;
 

@@ -141,3 +141,41 @@ fn a_subscriber_hears_of_a_message_that_a_clone_of_its_node_has_taken() {
     assert!(Arc::strong_count(&heard) > 1);
     assert!(heard.0.load(Relaxed) > 1, "the subscriber is neither sent the message nor closed");
 }
+
+/// Moves a node to a new address, and later may start the files that it left behind, while the moved node
+/// is cut off for a second. Returns whether the moved node keeps its name, and so its files.
+fn does_moved_node_stay(original: usize, is_original_started: bool) -> bool {
+    const MOVED: usize = 3;
+    let mut run = cluster_with(3, |setup| setup.spares = 1);
+    run.pass(seconds(5)).unwrap();
+    run.cluster.stop_cleanly(original, None);
+    let [old, new] = run.cluster.machines.get_disjoint_mut([original, MOVED]).unwrap();
+    let node = old.node;
+    (new.node, new.disk.contents, new.id) = (node, old.disk.contents.clone(), 1);
+    (new.in_service, new.disk_spoiled) = (true, true);
+    (old.in_service, old.disk_spoiled) = (false, true);
+    run.cluster.start(MOVED);
+    run.pass(seconds(20)).unwrap();
+    run.commit_on_every_shard().unwrap();
+    assert_eq!(run.cluster.machines[MOVED].node, node);
+    assert!(run.cluster.leaders().values().any(|(machine, _)| *machine == MOVED));
+
+    run.cut(seconds(1), |from, to| (from == MOVED) != (to == MOVED));
+    if is_original_started {
+        run.cluster.machines[original].in_service = true;
+        run.cluster.start(original);
+    }
+    run.pass(seconds(30)).unwrap();
+    run.commit_on_every_shard().unwrap();
+    run.cluster.machines[MOVED].node == node
+}
+
+/// An expected failure: journal/bugs/old-disks/original-of-planner.md says why.
+#[test]
+#[should_panic(expected = "the moved node is taken for the old one")]
+fn a_moved_node_keeps_its_files_although_its_original_is_started() {
+    for original in 0..3 {
+        assert!(does_moved_node_stay(original, false));
+        assert!(does_moved_node_stay(original, true), "the moved node is taken for the old one");
+    }
+}

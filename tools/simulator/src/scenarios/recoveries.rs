@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 use tallyport_node::Input;
 
-use super::{SHARDS, cluster, cluster_with};
+use super::{SHARDS, cluster, cluster_with, trusted_disks::reboot};
 use crate::{
     disk::Lane,
     faults::single::{read, write},
@@ -577,4 +577,33 @@ fn a_recovery_with_no_lost_node_ends_a_wait_and_keeps_every_survivor_as_a_voter(
     command.finish(&mut run);
     assert_eq!(voters(&run), before);
     assert!(keys.iter().all(|key| is_present(&mut run, key)));
+}
+
+/// An expected failure: journal/bugs/simulator/last-campaign.md says why.
+#[test]
+#[should_panic(expected = "it offers to rebuild a shard that serves")]
+fn a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority() {
+    let mut run = cluster(3);
+    run.pass(seconds(10)).unwrap();
+    // Two machines reboot, and for now hear from no witness.
+    run.cluster.network.blocked = LOST.map(|machine| (machine, Kind::Replication)).into();
+    LOST.into_iter().for_each(|machine| reboot(&mut run, machine));
+    run.pass(seconds(3)).unwrap();
+
+    // The survivors have been read, and the plan has been chosen, by the time of the audit.
+    let mut command = Command::new(&mut run, SURVIVOR, &[]);
+    let is_auditing = |answer: AdminAnswer| matches!(answer, AdminAnswer::Waiting(it) if it.contains("for the logs of"));
+    assert!((0..600).any(|_| is_auditing(command.poll(&mut run, 1, |_| false))));
+    run.cluster.network.blocked.clear();
+    run.pass(seconds(3)).unwrap();
+    assert_eq!(run.cluster.leaders().len(), usize::from(SHARDS) + 1);
+
+    let answer = command.poll(&mut run, 600, |_| false);
+    let is_listed = matches!(&answer, AdminAnswer::RecoveryReport(it) if !it.shards.is_empty());
+    if is_listed {
+        command.request.accept_data_loss = true;
+        let end = command.poll(&mut run, 600, |_| false);
+        assert!(matches!(&end, AdminAnswer::Refused(it) if it.contains("run it again")), "{end:?}");
+    }
+    assert!(!is_listed, "it offers to rebuild a shard that serves");
 }

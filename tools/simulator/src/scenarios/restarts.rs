@@ -28,6 +28,16 @@ impl Run {
         self.cluster.start(machine);
     }
 
+    /// The machine stays down, though a run would otherwise start it again at once.
+    fn shut_down(&mut self, machine: usize) {
+        self.cluster.post(machine, 0, Input::ShutDown);
+        while self.cluster.machines[machine].process.is_some() {
+            self.cluster.notices.clear();
+            self.cluster.step(self.cluster.now + millis(10)).unwrap();
+        }
+        self.cluster.notices.clear();
+    }
+
     fn commits(&mut self, machine: usize, key: &Blob) -> bool {
         let request: Request = write(std::slice::from_ref(key));
         matches!(self.call(machine, request).unwrap(), Some(Answer::Final(_)))
@@ -73,12 +83,7 @@ fn reboot_beside_a_dead_node(run: &mut Run) -> (usize, usize, Contents) {
     let [dead, rebooted, third] = run.voters();
     run.cluster.crash(dead);
     run.pass(seconds(3)).unwrap();
-    run.cluster.post(rebooted, 0, Input::ShutDown);
-    while run.cluster.machines[rebooted].process.is_some() {
-        run.cluster.notices.clear();
-        run.cluster.step(run.cluster.now + millis(10)).unwrap();
-    }
-    run.cluster.notices.clear();
+    run.shut_down(rebooted);
     let sealed = run.cluster.machines[rebooted].disk.contents.clone();
     run.reboot(rebooted);
     run.pass(seconds(3)).unwrap();
@@ -101,6 +106,25 @@ fn a_planned_reboot_beside_a_dead_node_serves_and_its_disk_cannot_do_so_a_second
         run.pass(seconds(4)).unwrap();
         assert!(!run.serves(third, SHARD), "{nodes} nodes");
     }
+}
+
+/// An expected failure: journal/bugs/old-disks/ticket-holder-dies.md says why.
+#[test]
+#[should_panic(expected = "it waits for the holder of its ticket")]
+fn a_planned_reboot_serves_whichever_peer_dies_meanwhile() {
+    let serves_after_the_death_of = |is_holder: bool| {
+        let mut run = cluster(3);
+        run.pass(seconds(5)).unwrap();
+        run.shut_down(0);
+        let seal = run.cluster.machines[0].disk.contents.last_run.as_ref().unwrap().seal;
+        let holder = run.cluster.home(seal.unwrap().ticket.unwrap().holder);
+        run.cluster.crash(if is_holder { holder } else { 3 - holder });
+        run.reboot(0);
+        run.pass(seconds(30)).unwrap();
+        run.serves(0, SHARD)
+    };
+    assert!(serves_after_the_death_of(false));
+    assert!(serves_after_the_death_of(true), "it waits for the holder of its ticket");
 }
 
 #[test]
@@ -137,6 +161,24 @@ fn a_power_cut_that_costs_a_voter_of_the_map_stops_no_shard_that_it_did_not_hold
     run.cluster.running().into_iter().for_each(|machine| run.reboot(machine));
     run.pass(seconds(3)).unwrap();
     assert!(run.serves(voters[0], SHARD));
+}
+
+/// An expected failure: journal/decisions/witnessed-runs.md says why.
+#[test]
+#[should_panic(expected = "a shard that has all of its disks waits")]
+fn a_power_cut_that_costs_two_voters_of_the_map_stops_no_other_shard() {
+    let mut run = cluster(9);
+    let (voters, mut lost) = (run.voters(), run.machines_of(GroupId::MAP));
+    assert_eq!(lost.len(), 5);
+    lost.retain(|machine| !voters.contains(machine));
+    lost[..2].iter().for_each(|&machine| run.cluster.crash(machine));
+    run.cluster.running().into_iter().for_each(|machine| run.reboot(machine));
+    run.pass(seconds(30)).unwrap();
+    let has_served = run.serves(voters[0], SHARD);
+    lost[..2].iter().for_each(|&machine| run.reboot(machine));
+    run.pass(seconds(10)).unwrap();
+    assert!(run.serves(voters[0], SHARD));
+    assert!(has_served, "a shard that has all of its disks waits");
 }
 
 #[test]

@@ -217,6 +217,55 @@ fn a_cut_between_a_receipt_and_its_record_aborts_no_participant() {
     }
 }
 
+/// Repeats a committed write whose ID is in the upper half of shard 0. One participant prepares the repeat, and
+/// is not released. The coordinator and the anchor's majority are then lost, and that participant's key is read.
+fn read_behind_a_lost_anchor(splits: bool) -> Option<Answer> {
+    let mut run = cluster(9);
+    run.pass(seconds(40)).unwrap();
+    let is_apart = |one, other| {
+        run.machines_of(one).iter().all(|machine| !run.machines_of(other).contains(machine))
+    };
+    let shards = || (1..SHARDS).map(GroupId);
+    let anchor = shards().find(|&it| is_apart(it, GroupId(0))).unwrap();
+    let participant = shards().find(|&it| is_apart(it, anchor)).unwrap();
+    let [coordinator, deaf] = [anchor, participant].map(|shard| run.cluster.leaders()[&shard].0);
+    let follower = run.machines_of(anchor).into_iter().find(|&it| it != coordinator).unwrap();
+
+    let [anchors_key, key] = [anchor, participant].map(|shard| run.unused_key(shard));
+    let id = upper_names("id").next().unwrap();
+    run.commit_through(coordinator, &[&key], &anchors_key, Some(id.clone()));
+    run.pass(seconds(1)).unwrap();
+    run.cluster.network.blocked = vec![(deaf, Kind::Release), (deaf, Kind::Status)];
+    run.commit_through(coordinator, &[&key], &anchors_key, Some(id.clone()));
+    if splits {
+        run.split_in_the_middle();
+    }
+    run.pass(millis(1200)).unwrap();
+    assert_eq!(run.cluster.history.owners.now(&id) == GroupId(SHARDS), splits);
+    assert_eq!(run.cluster.leaders()[&participant].1.open_intents, 1);
+    [coordinator, follower].into_iter().for_each(|machine| run.cluster.crash(machine));
+    run.pass(seconds(1)).unwrap();
+    run.cluster.network.blocked.clear();
+    run.pass(seconds(10)).unwrap();
+    assert!(!run.cluster.leaders().contains_key(&anchor));
+    let outcome = run.call(deaf, Request::Outcome { id }).unwrap();
+    assert!(matches!(outcome, Some(Answer::Final(Outcome::Committed { .. }))), "{outcome:?}");
+    let read = run.read_through(deaf, &key);
+    run.await_answer(read).unwrap()
+}
+
+/// An expected failure: journal/bugs/transactions/parent-speaks-for-child.md says why.
+#[test]
+#[should_panic(expected = "the key stays blocked")]
+fn a_receipt_frees_a_participant_of_a_lost_anchor_although_its_shard_has_split() {
+    for splits in [false, true] {
+        let answer = read_behind_a_lost_anchor(splits);
+        assert!(!splits || answer != Some(Answer::Unavailable), "the key stays blocked");
+        let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
+        assert_eq!(outputs, [Output::String("new".into())]);
+    }
+}
+
 #[test]
 fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child() {
     let mut run = cluster(5);

@@ -133,7 +133,7 @@ pub(super) fn is_present(run: &mut Run, machine: usize, key: &Blob) -> Option<bo
 }
 
 /// Like `pass_until`, but looks often enough to stop between two messages.
-fn creep_until(run: &mut Run, at_most: Duration, done: impl Fn(&Run) -> bool) {
+pub(super) fn creep_until(run: &mut Run, at_most: Duration, done: impl Fn(&Run) -> bool) {
     let end = run.cluster.now + at_most;
     while run.cluster.now < end && !done(run) {
         run.pass(Duration::from_micros(50)).unwrap();
@@ -262,8 +262,8 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
     assert!(has_fenced(&run) && !is_committed(&mut run, 2, &key));
 }
 
-#[test]
-fn a_wait_that_was_read_for_a_rebuild_outlasts_restarts_and_ends_on_the_next_word() {
+/// Machines 1 and 2 are trusted, and restart between the reading of their logs and the rebuild.
+fn restarted_before_the_rebuild() -> Run {
     let mut run = cluster(3);
     run.pass(seconds(5)).unwrap();
     // Machine 0 answers the command, so it is not fenced, but it is no witness for now.
@@ -283,12 +283,27 @@ fn a_wait_that_was_read_for_a_rebuild_outlasts_restarts_and_ends_on_the_next_wor
     (1..3).for_each(|machine| run.cluster.start(machine));
     run.cluster.network.blocked.clear();
     run.pass(seconds(20)).unwrap();
+    run
+}
+
+#[test]
+fn a_wait_that_was_read_for_a_rebuild_outlasts_restarts_and_ends_on_the_next_word() {
+    let mut run = restarted_before_the_rebuild();
     let key = run.unused_key(SHARD);
     assert!(!is_committed(&mut run, 0, &key));
     let verdict = run.status().verdict;
     assert!(verdict.contains("trust-disk"), "{verdict}");
     assert!(run.trust_disk(1).unwrap());
     run.commit_on_every_shard().unwrap();
+}
+
+/// An expected failure: journal/bugs/old-disks/wait-ends-under-plan.md says why.
+#[test]
+#[should_panic(expected = "the command must be run again")]
+fn a_rebuild_that_a_restart_has_interrupted_is_finished_with_no_second_word() {
+    let mut run = restarted_before_the_rebuild();
+    let key = run.unused_key(SHARD);
+    assert!(is_committed(&mut run, 0, &key), "the command must be run again");
 }
 
 #[test]
