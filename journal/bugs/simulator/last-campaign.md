@@ -2,11 +2,24 @@
 
 Commit `3175a147` ran 23,250 ordinary seeds (11000000 to 11011499, and 12000000 to 12011749), of which four failed, and the same disasters, of which one failed.
 
-None of these seeds lost data or gave a wrong answer. The product was not changed for them, so they still fail, and none has a scripted test. Neither of the first two holds a replica for a rebuild.
+None of these seeds lost data or gave a wrong answer. The product was not changed for them, so all but the last still fail. Neither of the first two holds a replica for a rebuild.
 
 | seed | what broke | the cause |
 |---|---|---|
 | 11002625 | The cluster did not recover. | The shard map's group was replacing a voter when another lost its disk, and a power cut followed. The demoted voter had the best log, and knew that it was a learner. The other two still needed its vote, which their logs could not get. So `trust-disk` found no trusted majority, and named `recover`, which the simulator's operator does not run. |
 | disaster 11002979 | `recover` was refused. | Two of five nodes were lost while a third one's replicas did not yet vote. `recover` read them then, and planned to rebuild four shards, which elected leaders within 0.4 seconds. It noticed only at its last poll, 28 seconds later, changed nothing, and asked to be run again. |
 | 11003216, 12005219 | A batch got `UNKNOWN` with no fault. | Each was sent under 0.1 seconds before a cut, and was answered after two. That is the pattern of [an open bug](../transactions/applied-by-unknown-child.md). Their messages were not traced. |
-| 12010126 | The check could not explain an `SMOVE` that answered 0. | The check asks too much. Both keys had been given one expiry time. The command read only its source, 18 ms after that time, and found it gone, so 0 is right whatever the destination held. `right_reply` requires all of a statement's keys to have expired together, even one that was not read. This comes from the trace and the code, and the seed has not been run with a mended check. |
+| 12010126 | The check could not explain an `SMOVE` that answered 0. | The check asks too much. Both keys had been given one expiry time. The command read only its source, 18 ms after that time, and found it gone, so 0 is right whatever the destination held. `right_reply` required all of a statement's keys to have expired together, even one that was not read. |
+
+The first two have scripted scenarios that are expected to fail: `a_wait_can_be_ended_although_only_a_demoted_voter_has_the_end_of_the_log` and `a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority`.
+
+## The check of a key that was not read
+
+A second reading of the replay confirmed that the product was right. Calls 3534 and 3580 happened to give the two keys the same time, 31.970 seconds. Call 3596 was sent at 31.988, named only the source, and made its shard log the expiry before it answered. Nothing had yet made the destination's expiry commit.
+
+| option | verdict |
+|---|---|
+| Require only the keys that were read to expire together | Argued. The model would then keep the unread twin, and accept a reply that counts it although the other has gone. |
+| **Take an unread twin to have gone too** | Chosen. A key that any of the statement's calls read is judged as before, and the reply must be right for the state after the whole expiry. |
+
+The seed now passes, with the same product and the same messages. `a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half` shows that half an expiry is still caught, both in what was read and in the reply.
