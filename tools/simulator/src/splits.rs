@@ -74,6 +74,10 @@ impl Cluster {
         self.history.owners.planned.as_of(self.setup.shards)
     }
 
+    pub fn has_slots(&self, shard: GroupId) -> bool {
+        self.slots().shards().any(|it| it == shard)
+    }
+
     pub fn is_splitting(&self) -> bool {
         self.map.as_ref().is_some_and(|map| !map.splits().pending.is_empty())
     }

@@ -34,6 +34,10 @@ impl Run {
         }
         say!(self.cluster, "== single fault: a deposed leader");
         let Some((shard, leader, membership)) = self.choose_target()? else { return Ok(()) };
+        // The group of a pending split has a leader, but no key to read.
+        if !self.cluster.has_slots(shard) {
+            return Ok(());
+        }
         let reader = self.choose_reader(leader, &membership);
         let other_shard = GroupId(self.rng.below(self.cluster.setup.shards.into()) as u16);
         let mut keys = vec![self.unused_key(shard), self.unused_key(other_shard)];

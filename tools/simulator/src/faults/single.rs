@@ -87,7 +87,7 @@ impl Run {
     }
 
     /// Promise 4. On each side of a partition, just the shards with a majority there serve.
-    fn split_the_cluster(&mut self) -> Verdict {
+    pub fn split_the_cluster(&mut self) -> Verdict {
         say!(self.cluster, "== single fault: a lost majority");
         let began = self.cluster.now;
         self.run_clients_for(millis(600));
@@ -129,6 +129,8 @@ impl Run {
         }
         self.check_keys_in_use(began, &serving, &near)?;
         let mut doomed = Vec::new();
+        // The group of a pending split has a leader, but no key to try until its cut.
+        refusing.retain(|&shard| self.cluster.has_slots(shard));
         for &shard in &refusing {
             let key = [self.unused_key(shard)];
             doomed.push(self.cluster.request(self.rng.pick(&near), read(&key)));
@@ -136,6 +138,9 @@ impl Run {
         }
         let is_held = self.are_all_keys_in_doubt(began, &serving, &near);
         for shard in serving {
+            if !self.cluster.has_slots(shard) {
+                continue;
+            }
             let key = self.unused_key(shard);
             // A transaction that needs a dead shard must not lock up its other keys.
             if let Some(&dead) = refusing.first() {
@@ -174,6 +179,9 @@ impl Run {
         self.cluster.network.storm = Some(Storm::of_lost_outcomes());
         for _ in 0..4 {
             let shards = [serving, serving, refusing].map(|shards| self.rng.pick(shards));
+            if !shards.iter().all(|&shard| self.cluster.has_slots(shard)) {
+                continue;
+            }
             let keys = Vec::from(shards.map(|shard| self.unused_key(shard)));
             let mut steps: Vec<_> = keys.iter().map(|key| set(key, None, "x".into())).collect();
             // The shard that has most to log is the anchor.
@@ -581,6 +589,7 @@ impl Run {
     }
 
     pub fn unused_key(&mut self, shard: GroupId) -> Blob {
+        assert!(self.cluster.has_slots(shard), "{shard:?} owns no key");
         loop {
             let key = Blob::from(format!("drill:{:x}", self.rng.bits()).as_str());
             if self.cluster.owner(&key) == shard {

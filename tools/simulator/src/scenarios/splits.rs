@@ -19,7 +19,7 @@ use super::{
 use crate::{
     fault_kinds::Fault,
     network::Kind,
-    rng::{millis, millis_of, seconds, wall_time},
+    rng::{SeededRng, millis, millis_of, seconds, wall_time},
     run::Run,
     steps::{answered, set, step},
 };
@@ -360,6 +360,23 @@ fn a_pending_splits_group_counts_as_moving_while_it_is_short_of_a_replica() {
     run.cluster.erase(0);
     run.cluster.start(0);
     assert_eq!(voters_and_moving(&mut run), (3, 0));
+}
+
+/// The drill once looked for ever for a key of the child, which has a leader and no slots.
+#[test]
+fn a_partition_is_judged_while_a_split_is_pending() {
+    for draw in 0..4 {
+        let mut run = cluster_with(3, |setup| setup.tuning.shard.split_rate = 1);
+        let key = upper_names("key").next().unwrap();
+        run.write_steps(vec![set(&key, None, Blob::new(&[b'x'; 10_000]))], None);
+        run.pass(seconds(20)).unwrap();
+        run.split_in_the_middle();
+        run.pass(seconds(5)).unwrap();
+        let child = GroupId(SHARDS);
+        assert!(run.cluster.leaders().contains_key(&child) && !run.cluster.has_slots(child));
+        run.rng = SeededRng::new(draw);
+        run.split_the_cluster().unwrap();
+    }
 }
 
 #[test]
