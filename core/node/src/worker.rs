@@ -362,7 +362,9 @@ impl Worker {
     }
 
     /// Takes the [latest timestamp](Worker::latest_timestamp) of a worker whose client has come to this one.
-    pub fn observe(&mut self, timestamp: Timestamp) {
+    /// `now` must be read after that has come, or the clock would count on from it too early.
+    pub fn observe(&mut self, now: Instant, timestamp: Timestamp) {
+        self.ctx.router.clock.catch_up(now);
         self.ctx.router.clock.observe(timestamp);
     }
 

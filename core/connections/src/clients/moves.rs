@@ -129,7 +129,7 @@ impl<S: Stream> Clients<S> {
     /// Gives up the connection that is to move, once it is at rest. It must be called after each [`Clients::flush`].
     /// `clock` is the worker's [latest timestamp](tallyport_node::Worker::latest_timestamp).
     #[inline]
-    pub fn take_mover(&mut self, clock: Timestamp, now: Instant) -> Option<Box<Mover<S>>> {
+    pub fn take_mover(&mut self, clock: Timestamp, now: Instant) -> Option<Mover<S>> {
         let Move { key, to, deadline } = self.moving?;
         let connection = &mut self.connections[key];
         if connection.is_at_rest() && self.load.begin_transit() {
@@ -144,26 +144,20 @@ impl<S: Stream> Clients<S> {
         None
     }
 
-    fn release(&mut self, key: usize, to: u16, clock: Timestamp) -> Box<Mover<S>> {
+    fn release(&mut self, key: usize, to: u16, clock: Timestamp) -> Mover<S> {
         self.load.connections[usize::from(to)].fetch_add(1, Relaxed);
         let connection = self.remove(key);
         self.report_buffered();
-        Box::new(Mover {
-            to,
-            connection,
-            clock,
-            policy: self.policy.clone(),
-            awake_at: self.awake_at,
-        })
+        Mover { to, connection, clock, policy: self.policy.clone(), awake_at: self.awake_at }
     }
 
     /// Takes a connection from another table, under [`Clients::next_key`]. This table's policy must be no older
     /// than that one's, and the time must be read afresh.
     #[must_use = "the worker must observe this timestamp before it takes the connection's calls"]
-    pub fn adopt(&mut self, mover: Box<Mover<S>>, now: Instant) -> Timestamp {
+    pub fn adopt(&mut self, mover: Mover<S>, now: Instant) -> Timestamp {
         coverage::reached("connections: a connection moves");
         self.note_time(now);
-        let Mover { mut connection, clock, policy, awake_at, .. } = *mover;
+        let Mover { mut connection, clock, policy, awake_at, .. } = mover;
         let key = self.next_key();
         connection.reseat(self.worker, key);
         connection.ended = self.closing;

@@ -39,19 +39,19 @@ pub fn hand_over(
     if let Some(mut mover) = clients.take_mover(worker.latest_timestamp(), now) {
         // This fails only if the poller does not have the socket.
         _ = mover.socket().deregister(registry);
-        node.mailbox(mover.to).send(Mail::Mover(mover));
+        node.mailbox(mover.to).send(Mail::Mover(Box::new(mover)));
     }
 }
 
 /// A poller reports what a new socket is ready for, so no event is lost in a move.
 pub fn adopt(
-    mover: Box<Mover<Socket>>,
+    mover: Mover<Socket>,
     clients: &mut Clients<Socket>,
     worker: &mut Worker,
     registry: &Registry,
     node: &Shared,
 ) {
-    let key = clients.next_key();
-    worker.observe(clients.adopt(mover, node.now()));
+    let (key, now) = (clients.next_key(), node.now());
+    worker.observe(now, clients.adopt(mover, now));
     clients.note_event(key, |socket| socket.register(registry, Token(key)).is_err());
 }

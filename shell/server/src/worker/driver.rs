@@ -357,7 +357,7 @@ impl Driver {
                     // Its last worker may have heard of new users before this one.
                     let (node, registry) = (&self.dispatcher.node, self.receiver.registry());
                     enforce_policy(node, &mut self.clients, &mut self.worker, now);
-                    sockets::adopt(mover, &mut self.clients, &mut self.worker, registry, node)
+                    sockets::adopt(*mover, &mut self.clients, &mut self.worker, registry, node)
                 }
                 Mail::Spooled(progress) => {
                     if let Err(error) = self.clients.note_spooled(*progress) {

@@ -72,7 +72,7 @@ struct Server {
     /// The calls in flight, with their tickets.
     calls: Vec<(usize, Ticket)>,
     /// The connections that are between two tables until the next drive.
-    movers: Vec<Box<Mover<Pipe>>>,
+    movers: Vec<Mover<Pipe>>,
     drives: usize,
     scratch: Vec<u8>,
 }
@@ -139,7 +139,7 @@ impl Server {
             let to = usize::from(mover.to);
             let table = &mut self.tables[to];
             self.highest_key = self.highest_key.max(table.next_key());
-            threads[to].worker.observe(table.adopt(mover, now));
+            threads[to].worker.observe(now, table.adopt(mover, now));
         }
         self.drives += 1;
         if self.drives.is_multiple_of(DRIVES_PER_MOVE) {

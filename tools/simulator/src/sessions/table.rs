@@ -173,7 +173,7 @@ impl Table {
         let process = cluster.machines[self.machine].process.as_mut().expect("it is running");
         let [from, to] = [0, 1].map(|it| (self.worker + client.moves + it) % process.threads.len());
         let clock = process.threads[from].worker.latest_timestamp();
-        process.threads[to].worker.observe(self.clients.adopt(mover, now).max(clock));
+        process.threads[to].worker.observe(now, self.clients.adopt(mover, now).max(clock));
         client.moves += 1;
     }
 

@@ -88,12 +88,7 @@ impl Node {
         })
     }
 
-    pub fn adopt(
-        &mut self,
-        mover: Box<Mover<Pipe>>,
-        client: &Rc<Client>,
-        now: Instant,
-    ) -> Timestamp {
+    pub fn adopt(&mut self, mover: Mover<Pipe>, client: &Rc<Client>, now: Instant) -> Timestamp {
         client.key.set(self.clients.next_key());
         client.worker.set(self.clients.worker);
         self.peers.push(client.clone());

@@ -21,7 +21,7 @@ fn answer(node: &mut Node, ticket: Ticket, value: &str) {
 }
 
 /// Takes the first connection of worker 0 out of its table.
-fn send_off(from: &mut Node) -> Box<Mover<Pipe>> {
+fn send_off(from: &mut Node) -> Mover<Pipe> {
     from.clients.begin_move(0, 1, NOW);
     from.clients.take_mover(CLOCK, NOW).expect("it is at rest")
 }
