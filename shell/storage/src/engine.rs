@@ -12,6 +12,7 @@ mod cursor;
 pub mod keys;
 mod options;
 mod read;
+mod read_ahead;
 mod receipt_bound;
 pub(crate) mod reclaim;
 mod run;
