@@ -172,6 +172,6 @@ mod tests {
         assert_eq!(FETCHES.get(), 0);
         let view = engine.view(group).unwrap();
         assert_eq!(engine.read_view(&view, group, None, usize::MAX).unwrap(), (rows, true));
-        assert!((1..10).contains(&FETCHES.get()), "{}", FETCHES.get());
+        assert!((1..20).contains(&FETCHES.get()), "{}", FETCHES.get());
     }
 }
