@@ -1,5 +1,4 @@
-//! Compiles the engine's one file of C++, and gives RocksDB the processor's CRC instructions, which any
-//! x86-64 since 2011 has.
+//! Gives RocksDB the processor's CRC instructions, which any x86-64 since 2011 has.
 //!
 //! RocksDB checksums each large value, and chooses how when it is compiled. Only the environment can
 //! give it flags, and `cargo install --git` reads no `.cargo/config.toml`. So the one file that needs
@@ -7,27 +6,22 @@
 
 use std::{env, path::PathBuf};
 
-const READ_AHEAD: &str = "src/engine/read_ahead.cc";
-
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    println!("cargo::rerun-if-changed={READ_AHEAD}");
+    if env::var("CARGO_CFG_TARGET_ARCH").as_deref() != Ok("x86_64") {
+        return;
+    }
     let package = env::var_os("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");
     let sources = PathBuf::from(package).join("rocksdb");
-    let mut like_rocksdb = cc::Build::new();
-    like_rocksdb
+    cc::Build::new()
         .cpp(true)
         .std("c++20")
         .warnings(false)
+        .flags(["-msse4.2", "-mpclmul"])
         .define("NDEBUG", None)
         .define("ROCKSDB_PLATFORM_POSIX", None)
-        .includes([&sources, &sources.join("include")]);
-    like_rocksdb.clone().file(READ_AHEAD).compile("tallyport_read_ahead");
-    if env::var("CARGO_CFG_TARGET_ARCH").as_deref() == Ok("x86_64") {
-        like_rocksdb
-            .flags(["-msse4.2", "-mpclmul"])
-            .file(sources.join("util/crc32c.cc"))
-            .link_lib_modifier("+whole-archive")
-            .compile("rocksdb_crc32c");
-    }
+        .includes([&sources, &sources.join("include")])
+        .file(sources.join("util/crc32c.cc"))
+        .link_lib_modifier("+whole-archive")
+        .compile("rocksdb_crc32c");
 }

@@ -12,7 +12,6 @@ mod cursor;
 pub mod keys;
 mod options;
 mod read;
-mod read_ahead;
 mod receipt_bound;
 pub(crate) mod reclaim;
 mod run;

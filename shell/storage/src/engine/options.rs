@@ -10,10 +10,7 @@ use rocksdb::{
     DBCompressionType, Env, InfoLogger, LogLevel, Options, SliceTransform,
 };
 
-use super::{
-    keys::{Family, stem},
-    read_ahead,
-};
+use super::keys::{Family, stem};
 use crate::{Config, config::MIB};
 
 /// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
@@ -50,7 +47,8 @@ pub fn database(config: &Config, new: bool) -> Options {
     options.set_allow_concurrent_memtable_write(false);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_max_file_opening_threads(2);
-    options.set_advise_random_on_open(true);
+    // An iterator fetches each large value by itself, so a copy of a shard needs the kernel to read ahead.
+    options.set_advise_random_on_open(false);
     // Small, steady write-backs keep a flush from stalling the log's syncs. They are strict (below),
     // so that unwritten pages do not pile up in the page cache either.
     options.set_bytes_per_sync(MIB);
@@ -66,7 +64,6 @@ pub fn database(config: &Config, new: bool) -> Options {
          strict_bytes_per_sync=true;prefix_seek_opt_in_only=true"
     );
     let mut options = options.get_options_from_string(more).expect("valid options");
-    read_ahead::enable(&mut options);
     options.set_log_level(LogLevel::Warn);
     options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, log_line));
     options
