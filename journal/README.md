@@ -65,7 +65,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [continuous-backup](decisions/continuous-backup.md) | A backup that outlasts changes of leader, and restoring to a moment. |
 | [standby](decisions/standby.md) | A second cluster that follows a backup, and can be promoted without it. |
 | [cold-copies](decisions/cold-copies.md) | Reading ahead for a backup, and more jobs for a restore. |
-| [read-ahead](decisions/read-ahead.md) | Reading ahead for scans alone, and what does not limit data that is larger than memory. |
+| [read-ahead](decisions/read-ahead.md) | What the kernel's read-ahead wastes, a cure that was not kept, and what history, a backup and TLS cost a trade. |
 
 | commands | |
 |---|---|

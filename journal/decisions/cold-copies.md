@@ -1,6 +1,6 @@
 # Copying data that is not in memory
 
-**Conclusion.** Reading ahead in the engine's files makes a cold backup 4 to 6 times as fast here. It was first left to the kernel, and is [now done for scans alone](read-ahead.md). A restore runs twelve jobs, which gains a fifth.
+**Conclusion.** The kernel reads ahead in the engine's files, which makes a cold backup 4 to 6 times as fast here. A restore runs twelve jobs, which gains a fifth. What that read-ahead costs lookups [was counted later](read-ahead.md).
 
 ## The problem
 

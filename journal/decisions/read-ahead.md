@@ -1,7 +1,7 @@
-# Reading ahead for scans alone
+# What the kernel's read-ahead costs lookups
 
-**Conclusion.** The kernel's read-ahead is off again, and the engine [reads ahead by itself](../../shell/storage/src/engine/read_ahead.rs) when reads of a blob file follow each other. Lookups take a fifth fewer bytes from the device, and under half as many when wallets do not fit in memory. A cold backup is as fast as before.
-**No gain in rate or latency was shown,** so this is not known to mend the comparison that prompted it.
+**Conclusion.** The kernel's read-ahead wastes bytes, but **it is not what limits data that is larger than memory.** Reading ahead for scans alone (`b0fbb00b`) took a fifth fewer bytes from the device for lookups, and under half as many when wallets did not fit in memory. It kept a cold backup's speed.
+But it moved no rate or latency that could be measured, and it needs C++, so it was taken out again. The limit here is the workers' CPU, whose profile is flat.
 
 ## The problem
 
@@ -13,7 +13,7 @@ Linux takes a read for part of a scan if the pages before it are cached, which i
 Three nodes had two cores and one worker each, `--memory 256MiB` and a cgroup of 320 MiB. One build, in the `quick` profile, had a temporary switch for each option. For each run the nodes were restarted with their files out of the page cache, warmed for 6 to 8 s, and measured for 6 s under `peak --async`. The options took turns, and the economy was audited after each series.
 The counts are from `/proc/PID/task/*/io` and the cgroups' `memory.stat`. The device's `read_ahead_kb` was 8,192, and a smaller one would waste less.
 
-**The machine had a load of 50 to 190 on 32 cores, so only the counts can be trusted.** No run was within budget, even with every file cached.
+**The machine had a load of 50 to 190 on 32 cores, so only the counts can be trusted.** Only one run was within budget, and a run with every file cached was not.
 
 ## Lookups
 
@@ -34,6 +34,9 @@ The counts are from `/proc/PID/task/*/io` and the cgroups' `memory.stat`. The de
 
 Three of the six runs at 3,000 a second were void, since the generator was late. A later pair at 4,000 a second went the other way, with 30.0 and 17.8 ms against 15.4 and 9.2.
 
+The two builds themselves then ran four times each with filler, in an order that favoured neither. The readers took 3.0 to 3.8 KB a trade before the change, and 2.6 to 2.7 after it. The closed loop gave 5,371 to 6,561 a second before, and 4,344 to 10,373 after.
+At 2,500 a second the read p99 was 15.5, 14.7, 15.2 and 16.1 ms before, and 16.8, 4.6, 15.6 and 15.3 after. One run alone gave both the 10,373 and the 4.6, probably because the machine was calm for a moment.
+
 The kernel's guesses were not all waste. In the second case the readers slept less with them, probably because they filled an empty page cache sooner.
 
 ## A cold backup
@@ -45,14 +48,16 @@ The kernel's guesses were not all waste. In the second case the readers slept le
 | their CPU, in seconds | 9.5, 11.0, 10.5 | 2.7, 3.0, 3.0 | 3.3, 3.6, 3.7 |
 | MiB that they read | 1,117, 1,126, 1,126 | 1,492, 1,829, 1,846 | 1,290, 1,362, 1,320 |
 
-RocksDB's iterators give a blob's read no buffer, and its advice to the kernel is one setting for all files. Its C interface cannot replace the file system either. So a small file of C++ shows each read of a blob file to Rust, which follows eight runs of reads in each file. From a run's fourth read, it asks the kernel for four times what the run has read, up to 1 MiB.
-No caller says that it is scanning, so the scrub, the feed and the collection of blobs are served too.
+Confined to 320 MiB, it took 7.2, 8.0 and 7.6 seconds with the kernel's read-ahead, and 7.8, 5.1 and 8.0 with the other.
+
+RocksDB's iterators give a blob's read no buffer, and its advice to the kernel is one setting for all files. Its C interface cannot replace the file system either. So a small file of C++ showed each read of a blob file to Rust, which followed eight runs of reads in each file. From a run's fourth read, it asked the kernel for four times what the run had read, up to 1 MiB.
+That ties the build to the layout of RocksDB's classes. It may be worth it on a device that is short of bandwidth, when wallets do not fit in memory. One bound in that commit's test is too tight, and `45baf445` corrects it.
 
 Two other ways were not built. Changing the advice on RocksDB's descriptors during a backup would spoil lookups for as long as that ran. A second descriptor for each file would double their number.
 
 ## What does not limit this configuration
 
-With filler, a trade comes with half a read of a cold 2 KB value, which lies in a page and a half. That is 3 KB, less what is cached. **The readers are at that floor,** so blocks, indexes and filters have nothing left to give.
+With filler, a trade comes with half a read of a cold 2 KB value, which lies in a page and a half. That is 3 KB, less what is cached. **The readers are near that floor either way,** so blocks, indexes and filters have nothing left to give.
 
 | suspect | finding |
 |---|---|
@@ -63,6 +68,19 @@ With filler, a trade comes with half a read of a cold 2 KB value, which lies in 
 | a miss that holds up its batch | By the code it does not, since such a read leaves the batch. |
 
 Workers took 72% of the CPU, with a flat profile. The log took 10%, the readers 7%, and the threads that read history for the backup under 1%.
+
+The features were then turned on one after another in one cluster with filler, which had 512 callers and the kernel's read-ahead. Each cell has two runs of 6 s. The later ones also had older data.
+
+| for each trade | TLS alone | and history | and a continuous backup |
+|---|---|---|---|
+| CPU, µs | 419, 424 | 496, 474 | 526, 494 |
+| the workers' part | 317, 326 | 352, 357 | 373, 366 |
+| the part of the engine's writers, flushes and compactions | 30, 28 | 71, 46 | 91, 53 |
+| KB written to the three logs | 3.1, 3.1 | 4.4, 4.4 | 4.4, 4.2 |
+| KB flushed | 0.7, 0.6 | 1.6, 1.7 | 2.0, 2.2 |
+| KB that compactions wrote | 0.6, 0.6 | 4.1, 1.1 | 6.1, 1.2 |
+
+So history costs about 15%, half of it in the engine, and the backup about 5% more. TLS's own functions are 2.2 to 2.5% of all samples. The workers' hottest function is `memmove`, at 5 to 6%, and none of its callers accounts for more than a fifth of that. No cheap gain was found.
 
 Without filler the readers have more to do, so the engine's options were tried there, twice each. None was kept, and no commit holds these switches.
 

@@ -47,7 +47,7 @@ Rates are in thousands a second. A rate within budget is the highest step that h
 | the real configuration, closed loop | 20.1; 18.4; 18.6 | 18.4; 19.4; 17.7 | 0.99 | |
 
 The real configuration has TLS, history, a backup, and five times as much data as memory. This is the second comparison in which the new build missed 8,000 twice where the old one never did.
-The cause is not known. The kernel's read-ahead was suspected. It [did waste reads](read-ahead.md), but turning it off changed no rate that could be measured.
+The cause is not known. The kernel's read-ahead was suspected. It [does waste bytes](read-ahead.md), but turning it off for lookups changed no rate that could be measured.
 
 PostgreSQL's `swap` gave 12,882, 13,297 and 12,706 a second from 64 connections, in the same rounds.
 
