@@ -19,7 +19,7 @@ use super::{
 use crate::{
     fault_kinds::Fault,
     network::Kind,
-    rng::{millis, millis_of, seconds, wall_time},
+    rng::{SeededRng, millis, millis_of, seconds, wall_time},
     run::Run,
     steps::{answered, set, step},
 };
@@ -217,6 +217,55 @@ fn a_cut_between_a_receipt_and_its_record_aborts_no_participant() {
     }
 }
 
+/// Repeats a committed write whose ID is in the upper half of shard 0. One participant prepares the repeat, and
+/// is not released. The coordinator and the anchor's majority are then lost, and that participant's key is read.
+fn read_behind_a_lost_anchor(splits: bool) -> Option<Answer> {
+    let mut run = cluster(9);
+    run.pass(seconds(40)).unwrap();
+    let is_apart = |one, other| {
+        run.machines_of(one).iter().all(|machine| !run.machines_of(other).contains(machine))
+    };
+    let shards = || (1..SHARDS).map(GroupId);
+    let anchor = shards().find(|&it| is_apart(it, GroupId(0))).unwrap();
+    let participant = shards().find(|&it| is_apart(it, anchor)).unwrap();
+    let [coordinator, deaf] = [anchor, participant].map(|shard| run.cluster.leaders()[&shard].0);
+    let follower = run.machines_of(anchor).into_iter().find(|&it| it != coordinator).unwrap();
+
+    let [anchors_key, key] = [anchor, participant].map(|shard| run.unused_key(shard));
+    let id = upper_names("id").next().unwrap();
+    run.commit_through(coordinator, &[&key], &anchors_key, Some(id.clone()));
+    run.pass(seconds(1)).unwrap();
+    run.cluster.network.blocked = vec![(deaf, Kind::Release), (deaf, Kind::Status)];
+    run.commit_through(coordinator, &[&key], &anchors_key, Some(id.clone()));
+    if splits {
+        run.split_in_the_middle();
+    }
+    run.pass(millis(1200)).unwrap();
+    assert_eq!(run.cluster.history.owners.now(&id) == GroupId(SHARDS), splits);
+    assert_eq!(run.cluster.leaders()[&participant].1.open_intents, 1);
+    [coordinator, follower].into_iter().for_each(|machine| run.cluster.crash(machine));
+    run.pass(seconds(1)).unwrap();
+    run.cluster.network.blocked.clear();
+    run.pass(seconds(10)).unwrap();
+    assert!(!run.cluster.leaders().contains_key(&anchor));
+    let outcome = run.call(deaf, Request::Outcome { id }).unwrap();
+    assert!(matches!(outcome, Some(Answer::Final(Outcome::Committed { .. }))), "{outcome:?}");
+    let read = run.read_through(deaf, &key);
+    run.await_answer(read).unwrap()
+}
+
+/// An expected failure: journal/bugs/transactions/parent-speaks-for-child.md says why.
+#[test]
+#[should_panic(expected = "the key stays blocked")]
+fn a_receipt_frees_a_participant_of_a_lost_anchor_although_its_shard_has_split() {
+    for splits in [false, true] {
+        let answer = read_behind_a_lost_anchor(splits);
+        assert!(!splits || answer != Some(Answer::Unavailable), "the key stays blocked");
+        let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
+        assert_eq!(outputs, [Output::String("new".into())]);
+    }
+}
+
 #[test]
 fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child() {
     let mut run = cluster(5);
@@ -311,6 +360,23 @@ fn a_pending_splits_group_counts_as_moving_while_it_is_short_of_a_replica() {
     run.cluster.erase(0);
     run.cluster.start(0);
     assert_eq!(voters_and_moving(&mut run), (3, 0));
+}
+
+/// The drill once looked for ever for a key of the child, which has a leader and no slots.
+#[test]
+fn a_partition_is_judged_while_a_split_is_pending() {
+    for draw in 0..4 {
+        let mut run = cluster_with(3, |setup| setup.tuning.shard.split_rate = 1);
+        let key = upper_names("key").next().unwrap();
+        run.write_steps(vec![set(&key, None, Blob::new(&[b'x'; 10_000]))], None);
+        run.pass(seconds(20)).unwrap();
+        run.split_in_the_middle();
+        run.pass(seconds(5)).unwrap();
+        let child = GroupId(SHARDS);
+        assert!(run.cluster.leaders().contains_key(&child) && !run.cluster.has_slots(child));
+        run.rng = SeededRng::new(draw);
+        run.split_the_cluster().unwrap();
+    }
 }
 
 #[test]
