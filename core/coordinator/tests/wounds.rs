@@ -7,7 +7,7 @@ use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     protocol::{Contention, LockRank, ToCoordinator, ToShard, WriteResult},
     request::{Request, Ticket},
-    step::{Op, Step},
+    step::{Op, Output, Step},
 };
 
 /// One key on each shard.
@@ -38,6 +38,16 @@ fn gives_way_after(hot: &[u16]) -> Option<u64> {
 
 /// The same, if it took so long to lock the first key, and is told so much about the second's queue.
 fn gives_way_in_queue(hot: &[u16], took: Duration, contended: Option<Contention>) -> Option<u64> {
+    gives_way_doing(Op::Set { field: None, value: "mine".into() }, hot, took, contended)
+}
+
+/// The same, if it does this to both keys. An add returns its sum.
+fn gives_way_doing(
+    op: Op,
+    hot: &[u16],
+    took: Duration,
+    contended: Option<Contention>,
+) -> Option<u64> {
     let clock = &mut Clock::new(Instant(0), Timestamp(0));
     let coordinator = &mut Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(TwoShards));
@@ -53,9 +63,9 @@ fn gives_way_in_queue(hot: &[u16], took: Duration, contended: Option<Contention>
             clock,
         );
     }
-    let op = Op::Set { field: None, value: "mine".into() };
-    let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
-    let request = Request::Write { steps: KEYS.map(set).into(), idempotency_key: None };
+    let answered = matches!(op, Op::Add { .. });
+    let step = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered };
+    let request = Request::Write { steps: KEYS.map(step).into(), idempotency_key: None };
     coordinator.submit(Ticket(0), request, clock);
     let attempt = coordinator.effects().find_map(|effect| match effect {
         Effect::Send { message: ToShard::Prepare { txn_meta, .. }, .. } => Some(txn_meta.attempt),
@@ -63,7 +73,8 @@ fn gives_way_in_queue(hot: &[u16], took: Duration, contended: Option<Contention>
     })?;
 
     clock.advance(Instant(0) + took);
-    let result = Ok(WriteResult { at: attempt.start_ts, outputs: Vec::new() });
+    let outputs = Vec::from_iter(answered.then_some(Output::Integer(1)));
+    let result = Ok(WriteResult { at: attempt.start_ts, outputs });
     hear(
         coordinator,
         0,
@@ -93,6 +104,13 @@ fn the_grace_is_longer_only_in_the_queue_of_a_hot_key_and_while_such_queues_are_
     let after =
         |took, contended| gives_way_in_queue(&[0, 1], Duration::from_millis(took), contended);
     assert_eq!([after(0, crowd()), after(20, None), after(20, crowd())], [50, 50, 90].map(Some));
+}
+
+#[test]
+fn slow_queues_give_no_grace_to_the_holder_of_a_counter_that_is_read_back() {
+    let crowd = Contention { key: KEYS[1].into(), waiting: 9, has_stalled_writer: false };
+    let (add, took) = (Op::Add { field: None, amount: 1 }, Duration::from_millis(20));
+    assert_eq!(gives_way_doing(add, &[0, 1], took, Some(crowd)), Some(0));
 }
 
 #[test]

@@ -68,6 +68,8 @@ pub struct Write {
     has_used_admission: bool,
     /// Attempts after the first.
     pub retries: u16,
+    /// How many of its attempts a shard has refused as busy.
+    busy_refusals: u8,
     /// Whether an attempt may have committed without our hearing of it.
     in_doubt: bool,
     /// If an older transaction is waiting for this attempt's locks, the time from which the attempt
@@ -149,6 +151,7 @@ impl Write {
             first_start_ts: None,
             has_used_admission: false,
             retries: 0,
+            busy_refusals: 0,
             in_doubt: false,
             gives_way_at: None,
             has_cold_conflict: false,

@@ -73,3 +73,45 @@ fn the_retries_of_one_transaction_make_none_of_its_keys_hot() {
     harness.allow(Prepared);
     assert_eq!(harness.answer(next), "ok");
 }
+
+/// Items move between two hashes, each of which has a version that is read back. The hashes are hot, and
+/// the versions are not. One trade takes its item from `b` and the other from `c`.
+#[test]
+fn trades_in_opposite_directions_lock_their_counters_in_one_order() {
+    const VERSIONS: &str = "ADD b2 1, GET b2, ADD c2 1, GET c2";
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b3.sword 1, SET c3.shield 1"), "ok");
+    for line in ["SET a1 1, SET b3.gem 1", "SET a1 1, SET c3.gem 1"] {
+        (0..16).for_each(|_| assert_eq!(harness.run(line), "ok"));
+    }
+    harness.delay(Prepared);
+    let trades = [("b3.sword", "c3.sword"), ("c3.shield", "b3.shield")].map(|(from, to)| {
+        harness.send(&format!("IF {from} EQ 1, DEL {from}, SET {to} 1, {VERSIONS}"))
+    });
+    assert_eq!(harness.report('c').open_intents, 0, "the later shard is locked first");
+    harness.allow(Prepared);
+    assert_eq!(trades.map(|it| harness.outputs(it)), ["1 1", "2 2"]);
+    assert_eq!((harness.sent(Wound), harness.sent(Release)), (0, 0));
+}
+
+#[test]
+fn a_long_wait_does_not_lengthen_the_pauses_after_refusals() {
+    let mut harness = Harness::new();
+    harness.delay(Decide);
+    let waiter = harness.send("SET a 2");
+    harness.pass(900);
+    let mut refuse_next_decide = |_| {
+        let is_refused = |_: &u64| {
+            harness.pass(1);
+            let decides = harness.intercept(Decide);
+            harness.delay(Decide);
+            decides.iter().for_each(|decide| harness.refuse_as_busy(decide));
+            !decides.is_empty()
+        };
+        (1..2000).find(is_refused).expect("it tries again in time")
+    };
+    let pauses = [0; 6].map(&mut refuse_next_decide);
+    assert!(pauses[1] <= 40 && pauses[5] >= 80, "it paused for {pauses:?} ms");
+    harness.allow(Decide);
+    assert_eq!(harness.wait(waiter), "ok");
+}

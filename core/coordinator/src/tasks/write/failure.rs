@@ -19,6 +19,9 @@ use crate::{
     tasks::{finalize_outcome, read::Read},
 };
 
+/// A pause that has doubled so often is longer than any deadline.
+const MAX_DOUBLINGS: u8 = 10;
+
 /// Why a shard failed an attempt's steps.
 pub(super) enum Failure {
     Step(StepError),
@@ -78,8 +81,12 @@ impl Write {
             Refusal::Blocked => self.give_up(Answer::Unavailable, context),
             Refusal::DiskFull => self.give_up(Answer::DiskFull, context),
             Refusal::Busy => {
-                // The pause grows with the wait so far, so a full queue is not asked ever harder.
-                let pause = (now - self.submitted).max(context.tuning.sweep_interval);
+                // The pause grows with the wait so far, so a full queue is not asked ever harder. But it
+                // starts short, or one refusal after a long wait for a lock would use up the deadline.
+                let shortest = context.tuning.sweep_interval;
+                let longest = shortest * (1 << self.busy_refusals.min(MAX_DOUBLINGS));
+                let pause = (now - self.submitted).clamp(shortest, longest);
+                self.busy_refusals = self.busy_refusals.saturating_add(1);
                 self.phase = Phase::Idle { until: now + pause * context.random.u32(8..24) / 16 };
                 return None;
             }

@@ -79,7 +79,7 @@ impl Write {
         let waits_unordered =
             self.shard_batches.batches.iter().any(|batch| batch.is_waiting && !batch.is_ordered);
         self.has_cold_conflict |= waits_unordered;
-        let extra = match self.meets_only_hot_keys {
+        let extra = match self.meets_only_hot_keys && !self.locks_read_back_counter() {
             true => grace_in_queue(context, now),
             false => Duration::ZERO,
         };
@@ -102,6 +102,12 @@ impl Write {
                 context.send(anchor.shard, ToShard::CancelWait { attempt }, now);
             }
         }
+    }
+
+    /// Such counters are locked in order even while they are too cool for coordinators to agree on that
+    /// order. Their deadlocks are then common, and each would lengthen the [`grace_in_queue`] of the next.
+    fn locks_read_back_counter(&self) -> bool {
+        self.participants().any(|batch| reads_back_counter(&batch.steps))
     }
 
     /// Whether it holds a key that is locked in order, or is in the queue of one. A claim comes before
@@ -180,6 +186,9 @@ pub(super) fn is_claim(batch: &ShardBatch) -> bool {
 /// A batch's place in the order of locks, which is its shard's unless it is a *claim*: it overwrites a key
 /// that it guards, and needs no other hot key. Claims go first, so that of all who race for a key, only
 /// the winner takes a turn of the hot keys that they share.
+///
+/// A counter that is read back counts as such a key before it is hot. Attempts that claim nothing lock it
+/// in its shard's place, and each of those could deadlock with a claim that had taken it first.
 fn rank_of(batch: &ShardBatch, context: &TaskContext, now: Instant) -> LockRank {
     let (steps, TaskContext { hot_keys, tuning, .. }) = (&batch.steps, context);
     let is_claimed = |Step { key, .. }: &Step| {
@@ -189,7 +198,8 @@ fn rank_of(batch: &ShardBatch, context: &TaskContext, now: Instant) -> LockRank 
     let is_hot = |step| hot_keys.includes_any(std::slice::from_ref(step), now, tuning.hot_key_ttl);
     let is_claim = steps.len() <= MAX_CLAIM_STEPS
         && steps.iter().any(|step| step.overwrites() && is_claimed(step))
-        && steps.iter().all(|step| is_claimed(step) || !is_hot(step));
+        && steps.iter().all(|step| is_claimed(step) || !is_hot(step))
+        && !reads_back_counter(steps);
     if is_claim { CLAIM_RANK } else { LockRank(hot_keys.rank_of(batch.shard).0.saturating_add(1)) }
 }
 
