@@ -8,4 +8,7 @@ It then sent `AppliedWanted` to shard 1 for two seconds. A shard answers that on
 
 The writes were applied, and the answer is not wrong.
 
-**What was tried.** The coordinator was made to send `AppliedWanted` also to the shard that now has the participant's slot. The seed still failed: shard 4 got every question and answered none, so it does not remember having resolved the carried intent. Why it does not is unknown, and the change was taken out.
+**What was tried.** The coordinator was made to send `AppliedWanted` also to the shard that now has the participant's slot. The seed still failed: shard 4 got every question and answered none, so it does not remember having resolved the carried intent. The change was taken out.
+
+**Why the child forgets** was read from the code, and has not been traced. Its GC threshold begins at the cut, and `TxnRecords::resolve` remembers no attempt that started below the threshold, as every carried one did.
+A fix must keep such an attempt apart from one whose loose keys were dropped, also across a change of leader, or a write that was not applied could be acknowledged.
