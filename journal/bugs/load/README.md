@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
+| [deadlocked-trades](deadlocked-trades.md) | Trades that read back counters locked them in two orders, and some waited until their deadlines, which the audit saw near a SIGTERM. |
 | [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
 | [hot-key-stalls](hot-key-stalls.md) | Transactions on several hot keys stalled, by deadlocks through cold keys, ranks that coordinators disagreed on, and a `Resolve` lost in a transfer. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
