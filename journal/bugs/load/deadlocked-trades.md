@@ -12,7 +12,7 @@ A scratch build then logged every message of every attempt. In one stall, all fi
 ## Three causes
 
 1. **Two orders of locks.** A batch that guards a key and overwrites it is a claim, and is locked first if its other keys are not hot. A trade's source hash was hot and its counter was just too cool, so the counter was locked first too.
-   Trades for which that hash was the destination locked the same counter in the order of ranks. One attempt held the shard that others locked last, and waited for an earlier one, for about 0.9 s. Each side believed that it was in order, so only a wound ended the deadlock.
+   Trades for which that hash was the destination locked the same counter in the order of ranks. One attempt held the shard that others locked last, and waited for an earlier one, for half a second. The log does not say which batches were claims, so that is inferred from the order and from the trials below. Each side believed that it was in order, so only a wound ended the deadlock.
    A batch that reads back a counter is now no claim.
 2. **A grace that fed on itself.** A wounded attempt in a hot key's queue gets [twice the longest recent wait](hot-key-stalls.md), up to half a second. A wait behind a deadlock counts as such a wait. In the trace, one deadlock lasted 120 ms after its wound and the next 273.
    Coordinators can still disagree about the order of cool counters, so an attempt that locks a counter which it reads back now gets no extra grace.
