@@ -62,7 +62,7 @@ Passing single requests to other workers' coordinators would also help a node wi
 I supposed that a connection with nothing in flight, and with no block, snapshot or subscription, left nothing behind in its worker. It leaves two things.
 
 - **Its messages.** A `PUBLISH` can be answered before every node has been sent it, and only its own worker keeps later ones behind it. In the simulator's seed 77, one publisher's messages came out of order. A connection that has published now stays.
-- **Its worker's clock,** which is all that orders two of its commits on different shards. A review found this, and no seed had. The connection now brings the reading with it. At first the next worker could count on from that reading too early, and in seed 343 its clock leapt by 30 µs.
+- **Its worker's clock,** which is all that orders two of its commits on different shards. A review found this, and no seed had. The connection now brings the reading with it. At first the next worker could count on from that reading too early, and in seed 343 its clock leapt by 30 µs. A later leap, in seed 1893, was the simulator's: it tells a clock of a turn's end as the turn begins, and a move had taken that reading.
 
 The review also found that a worker which was stuck in a turn had counted none of it, and so looked like the least busy.
 

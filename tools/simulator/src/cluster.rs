@@ -304,6 +304,7 @@ impl Cluster {
                 next_turn: self.now,
                 stuck_until: self.now,
                 unsent: None,
+                turn_clock: Timestamp(0),
                 restless_turns: 0,
                 cpu_time: Duration::ZERO,
                 unverified_turns: 0,

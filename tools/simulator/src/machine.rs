@@ -103,6 +103,8 @@ pub struct Thread {
     pub stuck_until: Time,
     /// While a turn is under way: the effects that will leave when it ends.
     pub unsent: Option<Vec<Effect>>,
+    /// Its clock's reading as that turn began. The clock itself has already been told when the turn ends.
+    pub turn_clock: Timestamp,
     /// Turns in a row after which the worker wanted another at once.
     pub restless_turns: u32,
     /// What all its turns have cost.
@@ -126,6 +128,17 @@ impl Thread {
         let result = self.worker.verify();
         self.unverified_turns = CpuCost::EntryVisited.take() / ENTRIES_VERIFIED_EACH_TURN;
         result
+    }
+
+    /// What a connection that leaves this worker now takes with it.
+    pub fn latest_timestamp(&self) -> Timestamp {
+        if self.unsent.is_some() { self.turn_clock } else { self.worker.latest_timestamp() }
+    }
+
+    /// Takes what a connection has brought from another worker.
+    pub fn observe(&mut self, now: Instant, timestamp: Timestamp) {
+        self.turn_clock = self.turn_clock.max(timestamp);
+        self.worker.observe(now, timestamp);
     }
 
     /// Gives the worker its inputs as the server's driver does: new requests last, and only while

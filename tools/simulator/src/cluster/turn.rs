@@ -70,6 +70,7 @@ impl Cluster {
             self.leaps.check(worker.clock(now), self.now, &self.setup, &self.history)?;
             let length = cost.end(unsent.insert(worker.effects().collect()));
             intake.end_turn(length, Duration::ZERO);
+            thread.turn_clock = worker.latest_timestamp();
             worker.end_turn(now, now + length);
             self.longest_turn = self.longest_turn.max((length, index));
             thread.cpu_time += length;

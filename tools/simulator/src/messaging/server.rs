@@ -139,7 +139,7 @@ impl Server {
             let to = usize::from(mover.to);
             let table = &mut self.tables[to];
             self.highest_key = self.highest_key.max(table.next_key());
-            threads[to].worker.observe(now, table.adopt(mover, now));
+            threads[to].observe(now, table.adopt(mover, now));
         }
         self.drives += 1;
         if self.drives.is_multiple_of(DRIVES_PER_MOVE) {
@@ -167,15 +167,14 @@ impl Server {
         let mut started = Vec::new();
         for turns in 1.. {
             ensure!(turns < MAX_TURNS, Recovers, "the connections of m{machine} spin");
-            for (table, Thread { worker, intake, .. }) in
-                self.tables.iter_mut().zip(&mut process.threads)
-            {
+            for (table, thread) in self.tables.iter_mut().zip(&mut process.threads) {
+                let Thread { worker, intake, .. } = thread;
                 let agreed = worker.agreed_wall(now).if_agreed();
                 let moment = Moment { now, wall, agreed, serial: run.rng.bits() };
                 let host = &mut Gatherer { moment, started: &mut started };
                 table.take_calls((worker, intake), host, &mut self.scratch, now);
                 table.flush(now);
-                self.movers.extend(table.take_mover(worker.latest_timestamp(), now));
+                self.movers.extend(table.take_mover(thread.latest_timestamp(), now));
             }
             if !self.tables.iter().any(Clients::is_busy) {
                 break;

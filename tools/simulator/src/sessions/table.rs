@@ -172,8 +172,8 @@ impl Table {
         let client = self.open.values_mut().find(|it| it.key() == key).expect("it is open");
         let process = cluster.machines[self.machine].process.as_mut().expect("it is running");
         let [from, to] = [0, 1].map(|it| (self.worker + client.moves + it) % process.threads.len());
-        let clock = process.threads[from].worker.latest_timestamp();
-        process.threads[to].worker.observe(now, self.clients.adopt(mover, now).max(clock));
+        let clock = process.threads[from].latest_timestamp();
+        process.threads[to].observe(now, self.clients.adopt(mover, now).max(clock));
         client.moves += 1;
     }
 
