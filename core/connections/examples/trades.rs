@@ -145,7 +145,6 @@ impl Node {
         for effect in worker.effects() {
             match effect {
                 Effect::Answer(ticket, answer) => clients.respond(ticket, Response::Answer(answer)),
-                Effect::Value(ticket, at, output) => clients.respond_with_value(ticket, at, output),
                 Effect::Send(envelope) => {
                     codec::encode_into(&envelope, &mut links[envelope.next_hop().0 as usize - 1])
                 }
@@ -288,11 +287,5 @@ fn main() {
         cluster.send(number, resp((0..6 * TRADES_PER_TURN).map(command)));
     }
     cluster.run(warm_up);
-    #[allow(unsafe_code)]
-    unsafe {
-        let args: [u64; 6] = [0x4354_0004, 0, 0, 0, 0, 0];
-        std::arch::asm!("rol rdi, 3", "rol rdi, 13", "rol rdi, 61", "rol rdi, 51", "xchg rbx, rbx", in("rax") args.as_ptr(), inout("rdx") 0u64 => _, out("rdi") _);
-    }
     cluster.timed(turns);
-    std::process::exit(0);
 }

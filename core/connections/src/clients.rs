@@ -321,8 +321,10 @@ impl<S: Stream> Clients<S> {
 
     /// Gives a response to its session. If the client has gone, releases any snapshot pinned for it.
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
+        self.large_requests.release(ticket);
         let key = key_of(ticket);
-        let Some(id) = self.take_call(ticket) else {
+        let call = self.connections.get_mut(key).and_then(|it| it.calls.remove(&ticket));
+        let Some(id) = call else {
             self.key_count.note_response(ticket, &response);
             if let Response::Answer(Answer::Pinned(pin)) = response {
                 self.pending_unpins.push(Request::Unpin(pin));
@@ -330,42 +332,12 @@ impl<S: Stream> Clients<S> {
             return;
         };
         let response = self.admit_page(key, self.admit_read(response));
-        self.pass_to_session(key, |session| session.respond(id, response));
-    }
-
-    /// Answers a read of one step.
-    pub fn respond_with_value(
-        &mut self,
-        ticket: Ticket,
-        at: tallyport_model::Timestamp,
-        output: tallyport_model::step::Output,
-    ) {
-        let whole = |output| Response::Answer(Answer::Snapshot { at, outputs: vec![output] });
-        if self.has_no_room_for(std::slice::from_ref(&output)) {
-            return self.respond(ticket, whole(output));
-        }
-        let Some(id) = self.take_call(ticket) else { return self.respond(ticket, whole(output)) };
-        self.pass_to_session(key_of(ticket), |session| {
-            if !session.write_read(id, std::slice::from_ref(&output)) {
-                session.respond(id, whole(output));
-            }
-        });
-    }
-
-    #[inline]
-    fn take_call(&mut self, ticket: Ticket) -> Option<tallyport_redis::CallId> {
-        self.large_requests.release(ticket);
-        self.connections.get_mut(key_of(ticket))?.calls.remove(&ticket)
-    }
-
-    #[inline]
-    fn pass_to_session(&mut self, key: usize, respond: impl FnOnce(&mut Session)) {
         // One answer can let a block work out megabytes of steps, or end and free them.
         let room =
             self.connections[key].session.is_working_out_steps().then(|| self.room_for_blocks());
         let connection = &mut self.connections[key];
         room.into_iter().for_each(|room| connection.session.limit_block_growth(room));
-        respond(&mut connection.session);
+        connection.session.respond(id, response);
         let is_counted = room.is_some() || connection.session.output().len() > UNCOUNTED_BYTES;
         if is_counted {
             connection.update_buffered(&mut self.buffered);

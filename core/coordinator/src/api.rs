@@ -42,15 +42,6 @@ pub enum Effect {
         /// The message.
         message: ToShard,
     },
-    /// Answers a batched read of one step.
-    Value {
-        /// The ticket with which the read was submitted.
-        ticket: Ticket,
-        /// When it read.
-        at: tallyport_model::Timestamp,
-        /// What it found.
-        output: tallyport_model::step::Output,
-    },
     /// Answers a request.
     Answer {
         /// The ticket with which the request was submitted.

@@ -137,8 +137,6 @@ pub type QuickLoad<'a> = dyn FnMut(GroupId, &Query) -> Option<Vec<Row>> + 'a;
 pub enum Effect {
     /// The answer to an [`Input::Request`].
     Answer(Ticket, Answer),
-    /// Stands for an [`Answer::Snapshot`] of one output.
-    Value(Ticket, tallyport_model::Timestamp, tallyport_model::step::Output),
     /// Comes just before the answer to a request that reached the worker's slow threshold.
     Slow(Ticket, StageTimes),
     /// Comes just before the answer to a batch of writes across shards that has met another transaction.

@@ -305,15 +305,6 @@ impl CoordinatorHost {
                 }
                 coordinator::Effect::Contended(ticket) => router.emit(Effect::Contended(ticket)),
                 coordinator::Effect::Event(event) => router.record(event),
-                coordinator::Effect::Value { ticket, at, output } => {
-                    self.congestion.note_answer(ticket);
-                    if self.publisher.awaits_answers() {
-                        let answer = Answer::Snapshot { at, outputs: vec![output] };
-                        self.publisher.answer(ticket, answer, router);
-                    } else {
-                        router.emit(Effect::Value(ticket, at, output));
-                    }
-                }
                 coordinator::Effect::Answer { ticket, answer } => {
                     self.congestion.note_answer(ticket);
                     self.publisher.answer(ticket, answer, router);

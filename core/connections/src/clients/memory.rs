@@ -59,13 +59,13 @@ impl<S: Stream> Clients<S> {
     /// Returns the response that a connection is to get. A read has no effect, so it can still be refused.
     pub(super) fn admit_read(&self, response: Response) -> Response {
         let Response::Answer(Answer::Snapshot { outputs, .. }) = &response else { return response };
-        if self.has_no_room_for(outputs) { Response::Answer(Answer::Overloaded) } else { response }
-    }
-
-    pub(super) fn has_no_room_for(&self, outputs: &[Output]) -> bool {
         let max = self.load.max_buffered;
-        self.load.held() > max.saturating_add(max / 2)
+        if self.load.held() > max.saturating_add(max / 2)
             && outputs.iter().map(Output::size).sum::<usize>() > LEAST_SPOOLED_BYTES.get()
+        {
+            return Response::Answer(Answer::Overloaded);
+        }
+        response
     }
 
     /// While the node is over its budget, takes memory from connections that hold more than an even share.

@@ -424,7 +424,7 @@ impl Coordinator {
             if outputs.len() < usize::from(steps) {
                 break;
             }
-            let mut outputs = outputs.by_ref().take(steps.into());
+            let outputs = outputs.by_ref().take(steps.into());
             let read = self.read_batches.sent[wave].reads.get_mut(usize::from(number));
             let Some(read) = read.and_then(Option::as_mut).filter(|_| is_confirmed) else {
                 self.promote_member(wave, number);
@@ -442,11 +442,8 @@ impl Coordinator {
             if own.count_ones() != u32::from(steps) {
                 break;
             }
-            let only = if read.steps.len() == 1 { outputs.next() } else { None };
-            if only.is_none() {
-                read.outputs.resize_with(read.steps.len(), || Output::Nil);
-                places(own).zip(outputs).for_each(|(step, output)| read.outputs[step] = output);
-            }
+            read.outputs.resize_with(read.steps.len(), || Output::Nil);
+            places(own).zip(outputs).for_each(|(step, output)| read.outputs[step] = output);
             (read.unanswered, read.expired) = (read.unanswered & !own, read.expired.max(expired));
             if let Some(held) = read.permits.iter().position(|it| it.limiter == limiter) {
                 let tuning = &self.context.tuning;
@@ -463,15 +460,9 @@ impl Coordinator {
                 while let Some(permit) = read.permits.pop() {
                     self.admission.release(permit);
                 }
+                let outputs = std::mem::take(&mut read.outputs);
                 self.context.counters.read_latency.record(age);
-                if let Some(output) = only {
-                    self.context.counters.values_read += 1;
-                    self.context.counters.snapshots += 1;
-                    self.context.effects.push(Effect::Value { ticket, at, output });
-                } else {
-                    let outputs = std::mem::take(&mut read.outputs);
-                    self.context.answer(ticket, Answer::Snapshot { at, outputs });
-                }
+                self.context.answer(ticket, Answer::Snapshot { at, outputs });
                 self.read_batches.finish(wave, number);
             }
         }

@@ -180,10 +180,6 @@ impl Publisher {
         router.emit(Effect::Answer(ticket, answer));
     }
 
-    pub fn awaits_answers(&self) -> bool {
-        !self.uncommitted.is_empty()
-    }
-
     fn enqueue(
         &mut self,
         ticket: Ticket,

@@ -87,26 +87,6 @@ pub fn finish(client: &mut Client, place: usize, response: Response) {
     }
 }
 
-/// As [`finish`], if this is one command and these outputs fit it.
-pub fn finish_read(
-    client: &mut Client,
-    place: usize,
-    outputs: &[tallyport_model::step::Output],
-) -> bool {
-    let Client { async_requests, replies, .. } = client;
-    let (number, Awaited::Single(format)) = &async_requests.unanswered[place] else { return false };
-    if format.width() != outputs.len() {
-        return false;
-    }
-    replies.array(2);
-    replies.integer(*number);
-    let before = replies.unsent().len();
-    format.reply(outputs, replies);
-    async_requests.note_reply(replies.unsent().len() - before);
-    async_requests.unanswered.remove(place);
-    true
-}
-
 fn compile(
     table: &CommandTable,
     client: &mut Client,

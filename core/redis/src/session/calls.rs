@@ -195,11 +195,6 @@ impl Session {
     /// Answers a call that [`Session::poll`] has returned.
     pub fn respond(&mut self, id: CallId, response: Response) {
         use Answer::{Overloaded, Unavailable, Unknown};
-        if let Response::Answer(Answer::Snapshot { outputs, .. }) = &response
-            && self.write_read(id, outputs)
-        {
-            return;
-        }
         let has_failed = match &response {
             Response::Answer(answer) => matches!(answer, Overloaded | Unavailable | Unknown),
             Response::Refused(line) => is_not_final(line),
@@ -231,24 +226,6 @@ impl Session {
         if has_failed {
             self.arrivals.note_failure(is_input_held);
         }
-        self.note_response(is_success, unsent);
-    }
-
-    /// Writes the reply to a plain `ASYNC` read. For any other call, it does nothing and says so.
-    #[inline]
-    pub fn write_read(&mut self, id: CallId, outputs: &[tallyport_model::step::Output]) -> bool {
-        let Caller::Async(place) = id.0 else { return false };
-        let unsent = self.output().len();
-        if !async_requests::finish_read(&mut self.client, place, outputs) {
-            return false;
-        }
-        self.held.served += 1;
-        self.note_response(true, unsent);
-        true
-    }
-
-    #[inline]
-    fn note_response(&mut self, is_success: bool, unsent: usize) {
         self.has_served = is_success && (self.has_served || self.output().len() > unsent);
         self.client.replies.drop_muted();
         self.needs_poll = true;
