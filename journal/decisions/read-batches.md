@@ -39,6 +39,37 @@ So one build had a switch for each change, and the settings took turns, a second
 | batches, which reads that have queued join too | 17, 14, 17, 17, 14, 15, 16 | 16,829 |
 | all three | 16, 14, 14, 15, 14, 11, 16 | 14,994 |
 
+## Writing RESP straight from the reply
+
+**This was tried later (`ead9ab88`), saved 0.9% of a trade's instructions, and was reverted.** The bar was 2%.
+
+Callgrind counted `trades 6000 500`, as in [core-instructions](core-instructions.md), but in the `quick` profile. That inlines less, so a trade takes 424,000 instructions where a release build took 270,000.
+These are the inclusive counts before the trial (`ed093c22`), for a trade and its five reads.
+
+| from a batch's reply to the output buffer | instructions | share |
+|---|--:|--:|
+| decoding the reply, which allocates and copies each long value | 3,200 | 0.8% |
+| the coordinator: permits, counters and a vector of outputs for each read | 7,900 | 1.9% |
+| the connection and the session, apart from the next row, and with the trade's own reply | 10,700 | 2.5% |
+| writing the outputs as RESP | 16,400 | 3.9% |
+
+There is no tree of replies to remove. The outputs are moved from an `Answer` through a `Response` to an `Outcome`, without a copy of their values, and are then written into the buffer.
+Of the last row, 14,100 go to the 80 or so strings of one `HGETALL`, which any path must write. This profile makes three calls to extend the buffer for each string, so it probably overstates that.
+
+In the trial, a read of one step, such as `GET`, `HGET` or `HGETALL`, went to its session as a bare output, with no vector and none of those three wrappers. `MGET` still gathered its shards' outputs in a vector.
+Every plain `ASYNC` read then skipped the session's general resumption. The check of the clients' memory and the writing of RESP were shared with the ordinary path.
+
+| run | instructions before | with the trial | gain | µs before | µs with the trial |
+|---|--:|--:|--:|--:|--:|
+| 1 | 424,594 | 420,573 | 0.9% | 149 | 153 |
+| 2 | 424,430 | 420,678 | 0.9% | 190 | 183 |
+| 3 | 424,483 | 420,572 | 0.9% | 175 | 184 |
+
+The counts ran side by side. The times are from separate runs of `trades 6000 2000`, taken in turn at a load average of about 40 on 32 cores, and their noise hides any difference.
+
+The trial added 125 lines and a second kind of answer, which the server, the simulator and the tests would all have had to learn. Only the core and its benchmark were adapted, and no test was run on it.
+Reads without `ASYNC` took the ordinary path in the session, and the benchmark has no `HGET`. Values were not borrowed from the message, but saving the whole of decoding too would bring the gain only to about 1.7%.
+
 ## What went wrong
 
 - A batch all of whose members wait gets no reply, and its wave stayed for two seconds. The sweep over those showed in a profile, at 0.4%.
@@ -70,5 +101,5 @@ The workers' profile is flat again, and mostly waits for memory. The kernel has 
 These were not built.
 
 - **One message and one round for all of a worker's shards.** A worker leads about two shards, so by arithmetic that saves 1 or 2% of a trade, and it would tie their waits together. It matters more once shards have split.
-- **Writing RESP straight from a batch's reply.** A read still allocates its steps and its outputs, and a long value is copied once more than it need be.
+- **Borrowing a long value from the message that brought it.** It is still copied once more than it need be.
 - **Spreading connections by their load.** A new connection goes to the worker that has fewest, and stays there.
