@@ -77,8 +77,8 @@ fn main() {
 fn checkpoint(made: u64, is_timed: bool) -> DiskOp {
     let mut changes = Changes::default();
     for nth in 0..RECEIPTS_PER_CHECKPOINT {
-        let row = &receipt(made + nth * u64::from(GROUPS), is_timed);
-        changes.push(Change::Create { row, value: &fastrand::u128(..).to_be_bytes() });
+        let nth = made + nth * u64::from(GROUPS);
+        changes.push(Change::Create { row: &receipt(nth, is_timed), value: &outcome(nth) });
     }
     let position = Position { term: 1, index: made + 1 };
     let applied = Applied { replica: REPLICA, position, membership: Membership::default() };
@@ -87,11 +87,23 @@ fn checkpoint(made: u64, is_timed: bool) -> DiskOp {
 
 /// A row's name, as a shard makes it for an ID with a hash tag and a UUID.
 fn receipt(nth: u64, is_timed: bool) -> Vec<u8> {
-    let time = (1_800_000_000_000 + nth / RECEIPTS_PER_MILLISECOND).to_be_bytes();
-    let order = if is_timed { [&[1], &time[2..]].concat() } else { vec![0] };
-    let id = format!("{{p{:06}}}{:036x}", fastrand::u32(..600_000), fastrand::u128(..));
+    let time = if is_timed { millis(nth) } else { fastrand::u64(..1 << 48) };
+    let order = if is_timed { [&[1], &time.to_be_bytes()[2..]].concat() } else { vec![0] };
+    let mut uuid = format!("{time:012x}{:020x}", fastrand::u128(..1 << 80));
+    [20, 16, 12, 8].into_iter().for_each(|at| uuid.insert(at, '-'));
+    let id = format!("{{p{}}}{uuid}", fastrand::u32(..600_000));
     let (cursor, length) = (fastrand::u32(..).to_be_bytes(), (id.len() as u16).to_be_bytes());
     [&[2], &order[..], &cursor, &length, id.as_bytes()].concat()
+}
+
+/// A row's value: a commit's timestamp, a fingerprint, and an outcome that has no outputs.
+fn outcome(nth: u64) -> Vec<u8> {
+    let committed = millis(nth) * 1_000_000 + fastrand::u64(..10_000_000);
+    [&committed.to_le_bytes()[..], &[1, 11], &fastrand::u64(..).to_le_bytes(), &[0; 3]].concat()
+}
+
+fn millis(nth: u64) -> u64 {
+    1_800_000_000_000 + nth / RECEIPTS_PER_MILLISECOND
 }
 
 fn request(group: GroupId, work: DiskOp) -> DiskRequest {

@@ -7,6 +7,7 @@
 mod activity;
 mod change;
 mod compaction;
+mod compression;
 mod convert;
 mod cursor;
 pub mod keys;
