@@ -2,7 +2,7 @@
 
 use std::{env, path::PathBuf};
 
-const PLUGIN: &str = "src/engine/compression/plugin.cc";
+const PLUGIN: &str = "src/engine/compression.cc";
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");

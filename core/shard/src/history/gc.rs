@@ -21,7 +21,7 @@ use tallyport_model::{
 
 use super::{
     History, Settings,
-    pages::{self, Item, Loaded, PendingLoad},
+    pages::{self, Loaded, PendingLoad},
 };
 use crate::{
     context::Context,
@@ -173,10 +173,8 @@ impl History {
 
     fn delete_page(&mut self, page: &Row, outbox: &mut Outbox) -> Result<(), Malformed> {
         coverage::reached("history: a page is deleted");
-        for item in pages::items(page) {
-            if let Item::IndexRow(row) = item? {
-                outbox.log(Change::Delete { row });
-            }
+        for row in pages::index_rows_of(page) {
+            outbox.log(Change::Delete { row: row? });
         }
         outbox.log(Change::Delete { row: &page.name });
         self.gc.resume = row_keys::successor(&page.name);

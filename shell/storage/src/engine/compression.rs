@@ -1,28 +1,14 @@
-//! Compresses the blocks of the tables that hold outcomes and history.
+//! Has RocksDB [compress](compression) the blocks of its last level, where nearly all old outcomes are.
 //!
 //! This happens below the rows, so no name, value or order depends on it. RocksDB keeps blocks whole in
-//! its cache, so a worker never decompresses one. A block is stored compressed only once it has been
-//! decompressed again and found the same. journal/decisions/compression.md has the measurements.
-//!
-//! ```text
-//! length     of the block
-//! count      of the UUIDs' ends that were taken out of it
-//! ends       see `uuids`
-//! sequences  all that was left; see `repeats`
-//! ```
-//!
-//! Tables keep this format for ever. Another would need a compression type of its own in `plugin.cc`.
-
-mod repeats;
-mod uuids;
+//! its cache, so a worker never decompresses one. The upper levels are small and often rewritten, so
+//! they are left alone. journal/decisions/compression.md has the measurements.
 
 use std::{cell::Cell, ptr, slice};
 
 use librocksdb_sys::rocksdb_options_t;
 use rocksdb::{AsRawPtr, Options};
-
-/// A larger block is stored as it is.
-const MAX_BLOCK_BYTES: usize = u16::MAX as usize;
+use tallyport_model::codec::compression;
 
 thread_local! {
     static EXPANSION: Cell<usize> = const { Cell::new(0) };
@@ -33,49 +19,7 @@ pub fn take_expansion() -> usize {
     EXPANSION.take()
 }
 
-pub fn compress(block: &[u8]) -> Option<Vec<u8>> {
-    if block.len() > MAX_BLOCK_BYTES {
-        return None;
-    }
-    let mut output = Vec::with_capacity(block.len());
-    put_number(block.len(), &mut output);
-    let header = output.len();
-    let rest = uuids::take_out(block, &mut output);
-    repeats::shrink(&rest, &mut output);
-    (decompress(&output[header..], block.len())? == block).then_some(output)
-}
-
-/// Takes what follows a block's length.
-pub fn decompress(mut input: &[u8], length: usize) -> Option<Vec<u8>> {
-    let ends = uuids::Ends::parse(&mut input).filter(|_| length <= MAX_BLOCK_BYTES)?;
-    ends.put_back(&repeats::expand(input, length.checked_sub(ends.text_bytes())?)?)
-}
-
-/// Numbers are LEB128 varints, as RocksDB's own are.
-#[inline]
-fn put_number(mut number: usize, output: &mut Vec<u8>) {
-    while number >= 0x80 {
-        output.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    output.push(number as u8);
-}
-
-/// No number within a block takes more than three bytes.
-#[inline]
-fn take_number(input: &mut &[u8]) -> Option<usize> {
-    let mut number = 0;
-    for shift in [0, 7, 14] {
-        let byte = *input.split_off_first()?;
-        number |= usize::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(number);
-        }
-    }
-    None
-}
-
-/// Has a column family compress the tables that it writes, and lets it read those.
+/// Has a column family compress the tables of its last level. Without this it could not read them.
 #[expect(unsafe_code, reason = "only C++ can give RocksDB a kind of compression")]
 pub fn enable(options: &mut Options) {
     type Convert = unsafe extern "C" fn(*const u8, usize, *mut u8, usize) -> usize;
@@ -95,9 +39,9 @@ pub fn enable(options: &mut Options) {
         let input = unsafe { slice::from_raw_parts(input, length) };
         let result = if IS_READ {
             EXPANSION.set(EXPANSION.get().saturating_add(room.saturating_sub(length)));
-            decompress(input, room)
+            compression::decompress(input)
         } else {
-            compress(input)
+            compression::compress(input)
         };
         let Some(result) = result.filter(|it| it.len() <= room) else { return 0 };
         // SAFETY: it fits, and it is an allocation of our own.
@@ -105,6 +49,98 @@ pub fn enable(options: &mut Options) {
         result.len()
     }
 
-    // SAFETY: the options are borrowed exclusively, and the functions do what `plugin.cc` asks of them.
+    // SAFETY: the options are borrowed exclusively, and the functions do what `compression.cc` asks of them.
     unsafe { tallyport_set_compression(options.as_raw_ptr(), convert::<false>, convert::<true>) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, path::Path};
+
+    use tallyport_model::{
+        GroupId, NodeId, ReplicaId,
+        disk::Applied,
+        rows::{Query, Row},
+    };
+
+    use super::take_expansion;
+    use crate::{Config, Disk, engine::keys::Family, error::DiskError, fs_util, layout::ENGINE};
+
+    const GROUP: GroupId = GroupId(0);
+
+    /// Rows like those of trades' outcomes, in order.
+    fn outcomes() -> Vec<Row> {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let outcome = |time: u64| {
+            let mut uuid = format!("{time:012x}{:020x}", rng.u128(..1 << 80));
+            [20, 16, 12, 8].into_iter().for_each(|at| uuid.insert(at, '-'));
+            let id = format!("{{p{}}}{uuid}", rng.u32(10_000..100_000));
+            let (time, cursor) = (time.to_be_bytes(), rng.u32(..).to_be_bytes());
+            let name = [&[2, 1], &time[2..], &cursor, &[0, 44], id.as_bytes()].concat();
+            let random = rng.u128(..).to_le_bytes();
+            let value = [&random[..3], b"clock\x01\x0b", &random[8..], &[0; 3]].concat();
+            Row { name: name[..].into(), value: value[..].into() }
+        };
+        (1_800_000_000_000..).take(10_000).map(outcome).collect()
+    }
+
+    fn open(dir: &Path) -> Disk {
+        let config = Config { reserve: Some(0), ..Config::new(dir, 32 << 20, 1) };
+        Disk::open(&config, |_, _| {}).unwrap().0
+    }
+
+    /// Returns the size of the outcomes' table as it was flushed, and leaves them in the last level.
+    fn store(disk: &Disk, rows: &[Row]) -> u64 {
+        let (engine, (position, membership)) = (&disk.shared.engine, Default::default());
+        let applied = Applied { replica: ReplicaId::new(NodeId(1), 0), position, membership };
+        // Tables that overlap cannot just be moved down.
+        for first in [0, 1] {
+            let half: Vec<_> = rows.iter().skip(first).step_by(2).cloned().collect();
+            engine.put(GROUP, &half, Some(&applied)).unwrap();
+            engine.flush().unwrap();
+        }
+        let flushed = engine.size();
+        assert!(engine.compact(Family::Receipts, [&[0], &[1]], 0));
+        flushed
+    }
+
+    /// The path and the bytes of the one table that records our kind of compression.
+    fn compressed_table(dir: &Path) -> (std::path::PathBuf, Vec<u8>) {
+        let tables = fs_util::list(&dir.join(ENGINE), |name| name.ends_with(".sst")).unwrap();
+        let tables = tables.into_iter().filter_map(|it| Some((it.clone(), fs::read(it).ok()?)));
+        let is_ours = |bytes: &[u8]| memchr::memmem::find(bytes, b"Tallyport;80;").is_some();
+        let [table] = tables.filter(|it| is_ours(&it.1)).collect::<Vec<_>>().try_into().unwrap();
+        table
+    }
+
+    #[test]
+    fn outcomes_in_the_last_level_take_about_half_the_space_and_are_read_as_they_were() {
+        let (dir, rows) = (tempfile::tempdir().unwrap(), outcomes());
+        let disk = open(dir.path());
+        let flushed = store(&disk, &rows) as usize;
+        let compressed = compressed_table(dir.path()).1.len();
+        assert!(compressed * 100 < flushed * 55, "{compressed} of {flushed}");
+
+        let engine = &disk.shared.engine;
+        take_expansion();
+        assert!(engine.load(GROUP, &Query::Prefix("".into())).unwrap() == rows);
+        let saved = flushed - compressed;
+        assert!(take_expansion().abs_diff(saved) < saved / 10);
+        for row in &rows {
+            let found = engine.load(GROUP, &Query::Row(row.name.clone())).unwrap();
+            assert_eq!(found, std::slice::from_ref(row));
+        }
+    }
+
+    #[test]
+    fn a_damaged_block_is_reported_and_is_not_taken_for_a_missing_outcome() {
+        let (dir, rows) = (tempfile::tempdir().unwrap(), outcomes());
+        let disk = open(dir.path());
+        store(&disk, &rows);
+        let (path, mut bytes) = compressed_table(dir.path());
+        bytes[100] ^= 1;
+        fs::write(path, bytes).unwrap();
+        let found = disk.shared.engine.load(GROUP, &Query::Row(rows[0].name.clone()));
+        assert!(matches!(found, Err(DiskError::Damaged(_))), "{found:?}");
+    }
 }

@@ -134,11 +134,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     if family == Family::Receipts {
         // Retired outcomes give their room back even when little else is being written.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
-        let x = |name: &str| std::env::var(name).ok().map(|it| it.parse::<usize>().unwrap());
-        if x("XOFF").is_none() { compression::enable(&mut options); }
-        table.set_block_size(x("XBLOCK").unwrap_or(4096));
-        table.set_block_restart_interval(x("XRESTART").unwrap_or(16) as i32);
-        options.set_min_blob_size(x("XBLOB").unwrap_or(1024) as u64);
+        compression::enable(&mut options);
     }
     if family == Family::Contents {
         table.set_block_size(CONTENTS_BLOCK_BYTES);

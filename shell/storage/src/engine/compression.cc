@@ -1,5 +1,5 @@
 // Presents two functions to RocksDB as a kind of compression, which its C interface cannot do.
-// ../compression.rs is the only caller.
+// compression.rs is the only caller.
 
 #include <memory>
 
@@ -36,16 +36,23 @@ struct BlockCompressor final : Compressor {
   const Convert compress;
 };
 
-// Its base class takes the block's size, which is a varint, off the front of the compressed bytes.
 struct BlockDecompressor final : Decompressor {
   explicit BlockDecompressor(Convert decompress) : decompress(decompress) {}
 
   const char* Name() const override { return kName; }
 
+  // The compressed bytes begin with that size, which is read as usual and is left there.
+  Status ExtractUncompressedSize(Args& args) override {
+    const Slice whole = args.compressed_data;
+    const Status status = Decompressor::ExtractUncompressedSize(args);
+    args.compressed_data = whole;
+    return status;
+  }
+
   Status DecompressBlock(const Args& args, char* output) override {
     const Slice& input = args.compressed_data;
     const size_t size = args.uncompressed_size;
-    const bool is_whole = args.compression_type == kType &&
+    const bool is_whole = args.compression_type == kType && size > 0 &&
                           decompress(input.data(), input.size(), output, size) == size;
     return is_whole ? Status::OK() : Status::Corruption("a block does not decompress");
   }
@@ -77,6 +84,5 @@ struct Manager final : CompressionManager {
 // The C interface's `rocksdb_options_t` is a struct whose only member is an `Options`.
 extern "C" void tallyport_set_compression(Options* options, Convert compress, Convert decompress) {
   options->compression_manager = std::make_shared<Manager>(compress, decompress);
-  options->compression = kType;
-  if (getenv("XBOTTOM")) { options->compression = kNoCompression; options->bottommost_compression = kType; }
+  options->bottommost_compression = kType;
 }

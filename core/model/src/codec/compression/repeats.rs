@@ -1,4 +1,4 @@
-//! LZ77: replaces bytes that came earlier in the block by a reference to them.
+//! LZ77: replaces bytes that came earlier in the input by a reference to them.
 //!
 //! The output is a list of sequences. Each has some literal bytes and then a match, which the last lacks.
 //!
@@ -20,18 +20,21 @@ const HASH_BITS: u32 = 12;
 /// Nearly every run is shorter than this, and a copy of a fixed size needs no call.
 const CHUNK: usize = 16;
 
-/// Appends the sequences for at most [`MAX_BLOCK_BYTES`](super::MAX_BLOCK_BYTES) of input.
+/// Appends the sequences for at most [`MAX_BYTES`](super::MAX_BYTES) of input.
 pub fn shrink(input: &[u8], output: &mut Vec<u8>) {
     let word = |at: usize| input.get(at..)?.first_chunk().map(|it| u32::from_le_bytes(*it));
     let hash = |word: u32| (word.wrapping_mul(0x9e37_79b1) >> (u32::BITS - HASH_BITS)) as usize;
     let mut last_seen = [0_u16; 1 << HASH_BITS];
     let (mut done, mut at) = (0, 1);
     while let Some(here) = word(at) {
-        let from = usize::from(std::mem::replace(&mut last_seen[hash(here)], at as u16));
+        let mut from = usize::from(std::mem::replace(&mut last_seen[hash(here)], at as u16));
         if word(from) != Some(here) {
             // The longer that nothing has matched, the less closely it looks.
             at += 1 + (at - done) / 32;
             continue;
+        }
+        while at > done && from > 0 && input[at - 1] == input[from - 1] {
+            (at, from) = (at - 1, from - 1);
         }
         let length = common_prefix(&input[from..], &input[at..]);
         put_sequence(&input[done..at], length - MIN_MATCH, output);
@@ -90,7 +93,8 @@ pub fn expand(mut input: &[u8], length: usize) -> Option<Vec<u8>> {
             return (at == length).then_some(output);
         }
         let end = at + MIN_MATCH + take_length(token & 15, &mut input)?;
-        let from = at.checked_sub(take_number(&mut input)?).filter(|&it| it < at && end <= length)?;
+        let from =
+            at.checked_sub(take_number(&mut input)?).filter(|&it| it < at && end <= length)?;
         if end - at <= CHUNK.min(at - from) {
             output.copy_within(from..from + CHUNK, at);
             at = end;

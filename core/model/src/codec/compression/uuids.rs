@@ -1,8 +1,8 @@
-//! Takes the random end of each UUID out of a block, and keeps it in binary.
+//! Takes the random end of each UUID out of the input, and keeps it in binary.
 //!
 //! Those 23 characters never repeat, and hold only ten bytes. Each end is stored as the number of
 //! bytes between it and the one before, and then those ten. The start of a UUIDv7 is a time, which its
-//! neighbours nearly share, so that is left in the block.
+//! neighbours nearly share, so that is left where it is.
 
 use super::{put_number, take_number};
 
@@ -22,27 +22,27 @@ const VALUES: [u8; 256] = {
 
 type Binary = [u8; PAIRS.len()];
 
-/// Appends the ends to `output`, and returns the block without them.
-pub fn take_out(block: &[u8], output: &mut Vec<u8>) -> Vec<u8> {
-    let (mut rest, mut ends) = (Vec::with_capacity(block.len()), Vec::new());
+/// Appends the ends to `output`, and returns the text without them.
+pub fn take_out(whole: &[u8], output: &mut Vec<u8>) -> Vec<u8> {
+    let (mut rest, mut ends) = (Vec::with_capacity(whole.len()), Vec::new());
     let (mut count, mut done, mut next) = (0, 0, 0);
-    while let Some(at) = memchr::memchr(b'-', &block[next..]).map(|it| next + it) {
+    while let Some(at) = memchr::memchr(b'-', &whole[next..]).map(|it| next + it) {
         next = at + 1;
-        if let Some(binary) = block[at..].first_chunk().and_then(to_binary) {
+        if let Some(binary) = whole[at..].first_chunk().and_then(to_binary) {
             put_number(at - done, &mut ends);
             ends.extend_from_slice(&binary);
-            rest.extend_from_slice(&block[done..at]);
+            rest.extend_from_slice(&whole[done..at]);
             next = at + FORM.len();
             (count, done) = (count + 1, next);
         }
     }
-    rest.extend_from_slice(&block[done..]);
+    rest.extend_from_slice(&whole[done..]);
     put_number(count, output);
     output.extend_from_slice(&ends);
     rest
 }
 
-/// The ends of one block, each with the number of other bytes that come before it.
+/// The ends of one text, each with the number of other bytes that come before it.
 pub struct Ends<'a>(Vec<(usize, &'a Binary)>);
 
 impl<'a> Ends<'a> {
@@ -57,18 +57,18 @@ impl<'a> Ends<'a> {
     }
 
     pub fn put_back(&self, mut rest: &[u8]) -> Option<Vec<u8>> {
-        let mut block = Vec::with_capacity(rest.len() + self.text_bytes());
+        let mut whole = Vec::with_capacity(rest.len() + self.text_bytes());
         for &(gap, binary) in &self.0 {
-            block.extend_from_slice(rest.split_off(..gap)?);
-            block.extend_from_slice(&to_text(binary));
+            whole.extend_from_slice(rest.split_off(..gap)?);
+            whole.extend_from_slice(&to_text(binary));
         }
-        block.extend_from_slice(rest);
-        Some(block)
+        whole.extend_from_slice(rest);
+        Some(whole)
     }
 }
 
 fn to_binary(text: &[u8; FORM.len()]) -> Option<Binary> {
-    if [text[0], text[5], text[10]] != *b"---" || text[15] == b'-' {
+    if [text[0], text[5], text[10]] != *b"---" {
         return None;
     }
     let mut all = 0;
