@@ -2,7 +2,6 @@
 //!
 //! It has no checksum and no version. The code that frames the bytes adds both.
 
-pub mod compression;
 pub(crate) mod fixed;
 
 use std::{any::type_name, fmt};

@@ -7,7 +7,6 @@
 mod activity;
 mod change;
 mod compaction;
-mod compression;
 mod convert;
 mod cursor;
 pub mod keys;

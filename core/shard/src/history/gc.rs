@@ -21,7 +21,7 @@ use tallyport_model::{
 
 use super::{
     History, Settings,
-    pages::{self, Loaded, PendingLoad},
+    pages::{self, Item, Loaded, PendingLoad},
 };
 use crate::{
     context::Context,
@@ -173,8 +173,10 @@ impl History {
 
     fn delete_page(&mut self, page: &Row, outbox: &mut Outbox) -> Result<(), Malformed> {
         coverage::reached("history: a page is deleted");
-        for row in pages::index_rows_of(page) {
-            outbox.log(Change::Delete { row: row? });
+        for item in pages::items(page) {
+            if let Item::IndexRow(row) = item? {
+                outbox.log(Change::Delete { row });
+            }
         }
         outbox.log(Change::Delete { row: &page.name });
         self.gc.resume = row_keys::successor(&page.name);

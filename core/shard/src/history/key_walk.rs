@@ -14,7 +14,7 @@ use tallyport_model::{
     rows::Range,
 };
 
-use super::pages::{self, Loaded};
+use super::pages::{self, Item, Loaded};
 use crate::{
     mvcc::header,
     row_keys::{self, RowName, Space},
@@ -114,8 +114,10 @@ impl KeyWalk {
                 self.unloaded_index = oldest.and_then(|it| it.0.checked_sub(1)).map(TimeBucket);
             }
             Loading::Bucket(bucket) => {
-                for page in &rows {
-                    pages::for_each_record(page, |record| self.examine(bucket, record))?;
+                for item in rows.iter().flat_map(pages::items) {
+                    if let Item::Record(record) = item? {
+                        self.examine(bucket, record)?;
+                    }
                 }
                 if let Some(rest) = rest {
                     return Ok(Some(bucket_from(bucket, &rest)));

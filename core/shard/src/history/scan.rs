@@ -11,7 +11,7 @@ use tallyport_model::{
     rows::Range,
 };
 
-use super::pages::{self, Loaded};
+use super::pages::{self, Item, Loaded};
 use crate::row_keys::{self, RowName};
 
 /// How many pages one load asks for, if all of them are wanted and if only some buckets are.
@@ -97,13 +97,13 @@ impl Scan {
             if self.first_wanted(bucket) != Some(bucket) {
                 continue;
             }
-            pages::for_each_record(page, |record| {
+            for item in pages::items(page) {
+                let Item::Record(record) = item? else { continue };
                 let position = pages::position_of(record)?;
                 if self.wants(position) {
                     self.found.push((position, record.into(), None));
                 }
-                Ok(())
-            })?;
+            }
         }
         self.keep_within_budget()?;
         let Some(rest) = rest else { return Ok(None) };

@@ -10,10 +10,7 @@ use rocksdb::{
     DBCompressionType, Env, InfoLogger, LogLevel, Options, SliceTransform,
 };
 
-use super::{
-    compression,
-    keys::{Family, stem},
-};
+use super::keys::{Family, stem};
 use crate::{Config, config::MIB};
 
 /// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
@@ -134,7 +131,6 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     if family == Family::Receipts {
         // Retired outcomes give their room back even when little else is being written.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
-        compression::enable(&mut options);
     }
     if family == Family::Contents {
         table.set_block_size(CONTENTS_BLOCK_BYTES);

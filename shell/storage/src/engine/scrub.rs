@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{GroupId, codec};
 
 use super::{
-    Engine, compression,
+    Engine,
     keys::{self, Family},
 };
 use crate::{
@@ -86,8 +86,7 @@ pub(crate) fn run(engine: &Engine, config: &Config, notifier: &Notifier, stop: &
         while allowance > 0.0 && last_tick.elapsed() < TICK {
             let began = Instant::now();
             let Some(bytes) = scrubber.step() else { break };
-            // The allowance is in the bytes of files, and some rows are compressed there.
-            allowance -= bytes.saturating_sub(compression::take_expansion()) as f64;
+            allowance -= bytes as f64;
             if !sleep(REST * began.elapsed()) {
                 break;
             }
