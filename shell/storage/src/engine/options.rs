@@ -131,6 +131,21 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     if family == Family::Receipts {
         // Retired outcomes give their room back even when little else is being written.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
+        let x = |name: &str| std::env::var(name).ok().map(|it| it.parse::<usize>().unwrap());
+        if x("XOFF").is_none() {
+            options.set_bottommost_compression_type(DBCompressionType::Zstd);
+            options.set_bottommost_compression_options(-14, 1, 0, 0, true);
+        }
+        if x("XALL").is_some() {
+            options.set_compression_type(DBCompressionType::Zstd);
+            options.set_compression_options(-14, 1, 0, 0);
+        }
+        if x("XZBLOB").is_some() {
+            options.set_blob_compression_type(DBCompressionType::Zstd);
+            options = options.get_options_from_string("blob_compression_opts={level=1}").unwrap();
+        }
+        table.set_block_size(x("XBLOCK").unwrap_or(4096));
+        options.set_min_blob_size(x("XBLOB").unwrap_or(1024) as u64);
     }
     if family == Family::Contents {
         table.set_block_size(CONTENTS_BLOCK_BYTES);
