@@ -20,6 +20,12 @@ const COMPACTION_NICENESS: i32 = 5;
 const BLOB_BYTES: u64 = 1024;
 /// A hash of a few kilobytes usually lies in one block of this size, and so takes one read.
 const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
+/// Outcomes and history are compressed in blocks of this size. Larger ones gain nothing more.
+const COMPRESSED_BLOCK_BYTES: usize = 16 << 10;
+/// Blob files are not compressed, so ordinary pages of history are kept out of them.
+const COMPRESSED_BLOB_BYTES: u64 = 32 << 10;
+/// Higher levels are slower, and make these rows no smaller.
+const ZSTD_LEVEL: i32 = 1;
 /// A newer RocksDB would otherwise write its own default, which the release before could not read.
 /// Raising this is a change of the disk's format.
 const TABLE_FORMAT: i32 = 7;
@@ -131,21 +137,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     if family == Family::Receipts {
         // Retired outcomes give their room back even when little else is being written.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
-        let x = |name: &str| std::env::var(name).ok().map(|it| it.parse::<usize>().unwrap());
-        if x("XOFF").is_none() {
-            options.set_bottommost_compression_type(DBCompressionType::Zstd);
-            options.set_bottommost_compression_options(-14, 1, 0, 0, true);
-        }
-        if x("XALL").is_some() {
-            options.set_compression_type(DBCompressionType::Zstd);
-            options.set_compression_options(-14, 1, 0, 0);
-        }
-        if x("XZBLOB").is_some() {
-            options.set_blob_compression_type(DBCompressionType::Zstd);
-            options = options.get_options_from_string("blob_compression_opts={level=1}").unwrap();
-        }
-        table.set_block_size(x("XBLOCK").unwrap_or(4096));
-        options.set_min_blob_size(x("XBLOB").unwrap_or(1024) as u64);
+        compress_last_level(&mut options, &mut table);
     }
     if family == Family::Contents {
         table.set_block_size(CONTENTS_BLOCK_BYTES);
@@ -160,6 +152,24 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     ColumnFamilyDescriptor::new(family.name(), options)
 }
 
+/// Halves the space of outcomes and history. The upper levels are small and often rewritten, so they are
+/// left alone. The cache holds blocks whole, so a worker never decompresses one.
+/// journal/decisions/compression.md has the measurements.
+fn compress_last_level(options: &mut Options, table: &mut BlockBasedOptions) {
+    // These are RocksDB's defaults. The first two are only for zlib.
+    let (window_bits, strategy, dictionary_bytes) = (-14, 0, 0);
+    options.set_bottommost_compression_type(DBCompressionType::Zstd);
+    options.set_bottommost_compression_options(
+        window_bits,
+        ZSTD_LEVEL,
+        strategy,
+        dictionary_bytes,
+        true,
+    );
+    options.set_min_blob_size(COMPRESSED_BLOB_BYTES);
+    table.set_block_size(COMPRESSED_BLOCK_BYTES);
+}
+
 /// Lets a lookup pass over the write buffers and files that lack its row.
 fn add_filters(options: &mut Options, table: &mut BlockBasedOptions) {
     options.set_memtable_whole_key_filtering(true);
@@ -171,4 +181,96 @@ fn add_filters(options: &mut Options, table: &mut BlockBasedOptions) {
 
 pub fn blob_file_size(config: &Config) -> u64 {
     config.compaction_space() / 4
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        fs,
+        path::{Path, PathBuf},
+    };
+
+    use tallyport_model::{
+        GroupId, NodeId, ReplicaId,
+        disk::Applied,
+        rows::{Query, Row},
+    };
+
+    use crate::{Config, Disk, engine::keys::Family, error::DiskError, fs_util, layout::ENGINE};
+
+    const GROUP: GroupId = GroupId(0);
+
+    /// Rows like those of trades' outcomes, in order.
+    fn outcomes() -> Vec<Row> {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let outcome = |time: u64| {
+            let mut uuid = format!("{time:012x}{:020x}", rng.u128(..1 << 80));
+            [20, 16, 12, 8].into_iter().for_each(|at| uuid.insert(at, '-'));
+            let id = format!("{{p{}}}{uuid}", rng.u32(10_000..100_000));
+            let (time, cursor) = (time.to_be_bytes(), rng.u32(..).to_be_bytes());
+            let name = [&[2, 1], &time[2..], &cursor, &[0, 44], id.as_bytes()].concat();
+            let random = rng.u128(..).to_le_bytes();
+            let value = [&random[..3], b"clock\x01\x0b", &random[8..], &[0; 3]].concat();
+            Row { name: name[..].into(), value: value[..].into() }
+        };
+        (1_800_000_000_000..).take(10_000).map(outcome).collect()
+    }
+
+    fn open(dir: &Path) -> Disk {
+        let config = Config { reserve: Some(0), ..Config::new(dir, 32 << 20, 1) };
+        Disk::open(&config, |_, _| {}).unwrap().0
+    }
+
+    /// Returns the size of the outcomes' table as it was flushed, and leaves them in the last level.
+    fn store(disk: &Disk, rows: &[Row]) -> u64 {
+        let (engine, (position, membership)) = (&disk.shared.engine, Default::default());
+        let applied = Applied { replica: ReplicaId::new(NodeId(1), 0), position, membership };
+        // Tables that overlap cannot just be moved down.
+        for first in [0, 1] {
+            let half: Vec<_> = rows.iter().skip(first).step_by(2).cloned().collect();
+            engine.put(GROUP, &half, Some(&applied)).unwrap();
+            engine.flush().unwrap();
+        }
+        let flushed = engine.size();
+        assert!(engine.compact(Family::Receipts, [&[0], &[1]], 0));
+        flushed
+    }
+
+    /// The path and the bytes of the table that has Zstandard's magic number at its start.
+    fn compressed_table(dir: &Path) -> (PathBuf, Vec<u8>) {
+        let tables = fs_util::list(&dir.join(ENGINE), |name| name.ends_with(".sst")).unwrap();
+        let tables = tables.into_iter().filter_map(|it| Some((it.clone(), fs::read(it).ok()?)));
+        let is_compressed =
+            |bytes: &[u8]| bytes.windows(4).take(8).any(|it| it == b"\x28\xb5\x2f\xfd");
+        let mut found = tables.filter(|it| is_compressed(&it.1));
+        found.next().expect("RocksDB was built with Zstandard; if not, run `make rocksdb`")
+    }
+
+    #[test]
+    fn outcomes_in_the_last_level_take_about_half_the_space_and_are_read_as_they_were() {
+        let (dir, rows) = (tempfile::tempdir().unwrap(), outcomes());
+        let disk = open(dir.path());
+        let flushed = store(&disk, &rows) as usize;
+        let compressed = compressed_table(dir.path()).1.len();
+        assert!(compressed * 100 < flushed * 55, "{compressed} of {flushed}");
+
+        let engine = &disk.shared.engine;
+        assert!(engine.load(GROUP, &Query::Prefix("".into())).unwrap() == rows);
+        for row in &rows {
+            let found = engine.load(GROUP, &Query::Row(row.name.clone())).unwrap();
+            assert_eq!(found, std::slice::from_ref(row));
+        }
+    }
+
+    #[test]
+    fn a_damaged_block_is_reported_and_is_not_taken_for_a_missing_outcome() {
+        let (dir, rows) = (tempfile::tempdir().unwrap(), outcomes());
+        let disk = open(dir.path());
+        store(&disk, &rows);
+        let (path, mut bytes) = compressed_table(dir.path());
+        bytes[100] ^= 1;
+        fs::write(path, bytes).unwrap();
+        let found = disk.shared.engine.load(GROUP, &Query::Row(rows[0].name.clone()));
+        assert!(matches!(found, Err(DiskError::Damaged(_))), "{found:?}");
+    }
 }

@@ -100,7 +100,7 @@ pub(crate) fn run(engine: &Engine, config: &Config, notifier: &Notifier, stop: &
 }
 
 impl Scrubber<'_> {
-    /// Reads one piece and returns its size, unless the pass has ended.
+    /// Reads one piece and returns about what it takes in the files, unless the pass has ended.
     fn step(&mut self) -> Option<usize> {
         let counters = &self.engine.scrubbed;
         let groups = self.engine.groups();
@@ -123,7 +123,8 @@ impl Scrubber<'_> {
         self.place.family += u8::from(next.is_none());
         self.place.name = next.unwrap_or_default();
         counters.bytes.fetch_add(bytes as u64, Relaxed);
-        Some(bytes)
+        // The allowance follows the size of the files, where these rows are compressed to about half.
+        Some(if family == Family::Receipts { bytes / 2 } else { bytes })
     }
 
     fn end_pass(&mut self) -> Option<usize> {

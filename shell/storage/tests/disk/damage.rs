@@ -325,7 +325,7 @@ fn so_is_one_with_a_character_across_the_end_of_a_files_number() {
 
 #[test]
 fn a_flipped_bit_in_a_row_is_reported_when_it_is_read() {
-    for (extension, size) in [("sst", 100), ("blob", 2000)] {
+    for (extension, size) in [("sst", 100), ("blob", 40_000)] {
         let dir = scratch();
         let mut harness = Harness::open(dir.path());
         let value = &b"gold".repeat(size / 4);

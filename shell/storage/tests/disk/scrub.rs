@@ -21,7 +21,7 @@ const GROUPS: [u16; 3] = [0, 300, GroupId::MAP.0];
 const FAMILIES: [&[u8]; 4] = [b"\0\x02", b"\x01....\0\x04", b"\x01....\0\0\0", b"\x02\0"];
 const ROWS: u32 = 1000;
 
-/// Every hundredth value is large enough for a blob file, unless it is the ledger's.
+/// Every hundredth value is large enough for a blob file, unless it is the ledger's or a receipt.
 fn value(group: u16, family: usize, number: u32) -> String {
     let padding = if number.is_multiple_of(100) { 2000 } else { 500 };
     format!("<{group}/{family}/{number}>{}", ".".repeat(padding))
