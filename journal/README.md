@@ -97,7 +97,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [larger-than-memory](decisions/larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
 | [heads-and-fields](decisions/heads-and-fields.md) | Wallets and inventories that do not fit: fewer device reads, and a log that read before it wrote. |
 | [receipt-order](decisions/receipt-order.md) | Ordering receipts by the time in their IDs, so that they do not get dearer as they pile up. |
-| [compression](decisions/compression.md) | Nearly halving outcomes and taking a third off history, without changing what any row means. |
+| [compression](decisions/compression.md) | Halving the space of outcomes and history without changing a row, and a codec of our own that lost. |
 | [leader transfer](decisions/hand-over.md) | What a change of leader cost, and a transferee that rehearses. |
 | [endurance](decisions/endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [memory-bound](decisions/memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |

@@ -1,8 +1,8 @@
 # Fewer bytes for outcomes and history
 
-**Conclusion.** One small codec is used in two places. RocksDB compresses the blocks of its last level, where an outcome takes **44 bytes in place of 85**. A leader compresses each page of history before it logs it, and a trade's history takes **245 bytes in place of 366**.
-The aim was half of each. Outcomes nearly reach it, and **history does not:** 0.67, where the best design that was measured gave 0.59 for far more CPU.
-Neither is free. Outcomes cost each replica one or two microseconds in compaction, and history costs the leaders' workers about 2%.
+**Conclusion.** RocksDB is built with Zstandard, and compresses the last level of the family that holds outcomes and history. There an outcome takes **41.5 bytes in place of 84.6**, and a trade's history **191 in place of 366**.
+No row changes, so nothing that detects a reused ID or replays a reply was touched, and there is no migration.
+It costs each replica about 0.8 µs a trade in compaction, or 4 with history on. With history on, the engine also writes 1.4 times as much.
 
 ## The problem
 
@@ -32,53 +32,50 @@ Bytes are for one trade on one replica, after compaction.
 | blocks of 16 KB, and a restart every 64 rows | 83.1 | 364 | Rows share only their first ten bytes, so there is little to gain. |
 | the same with no filter and no blob files | 81.9 | 355 | The same. |
 | the UUID in binary in the row's name (estimated) | 58 | | Not built. An ID would have two names for ever, or every old outcome would need migrating, and an outcome that is looked for under the wrong name pays twice. |
-| records that leave out what their page or neighbour says (estimated) | | 220 | Not built. It is a second encoding of every field, and its readers would have to rebuild the first. |
-| LZ4, on 4 KB of rows at a time | 0.73 of the rows | 0.66 | It cannot shrink hexadecimal. This and the next were measured with their own programs, since our RocksDB is built with neither. |
-| Zstandard at level 1, likewise | 0.54 of the rows | 0.57 | As small as ours, at 80 to 90 MB/s. It is the one to try if the plugin ever has to go. |
-| **our codec, on blocks of 4 KB** | **43.8** | 314 | Chosen for outcomes. Most of history is in blob files, which a plugin cannot reach. |
-| the same, with blocks of 16 KB and pages kept out of blob files | 42.5 | 214 | The smallest, but see its CPU below. |
-| **our codec, on each page, at the leader** | | **245** | Chosen for history. It runs once and not on each replica, and the log and the network carry less too. |
+| records that leave out what their page or neighbour says (estimated) | | 220 | Not built. It is a second encoding of every field. |
+| LZ4, by its own program, on 4 KB of rows at a time | 0.73 of the rows | 0.66 | It cannot shrink hexadecimal. |
+| a codec of our own as a plugin, on blocks of 4 KB | 43.8 | 314 | [Reverted](#the-codec-that-lost). A plugin cannot reach blob files. |
+| the same on blocks of 16 KB, with pages kept out of blob files | 42.5 | 214 | |
+| that codec on each page, at the leader | | 245 | Reverted. |
+| Zstandard at level 1, on blocks of 4 KB and on blobs | 43.9 | 221 | |
+| the same on blocks of 16 KB | 41.5 | 216 | Each page is compressed alone, as it is flushed. |
+| **level 1 on blocks of 16 KB, with pages of up to 32 KiB kept out of blob files** | **41.5** | **191** | Chosen. |
+| the same at level -1; at level 3; on blocks of 32 KB | 49.8; 42.6; 41.5 | 204; 190; 190 | |
 
-The last row is from a real run of 100,000 trades. A slower run had smaller pages, and took 255. Both had one coordinator, whose transactions' tags resemble each other, so a cluster may take up to ten bytes more.
-
-The codec is LZ77 with distances as varints, after a pass that turns the last 23 characters of each UUID into ten bytes. Extending matches backwards gained 1.3%. Matches of three bytes gained 0.1%, and skipping ahead sooner lost 14%.
-It compresses, decompresses and compares about 130 MB a second, and decompresses 600.
+The rows came from one coordinator, whose transactions' tags resemble each other, so a cluster's history may take up to ten bytes more.
 
 ## What it costs
 
-`d784a60f` has every variant behind environment variables, and the examples that measured them. These are the engine's threads alone, for one replica, on a very busy machine. Each figure is the mean of one run's last four fifths.
+`a1c6950e` has these variants behind environment variables, and the examples that measured them. The figures are for one replica's engine alone, on a very busy machine. Each is the mean of one run's last four fifths.
 
 | | µs a trade | bytes written | bytes stored |
 |---|--:|--:|--:|
-| **outcomes alone** (`receipt_cost timed 10 16`), uncompressed | 4.5 | 411 | 86 |
-| **the last level compressed** | 6.4 | 369 | 51 |
-| every level compressed | 9.0 | 235 | 48 |
-| **with history** (`history_cost timed 5 8`), uncompressed | 9.6 | 1,340 | 449 |
-| the last level compressed | 13.2 | 1,228 | 364 |
-| the same, with pages kept out of blob files | 15.4 | 2,020 | 273 |
-| pages compressed by the leader, and nothing else | 9.3 | 1,271 | 327 |
-| **pages compressed by the leader, and the last level** | 11.7 | 1,236 | 295 |
+| outcomes alone (`receipt_cost timed 8 16`), uncompressed | 2.6 | 377 | 86 |
+| the last level, in blocks of 4 KB | 4.2 | 349 | 50 |
+| **the last level, in blocks of 16 KB** | **3.4** | 358 | **47** |
+| every level | 5.2 | 225 | 45 |
+| with history (`history_cost timed 3 12`), uncompressed | 7.1 | 1,449 | 450 |
+| the last level | 9.0 | 1,220 | 358 |
+| the last level and blob files | 11.0 | 1,181 | 267 |
+| **the last level, with pages kept out of blob files** | **11.0** | 1,979 | **251** |
 
 The bytes stored include the upper levels, which are a larger share of these small engines than of a real one.
-On three replicas the outcomes add up to 6 µs to the 163 of a trade, on threads that yield to the workers. Compressing every level would add 13, for 3 more bytes.
+On three replicas that adds about 2 µs to the 163 of a trade, or 12 with history, on threads that yield to the workers.
 
-In a profile of a real node with history on, the codec had 2.2% of the worker's samples. A reader of the feed pays a further 0.6 µs a trade.
-Two alternating pairs of runs gave 7,670 and 7,120 trades a second before, and 6,740 and 7,020 after, on two cores of a machine whose load was over 100. A third pair was spoiled, and later runs after the change gave 8,330. So the rates show nothing finer than the profile does.
+The last two rows are a real trade-off. Compressing blob files writes 0.6 as much, and stores 6% more. But it does its work in the flush, which writes wait for, and it would do it for values of any size. The chosen way leaves flushes uncompressed, and large values as they were.
 
-## Why it is safe
+REALRUN
+## The codec that lost
 
-- No outcome's name, value or order changes, and nothing above the engine knows that blocks are compressed. Old tables are read as they are, so there is no migration.
-- Every compressed block and page is decompressed and compared before it is kept. RocksDB verifies a block's checksum before it decompresses it, and a block that fails is damage, and never a missing row.
-- Only pages of up to 16 KiB are compressed, so that a load still expands to no more than it could hold before. A very busy shard's pages are larger, and stay as they were.
-- The names of index rows stay outside the compressed part, so deleting a page decompresses nothing.
+RocksDB was built with no compression library, and rebuilding it takes half an hour of CPU, so the first design did without one. It was LZ77 after a pass that turned the last 23 characters of each UUID into ten bytes.
+A hundred lines of C++ gave it to RocksDB for the last level, and leaders used it on each page of history before they logged it. `d784a60f` has the trials, and `7f487df0` the whole design with its tests.
 
-**The risk that remains** is that RocksDB calls its interface for compression experimental. A new version may need changes to the plugin's hundred lines of C++, which the compiler will demand. Tables record only the plugin's name and one byte for its type, and a test pins both.
+Over three pairs of runs an outcome cost 3.7 to 4.6 µs in place of 2.7 to 3.5, and took 50 bytes in place of 86. History took 245 bytes, for 2.2% of the worker's time, and the log carried less too.
+It was reverted because stored data would have rested for ever on a format of our own, and on an interface that RocksDB calls experimental. Zstandard then proved smaller and no dearer.
 
 ## Wrong guesses
 
-- The engine's own settings were the first candidate, and gave 2 to 3%.
-- Compressing in the engine was expected to serve for history too. But each replica pays for it, again at each compaction, and keeping pages out of blob files wrote half as much again.
-- Smaller pages were expected to save the engine work. They saved none, because more of them fall below the size for blob files.
-- The scrub earns its allowance by the size of the files, and spent it by the size of the rows. Its passes would have taken up to twice their period, so it now subtracts what decompression added.
-
-The last level still tries to compress pages that are compressed already, which gains 3 bytes a trade for 0.7 µs a pass. Declining those blocks was not built.
+- The engine's other settings were the first candidate, and gave 2 to 3%.
+- A codec that knew about UUIDs was expected to be much quicker than Zstandard. It was not.
+- Smaller pages from the leader were expected to save the engine work. They saved none, probably because more of them fell below the size for blob files.
+- The scrub earns its allowance by the size of the files, and spent it by the size of the rows, so its passes would have taken up to twice their period. It now counts this family's rows at half. Rows that compress far better than that still make a pass late.
