@@ -64,7 +64,17 @@ On three replicas that adds about 2 µs to the 163 of a trade, or 12 with histor
 
 The last two rows are a real trade-off. Compressing blob files writes 0.6 as much, and stores 6% more. But it does its work in the flush, which writes wait for, and it would do it for values of any size. The chosen way leaves flushes uncompressed, and large values as they were.
 
-REALRUN
+One real node with `--memory 384MiB` ran 375,000 trades at 5,000 a second with history on, once with each build. The earlier build wrote the first 50,000 in both runs, and the node was killed at the end.
+
+| | before | after |
+|---|--:|--:|
+| the whole engine, data included, in MiB | 191 | 116 |
+| the most resident memory, in MiB | 227 | 228 |
+| CPU of flushes; of compactions, in seconds | 0.7; 1.8 | 0.6; 1.1 |
+| the trades' p99, in ms, on two busy cores | 230 | 324 |
+
+After the restart every ID was found committed, and the feed had every trade. So short a run has few compactions, and one pair says nothing about the p99, so the table above is the better guide to the CPU.
+
 ## The codec that lost
 
 RocksDB was built with no compression library, and rebuilding it takes half an hour of CPU, so the first design did without one. It was LZ77 after a pass that turned the last 23 characters of each UUID into ten bytes.

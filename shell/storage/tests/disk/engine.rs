@@ -153,7 +153,7 @@ fn an_inline_load_leaves_files_to_the_readers_and_then_hits() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());
     harness.append(1, Discard::Nothing, vec![]);
-    harness.checkpoint(1, 1, vec![body([put(b"coins", b"5"), put(b"sword", &[1; 2000])])]);
+    harness.checkpoint(1, 1, vec![body([put(b"coins", b"5"), put(b"sword", &[1; 40_000])])]);
     drop(harness);
     let mut harness = Harness::open(dir.path());
     for query in [Query::Row("coins".into()), Query::Prefix("sword".into())] {
