@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyport_connections::{
-    ClientLoad, Clients, Host, NewConnection, Origin, Route,
+    ClientLoad, Clients, Host, Mover, NewConnection, Origin, Route,
     pipe::{self, Peer, Pipe},
     spool::MemoryDisk,
     tickets,
@@ -28,6 +28,8 @@ use crate::{
 
 /// Tables that still have something to do after so many turns in one instant are spinning.
 const MAX_TURNS: usize = 100_000;
+/// One connection of a node is asked to move to another worker in one of this many drives.
+const DRIVES_PER_MOVE: usize = 5;
 
 pub struct Connection {
     pub machine: usize,
@@ -69,6 +71,9 @@ struct Server {
     highest_key: usize,
     /// The calls in flight, with their tickets.
     calls: Vec<(usize, Ticket)>,
+    /// The connections that are between two tables until the next drive.
+    movers: Vec<Mover<Pipe>>,
+    drives: usize,
     scratch: Vec<u8>,
 }
 
@@ -122,7 +127,25 @@ impl Server {
             _disk: disk,
             highest_key: 0,
             calls: Vec::new(),
+            movers: Vec::new(),
+            drives: 0,
             scratch: vec![0; BUFFER_BYTES],
+        }
+    }
+
+    /// No load here is high enough to move a connection, so each is asked in turn.
+    fn move_connections(&mut self, threads: &mut [Thread], now: Instant) {
+        for mover in self.movers.drain(..) {
+            let to = usize::from(mover.to);
+            let table = &mut self.tables[to];
+            self.highest_key = self.highest_key.max(table.next_key());
+            threads[to].observe(now, table.adopt(mover, now));
+        }
+        self.drives += 1;
+        if self.drives.is_multiple_of(DRIVES_PER_MOVE) {
+            let (turn, workers) = (self.drives / DRIVES_PER_MOVE, self.tables.len());
+            let key = turn / workers % (self.highest_key + 1);
+            self.tables[turn % workers].begin_move(key, ((turn + 1) % workers) as u16, now);
         }
     }
 
@@ -130,6 +153,7 @@ impl Server {
         let cluster = &mut run.cluster;
         let process = cluster.machines[machine].process.as_mut().expect("it is running");
         let (now, wall) = (process.clock.read(cluster.now), process.wall(cluster.now));
+        self.move_connections(&mut process.threads, now);
         for table in &mut self.tables {
             table.note_time(now);
             (0..=self.highest_key).for_each(|key| table.note_event(key, Pipe::collect_event));
@@ -143,14 +167,14 @@ impl Server {
         let mut started = Vec::new();
         for turns in 1.. {
             ensure!(turns < MAX_TURNS, Recovers, "the connections of m{machine} spin");
-            for (table, Thread { worker, intake, .. }) in
-                self.tables.iter_mut().zip(&mut process.threads)
-            {
+            for (table, thread) in self.tables.iter_mut().zip(&mut process.threads) {
+                let Thread { worker, intake, .. } = thread;
                 let agreed = worker.agreed_wall(now).if_agreed();
                 let moment = Moment { now, wall, agreed, serial: run.rng.bits() };
                 let host = &mut Gatherer { moment, started: &mut started };
                 table.take_calls((worker, intake), host, &mut self.scratch, now);
                 table.flush(now);
+                self.movers.extend(table.take_mover(thread.latest_timestamp(), now));
             }
             if !self.tables.iter().any(Clients::is_busy) {
                 break;

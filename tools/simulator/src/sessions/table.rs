@@ -29,6 +29,8 @@ use crate::{
 
 /// A table that still has something to do after so many turns in one instant is spinning.
 const MAX_TURNS: usize = 1_000_000;
+/// A connection begins to move at one in this many drives.
+const DRIVES_PER_MOVE: usize = 32;
 
 pub struct Table {
     pub machine: usize,
@@ -46,6 +48,7 @@ pub struct Table {
     may_evict: bool,
     /// How many of its evictions have been matched with a connection that has ended.
     evictions_seen: u64,
+    drives: usize,
     pub due: Time,
     /// When it last ran, and the wall time then.
     told: Option<(Instant, Option<[i64; 2]>)>,
@@ -70,6 +73,7 @@ impl Table {
             listen_queue: Vec::new(),
             may_evict: budget < 1 << 20,
             evictions_seen: 0,
+            drives: 0,
             due: Time::NEVER,
             told: None,
         }
@@ -105,7 +109,8 @@ impl Table {
     ) -> Result<Vec<(usize, Ticket)>, Violation> {
         let mut calls = Vec::new();
         let Some(process) = self.process(cluster) else { return Ok(calls) };
-        let (clock, paused_until) = (process.clock, process.paused_until);
+        let (clock, paused_until, workers) =
+            (process.clock, process.paused_until, process.threads.len());
         if paused_until > cluster.now {
             self.due = paused_until;
             return Ok(calls);
@@ -130,18 +135,25 @@ impl Table {
                 waited,
             });
         }
+        self.drives += 1;
+        if self.drives.is_multiple_of(DRIVES_PER_MOVE) {
+            let chosen = self.drives / DRIVES_PER_MOVE % self.open.len().max(1);
+            let key = self.open.values().nth(chosen).and_then(Client::key);
+            key.into_iter().for_each(|key| self.clients.begin_move(key, 0, now));
+        }
         for turns in 0.. {
             ensure!(turns < MAX_TURNS, Recovers, "the connections of m{} spin", self.machine);
             if !self.collect_events(rng) && turns > 0 {
                 break;
             }
-            for Started { ticket, request, exchanges } in self.take_calls(cluster, now, rng)? {
-                calls.push((
-                    cluster.request_for(self.machine, self.worker, request, exchanges),
-                    ticket,
-                ));
+            for Started { ticket, request, exchanges, moves } in
+                self.take_calls(cluster, now, rng)?
+            {
+                let worker = (self.worker + moves) % workers;
+                calls.push((cluster.request_for(self.machine, worker, request, exchanges), ticket));
             }
             self.clients.flush(now);
+            self.finish_move(cluster, now);
             self.serve_clients(cluster, now, clock.read(paused_until))?;
         }
         let due = self.clients.deadline().into_iter().fold(now + MAX_SLEEP, Instant::min);
@@ -149,6 +161,20 @@ impl Table {
             self.open.values().map(|client| client.reads_from).filter(|&it| it > cluster.now);
         self.due = reads.fold(clock.when(due), Time::min).max(Time(cluster.now.0 + 1));
         Ok(calls)
+    }
+
+    /// This table has no sibling, so it takes a mover back, under the key that has just been freed.
+    /// The next worker coordinates that connection's requests from then on.
+    fn finish_move(&mut self, cluster: &mut Cluster, now: Instant) {
+        // Which worker it is leaving is not known until it has been taken.
+        let Some(mover) = self.clients.take_mover(Timestamp(0), now) else { return };
+        let key = Some(self.clients.next_key());
+        let client = self.open.values_mut().find(|it| it.key() == key).expect("it is open");
+        let process = cluster.machines[self.machine].process.as_mut().expect("it is running");
+        let [from, to] = [0, 1].map(|it| (self.worker + client.moves + it) % process.threads.len());
+        let clock = process.threads[from].latest_timestamp();
+        process.threads[to].observe(now, self.clients.adopt(mover, now).max(clock));
+        client.moves += 1;
     }
 
     /// Says whether there is anything to do. A read may end in the middle of a command.
@@ -216,6 +242,8 @@ struct Started {
     ticket: Ticket,
     request: Request,
     exchanges: Vec<usize>,
+    /// How many times its connection has moved.
+    moves: usize,
 }
 
 /// Notes in the history what each call is for, and gathers the requests.
@@ -275,7 +303,12 @@ impl Host for Recorder<'_> {
                 let only_reserves = matches!(inner, Request::Read(steps) if steps.iter().all(|it| matches!(it.op, Op::Reserve(_))));
                 let only_waits = matches!(inner, Request::ScriptTime { .. });
                 let exchanges = if only_reserves || only_waits { Vec::new() } else { exchanges };
-                self.started.push(Started { ticket: origin.ticket, request, exchanges });
+                self.started.push(Started {
+                    ticket: origin.ticket,
+                    request,
+                    exchanges,
+                    moves: client.moves,
+                });
                 Route::Elsewhere
             }
             call => panic!("no simulated command makes {call:?}"),
