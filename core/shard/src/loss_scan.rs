@@ -95,6 +95,9 @@ pub struct LogScan {
     applied_retries: HashMap<Attempt, Attempt>,
     /// The digests of the intents that have taken effect here.
     applied_digests: HashSet<u64>,
+    /// The attempts that have written a key here which a split has since given to a rebuilt shard,
+    /// whose survivor may lack that write.
+    given_away: HashMap<Attempt, GroupId>,
     findings: BTreeMap<Attempt, Finding>,
     /// The intents among the findings that have not been applied.
     denied: Vec<(Attempt, Intent)>,
@@ -145,6 +148,7 @@ impl LogScan {
             unapplied: HashSet::default(),
             applied_retries: HashMap::default(),
             applied_digests: HashSet::default(),
+            given_away: HashMap::default(),
             findings: BTreeMap::new(),
             denied: Vec::new(),
             later_writes: LaterWrites::default(),
@@ -448,8 +452,34 @@ impl LogScan {
                 finding.fate = Some(TxnOutcome::InDoubt);
             }
         }
+        self.doubt_given_away();
         self.audit.findings = self.findings.into_values().collect();
         Ok(self.audit)
+    }
+
+    /// Takes the keys that an attempt has written here.
+    fn note_heirs<'a>(
+        &mut self,
+        attempt: Attempt,
+        keys: impl Iterator<Item = &'a [u8]>,
+        request: &AuditRequest,
+    ) {
+        let may_lack_write = |&heir: &GroupId| {
+            let has_no_survivor = matches!(request.rebuilt.get(&heir), Some(None));
+            heir != self.shard && (has_no_survivor || self.lacks_handover(heir, request))
+        };
+        let heir = keys.map(|key| self.slots.owner_of_key(key)).find(may_lack_write);
+        self.given_away.extend(heir.map(|heir| (attempt, heir)));
+    }
+
+    /// This shard's log does not prove a write whose key now rests on an unfinished copy.
+    fn doubt_given_away(&mut self) {
+        for finding in self.findings.values_mut().filter(|it| it.state == PartState::Applied) {
+            let Some(&heir) = self.given_away.get(&finding.attempt) else { continue };
+            finding.state = PartState::SplitAway;
+            finding.fate = finding.fate.and(Some(TxnOutcome::InDoubt));
+            finding.rebuilt.push(heir);
+        }
     }
 
     /// Keeps the first finding about each attempt.

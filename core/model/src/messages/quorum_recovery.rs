@@ -184,7 +184,7 @@ pub enum PartState {
     MaybeRepeated,
     /// Neither this attempt nor a later one applies them, but an earlier send may have. Only a report says this.
     MaybeSentBefore,
-    /// A split has given their keys to another shard, which has them or not as the lost entries decided.
+    /// A split has given keys of theirs to another shard, which has them or not as the lost entries decided.
     SplitAway,
 }
 

@@ -108,7 +108,8 @@ fn describe_attempt(
     // An anchor that has the commit is in doubt only of a lost part, which no other shard completes.
     let may_lack_part =
         findings().any(|it| it.is_committed && it.fate == Some(TxnOutcome::InDoubt));
-    let is_applied_retry = follows_listed && findings().any(|it| it.state == PartState::Applied);
+    let is_applied_retry = follows_listed
+        && findings().any(|it| matches!(it.state, PartState::Applied | PartState::SplitAway));
     let fates = findings().filter_map(|finding| finding.fate);
     let fates = fates.chain(is_applied_retry.then_some(TxnOutcome::InDoubt));
     Some(AffectedTxn {

@@ -91,6 +91,8 @@ impl LogScan {
         match applied {
             true => {
                 self.note_applied(attempt, intent.first_start);
+                let keys = rows().filter(|row| row.space == Space::Data).map(|row| row.key);
+                self.note_heirs(attempt, keys, request);
                 self.applied_digests.insert(self.digest(intent));
             }
             false => _ = self.unapplied.insert(attempt),
@@ -173,6 +175,9 @@ impl LogScan {
             own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let first_start = record.first_start.unwrap_or(attempt.start_ts);
             self.note_applied(attempt, first_start);
+            let rows = own_rows.iter().map(|&place| &written[place]);
+            let keys = rows.filter(|row| row.space == Space::Data).map(|row| row.key);
+            self.note_heirs(attempt, keys, request);
             let (mut fate, mut rebuilt) = (None, Vec::new());
             let (mut is_revived, mut is_dropped) = (false, false);
             for &participant in &record.unresolved {

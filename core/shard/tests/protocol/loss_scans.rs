@@ -6,15 +6,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    GroupId, SlotMap,
-    quorum_recovery::{AttemptState, Audit, AuditRequest, PartState, TxnOutcome},
+    GroupId, Slot, SlotMap, Split,
+    quorum_recovery::{AttemptState, Audit, AuditRequest, PartState, TxnOutcome, TxnSummary},
     rows::{Change, Changes},
 };
 use tallyport_shard::{Leader, LogScan};
 
 use crate::{
     harness::{Harness, Kind::*, TRANSFER, WAITING},
-    script::{SHARDS, shard_number},
+    script::{SHARDS, key, shard_number},
     shard::{Shard, apply},
     transferee::Transferee,
 };
@@ -41,10 +41,14 @@ impl Replica {
     }
 
     fn scan(self, harness: &mut Harness, request: &AuditRequest) -> LogScan {
+        self.scan_with(SlotMap::even(SHARDS), harness, request)
+    }
+
+    fn scan_with(self, slots: SlotMap, harness: &mut Harness, request: &AuditRequest) -> LogScan {
         let (log, mut rows) = (&harness.shard(self.shard).log, BTreeMap::new());
         log[..self.first].iter().for_each(|entry| apply(&mut rows, entry));
         let txn_records = Leader::txn_records_query().answer(&rows);
-        let mut scan = LogScan::new(self.group(), SlotMap::even(SHARDS), txn_records);
+        let mut scan = LogScan::new(self.group(), slots, txn_records);
         for (index, entry) in log[..self.end].iter().enumerate().skip(self.first) {
             scan.examine(entry, request).unwrap();
             scan.apply(entry, index < self.committed).unwrap();
@@ -941,4 +945,39 @@ fn an_older_builds_add_is_not_denied_if_it_may_have_been_applied() {
     remove_marks(&mut harness, 'b');
     let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
     assert_eq!((states(&audit), audit.is_cut_short), (vec![], true));
+}
+
+/// The transfer's anchor is `a`. One shard has lost its part. The other has applied its own, and has
+/// then split.
+#[test]
+fn a_write_is_not_called_applied_if_a_split_gave_its_key_to_a_child_that_may_lack_it() {
+    for (parent, lost) in [('a', 'b'), ('b', 'a')] {
+        let mut harness = Harness::new();
+        let survivor = Replica::of(&mut harness, lost);
+        assert_eq!(harness.run(TRANSFER), "ok");
+        harness.pass(100);
+        let nothing = AuditRequest { rebuilt: BTreeMap::new() };
+        let summary = survivor.scan(&mut harness, &nothing).summarize().unwrap();
+        let slot = Slot::of(&key(&parent.to_string()));
+        let (parent, child) = (Replica::of(&mut harness, parent), GroupId(SHARDS));
+
+        // The child's survivor, if it has one, knows of so many shards. It knows of none before the handover.
+        let mut listed = |at, shards: Option<u16>| {
+            let slots = SlotMap::even(SHARDS).with_split(Split { parent: parent.group(), at });
+            let of_child = shards.map(|shards| TxnSummary { shards, ..TxnSummary::default() });
+            let rebuilt = [(survivor.group(), Some(summary.clone())), (child, of_child)].into();
+            let request = AuditRequest { rebuilt };
+            let scan = parent.scan_with(slots.unwrap(), &mut harness, &request);
+            let findings = scan.finish(true, &request).unwrap().findings;
+            Vec::from_iter(
+                findings.iter().map(|it| (it.state, it.fate, it.rebuilt.contains(&child))),
+            )
+        };
+        let doubted = [(PartState::SplitAway, Some(TxnOutcome::InDoubt), true)];
+        assert_eq!(listed(slot, Some(0)), doubted);
+        assert_eq!(listed(slot, None), doubted);
+        let applied = [(PartState::Applied, Some(TxnOutcome::HalfApplied), false)];
+        assert_eq!(listed(slot, Some(SHARDS + 1)), applied);
+        assert_eq!(listed(Slot(slot.0 + 1), Some(0)), applied);
+    }
 }
