@@ -166,3 +166,35 @@ fn chunks_that_do_not_fit_one_entry_are_logged_in_several() {
     let sizes = Vec::from_iter(std::iter::from_fn(|| child.take_batch()).map(|it| it.len()));
     assert!(sizes.len() == 3 && sizes.iter().all(|&it| it <= MAX_ENTRY_BYTES), "{sizes:?}");
 }
+
+/// A leader logs a cut, and is heard again only once a recovery has rebuilt the parent from its log.
+/// Meanwhile a successor that lacked the cut may have begun another copy.
+fn revive_a_cut(is_copied_again: bool) {
+    let mut harness = Harness::new();
+    let mut copy = Copy::make_whole(&mut harness);
+    let at = Slot(SlotMap::even(SHARDS).range(group('d')).unwrap().first.0 + 1);
+    let order = SplitOrder { child: CHILD, at, may_cut: true, is_done: false, was_rebuilt: false };
+    harness.shard('d').leader.order_splits(&[order]);
+    harness.pass(200);
+    let parent = harness.shard('d');
+    assert_eq!(parent.leader.shards(), SHARDS + 1);
+    parent.to_child.clear();
+    if is_copied_again {
+        let chunk = Chunk { number: 0, changes: Changes::default().take(), keys: None };
+        let message = Message::Chunk(Session { term: 100, count: 1 }, chunk);
+        copy.child.receive(address(group('d')), message, true, &mut parent.clock);
+    }
+    parent.leader.set_term(200);
+    copy.pass(&mut harness, 3000);
+    let which = if is_copied_again { "copied again" } else { "copied once" };
+    assert!(copy.child.finished_after().is_some(), "a child that was {which} never serves");
+    harness.fail_over('d');
+}
+
+/// An expected failure: journal/bugs/recovery/revived-cut.md says why.
+#[test]
+#[should_panic(expected = "a child that was copied again never serves")]
+fn a_child_serves_although_a_recovery_has_revived_a_cut_that_is_older_than_its_copy() {
+    revive_a_cut(false);
+    revive_a_cut(true);
+}
