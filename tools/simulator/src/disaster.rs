@@ -176,79 +176,11 @@ impl Disaster<'_> {
         let answer = self.recover_within(MAX_POLLS)?;
         ensure!(answer == Some(AdminAnswer::Recovered), Recovers, "recover says {answer:?}");
         self.run.cluster.network.storm = None;
-        if let Ok(how) = std::env::var("REMEDY") {
-            return self.try_remedy(&how);
-        }
         if self.run.rng.chance(0.3) {
             self.restart_a_survivor();
         }
         self.run.commit_on_every_shard()?;
         self.crash_survivors()
-    }
-
-    fn try_remedy(&mut self, how: &str) -> Verdict {
-        self.run.pass(seconds(10))?;
-        let (survivors, lost) = (self.run.cluster.running(), self.lost.clone());
-        let holders = |run: &Run, shard| -> Vec<usize> {
-            let group = &run.cluster.map.as_ref().unwrap().groups[&GroupId(shard)];
-            let machines = &run.cluster.machines;
-            (0..machines.len())
-                .filter(|&it| group.replica_on(machines[it].node).is_some())
-                .collect()
-        };
-        let mut stop = Vec::new();
-        match how {
-            "again" => {}
-            "alive" => self.lost.extend(&survivors),
-            "stop0" => stop.push(0),
-            "stop2" => stop.push(2),
-            "all" | "parent" => {
-                lost.iter().for_each(|&it| self.run.cluster.erase(it));
-                lost.iter().for_each(|&it| self.run.cluster.start(it));
-                self.run.pass(seconds(120))?;
-                self.lost.clear();
-                stop = holders(self.run, if how == "all" { 3 } else { 1 });
-            }
-            "disks" => {
-                self.lost.clear();
-                stop = survivors.clone();
-            }
-            "disk1" | "disk3" => {
-                self.lost.retain(|it| !how.ends_with(&it.to_string()));
-                stop = survivors.clone();
-            }
-            _ => unreachable!(),
-        }
-        eprintln!("STATUS {:?}", self.run.ask(survivors[0], AdminRequest::Status)?);
-        eprintln!(
-            "REMEDY parent on {:?}, child on {:?}, stop {stop:?}",
-            holders(self.run, 1),
-            holders(self.run, 3)
-        );
-        stop.iter().for_each(|&it| self.run.cluster.crash(it));
-        self.lost.extend(stop);
-        if how.starts_with("disk") {
-            lost.iter()
-                .filter(|it| !self.lost.contains(it))
-                .for_each(|&it| self.run.cluster.start(it));
-        }
-        self.run.pass(seconds(5))?;
-        let (asked, mut request) = self.new_command();
-        match self.poll(asked, &request, MAX_POLLS)? {
-            Some(AdminAnswer::RecoveryReport(it)) => eprintln!("REMEDY lists {:?}", it.shards),
-            other => eprintln!("REMEDY lists {other:?}"),
-        }
-        request.accept_data_loss = true;
-        eprintln!("REMEDY ends {:?}", self.poll(asked, &request, MAX_POLLS)?);
-        let calls = &self.run.cluster.history.calls;
-        let done = self.trades.iter().filter(|it| {
-            matches!(calls[it.call].answer(), Some(Answer::Final(Outcome::Committed { .. })))
-        });
-        let keys = done.flat_map(|it| it.keys.clone()).filter(|it| it.starts_with(b"{0}"));
-        let keys: Vec<_> = keys.collect();
-        let present = self.count_present(&keys).map_err(|it| it.to_string());
-        eprintln!("REMEDY of {} acknowledged keys: {present:?}", keys.len());
-        Err(Promise::Recovers.broken("the trial is over".to_string()))
     }
 
     /// From a recovery on, a crash may again cost time and nothing else. What has been acknowledged
