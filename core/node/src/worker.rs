@@ -16,7 +16,7 @@ use tallyport_model::{
     disk::{DiskCompletion, DiskEvent, Recovered},
     health::PacketCount,
     placement::Topology,
-    request::Ticket,
+    request::{Request, Ticket},
     wall_time::Interval,
 };
 
@@ -28,6 +28,7 @@ use crate::{
     coordinator_host::CoordinatorHost,
     fence::Fence,
     health::{metrics_sampler::MetricsSampler, packet_rate::PacketRate},
+    pubsub::Publisher,
     replica::Replica,
     replica_set::ReplicaSet,
     router::Router,
@@ -264,6 +265,13 @@ impl Worker {
         self.ctx.coordinator_host.coordinator.set_slow_threshold(threshold);
     }
 
+    /// Whether a worker may go on sending this request's messages after it has answered it. Its client's
+    /// later messages follow those only if they go to the same worker.
+    #[inline]
+    pub fn may_publish(request: &Request) -> bool {
+        Publisher::has_part_in(request)
+    }
+
     /// Tells how many clients are connected to this worker. Calling it is optional, and lets a fixed
     /// number of callers wait where they might otherwise be refused.
     pub fn set_connections(&mut self, connections: usize) {
@@ -346,6 +354,18 @@ impl Worker {
     /// What the clock that timestamps come from shows at `now`, if it hears of no later one first.
     pub fn clock(&self, now: Instant) -> Timestamp {
         self.ctx.router.clock.reading_at(now)
+    }
+
+    /// The reading of that clock that a message sent now would carry. No answer so far is later.
+    pub fn latest_timestamp(&self) -> Timestamp {
+        self.ctx.router.clock.reading()
+    }
+
+    /// Takes the [latest timestamp](Worker::latest_timestamp) of a worker whose client has come to this one.
+    /// `now` must be read after that has come, or the clock would count on from it too early.
+    pub fn observe(&mut self, now: Instant, timestamp: Timestamp) {
+        self.ctx.router.clock.catch_up(now);
+        self.ctx.router.clock.observe(timestamp);
     }
 
     /// Brings that clock up to date within a turn. Call it after reading requests, so that none
