@@ -26,7 +26,9 @@ The seed now passes, with the same product and the same messages. `a_command_may
 
 ## The campaign on `b0d99276`
 
-No failure came from the changes since `9d6712ad`. One seed found a false line in the listing of `recover`, which is fixed. The others still fail, and no check was changed.
+It ran 20,000 ordinary seeds (13000000 to 13009999, and 14000000 to 14009999), of which four failed, and the same disasters, of which two failed.
+
+Judged from their traces, no failure came from the changes since `9d6712ad`. One seed found a false line in the listing of `recover`, which is fixed. The others still fail, and no check was changed.
 
 | seed | what broke | the cause |
 |---|---|---|
