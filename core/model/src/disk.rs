@@ -173,6 +173,14 @@ pub struct Cut {
 impl Cut {
     /// The bit that is set in the term of a rebuild that [rests on a copy](Cut::rests_on_copy).
     pub const TRUSTED_COPY: u64 = 2;
+    /// The bit that is set in the term of a rebuild that [discards a tail](Cut::discards_tail). The random
+    /// part of a rebuild's term is below it.
+    pub const DISCARDED_TAIL: u64 = crate::replication::TERMS_PER_GENERATION / 2;
+
+    /// Whether the source's log went on, with an entry of the same term that is proved never to have committed.
+    pub fn discards_tail(&self) -> bool {
+        self.term & Cut::DISCARDED_TAIL != 0
+    }
 
     /// Whether a disk that was trusted for the rebuild was a copy of a node's files. It may have been
     /// current, but a write that it lacks is taken to show that it was not.
@@ -194,7 +202,8 @@ impl Cut {
     /// hear at once that an entry has committed, so any log counts that is more up to date than the source's.
     /// A replica whose own `term` is the rebuild's or later has been checked before.
     pub fn is_passed_by(&self, term: u64, last: Position) -> bool {
-        last > self.last && term < self.term
+        let ends_in_discarded_tail = self.discards_tail() && last.term == self.last.term;
+        last > self.last && term < self.term && !ends_in_discarded_tail
     }
 }
 

@@ -70,7 +70,7 @@ impl Division {
 
     /// The division by which to audit. A survivor may have a cut that no running leader has spoken of.
     pub fn slots_for(&self, inspection: &Inspection, known: u16) -> SlotMap {
-        let Inspection::Audit(request) = inspection else { return self.planned.as_of(known) };
+        let Some(request) = inspection.audit() else { return self.planned.as_of(known) };
         self.planned
             .as_of(request.rebuilt.values().flatten().map(|it| it.shards).fold(known, u16::max))
     }

@@ -6,6 +6,7 @@
 //!
 //! 1. **Poll** every member. Those that the operator named must be silent, and all others must answer.
 //! 2. **Summarise** the surviving replicas of each group that has no leader, and choose a source.
+//!    Its whole log is kept, unless that has [a split's cut which never committed](stale_cuts).
 //! 3. **Audit** every shard's log against those summaries, for the transactions that are affected.
 //!    A shard with intents in doubt is audited again after all the others, and until their coordinators
 //!    have given them up. The coordinators of a survivor's other intents are asked for their commits.
@@ -18,6 +19,7 @@
 mod plan;
 mod poll;
 mod report;
+mod stale_cuts;
 #[cfg(test)]
 mod tests;
 mod trust;
@@ -41,6 +43,7 @@ use tallyport_model::{
 use self::{
     plan::Survivors,
     poll::{GroupState, Poll},
+    stale_cuts::StaleCuts,
 };
 pub(crate) use self::{
     plan::{amend, recovered_map},
@@ -80,6 +83,7 @@ struct Run {
     next_round: Instant,
     poll: Poll,
     survivors: Survivors,
+    stale_cuts: StaleCuts,
     audits: BTreeMap<GroupId, Audit>,
     /// The attempts in doubt that their coordinators will never make take effect.
     given_up: BTreeSet<Attempt>,
@@ -161,6 +165,12 @@ impl Recoveries {
             (InspectionResult::Survivor(survivor), Phase::Summarizing) => {
                 run.survivors.insert((group, survivor.replica), survivor);
             }
+            (InspectionResult::CopySession(replica, session), Phase::Summarizing) => {
+                run.stale_cuts.sessions.insert((group, replica), session);
+            }
+            (InspectionResult::BeforeCut(survivor), Phase::Summarizing) => {
+                run.stale_cuts.shortened.insert((group, survivor.replica), survivor);
+            }
             (InspectionResult::Audit(audit), Phase::Auditing(plan, _)) => {
                 plan::add_commits(plan, &audit.commits);
                 run.audits.insert(group, audit);
@@ -212,6 +222,7 @@ impl Run {
             next_round: now,
             poll: Poll::default(),
             survivors: BTreeMap::new(),
+            stale_cuts: StaleCuts::default(),
             audits: BTreeMap::new(),
             given_up: BTreeSet::new(),
             answered: BTreeSet::new(),
@@ -271,6 +282,7 @@ impl Run {
             awaited.extend(state.surviving.iter().map(|&replica| (group, replica)));
         }
         self.survivors.retain(|replica, _| awaited.contains(replica));
+        self.stale_cuts.shortened.retain(|replica, _| self.survivors.contains_key(replica));
         awaited.retain(|replica| !self.survivors.contains_key(replica));
         for &(group, replica) in &awaited {
             let inspection =
@@ -288,14 +300,23 @@ impl Run {
             Ok(groups) => groups,
             Err(answer) => return answer,
         };
-        let plan = plan::choose(map, lost, &groups, &self.survivors, &self.poll, false, self.id);
+        let mut plan =
+            plan::choose(map, lost, &groups, &self.survivors, &self.poll, false, self.id);
         let rebuilt = plan::rebuilds(&plan).filter(|(group, _)| *group != GroupId::MAP);
-        let rebuilt: Vec<_> = rebuilt.collect();
+        let rebuilt: Vec<_> = rebuilt.map(|(group, rebuild)| (group, rebuild.source)).collect();
         if !rebuilt.is_empty() && self.round < FIRST_AUDIT_ROUND {
             return waiting("for the transactions in flight to end");
         }
-        let summaries = rebuilt.into_iter().map(|(group, rebuild)| {
-            let source = self.survivors.get(&(group, rebuild.source));
+        if let Err(questions) =
+            self.stale_cuts.leave_out(&mut plan, &mut self.survivors, &groups, map)
+        {
+            for (group, node, inspection) in questions {
+                self.inspect(group, node, inspection, out);
+            }
+            return waiting("for the surviving replicas of a split to be read");
+        }
+        let summaries = rebuilt.into_iter().map(|(group, source)| {
+            let source = self.survivors.get(&(group, source));
             (group, source.and_then(|source| source.transactions.clone()))
         });
         let audit = Arc::new(AuditRequest { rebuilt: summaries.collect() });
@@ -356,7 +377,11 @@ impl Run {
             return AdminAnswer::RecoveryReport(report);
         }
         for &(shard, node) in awaited.iter().take(CONCURRENT_AUDITS) {
-            self.inspect(shard, node, Inspection::Audit(audit.clone()), out);
+            let inspection = match self.stale_cuts.kept_through.get(&shard) {
+                Some(&index) => Inspection::AuditThrough(audit.clone(), index),
+                None => Inspection::Audit(audit.clone()),
+            };
+            self.inspect(shard, node, inspection, out);
         }
         waiting(&format!("for the logs of {} shards to be read", awaited.len()))
     }

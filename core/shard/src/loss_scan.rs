@@ -25,6 +25,7 @@ use tallyport_model::{
         AttemptState, Audit, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary,
     },
     rows::{Change, Changes, Row},
+    split::Session,
     step::{Op, Step},
 };
 
@@ -36,7 +37,7 @@ use crate::{
     Leader,
     ids::BatchId,
     row_keys::{self, RecordRow, Space},
-    split::Ownership,
+    split::{Ownership, child, cut_in},
     txn::{
         intents::IntentRow,
         records::{Marks, Record},
@@ -241,6 +242,22 @@ impl LogScan {
             unsure_commits,
             shards: self.ownership()?.shards(),
         })
+    }
+
+    /// The session of the copy that a split is making here, once every entry has been applied.
+    pub fn copy_session(&self) -> Result<Option<Session>, Malformed> {
+        self.txn_records.get(row_keys::RECEIVED).map(|row| child::session_in(row)).transpose()
+    }
+
+    /// Whether this entry, if it is the next to be applied, is the cut that gives `child` its slots.
+    pub fn is_cut(&self, entry: &[u8], child: GroupId) -> Result<bool, Malformed> {
+        let names_child = |change| match change {
+            Change::Put { row, value } => cut_in(row, value).is_some_and(|(it, _)| it == child),
+            _ => false,
+        };
+        // The sweep after a cut writes the same row again.
+        let is_uncut = self.ownership()?.shards() <= child.0;
+        Ok(is_uncut && Changes::decode(entry).flatten().any(names_child))
     }
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.

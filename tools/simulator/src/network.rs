@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Envelope, Message,
+    Endpoint, Envelope, GroupId, Message,
     protocol::{ToCoordinator, ToShard},
     split,
     transport::MAX_DEFERRAL,
@@ -203,6 +203,8 @@ pub struct Network {
     pub small_mtus: BTreeSet<(usize, usize)>,
     /// Machines, each with a kind of message that never reaches it.
     pub blocked: Vec<(usize, Kind)>,
+    /// Machines, each with a group whose Raft messages neither reach it nor leave it.
+    pub isolated_replicas: Vec<(usize, GroupId)>,
     /// Of every link, in each direction.
     pub capacity: Capacity,
     pub packet_cap: Option<PacketCap>,
@@ -235,6 +237,7 @@ impl Network {
             cuts: BTreeSet::new(),
             small_mtus: BTreeSet::new(),
             blocked: Vec::new(),
+            isolated_replicas: Vec::new(),
             capacity: Capacity::FAST,
             packet_cap: None,
             uplinks: vec![Uplink::default(); machines],
@@ -272,7 +275,13 @@ impl Network {
             envelope.message,
             Message::WallTime(wall_time::Message::Ask { .. })
         ));
+        let isolates = |&(machine, group): &(usize, GroupId)| {
+            [from, to].contains(&machine)
+                && envelope.to.endpoint == Endpoint::Group(group)
+                && Kind::of(&envelope.message) == Kind::Replication
+        };
         if self.cuts.contains(&(from, to))
+            || self.isolated_replicas.iter().any(isolates)
             || self.is_too_large((from, to), encoded.len())
             || self.blocked.contains(&(to, Kind::of(&envelope.message)))
         {

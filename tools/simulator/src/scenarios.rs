@@ -21,6 +21,7 @@ mod slow_nodes;
 mod sole_voters;
 mod splits;
 mod staggered_disks;
+mod stale_cuts;
 mod stalls;
 mod trial_reads;
 mod trust_amid_changes;

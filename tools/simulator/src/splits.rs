@@ -37,6 +37,12 @@ impl Owners {
         self.cuts.extend(is_committed.then_some(cut));
     }
 
+    /// Whether any cut has reached any log.
+    #[cfg(test)]
+    pub fn has_logged_a_cut(&self) -> bool {
+        !self.logged.is_empty()
+    }
+
     /// Each shard that a committed cut has given the key to, the latest first, and when that was logged.
     pub fn moves(&self, key: &[u8]) -> impl Iterator<Item = (GroupId, Time)> {
         self.ever(key).filter_map(|it| Some((it, self.logged[&(it, *self.cuts.get(&it)?)])))

@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, ClusterId, GroupId, NodeId, ReplicaId, Slot, Timestamp,
-    disk::{Membership, Position},
+    disk::{Cut, Membership, Position},
     protocol::{Attempt, Commit},
     replication::TERMS_PER_GENERATION,
+    split::Session,
     users::Users,
 };
 
@@ -31,6 +32,26 @@ pub enum Inspection {
     /// Like `Summarize`, for a rebuild that is to lose nothing. A replica that has yet to verify its
     /// disk first records that it will help to elect nobody, so that the answer stays true.
     HoldAndSummarize,
+    /// For a group that a split is filling. Answered by [`InspectionResult::CopySession`].
+    CopySession,
+    /// Like `Summarize`, as if the log ended before the cut that makes this shard. A cut that the replica
+    /// knows to be committed is not left out. Answered by [`InspectionResult::BeforeCut`].
+    SummarizeBeforeCut(GroupId),
+    /// Like `Audit`, for a source whose log is to be kept only through this index.
+    AuditThrough(Arc<AuditRequest>, u64),
+}
+
+impl Inspection {
+    /// The request, if this is an audit of either kind.
+    pub fn audit(&self) -> Option<&AuditRequest> {
+        match self {
+            Inspection::Audit(request) | Inspection::AuditThrough(request, _) => Some(request),
+            Inspection::Summarize
+            | Inspection::HoldAndSummarize
+            | Inspection::CopySession
+            | Inspection::SummarizeBeforeCut(_) => None,
+        }
+    }
 }
 
 /// A replica's answer to an [`Inspection`].
@@ -40,6 +61,10 @@ pub enum InspectionResult {
     Survivor(Survivor),
     /// What its log says about the rebuilt shards' transactions.
     Audit(Audit),
+    /// The session of the copy that this replica's log ends with, unless it has none or is a shard.
+    CopySession(ReplicaId, Option<Session>),
+    /// What the replica holds before a split's cut.
+    BeforeCut(Survivor),
 }
 
 /// What a replica of a group without a leader holds.
@@ -250,10 +275,17 @@ pub struct Rebuild {
 impl Rebuild {
     /// A term for a rebuild in this generation. Part of it is random, so that two rebuilds from copies of
     /// one disk never give different entries the same position. It is odd if the rebuild [is vouched
-    /// for](Rebuild::is_vouched_for), and leaves room for [`TRUSTED_COPY`](crate::disk::Cut::TRUSTED_COPY).
+    /// for](Rebuild::is_vouched_for), and leaves room for [`TRUSTED_COPY`](Cut::TRUSTED_COPY).
     pub fn term(generation: u16, random: u64, is_vouched_for: bool) -> u64 {
         let offset = random % (TERMS_PER_GENERATION / 8) * 4 + u64::from(is_vouched_for);
         u64::from(generation) * TERMS_PER_GENERATION + offset
+    }
+
+    /// Marks the term of a rebuild that [discards its source's tail](Cut::discards_tail). The term stays in
+    /// its generation, and keeps its other marks and room for elections.
+    pub fn discard_tail(&mut self) {
+        let offset = self.term % TERMS_PER_GENERATION;
+        self.term = self.term - offset + Cut::DISCARDED_TAIL + offset % (TERMS_PER_GENERATION / 8);
     }
 
     /// Whether a majority of the group survives on disks that are current, by evidence or by an

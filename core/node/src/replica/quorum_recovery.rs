@@ -67,7 +67,12 @@ impl Replica {
     pub(super) fn rebuild_if_chosen(&mut self) {
         let rebuild = self.assignment.pending_rebuild(self.raft.evidence().id);
         if let Some(rebuild) = rebuild.filter(|it| it.source == self.id()) {
-            self.raft.force_sole_voter(rebuild.term);
+            match self.assignment.cuts.last().filter(|it| it.term == rebuild.term) {
+                Some(cut) if cut.discards_tail() => {
+                    self.raft.force_sole_voter_without_tail(cut.term, cut.last)
+                }
+                _ => self.raft.force_sole_voter(rebuild.term),
+            }
         }
     }
 
@@ -131,7 +136,7 @@ impl Replica {
         self.begin_inspection_if_due(ctx);
     }
 
-    /// A rebuild keeps its source's whole log, so all of that must have been written. Any
+    /// A rebuild may keep its source's whole log, so all of that must have been written. Any
     /// other shard is audited by its leader, once what that has decided so far is committed.
     pub(super) fn begin_inspection_if_due(&mut self, ctx: &mut WorkerContext) {
         let Some(mut held) = self.held_inspection.take() else { return };
@@ -217,8 +222,7 @@ impl Replica {
             DiskCompletion::Loaded { rows, .. } => {
                 inspector.scan = Some(LogScan::new(self.group, inspector.slots.clone(), rows));
             }
-            DiskCompletion::Fetched { entries, .. }
-                if inspector.read(&entries, log.presumed_committed).is_ok() => {}
+            DiskCompletion::Fetched { entries, .. } if inspector.read(&entries, &log).is_ok() => {}
             _ => return,
         }
         let (Some(stored), Some(_)) = (inspector.stored, &inspector.scan) else {
@@ -250,20 +254,25 @@ impl Replica {
         let Inspector { asker, run, inspection, scan, last, is_whole_log, is_complete, .. } =
             inspector;
         let scan = scan.expect("the transaction records have been loaded");
+        let survivor = |summary| self.survivor(LogState { last, ..log }, Some(summary));
         let result = match inspection {
             Inspection::Summarize | Inspection::HoldAndSummarize => {
-                scan.summarize().map(|summary| {
-                    InspectionResult::Survivor(
-                        self.survivor(LogState { last, ..log }, Some(summary)),
-                    )
+                scan.summarize().map(survivor).map(InspectionResult::Survivor)
+            }
+            Inspection::SummarizeBeforeCut(_) => {
+                scan.summarize().map(survivor).map(InspectionResult::BeforeCut)
+            }
+            Inspection::CopySession => {
+                scan.copy_session().map(|it| InspectionResult::CopySession(self.id(), it))
+            }
+            Inspection::Audit(request) | Inspection::AuditThrough(request, _) => {
+                scan.finish(is_whole_log, &request).map(|audit| {
+                    InspectionResult::Audit(Audit {
+                        is_cut_short: audit.is_cut_short || !is_complete,
+                        ..audit
+                    })
                 })
             }
-            Inspection::Audit(request) => scan.finish(is_whole_log, &request).map(|audit| {
-                InspectionResult::Audit(Audit {
-                    is_cut_short: audit.is_cut_short || !is_complete,
-                    ..audit
-                })
-            }),
         };
         if let Ok(result) = result {
             self.answer(asker, run, result, ctx);
@@ -290,32 +299,38 @@ impl Replica {
 
 impl Inspector {
     /// A summary needs only what the engine lacks, and an audit all the history that there is. A
-    /// rebuild commits its source's whole log, but no other shard's.
+    /// rebuild commits all that it keeps of its source's log, but no other shard's.
     fn choose_entries(&mut self, group: GroupId, stored: u64, log: LogState) {
         (self.next, self.last) = (stored + 1, log.last);
-        if let Inspection::Audit(request) = &self.inspection {
+        if let Some(request) = self.inspection.audit() {
             (self.next, self.is_whole_log) = (log.first_index.min(self.next), log.first_index <= 2);
             if !request.rebuilt.contains_key(&group) {
                 self.last.index = log.committed;
             }
         }
+        if let Inspection::AuditThrough(_, index) = self.inspection {
+            self.last.index = self.last.index.min(index);
+        }
     }
 
-    fn read(&mut self, entries: &[Entry], committed: u64) -> Result<(), Malformed> {
+    fn read(&mut self, entries: &[Entry], log: &LogState) -> Result<(), Malformed> {
         let scan = self.scan.as_mut().expect("entries are fetched after the transaction records");
         for Entry { position, kind, body } in entries {
             self.next = position.index + 1;
             if *kind != EntryKind::Rows {
                 continue;
             }
-            match &self.inspection {
-                Inspection::Audit(request) => scan.examine(body, request)?,
-                Inspection::Summarize | Inspection::HoldAndSummarize => {
-                    scan.examine(body, &AuditRequest::default())?
-                }
+            if let Inspection::SummarizeBeforeCut(child) = self.inspection
+                && position.index > log.committed
+                && scan.is_cut(body, child)?
+            {
+                // A term begins with an empty entry, so the one before a cut has the same term.
+                self.last = Position { index: position.index - 1, ..*position };
+                break;
             }
+            scan.examine(body, self.inspection.audit().unwrap_or(&AuditRequest::default()))?;
             if Some(position.index) > self.stored {
-                scan.apply(body, position.index <= committed)?;
+                scan.apply(body, position.index <= log.presumed_committed)?;
             }
         }
         Ok(())

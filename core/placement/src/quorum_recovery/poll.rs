@@ -50,6 +50,8 @@ pub(super) struct GroupState {
     pub is_claimed: bool,
     /// The voters of the leader that has one.
     pub voters: Vec<ReplicaId>,
+    /// That leader's [count of shards](tallyport_model::split::SplitReport::shards).
+    pub shards: u16,
     /// The highest generation that any leader counts among the members.
     pub generation: u16,
 }
@@ -215,6 +217,7 @@ impl Poll {
             if has_majority && state.leader.is_none_or(|(_, term)| term < leading.term) {
                 state.leader = Some((replica.replica, leading.term));
                 state.voters.clone_from(&leading.membership.voters);
+                state.shards = leading.split.shards;
             }
         }
         groups

@@ -3,12 +3,18 @@
 use std::collections::BTreeSet;
 
 use tallyport_model::{
-    ClusterId, Endpoint, ReplicaId, Slot, Timestamp,
+    ClusterId, Endpoint, ReplicaId, Slot, Split, Timestamp,
     disk::{Cut, Membership, Position},
-    placement::{DiskDoubt, LeaderStatus, Participation, Profile, ReplicaReport},
+    placement::{
+        DiskDoubt, LeaderStatus, Participation, PendingSplit, Profile, Property, ReplicaReport,
+        Splits,
+    },
     protocol::Commit,
     quorum_recovery::Survivor,
     quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
+    replication::TERMS_PER_GENERATION,
+    split::Session,
+    version::{ClusterVersion, STALE_CUTS, Version},
 };
 
 use super::*;
@@ -37,7 +43,12 @@ struct Script {
     /// The commit that every coordinator remembers, of any attempt.
     remembered: Option<Commit>,
     proposed: Option<Arc<RecoveryPlan>>,
+    /// If shard 0 is being split, the term of the copy that each of these nodes has of it.
+    copies: BTreeMap<u64, u64>,
 }
+
+/// Where shard 0's logs have their cut, if it is being split.
+const SPLIT_CUT: Position = Position { term: 3, index: 8 };
 
 fn profile(node: u64) -> Profile {
     let (client, peer) = (format!("m{node}:1"), format!("m{node}:2"));
@@ -91,6 +102,7 @@ impl Script {
             survivors_audit: Audit::default(),
             remembered: None,
             proposed: None,
+            copies: BTreeMap::new(),
         }
     }
 
@@ -125,14 +137,22 @@ impl Script {
                     self.recoveries.record_response(call, &self.report(node))
                 }
                 (Message::Inspect { .. }, _) if self.starting.contains(&node) => {}
-                (Message::Inspect { run, .. }, Some(group))
+                (Message::Inspect { run, inspection: Inspection::Audit(_) }, Some(group))
                     if let Some(audits) = self.healthy.get_mut(&group) =>
                 {
                     let audit = if audits.is_empty() { Audit::default() } else { audits.remove(0) };
                     self.recoveries.inspected(run, group, InspectionResult::Audit(audit));
                 }
                 (Message::Inspect { run, inspection }, Some(group)) => {
-                    self.recoveries.inspected(run, group, self.inspect(node, &inspection));
+                    let mut result = self.inspect(node, &inspection);
+                    if let InspectionResult::Survivor(it) = &mut result
+                        && group == GroupId(0)
+                        && !self.copies.is_empty()
+                        && it.last >= SPLIT_CUT
+                    {
+                        it.transactions = Some(TxnSummary { shards: 2, ..TxnSummary::default() });
+                    }
+                    self.recoveries.inspected(run, group, result);
                 }
                 (Message::CommitsQuery { run, intents }, _) => {
                     let known = intents
@@ -174,7 +194,19 @@ impl Script {
 
     fn inspect(&self, node: u64, inspection: &Inspection) -> InspectionResult {
         match inspection {
-            Inspection::Audit(_) => InspectionResult::Audit(self.survivors_audit.clone()),
+            Inspection::Audit(_) | Inspection::AuditThrough(..) => {
+                InspectionResult::Audit(self.survivors_audit.clone())
+            }
+            Inspection::CopySession => {
+                let session = self.copies.get(&node).map(|&term| Session { term, count: 1 });
+                InspectionResult::CopySession(replica(node), session)
+            }
+            Inspection::SummarizeBeforeCut(_) => {
+                let whole = self.inspect(node, &Inspection::Summarize);
+                let InspectionResult::Survivor(whole) = whole else { unreachable!() };
+                let last = Position { index: SPLIT_CUT.index - 1, ..SPLIT_CUT };
+                InspectionResult::BeforeCut(Survivor { last, ..whole })
+            }
             Inspection::Summarize | Inspection::HoldAndSummarize => {
                 InspectionResult::Survivor(Survivor {
                     replica: replica(node),
@@ -428,4 +460,59 @@ fn a_rebuild_on_a_trusted_copy_is_vouched_for_but_its_cut_says_that_it_was_a_cop
         let cut: Cut = amend(&script.map, &plan).unwrap().groups[&GroupId(0)].cuts[0];
         assert_eq!((cut.is_vouched_for(), cut.rests_on_copy()), expected, "{doubt:?}");
     }
+}
+
+/// Recovers shard 0 from two survivors that have its cut, while node 1 has a copy of this term.
+fn recover_during_a_split(
+    copy_term: u64,
+    child_has_leader: bool,
+    version: Version,
+) -> (Cut, Vec<ReplicaId>) {
+    let mut script = Script::with_shards(2, &[3, 4, 5]);
+    let split = Split { parent: GroupId(0), at: Slot(100) };
+    let pending = vec![PendingSplit { split, generation: 0, founders: Vec::new() }];
+    let map = Arc::make_mut(&mut script.map);
+    map.properties.set(Property::Splits(Splits { done: Vec::new(), pending }));
+    map.properties.set(Property::ClusterVersion(ClusterVersion::at(version)));
+    map.count_shards();
+    script.logs = [(1, SPLIT_CUT), (2, Position { index: 10, ..SPLIT_CUT })].into();
+    script.copies = [(1, copy_term), (2, SPLIT_CUT.term)].into();
+    script.healthy.extend(child_has_leader.then(|| (GroupId(1), Vec::new())));
+
+    let listed = script.listing(&[3, 4, 5]).shards[0].last_entry;
+    script.ask(&[3, 4, 5], true);
+    let parent = &amend(&script.map, &script.proposed.unwrap()).unwrap().groups[&GroupId(0)];
+    assert_eq!(parent.cuts[0].last.index, listed);
+    (parent.cuts[0], parent.target.clone())
+}
+
+#[test]
+fn a_splits_cut_is_left_out_if_a_successor_has_begun_the_copy_again() {
+    for child_has_leader in [false, true] {
+        let (cut, target) =
+            recover_during_a_split(SPLIT_CUT.term + 1, child_has_leader, STALE_CUTS.version);
+        assert_eq!((cut.discards_tail(), cut.last.index), (true, SPLIT_CUT.index - 1));
+        assert!(!cut.is_vouched_for());
+        // The other survivor votes again, but a lost node that followed the successor has diverged.
+        assert_eq!(target, [replica(2), replica(1)]);
+        assert!(!cut.is_passed_by(SPLIT_CUT.term, SPLIT_CUT));
+        assert!(cut.is_passed_by(4, Position { term: 4, ..SPLIT_CUT }));
+    }
+}
+
+#[test]
+fn a_splits_cut_is_kept_unless_the_childs_copy_proves_that_it_never_committed() {
+    for child_has_leader in [false, true] {
+        // The last is a copy that began after an earlier rebuild.
+        for copy_term in [SPLIT_CUT.term - 1, SPLIT_CUT.term, TERMS_PER_GENERATION + 4] {
+            let (cut, _) = recover_during_a_split(copy_term, child_has_leader, STALE_CUTS.version);
+            assert_eq!((cut.discards_tail(), cut.last.index), (false, 10), "{copy_term}");
+        }
+    }
+}
+
+#[test]
+fn no_cut_is_left_out_while_a_node_may_run_a_release_that_would_keep_it() {
+    let (cut, _) = recover_during_a_split(SPLIT_CUT.term + 1, true, Version::FIRST);
+    assert_eq!((cut.discards_tail(), cut.last.index), (false, 10));
 }

@@ -8,7 +8,7 @@
 use raft::eraftpb;
 use tallyport_model::{
     coverage,
-    disk::{Discard, Evidence},
+    disk::{Discard, Evidence, Position},
     event::Event,
 };
 
@@ -66,6 +66,21 @@ impl Group {
     /// The term, the entry and the commit index go to the disk in one write, and a replica that has
     /// reached the term does nothing. So the call may be repeated, across crashes too.
     pub fn force_sole_voter(&mut self, term: u64) {
+        self.force_after(term, self.ctx.raft.raft_log.last_index());
+    }
+
+    /// Does the same, and in that write discards the log after `last`. The caller has proved that the next
+    /// entry of that term never committed. The proof says nothing of a log that has another entry there.
+    pub fn force_sole_voter_without_tail(&mut self, term: u64, last: Position) {
+        let next = Position { index: last.index.saturating_add(1), ..last };
+        if self.ctx.log().position(next.index) == Some(next) && self.committed() < next.index {
+            self.force_after(term, last.index);
+        } else {
+            self.force_sole_voter(term);
+        }
+    }
+
+    fn force_after(&mut self, term: u64, last_index: u64) {
         let is_usable = self.applier.has_rows();
         if self.ctx.raft.term >= term || !is_usable {
             return;
@@ -79,13 +94,15 @@ impl Group {
         self.ctx.become_follower(term);
         self.observe_raft();
 
-        let last_index = self.ctx.raft.raft_log.last_index();
         self.ctx.log_event(Event::Rebuilt { group: self.ctx.group, last_index });
         let index = last_index + 1;
         let entry =
             eraftpb::Entry { term, index, ..ConfChange::Reset(self.ctx.replica).to_entry() };
-        self.ctx.raft.raft_log.append(&[entry]);
-        self.ctx.raft.raft_log.commit_to(index);
+        let raft_log = &mut self.ctx.raft.raft_log;
+        raft_log.append(&[entry]);
+        // What the disk has at this index may be the entry that has just been replaced.
+        raft_log.persisted = raft_log.persisted.min(last_index);
+        raft_log.commit_to(index);
         self.write(Discard::Nothing);
         // Like a claim, the new incarnation is recorded before anyone hears of it.
         self.writer.hold_messages();

@@ -17,6 +17,11 @@ fn force(harness: &mut Harness, node: usize) {
     harness.set_target(&[node], None);
 }
 
+fn end_of_log(harness: &Harness, leader: usize) -> Position {
+    let report = harness.report(leader);
+    Position { term: report.term, index: report.last_index }
+}
+
 #[test]
 fn a_forced_survivor_keeps_the_commits_that_it_never_heard_were_committed() {
     let mut harness = Harness::new();
@@ -68,6 +73,43 @@ fn forcing_may_be_repeated_across_a_crash_at_any_moment() {
         harness.write(1);
         assert_eq!(harness.report(2).term, term);
     }
+}
+
+#[test]
+fn a_discarded_tail_stays_discarded_across_a_crash_at_any_moment() {
+    for millis in (0..60).step_by(2).chain([300, 1000]) {
+        let mut harness = Harness::new();
+        harness.write(5);
+        let last = end_of_log(&harness, 0);
+        harness.kill(1);
+        harness.kill(2);
+        let rows = [(); 2].map(|()| harness.propose(0).unwrap());
+        harness.run(3000);
+        harness.group(0).force_sole_voter_without_tail(TERM, last);
+        harness.set_target(&[0], None);
+        harness.run(millis);
+        harness.restart(0);
+        harness.group(0).force_sole_voter_without_tail(TERM, last);
+        harness.within(2000, |harness| harness.leader() == Some(0));
+        harness.write(1);
+        harness.within(5000, |harness| harness.has_everything(0));
+        assert!(rows.iter().all(|row| !harness.nodes[0].disk.engine.rows.contains_key(row)));
+    }
+}
+
+#[test]
+fn a_tail_is_not_discarded_once_a_successor_has_replaced_it() {
+    let mut harness = Harness::new();
+    harness.kill(1);
+    harness.write(5);
+    harness.kill(0);
+    let report = harness.report(2);
+    assert!(report.committed < report.last_index);
+    let last = Position { term: report.term - 1, index: report.committed };
+    harness.group(2).force_sole_voter_without_tail(TERM, last);
+    harness.set_target(&[2], None);
+    // The harness checks that a new leader has every committed row.
+    harness.within(2000, |harness| harness.leader() == Some(2));
 }
 
 #[test]

@@ -37,6 +37,11 @@ struct Received {
 #[cfg(test)]
 tallyport_golden::stored_types!(Received);
 
+/// The session that a child's row of progress names.
+pub(crate) fn session_in(row: &[u8]) -> Result<Session, Malformed> {
+    codec::decode(row).map(|received: Received| received.session)
+}
+
 /// What a new shard's replica runs while it leads, until a [`Leader`](crate::Leader) can take over.
 pub struct Child {
     group: GroupId,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     Address, Blob, Endpoint, GroupId, NodeId, Slot, SlotMap,
+    replication::TERMS_PER_GENERATION,
     rows::{Change, Changes, MAX_ENTRY_BYTES},
     split::{Chunk, Message, Session},
 };
@@ -168,7 +169,7 @@ fn chunks_that_do_not_fit_one_entry_are_logged_in_several() {
 }
 
 /// A leader logs a cut, and is heard again only once a recovery has rebuilt the parent from its log.
-/// Meanwhile a successor that lacked the cut may have begun another copy.
+/// Meanwhile an earlier recovery may have rebuilt the parent without the cut, and begun another copy.
 fn revive_a_cut(is_copied_again: bool) {
     let mut harness = Harness::new();
     let mut copy = Copy::make_whole(&mut harness);
@@ -181,10 +182,10 @@ fn revive_a_cut(is_copied_again: bool) {
     parent.to_child.clear();
     if is_copied_again {
         let chunk = Chunk { number: 0, changes: Changes::default().take(), keys: None };
-        let message = Message::Chunk(Session { term: 100, count: 1 }, chunk);
+        let message = Message::Chunk(Session { term: TERMS_PER_GENERATION, count: 1 }, chunk);
         copy.child.receive(address(group('d')), message, true, &mut parent.clock);
     }
-    parent.leader.set_term(200);
+    parent.leader.set_term(2 * TERMS_PER_GENERATION);
     copy.pass(&mut harness, 3000);
     let which = if is_copied_again { "copied again" } else { "copied once" };
     assert!(copy.child.finished_after().is_some(), "a child that was {which} never serves");
@@ -194,7 +195,7 @@ fn revive_a_cut(is_copied_again: bool) {
 /// An expected failure: journal/bugs/recovery/revived-cut.md says why.
 #[test]
 #[should_panic(expected = "a child that was copied again never serves")]
-fn a_child_serves_although_a_recovery_has_revived_a_cut_that_is_older_than_its_copy() {
+fn a_child_serves_although_a_second_recovery_has_revived_a_cut_that_the_first_lacked() {
     revive_a_cut(false);
     revive_a_cut(true);
 }

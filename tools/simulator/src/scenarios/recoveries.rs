@@ -75,13 +75,13 @@ fn a_disk_from_before_a_recovery_does_not_carry_it_out_again_once_its_groups_hav
 }
 
 /// One run of the command, through the machine `asked`.
-struct Command {
+pub(super) struct Command {
     asked: usize,
     request: RecoverRequest,
 }
 
 impl Command {
-    fn new(run: &mut Run, asked: usize, lost: &[usize]) -> Command {
+    pub(super) fn new(run: &mut Run, asked: usize, lost: &[usize]) -> Command {
         let lost = lost.iter().copied().map(client_address).collect();
         Command {
             asked,
@@ -104,19 +104,19 @@ impl Command {
     }
 
     /// Gets the listing. The next poll accepts it.
-    fn list(&mut self, run: &mut Run) -> RecoveryReport {
+    pub(super) fn list(&mut self, run: &mut Run) -> RecoveryReport {
         let answer = self.poll(run, 600, |_| false);
         let AdminAnswer::RecoveryReport(report) = answer else { panic!("{answer:?}") };
         self.request.accept_data_loss = true;
         *report
     }
 
-    fn finish(&self, run: &mut Run) {
+    pub(super) fn finish(&self, run: &mut Run) {
         assert_eq!(self.poll(run, 600, |_| false), AdminAnswer::Recovered);
     }
 }
 
-fn lose(run: &mut Run, lost: &[usize]) {
+pub(super) fn lose(run: &mut Run, lost: &[usize]) {
     run.cluster.history.elections_before_disaster = Some(run.cluster.history.elections.len());
     lost.iter().for_each(|&machine| run.cluster.crash(machine));
 }
@@ -131,7 +131,7 @@ fn holders(run: &Run, group: GroupId) -> Vec<usize> {
     nodes.into_iter().map(|node| run.cluster.home(node)).collect()
 }
 
-fn is_present(run: &mut Run, key: &Blob) -> bool {
+pub(super) fn is_present(run: &mut Run, key: &Blob) -> bool {
     run.retry_until_final(read(std::slice::from_ref(key))).unwrap();
     let answer = run.cluster.history.calls.last().unwrap().answer();
     matches!(answer, Some(Answer::Snapshot { outputs, .. }) if outputs[0] != Output::Nil)
