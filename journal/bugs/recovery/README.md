@@ -42,7 +42,7 @@
 | [recover-unproved-fate](recover-unproved-fate.md) | `tallyport recover` could call a retried transaction half applied although an earlier attempt had filled the gap, since it doubted that only in the cases that had been seen. |
 | [recover-vouches-for-child](recover-vouches-for-child.md) | `tallyport recover` could list a write as applied although a split had since given its key to a rebuilt shard that lacked it. |
 | [recover-waits-for-ever](recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
-| [revived-cut](revived-cut.md) | It is open that `tallyport recover` can revive a split's cut which the new shard no longer accepts, so that shard never serves. |
+| [revived-cut](revived-cut.md) | `tallyport recover` could revive a split's cut which the new shard no longer accepted, so that shard never served. It now leaves out a cut that is proved uncommitted, and the bug is open where it has no proof. |
 | [runbook-no-survivor](runbook-no-survivor.md) | For a shard with no survivor, the runbook said to copy its keys from a backup, which duplicates items. |
 | [salvage-understates](salvage-understates.md) | `tallyport salvage` counted losses only against the records that survived, and it now also reports the writes that are missing from the log's end, and any record that is lost from within it. |
 | [salvage-without-map](salvage-without-map.md) | A quiet node had a single copy of its own record, without which `tallyport salvage` gave up, so the log now always holds spare copies. |

@@ -1,6 +1,8 @@
-# `recover` can revive a cut that the child no longer accepts
+# `recover` could revive a cut that the child no longer accepted
 
-This is open. The new shard's keys get `UNAVAILABLE` for ever, and no command brings them back from the survivors, so confirmed data is lost unless there is a backup or a lost disk can be read. No client gets a wrong answer, but the listing gives no warning, and `status` says that all shards serve and lists no split.
+**Fixed for one recovery during a split,** which now ends the survivor's log before a cut that the child's session proves uncommitted. [Three narrower cases](#what-is-left) are open.
+
+Where the cut is revived, the new shard's keys get `UNAVAILABLE` for ever, and no command brings them back from the survivors, so confirmed data is lost unless there is a backup or a lost disk can be read. No client gets a wrong answer, but the listing gives no warning, and `status` says that all shards serve and lists no split.
 
 **How it shows.** In disaster 13002390 of `b0d99276`, the leader of shard 1 logged a split's cut while it was falling behind, and was deposed before that committed. Its successor began the copy again, in a later session. Then the successor and one other node were lost. The child kept its majority, and the deposed leader was the parent's only survivor. `recover` rebuilt the parent from that log, cut and all, and reported success.
 
@@ -10,12 +12,18 @@ This is open. The new shard's keys get `UNAVAILABLE` for ever, and no command br
 |---|---|
 | Tell such a child that nothing is left, so that it finishes alone | Argued. It would drop every key if its second copy were unfinished, and otherwise lose the intents that the cut carried. The listing would say nothing of either, since the child is not rebuilt. |
 | The same, with the child listed as a shard that loses writes | Not tried. The recovery would have to read the child's session. |
-| End the survivor's log before a cut that the child's session proves uncommitted | Argued, and not built. It would keep the most, since the parent would still have the keys, but it is not a small change. |
+| Prefer another survivor | Argued. In that seed there is no other. |
+| Void only the cut, and keep the entries after it | Argued. The cut shares its entry with other writes, and later entries build on it: they count fewer keys, and sweep away the child's receipts and expiries. |
+| Let the child take the old handover on top of its later copy | Argued. The later copy may be unfinished, and the first has been dropped. |
+| **End the survivor's log before a cut that the child's session proves uncommitted** | Chosen. The survivor is then like any other that was behind, so the listing and the split need no new rule. |
 
-**What the last option needs.** A recovery summarises only groups without a leader, so it must also ask a healthy child for its committed session. The survivor must report the index and session of its cut, and then be summarised and audited again as if its log ended there, or the listing would describe entries that are dropped.
-`Rebuild`, which the shard map stores, must carry that index. `force_sole_voter`, which today only appends, must discard a tail in the same write, and the other survivors must do without it too. The proof also has to hold after an earlier recovery, whose rebuilt parent begins later sessions although its lost cut may have committed. [A wrong cut loses acknowledged commits](../../decisions/lost-majority.md#keep-the-survivors-tail-or-discard-it).
+**The proof.** A leader begins a session only if it has no cut, and only after it has committed an entry of its own term. So a session of a later term than the end of the survivor's log shows that the cut, and all that follows it, never committed. That holds only within one generation of terms, since a rebuilt parent begins later sessions although its lost cut may have committed. [A wrong proof would lose acknowledged commits](../../decisions/lost-majority.md#keep-the-survivors-tail-or-discard-it), so the source also keeps its log if it knows the entry to be committed, or has since had it replaced.
 
-**What an operator can do.** The trial in `64e0dcaa` goes on from that seed's recovery, and then reads the child's 148 acknowledged keys. The child's 35 committed chunks of the second session were a whole copy, of a slightly earlier moment.
+**The fix.** If a source's log shows a cut, the recovery asks the child's leader for its session, or else the child's survivors. With the proof, it has the source summarised and audited as if its log ended before the cut. The shard map already recorded where each rebuild's log ends, so one unused bit of the rebuild's term says that the rest is discarded, and no stored type changed. The entry that makes the source the only voter overwrites the cut, in one write. Raft then does the same on the other survivors.
+
+The new inspections and that bit are behind the gate `STALE_CUTS`, which makes the cluster version 2.
+
+**What an operator can do without the fix.** The trial in `64e0dcaa` goes on from that seed's recovery, and then reads the child's 148 acknowledged keys. The child's 35 committed chunks of the second session were a whole copy, of a slightly earlier moment.
 
 | after the recovery | result |
 |---|---|
@@ -28,4 +36,12 @@ This is open. The new shard's keys get `UNAVAILABLE` for ever, and no command br
 
 That is one seed, and no real nodes. The simulator has no `--new-cluster`, so in the last row the survivors were stopped instead.
 
-**The test.** `a_child_serves_although_a_recovery_has_revived_a_cut_that_is_older_than_its_copy` is expected to fail. It first shows that a child with no later copy takes the handover. It stages only the parent's leader and the child, so the last option would need a scenario of the simulator in its place.
+**The tests.** `a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_than_its_copy` loses the majority at 33 moments of the successor's copy, and checks the keys and the listing. `a_recovery_keeps_a_cut_that_may_have_committed` and `a_splits_cut_is_kept_unless_the_childs_copy_proves_that_it_never_committed` check the other side. The mutants are `recover_stale_cut`, `recover_audits_discarded_tail`, `recover_cut_of_same_term` and `recover_cut_before_rebuild`. No real process has been put through the case.
+
+## What is left
+
+These are argued, and no seed has shown them. The listing warns of none.
+
+- A first rebuild goes on without the cut and begins another copy. A second, before that split ends, has only a replica with the old cut. The cut may have committed, so it is kept. `a_child_serves_although_a_second_recovery_has_revived_a_cut_that_the_first_lacked` stages the parent's leader and the child in that state, and is expected to fail.
+- `trust-disk` does not look for such a cut. Among a majority of current disks, one has the successor's entries and is chosen, so this takes trusted disks that are old.
+- A cluster at version 1 keeps every cut, since one of its nodes might ignore the bit.

@@ -28,12 +28,12 @@ The seed now passes, with the same product and the same messages. `a_command_may
 
 It ran 20,000 ordinary seeds (13000000 to 13009999, and 14000000 to 14009999), of which four failed, and the same disasters, of which two failed.
 
-Judged from their traces, no failure came from the changes since `9d6712ad`. One seed found a false line in the listing of `recover`, which is fixed. The others still fail, and no check was changed.
+Judged from their traces, no failure came from the changes since `9d6712ad`. One seed found a false line in the listing of `recover`, and another a split's lost keys. Both are fixed. The others still fail, and no check was changed.
 
 | seed | what broke | the cause |
 |---|---|---|
 | disaster 13000122 | A write was listed as applied, and was absent. | A split had given its key to a child whose only survivor lacked the end of the copy. That is [fixed](../recovery/recover-vouches-for-child.md), and the seed passes. |
-| disaster 13002390 | The cluster did not recover. | `recover` revived a cut that the child no longer accepts. That is [a new open bug](../recovery/revived-cut.md). |
+| disaster 13002390 | The cluster did not recover. | `recover` revived a cut that the child no longer accepts. That case is [fixed](../recovery/revived-cut.md), and the seed passes. |
 | 13002007 | An `HGET` was answered after 3.016 seconds. | It waited 1.5 seconds behind a read that succeeded, and so was given 1.1 seconds at the head. It was sent three times to a leader behind a delayed link, and the last send was awaited for 0.4 seconds past that deadline. `OVERLOADED` came 1.51 seconds after the reply before it. The guarantee allows "soon after" that reply, which the check does not, but the reference says about a second. Each node had one worker, so no connection moved, and a read makes no pause after `Busy`. |
 | 14004122, 14005785 | A clock leapt with no fault. | A node was called slow for its disk, and gave up its leaderships. A slow node does so at once by design, without waiting to lower its bound on reads. These seeds run that bound 60 and 5 seconds ahead, so the successor leapt to it, as in [an open bug](../cluster/transfer-keeps-its-bound.md). A real node's bound runs no further ahead than its successor waits. |
 | 14005148 | The cluster did not recover. | It is the bug of 11002625, in a shard. One voter's disk was emptied during a move, and the demoted voter, which alone had logged the end of the change, then lost power. |
