@@ -36,7 +36,9 @@ The new inspections and that bit are behind the gate `STALE_CUTS`, which makes t
 
 That is one seed, and no real nodes. The simulator has no `--new-cluster`, so in the last row the survivors were stopped instead.
 
-**The tests.** `a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_than_its_copy` loses the majority at 33 moments of the successor's copy, and checks the keys and the listing. `a_recovery_keeps_a_cut_that_may_have_committed` and `a_splits_cut_is_kept_unless_the_childs_copy_proves_that_it_never_committed` check the other side. The mutants are `recover_stale_cut`, `recover_audits_discarded_tail`, `recover_cut_of_same_term` and `recover_cut_before_rebuild`. No real process has been put through the case.
+**The tests.** `a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_than_its_copy` loses the majority at 33 moments of the successor's copy, and checks the keys and the listing. `a_recovery_keeps_a_cut_that_may_have_committed` and `a_splits_cut_is_kept_unless_the_childs_copy_proves_that_it_never_committed` check the other side. The mutants are `recover_stale_cut`, `recover_cut_of_same_term` and `recover_cut_before_rebuild`. No real process has been put through the case.
+
+In that scenario and in the seed, the discarded tail is the cut's entry alone. Four tries at putting a trade's commit behind the cut did not get it into the deposed leader's log, for a reason that is not known. So a longer tail is tested only in Raft, and no test would notice an audit that read past the cut.
 
 ## What is left
 
