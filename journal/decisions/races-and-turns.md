@@ -1,6 +1,6 @@
 # Races for hot keys, and the turns of several
 
-**Conclusion.** None of these designs was kept. **Of 100 fresh overload seeds, [85 pass](#what-is-left), where the aim is 97.** That differs from the earlier 82 by the choice of seeds, and is no gain.
+**Conclusion.** None of these designs was kept. **Of 100 fresh overload seeds, [83 pass](#the-last-count), where the aim is 97.** Other ranges gave 82 and 85, so that is no gain.
 Nothing that was tried came near to mending bundles and mixed steps on distant nodes. A design for races, whole in `16c2a56e`, answers more losers in a surge, but passed no more fresh seeds.
 
 **The problem.** [Eighteen of 100 overload seeds failed](leader-lines.md#what-is-left), where the aim allows three. Twelve had transactions on several hot counters, and three were surges of races.
@@ -86,3 +86,17 @@ The causes are judged from each seed's figures, and were not traced.
 | two numbered keys at 3 ms, beside a late node: 9955187 | 1 | Just under 99% are prompt. |
 | surges of races: 9955164, 9955196, 9955252 | 3 | They keep 72%, 49% and 4% of their final answers. The last has 240 coordinators, and 76 of its clients that resent were still unserved when the run ended, 6 s after the surge. |
 | the drop on three of the slowest cores: 9955198 | 1 | Capacity is 8% below its floor. |
+
+## The last count
+
+Seeds 22653200 to 22653299 were run once at `b0d99276`, with unchanged limits, and 83 passed. The failures are grouped by their load, and were not traced.
+
+| load | failed | seeds, after 22653 |
+|---|--:|---|
+| mixed steps | 6 | 205, 221, 245, 261, 277, 285 |
+| bundles | 4 | 207, 215, 231, 239 |
+| races | 4 | 204, 220, 276, 292 |
+| the drop, by its delay | 2 | 206, 254 |
+| the drop, by its floor of capacity | 1 | 262 |
+
+The earlier range gave 85 again once the order of locks had been mended. Three more of its seeds (9955240, 9955241 and 9955245) tripped the watchdog on real time while they ran at idle priority on a busy machine, and passed at normal priority.
