@@ -11,20 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::{Property, ShardMap};
 
 /// Every gate. "Changing a format" in CONTRIBUTING.md says how to add one.
-pub const GATES: &[Gate] = &[STALE_CUTS];
-
-/// A recovery may leave out a split's cut that never committed. This also covers the term's
-/// [mark](crate::disk::Cut::DISCARDED_TAIL) for that, which version 1 would ignore.
-pub const STALE_CUTS: Gate = Gate {
-    version: Version(2),
-    forms: &[
-        "model::messages::quorum_recovery::Inspection::CopySession",
-        "model::messages::quorum_recovery::Inspection::SummarizeBeforeCut",
-        "model::messages::quorum_recovery::Inspection::AuditThrough",
-        "model::messages::quorum_recovery::InspectionResult::CopySession",
-        "model::messages::quorum_recovery::InspectionResult::BeforeCut",
-    ],
-};
+pub const GATES: &[Gate] = &[];
 
 /// The gate of a made-up next release, to which the simulator and the process tests upgrade.
 pub const NEXT_RELEASE: Gate = Gate { version: Version(Version::NEWEST.0 + 1), forms: &[] };
@@ -37,7 +24,7 @@ impl Version {
     /// The version of a shard map that names none.
     pub const FIRST: Version = Version(1);
     /// This build speaks every version up to this one.
-    pub const NEWEST: Version = Version(2);
+    pub const NEWEST: Version = Version(1);
 }
 
 impl Default for Version {

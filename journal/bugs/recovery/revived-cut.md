@@ -21,7 +21,7 @@ Where the cut is revived, the new shard's keys get `UNAVAILABLE` for ever, and n
 
 **The fix.** If a source's log shows a cut, the recovery asks the child's leader for its session, or else the child's survivors. With the proof, it has the source summarised and audited as if its log ended before the cut. The shard map already recorded where each rebuild's log ends, so one unused bit of the rebuild's term says that the rest is discarded, and no stored type changed. The entry that makes the source the only voter overwrites the cut, in one write. Raft then does the same on the other survivors.
 
-The new inspections and that bit are behind the gate `STALE_CUTS`, which makes the cluster version 2.
+In `a70cc2e4` the new inspections and that bit were behind a gate, which made the cluster version 2. That left the bug open in every upgraded cluster until its operator finalized, for the sake of builds that were never released: 0.2.0 is the first release with rolling upgrades. So the gate is gone, and the five new forms are recorded with the rest of version 1.
 
 **What an operator can do without the fix.** The trial in `64e0dcaa` goes on from that seed's recovery, and then reads the child's 148 acknowledged keys. The child's 35 committed chunks of the second session were a whole copy, of a slightly earlier moment.
 
@@ -46,4 +46,6 @@ These are argued, and no seed has shown them. The listing warns of none.
 
 - A first rebuild goes on without the cut and begins another copy. A second, before that split ends, has only a replica with the old cut. The cut may have committed, so it is kept. `a_child_serves_although_a_second_recovery_has_revived_a_cut_that_the_first_lacked` stages the parent's leader and the child in that state, and is expected to fail.
 - `trust-disk` does not look for such a cut. Among a majority of current disks, one has the successor's entries and is chosen, so this takes trusted disks that are old.
-- A cluster at version 1 keeps every cut, since one of its nodes might ignore the bit.
+- The child's session is read once. A successor's first chunk that arrives after that, over 4 seconds late or from a "lost" node that still runs, is missed.
+
+A review of the code found two more things. `recover` now waits for an unfinished child's leader to write its log, so a stalled disk there holds it up until that leader hands over. And at a shard's 33rd rebuild, the shard map merged its first cut into the next, whose mark then excused the wrong term from the check for a diverged log. It now merges into the first cut that has no mark.

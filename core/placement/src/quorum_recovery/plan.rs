@@ -20,7 +20,7 @@ use crate::layout::REPLICAS;
 /// A lost planner may have given out generations that no survivor heard of, so this many are skipped.
 const GENERATION_MARGIN: u16 = 16;
 
-/// A group remembers this many cuts. The oldest stands for any earlier ones too, so files that have
+/// A group remembers this many cuts. An old one stands for those that are forgotten, so files that have
 /// missed them all are kept, though they may hold nothing that was lost.
 const MAX_CUTS: usize = 32;
 
@@ -293,11 +293,13 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
     Some(delta)
 }
 
-fn add_cut(cuts: &mut Vec<Cut>, cut: Cut) {
+pub(super) fn add_cut(cuts: &mut Vec<Cut>, cut: Cut) {
     cuts.push(cut);
     if cuts.len() > MAX_CUTS {
-        let earliest = cuts.remove(0);
-        cuts[0].last = cuts[0].last.min(earliest.last);
+        // The proof that a tail never committed says nothing of an earlier cut's.
+        let at = cuts[1..].iter().position(|next| !next.discards_tail()).unwrap_or(0);
+        let earlier = cuts.remove(at);
+        cuts[at].last = cuts[at].last.min(earlier.last);
     }
 }
 

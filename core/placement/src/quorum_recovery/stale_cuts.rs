@@ -17,7 +17,6 @@ use tallyport_model::{
     quorum_recovery::{Inspection, RecoveryPlan, Survivor},
     replication::TERMS_PER_GENERATION,
     split::Session,
-    version::STALE_CUTS,
 };
 
 use super::{
@@ -45,9 +44,6 @@ impl StaleCuts {
         groups: &BTreeMap<GroupId, GroupState>,
         map: &ShardMap,
     ) -> Result<(), Vec<(GroupId, NodeId, Inspection)>> {
-        if !map.cluster_version().allows(STALE_CUTS) {
-            return Ok(());
-        }
         let slots = map.slots_with(u16::MAX);
         let (mut questions, mut stale) = (Vec::new(), Vec::new());
         for (parent, rebuild) in plan::rebuilds(plan) {

@@ -14,7 +14,6 @@ use tallyport_model::{
     quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
     replication::TERMS_PER_GENERATION,
     split::Session,
-    version::{ClusterVersion, STALE_CUTS, Version},
 };
 
 use super::*;
@@ -463,17 +462,12 @@ fn a_rebuild_on_a_trusted_copy_is_vouched_for_but_its_cut_says_that_it_was_a_cop
 }
 
 /// Recovers shard 0 from two survivors that have its cut, while node 1 has a copy of this term.
-fn recover_during_a_split(
-    copy_term: u64,
-    child_has_leader: bool,
-    version: Version,
-) -> (Cut, Vec<ReplicaId>) {
+fn recover_during_a_split(copy_term: u64, child_has_leader: bool) -> (Cut, Vec<ReplicaId>) {
     let mut script = Script::with_shards(2, &[3, 4, 5]);
     let split = Split { parent: GroupId(0), at: Slot(100) };
     let pending = vec![PendingSplit { split, generation: 0, founders: Vec::new() }];
     let map = Arc::make_mut(&mut script.map);
     map.properties.set(Property::Splits(Splits { done: Vec::new(), pending }));
-    map.properties.set(Property::ClusterVersion(ClusterVersion::at(version)));
     map.count_shards();
     script.logs = [(1, SPLIT_CUT), (2, Position { index: 10, ..SPLIT_CUT })].into();
     script.copies = [(1, copy_term), (2, SPLIT_CUT.term)].into();
@@ -489,8 +483,7 @@ fn recover_during_a_split(
 #[test]
 fn a_splits_cut_is_left_out_if_a_successor_has_begun_the_copy_again() {
     for child_has_leader in [false, true] {
-        let (cut, target) =
-            recover_during_a_split(SPLIT_CUT.term + 1, child_has_leader, STALE_CUTS.version);
+        let (cut, target) = recover_during_a_split(SPLIT_CUT.term + 1, child_has_leader);
         assert_eq!((cut.discards_tail(), cut.last.index), (true, SPLIT_CUT.index - 1));
         assert!(!cut.is_vouched_for());
         // The other survivor votes again, but a lost node that followed the successor has diverged.
@@ -505,14 +498,22 @@ fn a_splits_cut_is_kept_unless_the_childs_copy_proves_that_it_never_committed() 
     for child_has_leader in [false, true] {
         // The last is a copy that began after an earlier rebuild.
         for copy_term in [SPLIT_CUT.term - 1, SPLIT_CUT.term, TERMS_PER_GENERATION + 4] {
-            let (cut, _) = recover_during_a_split(copy_term, child_has_leader, STALE_CUTS.version);
+            let (cut, _) = recover_during_a_split(copy_term, child_has_leader);
             assert_eq!((cut.discards_tail(), cut.last.index), (false, 10), "{copy_term}");
         }
     }
 }
 
 #[test]
-fn no_cut_is_left_out_while_a_node_may_run_a_release_that_would_keep_it() {
-    let (cut, _) = recover_during_a_split(SPLIT_CUT.term + 1, true, Version::FIRST);
-    assert_eq!((cut.discards_tail(), cut.last.index), (false, 10));
+fn a_log_that_passed_a_forgotten_cut_is_not_excused_by_a_later_discarded_tail() {
+    let passed = Position { index: SPLIT_CUT.index + 1, ..SPLIT_CUT };
+    let (mut cuts, mut last) = (Vec::new(), SPLIT_CUT);
+    for generation in 1..=40 {
+        let mark = if generation == 2 { Cut::DISCARDED_TAIL } else { 0 };
+        let term = generation * TERMS_PER_GENERATION + mark;
+        plan::add_cut(&mut cuts, Cut { term, last });
+        assert!(cuts.iter().any(|cut| cut.is_passed_by(passed.term, passed)), "{generation}");
+        last = Position { term, index: last.index + 5 };
+    }
+    assert!(cuts.len() < 40);
 }
