@@ -5,7 +5,7 @@ But it moved no rate or latency that could be measured, and it needs C++, so it 
 
 ## The problem
 
-With TLS, history, a backup and five times as much data as memory, `peak` held [0.63 of the rate of `fd0a86f8`](release-comparison.md) within budget. The suspect was the read-ahead that had been turned on for [cold backups](cold-copies.md).
+With TLS, history, a backup and five times as much data as memory, `peak` held [0.63 of the rate of `fd0a86f8`](performance-runs.md#the-rest) within budget. The suspect was the read-ahead that had been turned on for [cold backups](cold-copies.md).
 Linux takes a read for part of a scan if the pages before it are cached, which in a partly cached file is often chance.
 
 ## Method
