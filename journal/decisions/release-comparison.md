@@ -1,55 +1,123 @@
-# `3175a147` against `fd0a86f8` and `dfa01fd`
+# `b0d99276` against `fd0a86f8`
 
-**Conclusion.** The best rate that `peak` with `ASYNC` held for a minute rose from 49,000 to 64,000 a second, which is 1.31 times. **The required 1.5 was missed, and so was every other required ratio that was measured.** Other styles of client gained little, and the real configuration gained nothing.
+**Conclusion.** The new build commits 1.2 times as many trades in a closed loop, with 0.83 of the CPU for each. Listing reached its required ratio, and so did seven of the eight cases of `SET` and `INCR`. **No other required ratio was reached.**
+With `ASYNC` it held 61,000 trades a second for a minute, but by mistake it was never offered more, so its best rate is not known.
 
 ## Method
 
-The builds took turns three times on a 32-core AMD EPYC virtual machine that ran nothing else, the old one first. Each was optimised by its own `scripts/optimize`, and used its own generator. Three nodes had four cores each.
-The host was calm: in the six runs of three to five minutes, the cores waited for it for 8.2, 1.6, 5.0, 1.4, 0.9 and 1.0 seconds in all. Most of that fell on the old build. Every check passed, with one ID in 20 looked up.
+The builds took turns three times on a 32-core AMD EPYC virtual machine that ran nothing else, the old one first. Each was optimised by its own `scripts/optimize`, and used its own generator. Three nodes had four cores each, unless a row says otherwise.
+Every check passed, with one ID in 20 looked up, and no run was void. `redis-benchmark` does not check the values in replies.
 
-Time ran out before larger clusters, `drop`, the market, plain commands, Redis, backups and listing, so **none of those was measured.** [The earlier comparison](performance-runs.md#release-020-against-fd0a86f8) has their latest figures. The other styles of client ran only twice.
+In the six turns of about six minutes, the cores waited for the host for 55, 3.7, 2.1, 14, 1.7 and 2.0 seconds. So the old build's first round and the new build's second were disturbed, and both are counted.
+Each turn had a time limit, and the lesser parts took turns to be last. A dash marks a round in which a part did not run, and the median of two runs is their mean.
+PostgreSQL's `swap` gave 12,562 and 12,774 a second from 64 connections, in the last two rounds.
+
+## The required ratios
+
+| | required | reached | runs, old and new | verdict |
+|---|--:|--:|---|---|
+| `ASYNC`, within budget | 1.5 | 1.42 | 3 and 3 | not shown; see below |
+| reads pipelined, within budget | 1.4 | 1.30 | 3 and 3 | missed |
+| no pipelining, within budget | 1.4 | 1.08 | 3 and 3 | missed |
+| CPU for a trade at the ceiling | 0.7 | 0.83 | 3 and 3 | missed |
+| 3 × 8 cores over 3 × 4 | 1.75 | 1.50 | 3 of the new | missed |
+| 6 × 4 cores over 3 × 4 | 1.75 | 1.30 | 3 of the new | missed |
+| `drop`, within budget | 1.4 | 1.08 | 2 and 2 | missed |
+| the real configuration, within budget | 1.5 | 1.13 | 3 and 3 | missed |
+| `SET` and `INCR`, 16 deep | 2.5 | 2.45 to 2.9 | 2 and 2 | met in three cases of four |
+| `SET` and `INCR`, 256 deep | 2.5 | 4.8 to 15 | 2 and 2 | met |
+| a cold backup | 8 | 5.4 | 3 and 2 | missed |
+| its restore | 2 | 1.14 | 3 and 2 | missed |
+| `redis-cli --scan` | 3 | 6.9 | 2 and 3 | met |
 
 ## A minute of `peak` with `ASYNC`
 
-Each run had a fresh cluster. It offered more than the last if that had held, and less if not. Bold figures are over budget.
+Each run had a fresh cluster. It offered more than the build's last run if that had held, and less if not. Bold figures are over budget.
 
 | build | round | offered | p99 of trades / reads, ms | CPU µs | verdict |
 |---|--:|--:|--:|--:|---|
-| `fd0a86f8` | 1 | 52,000 | 12.8 / **5.9** | 219 | over; the cores waited 7 s for the host |
-| `fd0a86f8` | 1 | 40,000 | 6.3 / 2.4 | 277 | held |
-| `3175a147` | 1 | 64,000 | 9.0 / 3.7 | 176 | held |
-| `3175a147` | 1 | 76,000 | 10.5 / **5.1** | 149 | over |
-| `fd0a86f8` | 2 | 46,000 | 8.1 / 3.2 | 247 | held |
-| `fd0a86f8` | 2 | 52,000 | 11.6 / **5.2** | 218 | over |
-| `3175a147` | 2 | 70,000 | **25.6** / **12.4** | 161 | over |
-| `3175a147` | 2 | 64,000 | 8.6 / 3.8 | 176 | held |
-| `fd0a86f8` | 3 | 49,000 | 6.7 / 2.6 | 228 | held |
-| `3175a147` | 3 | 67,000 | 12.4 / **6.0** | 169 | over |
+| `fd0a86f8` | 1 | 49,000 | **29.8** / **14.3** | 233 | over; the cores waited 27 s for the host |
+| `b0d99276` | 1 | 49,000 | 7.7 / 3.1 | 230 | held |
+| `fd0a86f8` | 2 | 43,000 | 7.1 / 2.8 | 260 | held |
+| `b0d99276` | 2 | 55,000 | 8.3 / 3.4 | 203 | held |
+| `fd0a86f8` | 3 | 46,000 | 24.4 / **10.0** | 244 | over |
+| `b0d99276` | 3 | 61,000 | 9.2 / 3.8 | 185 | held |
 
-Runs differ by more than neighbouring rates do: 76,000 nearly held, and 70,000 was far over, for a reason that was not traced. The old build's misses were narrow, and it was never offered more than 52,000. So the ratio is rough.
+The new build's staircase should have begun at 64,000, which [`3175a147` held twice](performance-runs.md#a-minute-of-peak-with-async). It began at the old build's 49,000 instead, and three steps did not reach a miss. So 61,000 is a lower bound, and no evidence of a loss.
+The best rates that held here give a ratio of 1.42. That flatters the new build in one way, since `fd0a86f8` has held 49,000 in other comparisons. Against that figure the ratio is 1.24, and the required 1.5 would take 73,500.
 
-## The rest
+## The other staircases
 
-Rates are in thousands a second. A rate within budget is the highest step that held for 3 seconds, and the steps are in brackets. Closed loops lasted 4 to 8 seconds.
+Each entry is the thousands offered a second, and then the p99 of trades and of reads in ms. Bold entries are over budget. A step lasted 4 seconds, or 15 in the real configuration, which has TLS, history, a backup, and five times as much data as memory.
 
-| | `fd0a86f8` | `3175a147` | ratio of medians | required |
-|---|---|---|--:|--:|
-| `ASYNC`, closed loop | 87.6; 91.0; 83.3 | 96.3; 100.1; 94.8 | 1.10 | |
-| its CPU for a trade, in µs | 129; 124; 136 | 118; 114; 120 | 0.91 | 0.7 |
-| reads pipelined, within budget (27, 33, 39, 46, 54) | 46; 39 | 46; 39 | 1.00 | 1.4 |
-| no pipelining, within budget (20, 25, 30, 36) | 20; 25 | 30; 30 | 1.33 | 1.4 |
-| multiplexed, closed loop | 43.0; 47.2 | 43.0; 43.3 | 0.96 | |
-| reads pipelined, closed loop | 47.2; 48.6 | 49.4; 48.1 | 1.02 | |
-| no pipelining, closed loop | 34.3; 32.0 | 34.5; 38.0 | 1.09 | |
-| the real configuration, within budget (5, 8, 11, 15) | 8; 8; 8 | 8; 5; 5 | 0.63 | 1.5 |
-| its read p99 at 8,000, in ms | 4.0; 3.3; 4.3 | 3.1; 5.1; just over 5.0 | | |
-| its read p99 at 11,000, in ms | 6.6; 5.4; 6.5 | 5.6; 5.2; 6.5 | | |
-| the real configuration, closed loop | 20.1; 18.4; 18.6 | 18.4; 19.4; 17.7 | 0.99 | |
+| load | round | `fd0a86f8` | `b0d99276` |
+|---|--:|---|---|
+| reads pipelined | 1 | **42 (7.8 / 6.0)**; 38 (7.5 / 4.4); 40 (6.2 / 4.3) | 42 (6.6 / 3.5); 46 (7.1 / 4.3); 50 (6.1 / 4.0) |
+| | 2 | 42 (7.0 / 4.6); **44 (7.7 / 6.2)**; 42 (6.8 / 4.9) | **54 (7.7 / 6.6)**; 52 (6.3 / 4.9); **54 (12.9 / 16.3)** |
+| | 3 | **44 (8.4 / 6.2)**; **42 (7.8 / 5.3)**; 40 (6.2 / 4.4) | 52 (6.7 / 4.7); 54 (6.1 / 4.8); 56 (5.8 / 4.2) |
+| no pipelining | 1 | **28 (14.1 / 10.3)**; 24 (22.4 / 4.8); **26 (7.8 / 6.0)** | 28 (7.4 / 3.4); **32 (9.9 / 31.0)**; **30 (8.2 / 5.9)** |
+| | 2 | 24 (5.8 / 2.2); 26 (6.5 / 3.7); 28 (7.3 / 3.7) | **28 (18.9 / 18.8)**; **26 (15.1 / 6.6)**; 24 (6.4 / 3.1) |
+| | 3 | **30 (11.6 / 9.2)**; **28 (10.4 / 8.5)**; 26 (11.1 / 4.8) | 26 (5.5 / 1.8); 28 (6.5 / 2.2); 30 (6.5 / 2.9) |
+| the real configuration | 1 | **8 (11.4 / 5.9)**; 6 (7.3 / 3.6) | 8 (9.4 / 4.7); 10 (9.3 / 4.9) |
+| | 2 | 7 (6.8 / 3.6); 8 (8.8 / 4.3) | **12 (15.4 / 8.4)**; **11 (11.6 / 6.3)** |
+| | 3 | **9 (12.3 / 6.1)**; 8 (9.3 / 4.9) | **10 (11.1 / 6.1)**; 9 (8.3 / 4.4) |
+| `drop`, which has no reads | 1 | 150 (13.7); **175 (31.5)**; **200 (2,081)** | 150 (9.2); 175 (20.5); 200 (24.7); **225 (2,073)** |
+| | 3 | 150 (7.1); 175 (22.3); **200 (46.6)**; **225 (1,270)** | 150 (14.1); **175 (52.7)**; **200 (741)** |
 
-The real configuration has TLS, history, a backup, and five times as much data as memory. This is the second comparison in which the new build missed 8,000 twice where the old one never did.
-The cause is not known. The kernel's read-ahead was suspected. It [does waste bytes](read-ahead.md), but turning it off for lookups changed no rate that could be measured.
+The required ratios use the median of each round's best step that held. The new build's second round in the real configuration held no step, and counts as its worst. The best steps of all give 1.25 there.
+The `drop` was better than the old build's in one round and worse in the other, so it shows no gain within budget.
 
-PostgreSQL's `swap` gave 12,882, 13,297 and 12,706 a second from 64 connections, in the same rounds.
+## Closed loops and timings
 
-`dfa01fd` has no profile, no `ASYNC` and no closed loop for `peak`. With reads pipelined, for 3 seconds just after its load, it held neither rate that it was offered. Its read p99 was 8.6, 6.8 and 6.9 ms at 15,000 a second, and 10.0, 10.6 and 11.8 ms at 21,000.
-The later builds' ladders came after ten seconds of other traffic, so that understates it.
+Rates are in thousands a second. The loops with `ASYNC` on `peak` lasted 10 seconds, with 256 callers for each core and the generator on eight cores. The others lasted 3 to 5 seconds.
+
+| | `fd0a86f8` | `b0d99276` | ratio of medians |
+|---|---|---|--:|
+| `ASYNC`, 3 × 4 cores | 61.5; 83.6; 74.3 | 98.4; 75.8; 89.3 | 1.20 |
+| its CPU for a trade, in µs | 184; 136; 154 | 117; 151; 128 | 0.83 |
+| 3 × 8 cores | 111.5; –; 122.5 | 133.8; 125.1; 151.8 | 1.14 |
+| the same over that round's 3 × 4 | 1.81; –; 1.65 | 1.36; 1.65; 1.70 | |
+| 6 × 4 cores | 98.7; –; 116.0 | 116.3; 97.5; 131.9 | 1.08 |
+| the same over that round's 3 × 4 | 1.60; –; 1.56 | 1.18; 1.29; 1.48 | |
+| multiplexed | 38.7; 48.6; 43.3 | 47.1; 45.3; 48.2 | 1.09 |
+| reads pipelined | 42.2; 47.1; 42.7 | 51.7; 50.3; 53.4 | 1.21 |
+| no pipelining | 29.6; 29.7; 33.3 | 34.6; 30.0; 36.5 | 1.16 |
+| the real configuration | 15.2; 19.3; 17.7 | 19.5; 19.8; 18.2 | 1.10 |
+| `drop` | 151.9; –; 185.2 | 205.8; –; 197.7 | 1.20 |
+| `SET`, 100,000 keys, 16 deep | 55; 57; – | 143; 131; – | 2.45 |
+| `INCR`, the same | 55; 56; – | 153; 137; – | 2.6 |
+| `SET`, 100,000 keys, 256 deep | 56; 58; – | 296; 251; – | 4.8 |
+| `INCR`, the same | 56; 58; – | 305; 245; – | 4.8 |
+| `SET`, ten million keys, 16 deep | 53; 59; – | 166; 142; – | 2.8 |
+| `INCR`, the same | 50; 56; – | 171; 136; – | 2.9 |
+| `SET`, ten million keys, 256 deep | 54; 60; – | 865; 790; – | 15 |
+| `INCR`, the same | 56; 58; – | 759; 720; – | 13 |
+| a cold backup of 585 MiB, in seconds | 15.7; 14.2; 13.8 | 2.1; 3.2; – | 5.4 times as fast |
+| its restore, in seconds | 3.7; 3.2; 3.1 | 2.6; 3.0; – | 1.14 times as fast |
+| listing 200,000 keys, in seconds | –; 9.4; 8.5 | 1.3; 2.0; 1.2 | 6.9 times as fast |
+
+On 24 cores, the new build's servers were 89 to 96% busy and its generator 40 to 50%, so the generator was not the limit. The CPU for a trade rose to between 144 and 177 µs on 3 × 8, and to between 161 and 219 on 6 × 4.
+The ten million keys were only the range that was drawn from. They were not loaded first.
+
+| `market`, 512 buyers | Redis with `appendfsync always` | `b0d99276` | ratio of medians |
+|---|---|---|--:|
+| 200 markets | –; 13.4; 14.9 | 29.1; 28.5; 33.0 | 2.06 |
+| one market | –; 17.1; 20.0 | 10.4; 8.1; 9.4 | 0.51 |
+
+## A comparison whose runs were lost
+
+`9d6712ad`, an earlier build, was also compared with `fd0a86f8` in three rounds. The runs were lost with a machine, and only these ratios of medians survive, so they cannot be checked. The new build's third run was on a badly disturbed host.
+
+| | ratio of medians |
+|---|---|
+| `ASYNC`, closed loop | 1.24 |
+| its CPU for a trade | 0.81 |
+| 3 × 8 over 3 × 4, with the generator on eight cores | 1.42, or 142,000 over 100,000; the old build had 1.71 |
+| 6 × 4 over 3 × 4 | 1.26, or 126,000 over 100,000; the old build had 1.46 |
+| `drop` | 1.14 within budget, and 1.03 in a closed loop |
+| `SET` and `INCR` | 2.6 to 2.9 at 16 deep, and 4.9 to 15 at 256; 1.2 to 7.7 in the disturbed run |
+| a cold backup, and its restore | 5.7 and 1.3 |
+| `redis-cli --scan` | 6.8 |
+| `market` over Redis | 2.0 on 200 markets, and 0.47 on one |
+
+`dfa01fd`, the first release, held none of 12,000, 6,000 and 3,000 trades a second within budget for 60 seconds. [Earlier comparisons](performance-runs.md) are kept in full.
