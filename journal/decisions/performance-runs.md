@@ -1,4 +1,4 @@
-# Runs on three nodes, from `1e0e825` to `582a540b`
+# Runs on three nodes, from `1e0e825` to `3175a147`
 
 **These figures are superseded by [a later comparison](release-comparison.md).** [Performance](../../docs/performance.md) has the current ones. This entry keeps the runs and comparisons that it once held.
 
