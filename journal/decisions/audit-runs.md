@@ -26,6 +26,7 @@ Add a row for each run. `kept` means only that the run did not break a promise, 
 | 2027-01-09 | `4cec7f14` | 9112679056087 | Kept 95 and **broke P65**, in 245 faults, 55 splits and 4,499,333 requests. No rule about data broke. Around a SIGTERM, 6 of 27,679 requests to other nodes got an error: one in `faults`, and five in `parallel`. Those examined were trades on busy keys, which waited 2 s and got `OVERLOADED`. The cause is not known. It took about 12 minutes on 24 cores that were not reserved, and was the only run of that build. |
 | 2027-01-09 | `b0d99276` | 253816018151400 | Kept all 97, P65 included, in 282 faults, 57 splits and 3,285,113 requests. It took 13 minutes on 24 cores, which simulations at idle priority and other work shared, and was the only run of that build. The new run `lopsided` counted 211 moves of connections between workers, 179 of them amid faults. That count includes the connections that only kept workers busy, and the other runs count no moves. Nothing checked that any outcome had been compressed. The other 129 promises have no check here. |
 | 2027-01-09 | `69f41731` | 117194370894602 | Kept all 97, in 294 faults, 63 splits and 3,415,730 requests. It took 13 minutes on 24 cores, while other tests shared the machine, and was the only run of that build. No run uses `recover`, so this does not test [leaving out a stale cut](../bugs/recovery/revived-cut.md). The other 129 promises have no check here. |
+| 2027-01-09 | `11d591bc` | 143104738845616 | Kept all 97, in 272 faults, 51 splits and 3,486,330 requests. It took 13 minutes on 24 cores that were not reserved, and was the only run of that build. No run uses `recover`, so this does not test what that commit changed there. The other 129 promises have no check here. |
 
 ## Every feature at once
 
