@@ -48,4 +48,4 @@ These are argued, and no seed has shown them. The listing warns of none.
 - `trust-disk` does not look for such a cut. Among a majority of current disks, one has the successor's entries and is chosen, so this takes trusted disks that are old.
 - The child's session is read once. A successor's first chunk that arrives after that, over 4 seconds late or from a "lost" node that still runs, is missed.
 
-A review of the code found two more things. `recover` now waits for an unfinished child's leader to write its log, so a stalled disk there holds it up until that leader hands over. And at a shard's 33rd rebuild, the shard map merged its first cut into the next, whose mark then excused the wrong term from the check for a diverged log. It now merges into the first cut that has no mark.
+A review of the code found two more things. `recover` now waits for an unfinished child's leader to write its log, so a stalled disk there holds it up until that leader hands over. And at a shard's 33rd rebuild, the shard map merged its first cut into the next, whose mark then excused the wrong term from the check for a diverged log. It now merges into the first cut that has no mark, if any has none.
