@@ -104,6 +104,62 @@ The ten million keys were only the range that was drawn from. They were not load
 | 200 markets | –; 13.4; 14.9 | 29.1; 28.5; 33.0 | 2.06 |
 | one market | –; 17.1; 20.0 | 10.4; 8.1; 9.4 | 0.51 |
 
+## The second comparison
+
+This one was meant to find each build's best rate with `ASYNC`, and **it failed to, because the host was disturbed throughout.** In its six turns of three to four minutes, the cores waited for the host for 28, 64, 23, 200, 141 and 44 seconds.
+The method was the same. Every check passed, and one run of the old build was void.
+
+Both builds had two runs of a minute in each round. Both staircases had steps of 6,000, which halved to 3,000 at the first reversal, and each began at the best rate held in earlier comparisons.
+
+| build | round | offered | p99 of trades / reads, ms | CPU µs | the cores' wait for the host, s | verdict |
+|---|--:|--:|--:|--:|--:|---|
+| `fd0a86f8` | 1 | 49,000 | 10.2 / 4.0 | 233 | 12 | held |
+| `fd0a86f8` | 1 | 55,000 | **62.2** / **24.1** | 207 | 11 | over |
+| `11d591bc` | 1 | 64,000 | **2,408** / **2,474** | 176 | 42 | over; it committed 63,700 |
+| `11d591bc` | 1 | 58,000 | 21.6 / **6.5** | 195 | 19 | over |
+| `fd0a86f8` | 2 | 52,000 | 13.6 / **5.0** | 219 | 4 | just over |
+| `fd0a86f8` | 2 | 49,000 | 16.6 / 4.8 | 228 | 10 | held |
+| `11d591bc` | 2 | 52,000 | **1,753** / **1,876** | 209 | 103 | over; it committed 51,800 |
+| `11d591bc` | 2 | 46,000 | **59.1** / **21.5** | 238 | 49 | over |
+| `fd0a86f8` | 3 | 52,000 | **3,015** / **3,015** | 218 | 80 | void; it committed 50,400 |
+| `fd0a86f8` | 3 | 49,000 | 25.0 / **9.2** | 228 | 52 | over |
+| `11d591bc` | 3 | 40,000 | 11.8 / 3.2 | 271 | 33 | held |
+| `11d591bc` | 3 | 43,000 | 6.8 / 2.0 | 254 | 10 | held |
+
+The best rates that held are 43,000 for the new build and 49,000 for the old, a ratio of 0.88. The host is the likely cause: the cores waited 19 to 103 seconds in the new build's misses, and 10 to 12 in the runs that the old build held.
+The old build failed in the same way when it waited 52 and 80 seconds, and the new build's CPU for a trade fits the first comparison's at each rate. That is no proof, since `11d591bc` never had a high rate on a calm host.
+The staircase's rule was a mistake for such a host. It stepped down after every disturbed run, so the new build spent its calmest minute at 43,000. A rule fixed beforehand should repeat the rate when the cores have waited long.
+
+The other parts ran once for each build. Rates are in thousands a second, and brackets hold the p99 in ms.
+
+| | round | `fd0a86f8` | `11d591bc` | ratio |
+|---|--:|---|---|--:|
+| `drop`, offered | 1 | 150 (8.6); **175 (2,097)** | 150 (9.6); **175 (45.1)**; **200 (840)** | 1.00 |
+| `drop`, closed loop | 1 | 171.1 | 178.5 | 1.04 |
+| a cold backup of 585 MiB, in seconds | 1 | 15.9 | 2.2 | 7.2 times as fast |
+| its restore, in seconds | 1 | 3.6 | 2.1 | 1.7 times as fast |
+| `SET` and `INCR`, 100,000 keys, 16 deep | 2 | 55 and 55 | 98 and 73 | 1.8 and 1.3 |
+| the same, 256 deep | 2 | 60 and 56 | 270 and 272 | 4.5 and 4.9 |
+| `SET` and `INCR`, ten million keys, 16 deep | 2 | 60 and 55 | 109 and 158 | 1.8 and 2.9 |
+| the same, 256 deep | 2 | 45 and 53 | 964 and 799 | 21 and 15 |
+| listing 200,000 keys, in seconds | 2 | 9.9 | 1.5 | 6.6 times as fast |
+
+During `SET` and `INCR`, the cores waited 8 seconds in the old build's 76, and 34 in the new build's 26. Redis listed its keys in 3.1 seconds both times. The peers ran in every round.
+
+| | each round, in thousands a second |
+|---|---|
+| PostgreSQL's `swap` | 11.3 (7.1); 12.5 (5.9); 10.7 (8.1) |
+| `market`, 200 markets, `11d591bc` | 28.5 (29.1); 25.0 (31.1); 31.8 (22.3) |
+| the same on Redis | 14.6; 14.1; 15.2, so the ratio of medians is 1.95 |
+| `market`, one market, `11d591bc` | 9.3 (209); 6.1 (387); 9.3 (167) |
+| the same on Redis | 20.2; 20.2; 17.2, so the ratio of medians is 0.46 |
+| Redis's `SET` and `INCR`, 100,000 keys, 16 deep | 263 and 298; 247 and 344; 385 and 386 |
+| the same, 256 deep | 649 and 746; 575 and 691; 608 and 664 |
+| Redis's `SET` and `INCR`, ten million keys, 16 deep | 296 and 276; 289 and 325; 293 and 332 |
+| the same, 256 deep | 442 and 629; 471 and 621; 479 and 469 |
+
+`dfa01fd`, the first release, was to run if its build and the time allowed, and it did not run. Building took 19 of the 41 minutes.
+
 ## A comparison whose runs were lost
 
 `9d6712ad`, an earlier build, was also compared with `fd0a86f8` in three rounds. The runs were lost with a machine, and only these ratios of medians survive, so they cannot be checked. The new build's third run was on a badly disturbed host.
