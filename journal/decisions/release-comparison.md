@@ -1,34 +1,38 @@
-# `b0d99276` against `fd0a86f8`
+# This release against `fd0a86f8`
 
-**Conclusion.** The new build commits 1.2 times as many trades in a closed loop, with 0.83 of the CPU for each. Listing reached its required ratio, and so did seven of the eight cases of `SET` and `INCR`. **No other required ratio was reached.**
-With `ASYNC` it held 61,000 trades a second for a minute, but by mistake it was never offered more, so its best rate is not known.
+**Conclusion.** The new build commits 1.2 times as many trades in a closed loop, with 0.83 of the CPU for each. Listing reached its required ratio in both comparisons, and so did `SET` and `INCR` at 256 deep. At 16 deep they reached it in three cases of four, and then in one. **No other required ratio was reached.**
+With `ASYNC` it held 61,000 trades a second for a minute, in its only run at that rate. It held five of its nine minutes in all, and missed at 46,000, 52,000, 58,000 and 64,000 on a disturbed host. Its best rate is still not known: the first comparison never offered enough, and the second had no calm host.
 
 ## Method
 
-The builds took turns three times on a 32-core AMD EPYC virtual machine that ran nothing else, the old one first. Each was optimised by its own `scripts/optimize`, and used its own generator. Three nodes had four cores each, unless a row says otherwise.
-Every check passed, with one ID in 20 looked up, and no run was void. `redis-benchmark` does not check the values in replies.
+There were two comparisons, the first of `b0d99276` and [the second](#the-second-comparison) of `11d591bc`. Those commits differ only in `recover`, so both count as the new build. The sections between the required ratios and the second comparison describe the first.
 
-In the six turns of about six minutes, the cores waited for the host for 55, 3.7, 2.1, 14, 1.7 and 2.0 seconds. So the old build's first round and the new build's second were disturbed, and both are counted.
+The builds took turns three times on a 32-core AMD EPYC virtual machine that ran nothing else, the old one first. Each was optimised by its own `scripts/optimize`, and used its own generator. Three nodes had four cores each, unless a row says otherwise.
+Every check passed, with one ID in 20 looked up, and no run of the first comparison was void. `redis-benchmark` does not check the values in replies.
+
+In the first comparison's six turns of about six minutes, the cores waited for the host for 55, 3.7, 2.1, 14, 1.7 and 2.0 seconds. So the old build's first round and the new build's second were disturbed, and both are counted.
 Each turn had a time limit, and the lesser parts took turns to be last. A dash marks a round in which a part did not run, and the median of two runs is their mean.
 PostgreSQL's `swap` gave 12,562 and 12,774 a second from 64 connections, in the last two rounds.
 
 ## The required ratios
 
-| | required | reached | runs, old and new | verdict |
-|---|--:|--:|---|---|
-| `ASYNC`, within budget | 1.5 | 1.42 | 3 and 3 | not shown; see below |
-| reads pipelined, within budget | 1.4 | 1.30 | 3 and 3 | missed |
-| no pipelining, within budget | 1.4 | 1.08 | 3 and 3 | missed |
-| CPU for a trade at the ceiling | 0.7 | 0.83 | 3 and 3 | missed |
-| 3 × 8 cores over 3 × 4 | 1.75 | 1.50 | 3 of the new | missed |
-| 6 × 4 cores over 3 × 4 | 1.75 | 1.30 | 3 of the new | missed |
-| `drop`, within budget | 1.4 | 1.08 | 2 and 2 | missed |
-| the real configuration, within budget | 1.5 | 1.13 | 3 and 3 | missed |
-| `SET` and `INCR`, 16 deep | 2.5 | 2.45 to 2.9 | 2 and 2 | met in three cases of four |
-| `SET` and `INCR`, 256 deep | 2.5 | 4.8 to 15 | 2 and 2 | met |
-| a cold backup | 8 | 5.4 | 3 and 2 | missed |
-| its restore | 2 | 1.14 | 3 and 2 | missed |
-| `redis-cli --scan` | 3 | 6.9 | 2 and 3 | met |
+Each ratio is taken within one comparison. Brackets hold the number of runs, old and new.
+
+| | required | first comparison | second comparison | verdict |
+|---|--:|--:|--:|---|
+| `ASYNC`, within budget | 1.5 | 1.42 (3, 3) | 0.88 (6, 6) | not reached; neither ratio is reliable |
+| reads pipelined, within budget | 1.4 | 1.30 (3, 3) | | missed |
+| no pipelining, within budget | 1.4 | 1.08 (3, 3) | | missed |
+| CPU for a trade at the ceiling | 0.7 | 0.83 (3, 3) | | missed |
+| 3 × 8 cores over 3 × 4 | 1.75 | 1.50 (3 of the new) | | missed |
+| 6 × 4 cores over 3 × 4 | 1.75 | 1.30 (3 of the new) | | missed |
+| `drop`, within budget | 1.4 | 1.08 (2, 2) | 1.00 (1, 1) | missed |
+| the real configuration, within budget | 1.5 | 1.13 (3, 3) | | missed |
+| `SET` and `INCR`, 16 deep | 2.5 | 2.45 to 2.9 (2, 2) | 1.3 to 2.9 (1, 1) | met in three cases of four, and then in one |
+| `SET` and `INCR`, 256 deep | 2.5 | 4.8 to 15 (2, 2) | 4.5 to 21 (1, 1) | met |
+| a cold backup | 8 | 5.4 (3, 2) | 7.2 (1, 1) | missed |
+| its restore | 2 | 1.14 (3, 2) | 1.7 (1, 1) | missed |
+| `redis-cli --scan` | 3 | 6.9 (2, 3) | 6.6 (1, 1) | met |
 
 ## A minute of `peak` with `ASYNC`
 
