@@ -1,34 +1,38 @@
-# `b0d99276` against `fd0a86f8`
+# This release against `fd0a86f8`
 
-**Conclusion.** The new build commits 1.2 times as many trades in a closed loop, with 0.83 of the CPU for each. Listing reached its required ratio, and so did seven of the eight cases of `SET` and `INCR`. **No other required ratio was reached.**
-With `ASYNC` it held 61,000 trades a second for a minute, but by mistake it was never offered more, so its best rate is not known.
+**Conclusion.** The new build commits 1.2 times as many trades in a closed loop, with 0.83 of the CPU for each. Listing reached its required ratio in both comparisons, and so did `SET` and `INCR` at 256 deep. At 16 deep they reached it in three cases of four, and then in one. **No other required ratio was reached.**
+With `ASYNC` it held 61,000 trades a second for a minute, in its only run at that rate. It held five of its nine minutes in all, and missed at 46,000, 52,000, 58,000 and 64,000 on a disturbed host. Its best rate is still not known: the first comparison never offered enough, and the second had no calm host.
 
 ## Method
 
-The builds took turns three times on a 32-core AMD EPYC virtual machine that ran nothing else, the old one first. Each was optimised by its own `scripts/optimize`, and used its own generator. Three nodes had four cores each, unless a row says otherwise.
-Every check passed, with one ID in 20 looked up, and no run was void. `redis-benchmark` does not check the values in replies.
+There were two comparisons, the first of `b0d99276` and [the second](#the-second-comparison) of `11d591bc`. Those commits differ only in `recover`, so both count as the new build. The sections between the required ratios and the second comparison describe the first.
 
-In the six turns of about six minutes, the cores waited for the host for 55, 3.7, 2.1, 14, 1.7 and 2.0 seconds. So the old build's first round and the new build's second were disturbed, and both are counted.
+The builds took turns three times on a 32-core AMD EPYC virtual machine that ran nothing else, the old one first. Each was optimised by its own `scripts/optimize`, and used its own generator. Three nodes had four cores each, unless a row says otherwise.
+Every check passed, with one ID in 20 looked up, and no run of the first comparison was void. `redis-benchmark` does not check the values in replies.
+
+In the first comparison's six turns of about six minutes, the cores waited for the host for 55, 3.7, 2.1, 14, 1.7 and 2.0 seconds. So the old build's first round and the new build's second were disturbed, and both are counted.
 Each turn had a time limit, and the lesser parts took turns to be last. A dash marks a round in which a part did not run, and the median of two runs is their mean.
 PostgreSQL's `swap` gave 12,562 and 12,774 a second from 64 connections, in the last two rounds.
 
 ## The required ratios
 
-| | required | reached | runs, old and new | verdict |
-|---|--:|--:|---|---|
-| `ASYNC`, within budget | 1.5 | 1.42 | 3 and 3 | not shown; see below |
-| reads pipelined, within budget | 1.4 | 1.30 | 3 and 3 | missed |
-| no pipelining, within budget | 1.4 | 1.08 | 3 and 3 | missed |
-| CPU for a trade at the ceiling | 0.7 | 0.83 | 3 and 3 | missed |
-| 3 × 8 cores over 3 × 4 | 1.75 | 1.50 | 3 of the new | missed |
-| 6 × 4 cores over 3 × 4 | 1.75 | 1.30 | 3 of the new | missed |
-| `drop`, within budget | 1.4 | 1.08 | 2 and 2 | missed |
-| the real configuration, within budget | 1.5 | 1.13 | 3 and 3 | missed |
-| `SET` and `INCR`, 16 deep | 2.5 | 2.45 to 2.9 | 2 and 2 | met in three cases of four |
-| `SET` and `INCR`, 256 deep | 2.5 | 4.8 to 15 | 2 and 2 | met |
-| a cold backup | 8 | 5.4 | 3 and 2 | missed |
-| its restore | 2 | 1.14 | 3 and 2 | missed |
-| `redis-cli --scan` | 3 | 6.9 | 2 and 3 | met |
+Each ratio is taken within one comparison. Brackets hold the number of runs, old and new.
+
+| | required | first comparison | second comparison | verdict |
+|---|--:|--:|--:|---|
+| `ASYNC`, within budget | 1.5 | 1.42 (3, 3) | 0.88 (6, 6) | not reached; neither ratio is reliable |
+| reads pipelined, within budget | 1.4 | 1.30 (3, 3) | | missed |
+| no pipelining, within budget | 1.4 | 1.08 (3, 3) | | missed |
+| CPU for a trade at the ceiling | 0.7 | 0.83 (3, 3) | | missed |
+| 3 × 8 cores over 3 × 4 | 1.75 | 1.50 (3 of the new) | | missed |
+| 6 × 4 cores over 3 × 4 | 1.75 | 1.30 (3 of the new) | | missed |
+| `drop`, within budget | 1.4 | 1.08 (2, 2) | 1.00 (1, 1) | missed |
+| the real configuration, within budget | 1.5 | 1.13 (3, 3) | | missed |
+| `SET` and `INCR`, 16 deep | 2.5 | 2.45 to 2.9 (2, 2) | 1.3 to 2.9 (1, 1) | met in three cases of four, and then in one |
+| `SET` and `INCR`, 256 deep | 2.5 | 4.8 to 15 (2, 2) | 4.5 to 21 (1, 1) | met |
+| a cold backup | 8 | 5.4 (3, 2) | 7.2 (1, 1) | missed |
+| its restore | 2 | 1.14 (3, 2) | 1.7 (1, 1) | missed |
+| `redis-cli --scan` | 3 | 6.9 (2, 3) | 6.6 (1, 1) | met |
 
 ## A minute of `peak` with `ASYNC`
 
@@ -103,6 +107,62 @@ The ten million keys were only the range that was drawn from. They were not load
 |---|---|---|--:|
 | 200 markets | –; 13.4; 14.9 | 29.1; 28.5; 33.0 | 2.06 |
 | one market | –; 17.1; 20.0 | 10.4; 8.1; 9.4 | 0.51 |
+
+## The second comparison
+
+This one was meant to find each build's best rate with `ASYNC`, and **it failed to, because the host was disturbed throughout.** In its six turns of three to four minutes, the cores waited for the host for 28, 64, 23, 200, 141 and 44 seconds.
+The method was the same. Every check passed, and one run of the old build was void.
+
+Both builds had two runs of a minute in each round. Both staircases had steps of 6,000, which halved to 3,000 at the first reversal, and each began at the best rate held in earlier comparisons.
+
+| build | round | offered | p99 of trades / reads, ms | CPU µs | the cores' wait for the host, s | verdict |
+|---|--:|--:|--:|--:|--:|---|
+| `fd0a86f8` | 1 | 49,000 | 10.2 / 4.0 | 233 | 12 | held |
+| `fd0a86f8` | 1 | 55,000 | **62.2** / **24.1** | 207 | 11 | over |
+| `11d591bc` | 1 | 64,000 | **2,408** / **2,474** | 176 | 42 | over; it committed 63,700 |
+| `11d591bc` | 1 | 58,000 | 21.6 / **6.5** | 195 | 19 | over |
+| `fd0a86f8` | 2 | 52,000 | 13.6 / **5.0** | 219 | 4 | just over |
+| `fd0a86f8` | 2 | 49,000 | 16.6 / 4.8 | 228 | 10 | held |
+| `11d591bc` | 2 | 52,000 | **1,753** / **1,876** | 209 | 103 | over; it committed 51,800 |
+| `11d591bc` | 2 | 46,000 | **59.1** / **21.5** | 238 | 49 | over |
+| `fd0a86f8` | 3 | 52,000 | **3,015** / **3,015** | 218 | 80 | void; it committed 50,400 |
+| `fd0a86f8` | 3 | 49,000 | 25.0 / **9.2** | 228 | 52 | over |
+| `11d591bc` | 3 | 40,000 | 11.8 / 3.2 | 271 | 33 | held |
+| `11d591bc` | 3 | 43,000 | 6.8 / 2.0 | 254 | 10 | held |
+
+The best rates that held are 43,000 for the new build and 49,000 for the old, a ratio of 0.88. The host is the likely cause: the cores waited 19 to 103 seconds in the new build's misses, and 10 to 12 in the runs that the old build held.
+The old build failed in the same way when it waited 52 and 80 seconds, and the new build's CPU for a trade fits the first comparison's at each rate. That is no proof, since `11d591bc` never had a high rate on a calm host.
+The staircase's rule was a mistake for such a host. It stepped down after every disturbed run, so the new build spent its calmest minute at 43,000. A rule fixed beforehand should repeat the rate when the cores have waited long.
+
+The other parts ran once for each build. Rates are in thousands a second, and brackets hold the p99 in ms.
+
+| | round | `fd0a86f8` | `11d591bc` | ratio |
+|---|--:|---|---|--:|
+| `drop`, offered | 1 | 150 (8.6); **175 (2,097)** | 150 (9.6); **175 (45.1)**; **200 (840)** | 1.00 |
+| `drop`, closed loop | 1 | 171.1 | 178.5 | 1.04 |
+| a cold backup of 585 MiB, in seconds | 1 | 15.9 | 2.2 | 7.2 times as fast |
+| its restore, in seconds | 1 | 3.6 | 2.1 | 1.7 times as fast |
+| `SET` and `INCR`, 100,000 keys, 16 deep | 2 | 55 and 55 | 98 and 73 | 1.8 and 1.3 |
+| the same, 256 deep | 2 | 60 and 56 | 270 and 272 | 4.5 and 4.9 |
+| `SET` and `INCR`, ten million keys, 16 deep | 2 | 60 and 55 | 109 and 158 | 1.8 and 2.9 |
+| the same, 256 deep | 2 | 45 and 53 | 964 and 799 | 21 and 15 |
+| listing 200,000 keys, in seconds | 2 | 9.9 | 1.5 | 6.6 times as fast |
+
+During `SET` and `INCR`, the cores waited 8 seconds in the old build's 76, and 34 in the new build's 26. Redis listed its keys in 3.1 seconds both times. The peers ran in every round.
+
+| | each round, in thousands a second |
+|---|---|
+| PostgreSQL's `swap` | 11.3 (7.1); 12.5 (5.9); 10.7 (8.1) |
+| `market`, 200 markets, `11d591bc` | 28.5 (29.1); 25.0 (31.1); 31.8 (22.3) |
+| the same on Redis | 14.6; 14.1; 15.2, so the ratio of medians is 1.95 |
+| `market`, one market, `11d591bc` | 9.3 (209); 6.1 (387); 9.3 (167) |
+| the same on Redis | 20.2; 20.2; 17.2, so the ratio of medians is 0.46 |
+| Redis's `SET` and `INCR`, 100,000 keys, 16 deep | 263 and 298; 247 and 344; 385 and 386 |
+| the same, 256 deep | 649 and 746; 575 and 691; 608 and 664 |
+| Redis's `SET` and `INCR`, ten million keys, 16 deep | 296 and 276; 289 and 325; 293 and 332 |
+| the same, 256 deep | 442 and 629; 471 and 621; 479 and 469 |
+
+`dfa01fd`, the first release, was to run if its build and the time allowed, and it did not run. Building took 19 of the 41 minutes.
 
 ## A comparison whose runs were lost
 
