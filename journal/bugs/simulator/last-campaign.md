@@ -37,3 +37,19 @@ Judged from their traces, no failure came from the changes since `9d6712ad`. One
 | 13002007 | An `HGET` was answered after 3.016 seconds. | It waited 1.5 seconds behind a read that succeeded, and so was given 1.1 seconds at the head. It was sent three times to a leader behind a delayed link, and the last send was awaited for 0.4 seconds past that deadline. `OVERLOADED` came 1.51 seconds after the reply before it. The guarantee allows "soon after" that reply, which the check does not, but the reference says about a second. Each node had one worker, so no connection moved, and a read makes no pause after `Busy`. |
 | 14004122, 14005785 | A clock leapt with no fault. | A node was called slow for its disk, and gave up its leaderships. A slow node does so at once by design, without waiting to lower its bound on reads. These seeds run that bound 60 and 5 seconds ahead, so the successor leapt to it, as in [an open bug](../cluster/transfer-keeps-its-bound.md). A real node's bound runs no further ahead than its successor waits. |
 | 14005148 | The cluster did not recover. | It is the bug of 11002625, in a shard. One voter's disk was emptied during a move, and the demoted voter, which alone had logged the end of the change, then lost power. |
+
+## The campaign on `11d591bc`
+
+It ran 20,000 ordinary seeds (16000000 to 16019999), of which three failed, and the same disasters, of which two failed.
+
+The three ordinary seeds still fail, and no check was changed. Two cost only a needless `UNKNOWN`. **Seed 16019833 found a bug that can delete keys before their time.** It is what the fix for [a clock that voted twice](../clocks/clock-votes-twice.md) left open, since that fix tells clocks apart by peer address.
+
+The check ended that seed before the node could act on the wrong time, so the effect was tried in a scenario that was not committed. Among three nodes, one showed a time a year ahead and stopped, and then a second showed that time, as it would on the first one's machine. No node was really moved. The third led the shard of a key that had a day to live. The key was lost if the gap was 0.1 or 1 second, and kept if it was 2.5 seconds. By the code, keys without a lifetime are safe, and outcomes and history are collected at no more than twice the usual pace meanwhile.
+
+Forgetting the reading of a node that has left would mend the seed, but not the case in which the first node has only stopped. Neither was tried. By the code, two nodes that run side by side on one machine also give its clock two votes.
+
+| seed | what broke | the cause |
+|---|---|---|
+| 16019833 | A node took a time a year ahead to have come. | **Traced:** m0's clock was a year fast when m2 read it at 15.274. That node was decommissioned, and exited at 15.524, but stayed in the map as `Left`. A copy of m1 started on m0 with m1's address, and m0's clock again went a year ahead. m2 read it at 16.681, and went by the very time that it had read at 15.274. **Inferred from the code:** the copy's reading replaced the real m1's, and did not displace the departed node's, whose address differed and which counts for two seconds. So one machine had two votes of three. |
+| 16007801 | A write with an ID got `UNKNOWN` with no fault. | **Traced:** it spent 1.8 seconds on attempts at hot keys, and shard 4 logged its commit at 4.438. That shard then committed nothing for 1.5 seconds. One follower was over 700 entries behind, and the other needed entries that had to be read from the leader's disk. The leader first read back some 200 entries for its own engine, 500 bytes at a time. `UNKNOWN` came at 5.278 and the commit at 6.045, and a later question by ID got the right outcome. **Inferred from the code:** `Applier::next_page` puts a replica's own need first, even before a follower that the majority needs. This seed shrinks the log's tail to 1,000 bytes and that page to 500, both from 2 MiB. The stall has not been shown at real sizes. |
+| 16014951 | A change of history's period got `UNKNOWN` with no fault. | **Traced:** it began again after a split. The new shard 10 then sent its followers no entries from 6.199 to 6.990, and its leader did not ask its disk for them until 6.982. Other groups on that worker read their logs back about 150 times meanwhile, two at once for three quarters of the time. Every shard confirmed the change, but the last did so at the deadline, which is 1.5 seconds in this seed, with one round still to go. **Inferred from the code:** each such read is charged 1 MiB, so two spend this seed's budget of 2 MiB. A replica reads nothing while the budget is spent, and replicas do not take turns. This seed keeps no tail of the log in memory. The stall has not been shown at real sizes. |
