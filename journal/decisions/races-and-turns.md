@@ -1,6 +1,6 @@
 # Races for hot keys, and the turns of several
 
-**Conclusion.** None of these designs was kept. **Of 100 fresh overload seeds, [83 pass](#the-last-count), where the aim is 97.** Other ranges gave 82 and 85, so that is no gain.
+**Conclusion.** None of these designs was kept. **Of 100 fresh overload seeds, [79 pass](#the-last-count), where the aim is 97.** Other ranges gave 82, 83 and 85, so that is no gain.
 Nothing that was tried came near to mending bundles and mixed steps on distant nodes. A design for races, whole in `16c2a56e`, answers more losers in a surge, but passed no more fresh seeds.
 
 **The problem.** [Eighteen of 100 overload seeds failed](leader-lines.md#what-is-left), where the aim allows three. Twelve had transactions on several hot counters, and three were surges of races.
@@ -100,3 +100,6 @@ Seeds 22653200 to 22653299 were run once at `b0d99276`, with unchanged limits, a
 | the drop, by its floor of capacity | 1 | 262 |
 
 The earlier range gave 85 again once the order of locks had been mended. Three more of its seeds (9955240, 9955241 and 9955245) tripped the watchdog on real time while they ran at idle priority on a busy machine, and passed at normal priority.
+
+Seeds 32337500 to 32337599 were run once at `11d591bc`, which differs only in `recover`, and **79 passed.** All 21 failures were of the check on goodput, and none was traced. They end in 500, 501, 503, 508, 509, 516, 525, 535, 541, 543, 549, 550, 556, 564, 567, 573, 575, 579, 589, 591 and 596.
+Seven lost too much of their rate in the surge, twelve were not prompt soon enough after it, one had too high a median, and one was below its floor of capacity.

@@ -163,8 +163,11 @@ impl WallClocks {
                         answered: now,
                     };
                     // A machine whose disk is emptied comes back as a new node, with the same clock.
-                    // So each address has one vote, and a node that the map has dropped may share any.
-                    let address = |node| Some(&self.map.as_ref()?.profile(node)?.peer);
+                    // So each address has one vote, and a node that is gone may share any node's machine.
+                    let address = |node| {
+                        let member = self.map.as_ref()?.members.get(&node)?;
+                        (!member.role.is_gone()).then_some(&member.profile.peer)
+                    };
                     let Some(theirs) = address(from.node) else { return };
                     self.witnesses.forget(|it| {
                         it != from.node && address(it).is_none_or(|other| other == theirs)

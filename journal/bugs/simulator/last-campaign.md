@@ -42,11 +42,11 @@ Judged from their traces, no failure came from the changes since `9d6712ad`. One
 
 It ran 20,000 ordinary seeds (16000000 to 16019999), of which three failed, and the same disasters, of which two failed.
 
-The three ordinary seeds still fail, and no check was changed. Two cost only a needless `UNKNOWN`. **Seed 16019833 found a bug that can delete keys before their time.** It is what the fix for [a clock that voted twice](../clocks/clock-votes-twice.md) left open, since that fix tells clocks apart by peer address.
+No check was changed. Two of the ordinary seeds still fail, and cost only a needless `UNKNOWN`. **Seed 16019833 found a bug that can delete keys before their time.** It is what the fix for [a clock that voted twice](../clocks/clock-votes-twice.md) left open, since that fix tells clocks apart by peer address.
 
 The check ended that seed before the node could act on the wrong time, so the effect was tried in a scenario that was not committed. Among three nodes, one showed a time a year ahead and stopped, and then a second showed that time, as it would on the first one's machine. No node was really moved. The third led the shard of a key that had a day to live. The key was lost if the gap was 0.1 or 1 second, and kept if it was 2.5 seconds. By the code, keys without a lifetime are safe, and outcomes and history are collected at no more than twice the usual pace meanwhile.
 
-Forgetting the reading of a node that has left would mend the seed, but not the case in which the first node has only stopped. Neither was tried. By the code, two nodes that run side by side on one machine also give its clock two votes.
+A node now forgets the reading of one that has left or is lost, and `the_clock_of_a_node_that_has_left_has_no_vote` fails without that. The case in which the first node has only stopped is open, and `the_clock_of_a_node_that_has_just_stopped_has_no_vote` is expected to fail. Counting two readings only once each node has answered after the other might mend it, and was not tried. By the code, two nodes that run side by side on one machine also give its clock two votes.
 
 | seed | what broke | the cause |
 |---|---|---|

@@ -16,6 +16,7 @@ use tallyport_model::{
 
 use super::{SHARDS, cluster_with};
 use crate::{
+    fault_kinds::Fault,
     faults::{
         YEAR,
         single::{read, set_until, write},
@@ -508,6 +509,38 @@ fn one_machines_clock_has_one_vote_though_it_comes_back_as_a_new_node() {
         drill.run.recover().unwrap();
         assert!(drill.has_key());
     }
+}
+
+/// The first node has a fast clock, and ends. The second then shows the same time, as it would if it had
+/// been moved to that machine.
+fn hand_on_a_fast_clock(end: impl FnOnce(&mut Run)) {
+    let mut drill = Drill::new();
+    drill.set_until(drill.now() + i64::from(DAY) * 1000);
+    drill.set_clock(YEAR);
+    drill.pass(seconds(3));
+    end(&mut drill.run);
+    drill.run.cluster.machines[1].process.as_mut().unwrap().wall_fault = YEAR;
+    drill.pass(seconds(5));
+    assert!(drill.has_key());
+}
+
+#[test]
+fn the_clock_of_a_node_that_has_left_has_no_vote() {
+    hand_on_a_fast_clock(|run| {
+        // The third node has two witnesses, so it does not ask the new one.
+        run.inject(Fault::Join, 0);
+        run.pass(seconds(5)).unwrap();
+        run.inject(Fault::Decommission, 0);
+        let has_left = |run: &Run| run.cluster.machines[0].process.is_none();
+        run.pass_until(seconds(60), has_left).unwrap();
+        assert!(has_left(run));
+    });
+}
+
+#[test]
+#[should_panic(expected = "to have come")]
+fn the_clock_of_a_node_that_has_just_stopped_has_no_vote() {
+    hand_on_a_fast_clock(|run| run.cluster.crash(0));
 }
 
 impl Drill {
