@@ -4,7 +4,11 @@
 //! waits for the map, every envelope says how many shards its sender knows of. A worker that hears of
 //! more takes the next of its map's pending splits to have been cut.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tallyport_model::{
     GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, coverage, placement::ShardMap,
@@ -73,6 +77,12 @@ impl Division {
         let Some(request) = inspection.audit() else { return self.planned.as_of(known) };
         self.planned
             .as_of(request.rebuilt.values().flatten().map(|it| it.shards).fold(known, u16::max))
+    }
+
+    /// The shards that have ever been rebuilt.
+    pub fn rebuilt_shards(&self) -> BTreeSet<GroupId> {
+        let groups = self.map.iter().flat_map(|map| &map.groups);
+        groups.filter(|(_, it)| !it.cuts.is_empty()).map(|(&shard, _)| shard).collect()
     }
 
     pub fn nodes_of(&self, group: GroupId) -> Vec<NodeId> {

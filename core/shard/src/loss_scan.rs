@@ -15,7 +15,10 @@ mod examine;
 mod later_writes;
 mod member_clauses;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+};
 
 use tallyport_model::{
     Address, Blob, GroupId, HashMap, HashSet, Slot, SlotMap, Timestamp,
@@ -99,6 +102,7 @@ pub struct LogScan {
     /// The attempts that have written a key here which a split has since given to a rebuilt shard,
     /// whose survivor may lack that write.
     given_away: HashMap<Attempt, GroupId>,
+    rebuilt_before: BTreeSet<GroupId>,
     findings: BTreeMap<Attempt, Finding>,
     /// The intents among the findings that have not been applied.
     denied: Vec<(Attempt, Intent)>,
@@ -150,6 +154,7 @@ impl LogScan {
             applied_retries: HashMap::default(),
             applied_digests: HashSet::default(),
             given_away: HashMap::default(),
+            rebuilt_before: BTreeSet::new(),
             findings: BTreeMap::new(),
             denied: Vec::new(),
             later_writes: LaterWrites::default(),
@@ -157,6 +162,11 @@ impl LogScan {
             covers_from: None,
             examined_pages: HashSet::default(),
         }
+    }
+
+    /// Names the shards that earlier recoveries have rebuilt. Nothing says what they lost then.
+    pub fn after_rebuilds_of(self, shards: BTreeSet<GroupId>) -> LogScan {
+        LogScan { rebuilt_before: shards, ..self }
     }
 
     /// Brings the record table forward by an entry that the engine did not have.
@@ -483,7 +493,13 @@ impl LogScan {
     ) {
         let may_lack_write = |&heir: &GroupId| {
             let has_no_survivor = matches!(request.rebuilt.get(&heir), Some(None));
-            heir != self.shard && (has_no_survivor || self.lacks_handover(heir, request))
+            // The key may have passed through several shards, each numbered above its parent.
+            let owners = successors(Some(heir), |&it| Some(self.slots.origin(it)?.parent));
+            let was_rebuilt = owners
+                .take_while(|&it| it > self.shard)
+                .any(|it| self.rebuilt_before.contains(&it));
+            heir != self.shard
+                && (has_no_survivor || was_rebuilt || self.lacks_handover(heir, request))
         };
         let heir = keys.map(|key| self.slots.owner_of_key(key)).find(may_lack_write);
         self.given_away.extend(heir.map(|heir| (attempt, heir)));

@@ -21,6 +21,7 @@
 | [recover-denies-recorded-commit](recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [recover-diverged-successor](recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
 | [recover-forgetful-anchor](recover-forgetful-anchor.md) | If a rebuilt anchor had forgotten a commit, `tallyport recover` aborted a survivor's part of it although the coordinator remembered it, and so left the transaction half applied. |
+| [recover-forgets-emptied-child](recover-forgets-emptied-child.md) | A second `tallyport recover` could list a write as applied although a split had given its key to a shard that lost it in the first. |
 | [recover-forgotten-revival](recover-forgotten-revival.md) | A second `tallyport recover` could call a whole transaction half applied, if the first had revived one of its attempts. |
 | [recover-gives-up-early](recover-gives-up-early.md) | `tallyport recover`, run again just after its survivor had restarted, could report a failure although every group had been rebuilt and elected its leader. |
 | [recover-hides-retry](recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
@@ -41,6 +42,7 @@
 | [recover-unproved-denial](recover-unproved-denial.md) | `tallyport recover` could list a write as not applied although a retry, a resend or a smaller batch had made it, so an operator would have made it twice. |
 | [recover-unproved-fate](recover-unproved-fate.md) | `tallyport recover` could call a retried transaction half applied although an earlier attempt had filled the gap, since it doubted that only in the cases that had been seen. |
 | [recover-vouches-for-child](recover-vouches-for-child.md) | `tallyport recover` could list a write as applied although a split had since given its key to a rebuilt shard that lacked it. |
+| [recover-waits-for-child](recover-waits-for-child.md) | Open: `tallyport recover` waits 20 to 30 seconds for the child of a split that cannot finish, and afresh whenever its leader changes. |
 | [recover-waits-for-ever](recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
 | [revived-cut](revived-cut.md) | `tallyport recover` could revive a split's cut which the new shard no longer accepted, so that shard never served. It now leaves out a cut that is proved uncommitted, and the bug is open where it has no proof. |
 | [runbook-no-survivor](runbook-no-survivor.md) | For a shard with no survivor, the runbook said to copy its keys from a backup, which duplicates items. |

@@ -95,6 +95,12 @@ impl Contents {
     }
 
     #[cfg(test)]
+    pub fn remove(&mut self, group: GroupId) {
+        self.log.replicas.remove(&group);
+        self.engines.remove(&group);
+    }
+
+    #[cfg(test)]
     pub fn vote(&self, group: GroupId) -> Option<ReplicaId> {
         self.log.replicas.get(&group)?.record.vote
     }

@@ -220,7 +220,8 @@ impl Replica {
                 inspector.stored = Some(applied.map_or(1, |applied| applied.position.index));
             }
             DiskCompletion::Loaded { rows, .. } => {
-                inspector.scan = Some(LogScan::new(self.group, inspector.slots.clone(), rows));
+                let scan = LogScan::new(self.group, inspector.slots.clone(), rows);
+                inspector.scan = Some(scan.after_rebuilds_of(ctx.division.rebuilt_shards()));
             }
             DiskCompletion::Fetched { entries, .. } if inspector.read(&entries, &log).is_ok() => {}
             _ => return,

@@ -607,3 +607,75 @@ fn a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority() {
     }
     assert!(!is_listed, "it offers to rebuild a shard that serves");
 }
+
+/// An expected failure: journal/bugs/recovery/recover-waits-for-child.md says why.
+#[test]
+#[should_panic(expected = "it waits for a child that has decided nothing")]
+fn a_split_that_cannot_finish_does_not_hold_up_a_recovery() {
+    let mut run = cluster(7);
+    let trade = Trade::on(&mut run, false);
+    // The parent does not cut while one of the child's replicas lacks the copy.
+    let follower = followers(&run, &trade.key)[0];
+    run.cluster.network.isolated_replicas.push((follower, GroupId(SHARDS)));
+    let planner = run.cluster.leaders()[&GroupId::MAP].0;
+    run.cluster.admin(planner, AdminRequest::Split(Slot::of(&trade.key)));
+    run.pass(seconds(2)).unwrap();
+    lose(&mut run, &trade.lost);
+
+    let mut command = Command::new(&mut run, trade.survivor, &trade.lost);
+    let answer = command.poll(&mut run, 150, |_| false);
+    let report = command.list(&mut run);
+    assert!(run.cluster.is_splitting());
+    if matches!(answer, AdminAnswer::Waiting(it) if it.contains("for the logs of 1 shards")) {
+        assert!(report.shards[0].unaudited.contains(&SHARDS));
+        panic!("it waits for a child that has decided nothing");
+    }
+}
+
+#[test]
+fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_first() {
+    let [parent, anchor, child] = [0, 1, SHARDS].map(GroupId);
+    let split = |run: &mut Run, at| {
+        let (planner, shards) =
+            (run.cluster.leaders()[&GroupId::MAP].0, run.cluster.slots().shard_count());
+        run.cluster.admin(planner, AdminRequest::Split(Slot(at)));
+        run.pass(seconds(3)).unwrap();
+        assert_eq!(run.cluster.slots().shard_count(), shards + 1);
+    };
+    let recover = |run: &mut Run| {
+        let mut command = Command::new(run, SURVIVOR, &LOST);
+        let report = command.list(run);
+        command.finish(run);
+        report
+    };
+    for splits_again in [false, true] {
+        let mut run = cluster(3);
+        run.cluster.machines[SURVIVOR].disk.keep_whole_log();
+        run.pass(seconds(20)).unwrap();
+        let mut keys = std::iter::repeat_with(|| run.unused_key(parent));
+        let given = keys.find(|key| Slot::of(key) >= Slot(3000)).unwrap();
+        let anchored = set(&run.unused_key(anchor), None, Blob::new(&[b'x'; 200]));
+        let steps = vec![anchored, set(&given, None, "x".into())];
+        run.retry_until_final(Request::Write { steps, idempotency_key: None }).unwrap();
+        split(&mut run, 2000);
+
+        // The parent's log has the write, but neither its child nor the anchor has a survivor.
+        lose(&mut run, &LOST);
+        run.cluster.crash(SURVIVOR);
+        let contents = &mut run.cluster.machines[SURVIVOR].disk.contents;
+        [anchor, child].into_iter().for_each(|shard| contents.remove(shard));
+        run.cluster.start(SURVIVOR);
+        recover(&mut run);
+        if splits_again {
+            split(&mut run, 3000);
+        }
+
+        reboot(&mut run, SURVIVOR);
+        let report = recover(&mut run);
+        assert!(!is_present(&mut run, &given));
+        let parts = report.transactions.iter().flat_map(|it| &it.parts);
+        let write = format!("SET {} x", str::from_utf8(&given).unwrap());
+        let states = parts.filter(|part| part.writes.contains(&write)).map(|part| part.state);
+        assert_eq!(Vec::from_iter(states), [PartState::SplitAway], "{splits_again}");
+    }
+}
