@@ -53,3 +53,5 @@ A node now forgets the reading of one that has left or is lost, and `the_clock_o
 | 16019833 | A node took a time a year ahead to have come. | **Traced:** m0's clock was a year fast when m2 read it at 15.274. That node was decommissioned, and exited at 15.524, but stayed in the map as `Left`. A copy of m1 started on m0 with m1's address, and m0's clock again went a year ahead. m2 read it at 16.681, and went by the very time that it had read at 15.274. **Inferred from the code:** the copy's reading replaced the real m1's, and did not displace the departed node's, whose address differed and which counts for two seconds. So one machine had two votes of three. |
 | 16007801 | A write with an ID got `UNKNOWN` with no fault. | **Traced:** it spent 1.8 seconds on attempts at hot keys, and shard 4 logged its commit at 4.438. That shard then committed nothing for 1.5 seconds. One follower was over 700 entries behind, and the other needed entries that had to be read from the leader's disk. The leader first read back some 200 entries for its own engine, 500 bytes at a time. `UNKNOWN` came at 5.278 and the commit at 6.045, and a later question by ID got the right outcome. **Inferred from the code:** `Applier::next_page` puts a replica's own need first, even before a follower that the majority needs. This seed shrinks the log's tail to 1,000 bytes and that page to 500, both from 2 MiB. The stall has not been shown at real sizes. |
 | 16014951 | A change of history's period got `UNKNOWN` with no fault. | **Traced:** it began again after a split. The new shard 10 then sent its followers no entries from 6.199 to 6.990, and its leader did not ask its disk for them until 6.982. Other groups on that worker read their logs back about 150 times meanwhile, two at once for three quarters of the time. Every shard confirmed the change, but the last did so at the deadline, which is 1.5 seconds in this seed, with one round still to go. **Inferred from the code:** each such read is charged 1 MiB, so two spend this seed's budget of 2 MiB. A replica reads nothing while the budget is spent, and replicas do not take turns. This seed keeps no tail of the log in memory. The stall has not been shown at real sizes. |
+| disaster 16016000 | A write was listed as applied, and was absent. | A first recovery had started a split's child empty, and the second doubted only children that it was rebuilding itself. That is [fixed](../recovery/recover-forgets-emptied-child.md), and the seed passes. |
+| disaster 16014638 | `recover` gave no listing within a minute. | The child of a split that cannot finish is given up only after one leader has been asked for 20 to 30 seconds, and its leadership moved twice. That is [open](../recovery/recover-waits-for-child.md), and loses nothing. |
