@@ -112,6 +112,8 @@ pub enum Awaited {
     LogIn(Box<Login>),
     SetUser,
     DeleteUsers,
+    /// Whether the restore with this ID and epoch still commands every shard, in order to make this edit.
+    RestoreFence(u64, u64, Box<crate::UserEdit>),
     Pin,
     Unpin,
     Archive,
