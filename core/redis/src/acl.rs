@@ -8,6 +8,7 @@ pub mod channels;
 pub mod rules;
 
 use std::{
+    cell::LazyCell,
     collections::BTreeMap,
     fmt,
     sync::{Arc, LazyLock, Mutex},
@@ -16,7 +17,7 @@ use std::{
 use tallyport_model::{
     history::HistoryRequest,
     request::Request,
-    step::{Op, Step, WriteOp},
+    step::{Op, Script, ScriptOp, Step, WriteOp},
     users::{DEFAULT_USER, KeyPattern, User, Users},
 };
 
@@ -150,13 +151,24 @@ struct Login {
 pub struct Rights(Login);
 
 impl Rights {
-    pub fn of(name: &str, user: &User) -> Rights {
+    /// There are none to check if its user may do anything.
+    pub fn of_script(script: &Script) -> Option<Rights> {
+        let (name, user) = script.user.as_deref()?;
         let (patterns, user) = (compile_patterns(user), Arc::new(user.clone()));
-        Rights(Login { name: name.to_owned(), proven: None, user, patterns })
+        Some(Rights(Login { name: name.to_owned(), proven: None, user, patterns }))
+    }
+
+    pub fn may_read(&self, key: &[u8]) -> bool {
+        self.0.may(Right::Read, key).is_ok()
     }
 
     pub fn may_take(&self, step: &Step) -> Result {
         self.0.may_take(step)
+    }
+
+    /// See [`Access::screen`].
+    pub fn screen<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> Result {
+        self.0.screen(keys)
     }
 }
 
@@ -228,6 +240,25 @@ impl Access {
         (!self.unchecked).then(|| Arc::new(self.login.as_ref().map(user).unwrap_or_default()))
     }
 
+    /// Gives a request's scripts the rights against which their leaders will check their calls.
+    #[inline]
+    pub fn lend_rights(&self, request: &mut Request) {
+        match request {
+            Request::Publishing(_, request) => self.lend_rights(request),
+            Request::Write { steps, .. } => {
+                let user = LazyCell::new(|| self.restricted_user());
+                for step in steps {
+                    if let Op::Script(op) = &mut step.op
+                        && let ScriptOp::Run(script) = &mut **op
+                    {
+                        script.user.clone_from(&user);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
     pub fn sender(&self) -> Result<Sender> {
         let login = self.login.as_ref().ok_or(NOT_LOGGED_IN)?;
         Ok(Sender { name: login.name.clone(), proven: login.proven.clone() })
@@ -244,12 +275,8 @@ impl Access {
 
     /// Refuses a command that names a key on which the user has no right at all, before any work is
     /// done for it. What passes must still be [permitted](Access::permit) step by step.
-    pub fn screen<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>) -> Result {
-        let Some(login) = self.login.as_ref().filter(|_| !self.unchecked) else { return Ok(()) };
-        let reaches =
-            |key| login.patterns.keys.iter().flatten().any(|pattern| pattern.matches(key));
-        let forbidden = keys.find(|key| !reaches(key));
-        forbidden.map_or(Ok(()), |key| Err(login.lacks(&format!("access the {} key", quote(key)))))
+    pub fn screen<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> Result {
+        self.login.as_ref().filter(|_| !self.unchecked).map_or(Ok(()), |login| login.screen(keys))
     }
 
     #[inline]
@@ -288,7 +315,14 @@ impl Access {
         match request {
             _ if is_for_library(request) => Ok(()),
             Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
-                steps.iter().try_for_each(|step| login.may_on(Right::Read, step))
+                // A write that is only tried gives away no more than one that is made.
+                let may_try = |step| {
+                    login.may_on(Right::Read, step).or_else(|denial| match step.op.writes() {
+                        true => login.may_take(step).or(Err(denial)),
+                        false => Err(denial),
+                    })
+                };
+                steps.iter().try_for_each(may_try)
             }
             Request::Write { steps, idempotency_key } => {
                 match idempotency_key {
@@ -341,6 +375,12 @@ impl Access {
 }
 
 impl Login {
+    fn screen<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>) -> Result {
+        let reaches = |key| self.patterns.keys.iter().flatten().any(|pattern| pattern.matches(key));
+        let forbidden = keys.find(|key| !reaches(key));
+        forbidden.map_or(Ok(()), |key| Err(self.lacks(&format!("access the {} key", quote(key)))))
+    }
+
     /// A step needs the right to read unless it is known to give nothing away.
     fn may_take(&self, step: &Step) -> Result {
         // A script's own steps use no key. Those of its calls are checked wherever it runs.

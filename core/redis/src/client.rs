@@ -252,9 +252,16 @@ impl Client {
         }
     }
 
-    /// The call as this connection's user and snapshot allow it, if they do.
-    pub fn authorize(&self, call: Call) -> Result<Call> {
+    /// The call as this connection's user and snapshot allow it, if they do. A script may have waited
+    /// since it was compiled, so it is given the rights that the user has now.
+    pub fn authorize(&mut self, mut call: Call) -> Result<Call> {
         self.access.permit(&call)?;
+        if let Call::Request(request) = &mut call {
+            self.access.lend_rights(request);
+        }
+        if let Some(Awaited::ReadModifyWrite(read_modify_write)) = &mut self.awaited {
+            read_modify_write.renew_rights(&self.access);
+        }
         match (self.pin, call) {
             (Some(pin), Call::Request(request)) => confine(request, pin).map(Call::Request),
             (_, call) => Ok(call),

@@ -52,6 +52,12 @@ impl Error {
     /// Whether it says nothing of its command, and so must not become an ID's outcome.
     pub fn may_pass(&self) -> bool {
         matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW].contains(&&**text))
+            || self.is_denial()
+    }
+
+    /// Whether it is for want of a right.
+    pub fn is_denial(&self) -> bool {
+        matches!(self, Error::Reply(text) if text.starts_with("NOPERM "))
     }
 
     pub fn arity(command: &str) -> Error {

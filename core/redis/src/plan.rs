@@ -4,6 +4,7 @@ pub mod publications;
 mod questions;
 pub mod read_phase;
 pub mod scripts;
+pub mod seed;
 
 use tallyport_model::{
     Blob,

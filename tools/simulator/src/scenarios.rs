@@ -17,6 +17,7 @@ mod overdue_transfers;
 mod pins;
 mod recoveries;
 mod restarts;
+mod scripts;
 mod slow_nodes;
 mod sole_voters;
 mod splits;

@@ -22,7 +22,7 @@ const FIRST_LEASE: Duration = Duration::from_millis(25);
 pub struct Contention {
     claimant: Option<Claimant>,
     /// When the latest try began.
-    began: Instant,
+    began: Option<Instant>,
     lease: Duration,
     places: Vec<Place>,
     /// The keys on whose versions the latest try depends.
@@ -32,17 +32,21 @@ pub struct Contention {
 }
 
 impl Contention {
-    /// A try begins. Any earlier one has found a key changed.
-    pub fn note_try(&mut self, moment: Moment) {
-        let took = self.claimant.map(|_| moment.now - self.began).unwrap_or_default();
-        // A try that has stood in a queue says nothing of how long the next will need its keys.
-        let took = if self.places.is_empty() { took } else { Duration::ZERO };
-        self.lease = self.lease.max(took).saturating_mul(2).max(FIRST_LEASE);
-        self.began = moment.now;
+    /// The first moment names the command, since a pipeline shares the later ones.
+    pub fn note_moment(&mut self, moment: Moment) {
         self.claimant.get_or_insert_with(|| Claimant {
             began: moment.agreed.map_or((moment.wall.0 / 1_000_000) as i64, |[_, latest]| latest),
             serial: moment.wall.0 ^ moment.serial.rotate_left(32),
         });
+    }
+
+    /// A try begins. Any earlier one has found a key changed.
+    pub fn note_try(&mut self, moment: Moment) {
+        let took =
+            self.began.replace(moment.now).map(|began| moment.now - began).unwrap_or_default();
+        // A try that has stood in a queue says nothing of how long the next will need its keys.
+        let took = if self.places.is_empty() { took } else { Duration::ZERO };
+        self.lease = self.lease.max(took).saturating_mul(2).max(FIRST_LEASE);
         let consulted = std::mem::take(&mut self.consulted);
         self.note_changed(consulted);
     }

@@ -6,6 +6,8 @@
 //! again, with [a place in that key's queue](super::contention). All of its requests share the
 //! command's deadline.
 
+use std::sync::Arc;
+
 use tallyport_model::{
     coverage,
     request::{Answer, Request},
@@ -13,16 +15,18 @@ use tallyport_model::{
 };
 
 use crate::{
+    acl::Access,
     api::{Moment, Response},
     client::{
         contention::Contention,
         multi::{Block, Exec},
     },
-    error::{Error, Result},
+    error::{Error, Result, is_not_final},
     plan::{
         Plan,
         read_phase::ReadPhase,
         scripts::{Purpose, Scripts},
+        seed::Seed,
     },
     reply::{
         ReplyFormat,
@@ -71,6 +75,8 @@ pub struct ReadModifyWrite {
     scripts: Option<Box<Scripts>>,
     /// How it ends, while it gives up its places in queues.
     parting: Option<Compiled>,
+    /// An error that would leave its ID unused, while it is checked that the ID has no outcome.
+    refusal: Option<Error>,
 }
 
 impl ReadModifyWrite {
@@ -86,12 +92,22 @@ impl ReadModifyWrite {
             contention: Contention::default(),
             scripts,
             parting: None,
+            refusal: None,
         }
     }
 
     pub fn resume(mut self: Box<Self>, response: Response) -> Result<Next> {
         if let Some(compiled) = self.parting.take() {
             return self.conclude(compiled);
+        }
+        if let Some(refusal) = self.refusal.take() {
+            return match response {
+                Response::Answer(Answer::NoOutcome) => Err(refusal),
+                // An outcome never changes, so this only fetches it, and compares the fingerprints.
+                Response::Answer(answer) => settled(answer).and_then(|_| self.abort(refusal)),
+                Response::Refused(line) => Err(line.into()),
+                response => panic!("{response:?} does not answer a look at an ID"),
+            };
         }
         let purpose = self.plan.scripts().ok().and_then(|scripts| scripts.purpose.take());
         match (response, self.ending.take()) {
@@ -157,6 +173,16 @@ impl ReadModifyWrite {
         Some(self.plan.read_phase.as_ref()?.scripts.as_ref()?.run_here)
     }
 
+    /// Makes its scripts run with the rights that the user has now.
+    pub fn renew_rights(&mut self, access: &Access) {
+        if let Some(scripts) = self.scripts.as_deref_mut().or(self.plan.scripts().ok())
+            && !Arc::ptr_eq(&scripts.setting.policy, access.policy())
+        {
+            scripts.setting.policy = access.policy().clone();
+            scripts.setting.user = access.restricted_user();
+        }
+    }
+
     fn tell_scripts(&mut self, purpose: Purpose, answer: Answer) -> Result {
         self.read_phase().rewind();
         let scripts = self.plan.scripts()?;
@@ -204,8 +230,10 @@ impl ReadModifyWrite {
     }
 
     fn restart(&mut self, moment: Moment) {
+        self.contention.note_moment(moment);
         let draws_first = self.plan.draws_first();
-        let mut read_phase = Box::new(ReadPhase::new(moment, self.block.open, draws_first));
+        let seed = self.plan.read_phase.as_ref().map_or_else(|| Seed::of(moment), |it| it.seed);
+        let mut read_phase = Box::new(ReadPhase::new(moment, seed, self.block.open, draws_first));
         if let Some(earlier) = &mut self.plan.read_phase {
             read_phase.publications.receivers = std::mem::take(&mut earlier.publications.receivers);
             read_phase.publications.stamp = earlier.publications.stamp;
@@ -228,8 +256,7 @@ impl ReadModifyWrite {
             }
             Err((number, error)) => match self.read_phase().take_question() {
                 Some(question) => self.ask(question, None),
-                // This says nothing of the block, so it must not become its ID's outcome.
-                None if error.may_pass() => Err(error),
+                None if error.may_pass() => self.conclude(Err((number, error))),
                 None => self.fail_unless_outdated(number, error),
             },
             compiled => self.conclude(compiled),
@@ -271,6 +298,8 @@ impl ReadModifyWrite {
             (self.copied, self.plan.position) = (command.place, BLOCK_POSITIONS + number as u32);
             let (key_bytes, drew_first) = (self.plan.key_bytes, self.plan.draws_first());
             let ran_here = self.scripts_run_here();
+            let published =
+                self.plan.read_phase.as_ref().map_or(0, |it| it.publications.messages.len());
             match (command.compile)(command.arguments.borrow(), &mut self.plan) {
                 Ok(reply_format) => self.block.reply_formats[number - 1] = reply_format,
                 Err(_)
@@ -285,6 +314,7 @@ impl ReadModifyWrite {
                 Err(error) => {
                     self.plan.steps.truncate(before);
                     self.plan.key_bytes = key_bytes;
+                    self.read_phase().publications.messages.truncate(published);
                     return Err((number, error));
                 }
             }
@@ -317,10 +347,16 @@ impl ReadModifyWrite {
     }
 
     /// A command may have failed only because the earlier commands' steps were worked out from keys
-    /// that have changed since. If so, the block starts again.
+    /// that have changed since. If so, the block starts again. A script's keys too are checked by their
+    /// versions here, since a value may have changed and changed back.
     fn fail_unless_outdated(mut self: Box<Self>, number: usize, error: Error) -> Result<Next> {
         let consulted = self.plan.steps.iter().filter(|it| matches!(it.op, Op::Unchanged { .. }));
-        let consulted: Vec<_> = consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
+        let mut consulted: Vec<_> =
+            consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
+        if self.block.open || self.block.txn.is_some() {
+            let position = self.plan.position;
+            consulted.extend(self.plan.scripts().iter().flat_map(|it| it.version_checks(position)));
+        }
         if consulted.is_empty() {
             return self.conclude(Err((number, error)));
         }
@@ -328,17 +364,29 @@ impl ReadModifyWrite {
         self.ask(Request::Read(consulted), None)
     }
 
-    /// A command has refused to go on. Under an ID, that must be made final.
-    fn fail(self: Box<Self>, number: usize, error: Error) -> Result<Next> {
-        let fault = StepError { reason: Reason::Error, position: self.plan.position };
-        match self.block.idempotency_key(&[]) {
-            Some(idempotency_key) => {
-                let ending = self.ending(Vec::new());
-                self.ask(Request::Abort { idempotency_key, fault }, Some(ending))
-            }
-            None if self.block.open => Err(error.aborting(Some(number as u32))),
-            None => Err(error),
+    /// A command has refused to go on.
+    fn fail(mut self: Box<Self>, number: usize, error: Error) -> Result<Next> {
+        if !error.may_pass() {
+            let is_block = self.block.open;
+            return self.abort(if is_block { error.aborting(Some(number as u32)) } else { error });
         }
+        // This says nothing of the block, so it must neither become its ID's outcome nor hide one.
+        let is_final = !matches!(&error, Error::Reply(line) if is_not_final(line));
+        match self.block.idempotency_key(&[]) {
+            Some(idempotency_key) if is_final => {
+                self.refusal = Some(error);
+                Ok(Next::Ask(Request::Peek { id: idempotency_key.id }, self))
+            }
+            _ => Err(error),
+        }
+    }
+
+    /// Fails with this error, or under an ID makes the failure final.
+    fn abort(self: Box<Self>, error: Error) -> Result<Next> {
+        let idempotency_key = self.block.idempotency_key(&[]).ok_or(error)?;
+        let fault = StepError { reason: Reason::Error, position: self.plan.position };
+        let ending = self.ending(Vec::new());
+        self.ask(Request::Abort { idempotency_key, fault }, Some(ending))
     }
 
     fn ask(mut self: Box<Self>, mut request: Request, ending: Option<Ending>) -> Result<Next> {

@@ -40,9 +40,7 @@ impl Plan {
 
     /// The same on every run of one command. It is not fit for secrets.
     pub fn seed(&self) -> Result<u64> {
-        let Moment { now, wall, serial, .. } = self.moment()?;
-        let words = [now.0, wall.0, serial, self.position.into()].map(u64::to_le_bytes);
-        Ok(xxhash_rust::xxh3::xxh3_64(words.as_flattened()))
+        Ok(self.read_phase.as_ref().ok_or(Error::Deferred)?.seed.nth(self.position.into()).0)
     }
 
     /// Reads keys as the steps so far would leave them, and makes the whole request depend on their
@@ -85,10 +83,13 @@ impl Plan {
         let flush = earlier.iter().rposition(|it| it.op.writes() && is_on_all_keys(it));
         let delete = |read: &Step| Step { op: Op::Delete { field: None }, ..read.clone() };
         let flushed = reads.iter().filter(|_| flush.is_some()).map(delete);
-        let earlier = earlier[flush.map_or(0, |last| last + 1)..].iter();
+        let (through_flush, earlier) = earlier.split_at(flush.map_or(0, |last| last + 1));
         let sees_all = reads.iter().any(is_on_all_keys);
-        let earlier =
-            earlier.filter(|step| step.op.writes() && (sees_all || keys.contains(&step.key)));
+        let is_seen_deletion = |step: &&Step| sees_all && step.op == Op::Delete { field: None };
+        let flushed = flushed.chain(through_flush.iter().filter(is_seen_deletion).cloned());
+        let earlier = earlier
+            .iter()
+            .filter(|step| step.op.writes() && (sees_all || keys.contains(&step.key)));
         let replayed = flushed.chain(earlier.cloned()).map(|it| Step { answered: false, ..it });
         Ok(Request::Read(replayed.chain(reads.iter().cloned()).collect()))
     }
@@ -120,6 +121,7 @@ impl Plan {
     pub fn written_keys(&self) -> Vec<Blob> {
         let writes = self.steps.iter().filter(|step| step.op.writes() && !is_on_all_keys(step));
         let mut keys: Vec<_> = writes.map(|step| step.key.clone()).collect();
+        keys.extend(self.read_phase.iter().flat_map(|it| &it.written_earlier).cloned());
         keys.sort_unstable();
         keys.dedup();
         keys

@@ -6,9 +6,12 @@
 //! [read-modify-write](crate::client::read_modify_write) finds the answer, and runs the function
 //! again from the start. Most commands ask nothing, and pay nothing for this.
 
-use tallyport_model::request::{Answer, Request};
+use tallyport_model::{
+    Blob,
+    request::{Answer, Request},
+};
 
-use super::{publications::Publications, scripts::Scripts};
+use super::{publications::Publications, scripts::Scripts, seed::Seed};
 use crate::{
     api::Moment,
     error::{Error, Result},
@@ -16,12 +19,15 @@ use crate::{
 
 pub struct ReadPhase {
     moment: Moment,
+    pub seed: Seed,
     is_in_block: bool,
     /// Whether each `SPOP` draws its members by a read, and then removes exactly those. A trial read
     /// sets this when it meets one that has not, and the block is then compiled again.
     pub draws_first: bool,
     /// Missing for a command that a script has called.
     pub scripts: Option<Box<Scripts>>,
+    /// For a command that a script has called, the keys that may be written before its own steps.
+    pub written_earlier: Vec<Blob>,
     pub publications: Publications,
     /// What the current command has been told, and how much of that it has asked for on this run.
     answers: Vec<Answer>,
@@ -34,12 +40,14 @@ pub struct ReadPhase {
 }
 
 impl ReadPhase {
-    pub fn new(moment: Moment, is_in_block: bool, draws_first: bool) -> ReadPhase {
+    pub fn new(moment: Moment, seed: Seed, is_in_block: bool, draws_first: bool) -> ReadPhase {
         ReadPhase {
             moment,
+            seed,
             is_in_block,
             draws_first,
             scripts: None,
+            written_earlier: Vec::new(),
             publications: Publications::default(),
             answers: Vec::new(),
             asked: 0,

@@ -8,7 +8,7 @@ use tallyport_model::{
     Blob, SlotMap,
     key_scan::Scope,
     request::{Answer, Outcome},
-    step::{SHORT_SCRIPT_WORK, Step, Writes},
+    step::{Op, SHORT_SCRIPT_WORK, Step, Writes},
     users::User,
 };
 
@@ -83,6 +83,16 @@ impl Scripts {
     pub fn restart(&mut self) {
         (self.is_queuing, self.has_time) = (false, false);
         self.snapshots.values_mut().for_each(Snapshot::expire);
+    }
+
+    /// Steps that fail if a key that a script up to this position has looked at has been written since.
+    pub fn version_checks(&self, last: u32) -> impl Iterator<Item = Step> {
+        self.snapshots.range(..=last).flat_map(|(&position, snapshot)| {
+            snapshot.seen.iter().map(move |(key, _)| {
+                let op = Op::Unchanged { since: snapshot.at };
+                Step { key: key.clone(), op, position, answered: true }
+            })
+        })
     }
 
     /// Takes the answer to a question, or returns the error that it is.

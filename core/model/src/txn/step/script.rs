@@ -93,6 +93,11 @@ impl Step {
         if let ScriptOp::Returned { output, .. } = self.script_op()? { Some(output) } else { None }
     }
 
+    /// Whether anything that its key holds could make it fail.
+    pub fn may_fail(&self) -> bool {
+        !matches!(self.op, Op::Set { field: None, .. } | Op::Delete { field: None })
+    }
+
     /// Whether it checks that an earlier read still holds.
     #[inline]
     pub fn validates(&self) -> bool {
@@ -175,6 +180,8 @@ pub enum ScriptEnd {
     Error(Blob),
     /// With this error, for want of work. With more it would have gone on.
     OutOfWork(Blob),
+    /// With this error, for want of a right. It is no outcome, and only a session can give it.
+    Forbidden(String),
     /// It needs an output that is not known yet.
     Waiting,
     /// It has used too much CPU time, which may not happen again.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyport_lua::{Call, Commands, Failure, Halt, Input, MAX_MEMORY_BYTES};
 use tallyport_model::{
-    Instant, Timestamp,
+    Blob, Instant, Timestamp,
     key_scan::{KeyScan, Scope},
     pubsub::{Namespace, PubSubOp, Topic},
     request::{Answer, Request},
@@ -17,6 +17,7 @@ use tallyport_model::{
 use crate::{
     acl::Rights,
     api::Moment,
+    client::multi::is_scripting,
     commands::{
         command::{Keys, Run},
         pubsub,
@@ -24,7 +25,7 @@ use crate::{
     },
     error::{Error, Limit, NO_AGREED_TIME, NO_ID, Result},
     limits::MAX_VALUE_BYTES,
-    plan::{Compile, Plan, read_phase::ReadPhase},
+    plan::{Compile, Plan, read_phase::ReadPhase, seed::Seed},
     reply::{self, ReplyFormat},
     resp::{Arguments, Protocol, Replies},
 };
@@ -42,10 +43,21 @@ pub fn evaluate_script(
     work: &mut u64,
     try_step: &mut TryStep,
 ) -> Expansion {
-    expand(script, position, work, try_step, &[], None).0
+    expand(script, position, work, try_step, Surroundings::default()).0
 }
 
-/// The same with the scans of keys that have been made so far. A step whose output the script is waiting
+/// What a session can tell a script, and a leader cannot.
+#[derive(Default)]
+pub struct Surroundings<'a> {
+    /// The scans of keys that have been made so far.
+    pub key_scans: &'a [(Scope, KeyScan)],
+    /// The keys that the earlier commands of its block may write.
+    pub written_keys: &'a [Blob],
+    /// The channels whose receivers have been counted. A leader has none, and cannot publish.
+    pub receivers: Option<&'a BTreeMap<Topic, i64>>,
+}
+
+/// As [`evaluate_script`], for a leader or a session. A step whose output the script is waiting
 /// for is left answered, and the caller must give each [`Op::Unchanged`] its timestamp. It also returns
 /// what the script publishes.
 pub fn expand(
@@ -53,19 +65,22 @@ pub fn expand(
     position: u32,
     work: &mut u64,
     try_step: &mut TryStep,
-    key_scans: &[(Scope, KeyScan)],
-    receivers: Option<&BTreeMap<Topic, i64>>,
+    surroundings: Surroundings,
 ) -> (Expansion, Vec<PubSubOp>) {
-    let rights = script.user.as_deref().map(|(name, user)| Rights::of(name, user));
+    let rights = Rights::of_script(script);
+    let declared = script.keys.iter().map(|key| &**key);
+    if let Some(Err(denial)) = rights.as_ref().map(|rights| rights.screen(declared)) {
+        return (Expansion { steps: Vec::new(), end: forbidden(denial) }, Vec::new());
+    }
     let (steps, end) = (Vec::with_capacity(16), None);
     let mut calls = Calls {
         script,
         position,
         try_step,
-        key_scans,
-        receivers,
+        surroundings,
         messages: Vec::new(),
         rights,
+        denial: None,
         steps,
         end,
         count: 0,
@@ -94,18 +109,27 @@ pub fn expand(
         Err(Failure::Halt(Halt::Time)) => ScriptEnd::TooSlow,
         Err(Failure::Halt(Halt::Call)) => calls.end.expect("a call that ends the run says why"),
     };
+    let end = match (end, calls.denial) {
+        // With the right it might have succeeded, even if it has caught the denial.
+        (ScriptEnd::Error(_), Some(denial)) if script.is_in_block => forbidden(denial),
+        (end, _) => end,
+    };
     (Expansion { steps: calls.steps, end }, calls.messages)
+}
+
+fn forbidden(denial: Error) -> ScriptEnd {
+    ScriptEnd::Forbidden(denial.into_text().into_owned())
 }
 
 struct Calls<'a, 'b> {
     script: &'a Script,
     position: u32,
     try_step: &'a mut TryStep<'b>,
-    key_scans: &'a [(Scope, KeyScan)],
-    /// The channels whose receivers have been counted. A leader has none, and cannot publish.
-    receivers: Option<&'a BTreeMap<Topic, i64>>,
+    surroundings: Surroundings<'a>,
     messages: Vec<PubSubOp>,
     rights: Option<Rights>,
+    /// The latest error for want of a right.
+    denial: Option<Error>,
     steps: Vec<Step>,
     /// Set by a call that the script cannot go on from.
     end: Option<ScriptEnd>,
@@ -122,6 +146,7 @@ impl Commands for Calls<'_, '_> {
         match self.run(&call, &mut replies) {
             Ok(()) => {}
             Err(Error::Deferred) => return None,
+            Err(error) if error.is_denial() => replies.error(self.denial.insert(error).clone()),
             Err(error) => replies.error(error),
         }
         Some((replies.take_unsent(), self.work as u64))
@@ -132,7 +157,7 @@ impl Calls<'_, '_> {
     /// [`Error::Deferred`] means that the run has [ended](Calls::end).
     fn run(&mut self, call: &Call, replies: &mut Replies) -> Result {
         let words = Arguments::new(call.bytes, call.spans);
-        let (compile, keys, is_write) = self.resolve(words)?;
+        let (compile, keys) = self.resolve(words)?;
         if keys == Keys::None
             && let Some(namespace) =
                 TABLE.find(&words[0]).and_then(|(_, it)| pubsub::published_in(it.name))
@@ -141,6 +166,8 @@ impl Calls<'_, '_> {
             return Ok(());
         }
         let (reply_format, steps) = self.compile(compile, keys, words.skip(1))?;
+        // Only a commit checks a blind call, and a script that writes nothing has none.
+        let is_write = steps.iter().any(|step| step.op.writes());
         let is_blind = call.is_blind && is_write;
         let Some(outputs) =
             self.take(steps, is_blind, |reason| Some(reply_format.error(reason)))?
@@ -169,8 +196,10 @@ impl Calls<'_, '_> {
         let channel = pubsub::topic(namespace, &arguments[0])?;
         let message = PubSubOp::Publish(channel.clone(), arguments[1].into());
         self.rights.iter().try_for_each(|rights| rights.may_do(&message))?;
-        let count =
-            self.receivers.and_then(|it| it.get(&channel).copied().or(is_blind.then_some(0)));
+        let count = self
+            .surroundings
+            .receivers
+            .and_then(|it| it.get(&channel).copied().or(is_blind.then_some(0)));
         let count = count.ok_or_else(|| self.stop(ScriptEnd::Publishes(channel)))?;
         self.work += WORK_PER_STEP + message.size() / BYTES_PER_UNIT;
         self.messages.push(message);
@@ -182,8 +211,8 @@ impl Calls<'_, '_> {
         Error::Deferred
     }
 
-    /// The command that these words name, if this script may call it, and whether it is a write.
-    fn resolve(&self, words: Arguments) -> Result<(Compile, Keys, bool)> {
+    /// The command that these words name, if this script may call it.
+    fn resolve(&self, words: Arguments) -> Result<(Compile, Keys)> {
         TABLE.find(&words[0]).ok_or("ERR Unknown Redis command called from script")?;
         let command = TABLE
             .resolve(words)
@@ -191,14 +220,13 @@ impl Calls<'_, '_> {
         if words.iter().any(|word| word.len() > MAX_VALUE_BYTES) {
             return Err(Limit::Value.into());
         }
-        let is_allowed = !matches!(command.name, "script" | "flushall" | "flushdb");
+        let is_allowed =
+            !is_scripting(command.name) && !matches!(command.name, "flushall" | "flushdb");
         match (command.run, self.script.writes) {
             (Run::Read(compile) | Run::Constant(compile), _) if is_allowed => {
-                Ok((compile, command.keys, false))
+                Ok((compile, command.keys))
             }
-            (Run::Write(compile), Writes::Allowed) if is_allowed => {
-                Ok((compile, command.keys, true))
-            }
+            (Run::Write(compile), Writes::Allowed) if is_allowed => Ok((compile, command.keys)),
             (Run::Write(_), Writes::ReadOnly) => Err(READ_ONLY.into()),
             (Run::Write(_), Writes::NeedId) => Err(NO_ID.into()),
             _ => Err("ERR This Redis command is not allowed from script".into()),
@@ -213,23 +241,25 @@ impl Calls<'_, '_> {
         arguments: Arguments,
     ) -> Result<(ReplyFormat, Vec<Step>)> {
         let Script { wall, agreed, seed, .. } = *self.script;
-        let moment = Moment { now: Instant(self.count), wall, agreed, serial: seed };
-        let read_phase = Some(Box::new(ReadPhase::new(moment, true, true)));
-        let mut plan = Plan { position: self.position, read_phase, ..Plan::default() };
-        // A listing must know of the keys that the script has written.
-        if keys == Keys::None && !self.key_scans.is_empty() {
-            self.work += self.steps.len();
-            plan.steps.extend(self.steps.iter().filter(|step| step.op.writes()).cloned());
+        let moment = Moment { now: Instant(0), wall, agreed, serial: 0 };
+        let mut read_phase =
+            Box::new(ReadPhase::new(moment, Seed(seed).nth(self.count), true, true));
+        // A listing must know of the keys that the script and its block have written.
+        if keys == Keys::None && !self.surroundings.key_scans.is_empty() {
+            let of_block = self.surroundings.written_keys;
+            self.work += of_block.len() + self.steps.len();
+            let own = self.steps.iter().filter(|step| step.op.writes()).map(|step| &step.key);
+            read_phase.written_earlier = of_block.iter().chain(own).cloned().collect();
         }
-        let earlier = plan.steps.len();
+        let read_phase = Some(read_phase);
+        let mut plan = Plan { position: self.position, read_phase, ..Plan::default() };
         loop {
             match compile(arguments, &mut plan) {
                 Ok(reply_format) => {
-                    plan.steps.drain(..earlier);
                     plan.steps.retain(|step| !matches!(step.op, Op::Unchanged { .. }));
                     return Ok((reply_format, plan.steps));
                 }
-                Err(Error::Deferred) => plan.steps.truncate(earlier),
+                Err(Error::Deferred) => plan.steps.clear(),
                 Err(error) if error == NO_AGREED_TIME.into() => {
                     return Err(self.stop(ScriptEnd::NeedsTime));
                 }
@@ -246,11 +276,12 @@ impl Calls<'_, '_> {
             Request::Read(mut steps) => {
                 // The others rehearse earlier writes, which have been tried already.
                 steps.retain(|step| step.answered);
+                steps.iter_mut().for_each(|step| step.position = self.position);
                 let outputs = self.take(steps, false, |_| None)?.unwrap_or_default();
                 Ok(Answer::Snapshot { at: Timestamp(0), outputs })
             }
             Request::KeyScan(scope) => {
-                match self.key_scans.iter().find(|(known, _)| *known == scope) {
+                match self.surroundings.key_scans.iter().find(|(known, _)| *known == scope) {
                     Some((_, found)) => {
                         self.work += 4 * found.names.len();
                         Ok(Answer::KeyScan(found.clone()))
@@ -279,9 +310,7 @@ impl Calls<'_, '_> {
             let output = (self.try_step)(&step);
             self.work += output.as_ref().map_or(0, Output::size) / BYTES_PER_UNIT;
             let (answered, writes) = (step.answered, step.op.writes());
-            let cannot_fail =
-                matches!(step.op, Op::Set { field: None, .. } | Op::Delete { field: None });
-            let is_seen = !is_blind && (answered || !cannot_fail);
+            let is_seen = !is_blind && (answered || step.may_fail());
             is_waiting |= is_seen && output.is_none();
             self.record(step, output.as_ref(), is_seen);
             match reply::failure(output.as_slice()).and_then(&error_for).filter(|_| !is_waiting) {

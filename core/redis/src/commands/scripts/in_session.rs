@@ -3,6 +3,8 @@
 //! Its steps then go as one transaction, each with a check that it still gives what the script saw. So
 //! the script conflicts only with a write that would have changed a reply that it looked at.
 
+use std::cell::LazyCell;
+
 use tallyport_model::{
     Blob, HashSet, coverage,
     request::Request,
@@ -11,8 +13,9 @@ use tallyport_model::{
     },
 };
 
-use super::calls;
+use super::calls::{self, Surroundings};
 use crate::{
+    acl::Rights,
     error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW},
     plan::{Plan, read_phase::ReadPhase, scripts::Purpose},
     reply::ReplyFormat,
@@ -24,6 +27,9 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         return end_with(ScriptOp::Reply("_\r\n".into()), script, plan);
     }
     let position = plan.position;
+    let is_listing =
+        plan.scripts()?.snapshots.get(&position).is_some_and(|it| !it.key_scans.is_empty());
+    let written_keys = if is_listing { plan.written_keys() } else { Vec::new() };
     let ReadPhase { scripts, publications, .. } =
         plan.read_phase.as_deref_mut().ok_or(Error::Deferred)?;
     let scripts = scripts.as_deref_mut().ok_or(Error::Deferred)?;
@@ -34,29 +40,49 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let spent = scripts.snapshots.range(..position).map(|(_, earlier)| earlier.work).sum();
     let (allowance, snapshot) = (scripts.allowance, scripts.snapshots.entry(position).or_default());
     let (mut work_left, mut replay) = (allowance.saturating_sub(spent), snapshot.replay());
-    let try_step = &mut |step: &Step| replay.try_step(step);
-    let (Expansion { mut steps, end }, messages) = calls::expand(
-        script,
-        position,
-        &mut work_left,
-        try_step,
-        &snapshot.key_scans,
-        Some(&publications.receivers),
-    );
+    let mut unproven = Vec::new();
+    let try_step = &mut |step: &Step| {
+        let output = replay.try_step(step);
+        unproven.extend((output.is_none() && step.may_fail()).then(|| step.key.clone()));
+        output
+    };
+    let surroundings = Surroundings {
+        key_scans: &snapshot.key_scans,
+        written_keys: &written_keys,
+        receivers: Some(&publications.receivers),
+    };
+    let (Expansion { mut steps, end }, messages) =
+        calls::expand(script, position, &mut work_left, try_step, surroundings);
     let tried = replay.steps;
+    for step in &mut steps {
+        if let Op::Unchanged { since } = &mut step.op {
+            *since = snapshot.at;
+        }
+    }
 
+    let place_of = |step: &Step| (step.key.clone(), step.op.field().cloned());
     let seen = steps.iter().filter(|step| step.answered || step.validates());
-    snapshot.seen = seen.map(|step| (step.key.clone(), step.op.field().cloned())).collect();
+    snapshot.seen = seen.map(place_of).collect();
     snapshot.work = allowance.saturating_sub(spent) - work_left;
+    // Alone or in a snapshot, a script that writes nothing took effect when it read.
+    let shares_commit = script.is_in_block && !scripts.setting.is_pinned;
+    let rights = LazyCell::new(|| Rights::of_script(script));
+    let may_read = |key: &Blob| rights.as_ref().is_none_or(|rights| rights.may_read(key));
     match end {
         ScriptEnd::Listing(scope) => {
             Err(plan.ask_for_script(Request::KeyScan(scope), Purpose::KeyScan(position, scope)))
         }
         _ if snapshot.is_stale && !snapshot.seen.is_empty() => read(tried, plan),
-        ScriptEnd::Waiting => read(tried, plan),
         ScriptEnd::OutOfWork(_) | ScriptEnd::TooSlow if allowance < MAX_SCRIPT_WORK => {
             scripts.allowance = MAX_SCRIPT_WORK.min(4 * allowance);
             Err(ask_for_time(scripts.allowance, plan))
+        }
+        ScriptEnd::Waiting => read(tried, plan),
+        // A call that the script did not wait for may have failed first.
+        ScriptEnd::Error(_) if unproven.iter().any(may_read) => {
+            let fallible = tried.iter().filter(|step| step.may_fail() && may_read(&step.key));
+            snapshot.seen.extend(fallible.map(place_of));
+            read(tried, plan)
         }
         ScriptEnd::Publishes(channel) => {
             publications.uncounted.push(channel);
@@ -65,7 +91,9 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         ScriptEnd::NeedsTime => Err(NO_AGREED_TIME.into()),
         ScriptEnd::TooSlow => Err(SCRIPT_TOO_SLOW.into()),
-        ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) if script.is_in_block => {
+        ScriptEnd::Forbidden(denial) => Err(denial.into()),
+        ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) if shares_commit => {
+            add_steps(steps, &text, plan)?;
             end_with(ScriptOp::Stop(text), script, plan)
         }
         ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) => {
@@ -73,16 +101,9 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         ScriptEnd::Reply(reply) => {
             publications.messages.extend(messages);
-            for step in &mut steps {
-                if let Op::Unchanged { since } = &mut step.op {
-                    *since = snapshot.at;
-                }
-            }
-            let (is_txn, is_pinned) = (scripts.setting.is_txn, scripts.setting.is_pinned);
-            // Alone, a script that writes nothing took effect when it read.
-            if script.is_in_block && !is_pinned || steps.iter().any(|step| step.op.writes()) {
-                plan.afford(steps.len(), weigh(&steps) + reply.len())?;
-                plan.steps.append(&mut steps);
+            let is_txn = scripts.setting.is_txn;
+            if shares_commit || steps.iter().any(|step| step.op.writes()) {
+                add_steps(steps, &reply, plan)?;
             }
             if is_txn {
                 end_with(ScriptOp::Reply(reply), script, plan)
@@ -91,6 +112,12 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
             }
         }
     }
+}
+
+fn add_steps(mut steps: Vec<Step>, ending: &[u8], plan: &mut Plan) -> Result {
+    plan.afford(steps.len(), weigh(&steps) + ending.len())?;
+    plan.steps.append(&mut steps);
+    Ok(())
 }
 
 fn ask_for_time(work: u64, plan: &mut Plan) -> Error {
@@ -112,6 +139,7 @@ fn read(mut steps: Vec<Step>, plan: &mut Plan) -> Result<ReplyFormat> {
 /// Adds a step that uses no key, on a shard that the request has anyway if it can.
 fn end_with(op: ScriptOp, script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let id = plan.scripts()?.setting.id.clone();
-    let key: Blob = id.or_else(|| script.keys.first().cloned()).unwrap_or_default();
+    let used = script.keys.first().or(plan.steps.last().map(|step| &step.key));
+    let key: Blob = id.or(used.cloned()).unwrap_or_default();
     plan.ask(&key, op.into()).map(|()| ReplyFormat::Value)
 }

@@ -57,13 +57,14 @@ impl Pipeline {
         &mut self,
         client: &Client,
         sequence: Sequence,
-        read_modify_write: Box<ReadModifyWrite>,
+        mut read_modify_write: Box<ReadModifyWrite>,
         response: Response,
     ) -> Option<Response> {
         coverage::reached("a queued script runs in its session");
         self.timed -= 1;
         let memory = read_modify_write.memory();
         let moment = self.moment.expect("it was compiled at some time");
+        read_modify_write.renew_rights(&client.access);
         let mut next = read_modify_write.resume_queued(response);
         while let Ok(Next::AskTime(read_modify_write)) = next {
             next = read_modify_write.resume(Response::Moment(moment));
