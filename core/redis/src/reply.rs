@@ -25,6 +25,7 @@ pub use self::{
     sorted_sets::{Aggregate, Combination, Shape, SortedSetReply, scored},
 };
 use crate::{
+    commands::snapshots::CURSOR_MARK,
     error::{Error, NOT_FLOAT, NOT_INTEGER},
     glob::Pattern,
     resp::{Protocol, Replies},
@@ -370,8 +371,9 @@ fn page(next: u32, kind: Kind, pattern: &[u8], fields: &Output, replies: &mut Re
 
 /// To be followed by the page.
 fn cursor(next: u32, replies: &mut Replies) {
+    let mark = if replies.marks_cursors && next != 0 { CURSOR_MARK } else { 0 };
     replies.array(2);
-    replies.bulk(next.to_string());
+    replies.bulk((mark + u64::from(next)).to_string());
 }
 
 pub fn ones(outputs: &[Output]) -> i64 {

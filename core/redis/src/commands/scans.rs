@@ -15,7 +15,7 @@ use super::{
         Command, Keys,
         Run::{Read, Write},
     },
-    random_key,
+    random_key, snapshots,
 };
 use crate::{
     error::{Limit, Result, SYNTAX},
@@ -58,8 +58,8 @@ struct Options<'a> {
 
 impl Options<'_> {
     fn parse(arguments: Arguments) -> Result<Options> {
-        let cursor = str::from_utf8(&arguments[0]).ok().and_then(|text| text.parse::<u64>().ok());
-        let cursor = cursor.ok_or("ERR invalid cursor")?.try_into().ok();
+        let cursor = parse_cursor(&arguments[0])?;
+        let cursor = snapshots::unmarked(cursor).or(cursor.try_into().ok());
         let mut options = Options { cursor, pattern: b"*", count: None, kind: None };
         for (name, value) in arguments.skip(1).pairs().ok_or(SYNTAX)? {
             match &name.to_ascii_lowercase()[..] {
@@ -74,6 +74,10 @@ impl Options<'_> {
         Pattern::new(options.pattern)?;
         Ok(options)
     }
+}
+
+pub(super) fn parse_cursor(word: &[u8]) -> Result<u64> {
+    Ok(str::from_utf8(word).ok().and_then(|text| text.parse().ok()).ok_or("ERR invalid cursor")?)
 }
 
 /// Whether this command lists or counts all keys, or begins to.

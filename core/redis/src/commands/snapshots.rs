@@ -6,7 +6,10 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use super::command::{Command, Keys, Run::Alone};
+use super::{
+    command::{Command, Keys, Run::Alone},
+    scans,
+};
 use crate::{
     api::{Call, Moment},
     client::{Awaited, Client},
@@ -27,6 +30,30 @@ pub const COMMANDS: &[Command] = &[
 ];
 
 const NO_PIN: &str = "ERR no snapshot has begun on this connection";
+const LEFT: &str =
+    "SNAPSHOTLOST this cursor is from a snapshot, and this connection is in none; begin again";
+
+/// This is added to each cursor that a snapshot gives out. The sum is exact in a floating-point number.
+pub const CURSOR_MARK: u64 = 0x534E << 32;
+
+/// Where a scan goes on, if this cursor is from a snapshot.
+pub(super) fn unmarked(cursor: u64) -> Option<u32> {
+    cursor.checked_sub(CURSOR_MARK)?.try_into().ok()
+}
+
+/// Refuses to continue a snapshot's scan on newer data, as a client that has reconnected by itself would.
+#[inline]
+pub fn check_cursor(client: &Client, name: &str, arguments: Arguments) -> Result {
+    let cursor = match name {
+        "scan" => &arguments[0],
+        "hscan" | "sscan" | "zscan" => &arguments[1],
+        _ => return Ok(()),
+    };
+    if client.pin.is_none() && scans::parse_cursor(cursor).is_ok_and(|it| unmarked(it).is_some()) {
+        return Err(LEFT.into());
+    }
+    Ok(())
+}
 
 fn snapshot(client: &mut Client, arguments: Arguments) -> Result {
     let verb = &arguments[0];
@@ -48,12 +75,14 @@ fn snapshot(client: &mut Client, arguments: Arguments) -> Result {
 
 /// Ends the connection's snapshot, if it has one. It adds nothing to the replies.
 pub fn release(client: &mut Client) -> Result {
+    client.replies.marks_cursors = false;
     client.pin.take().map_or(Ok(()), |pin| client.request(Request::Unpin(pin), Awaited::Unpin))
 }
 
 pub fn begun(client: &mut Client, answer: Answer) -> Result {
     let Answer::Pinned(pin) = answer else { return settled(answer).map(drop) };
     client.pin = Some(pin);
+    client.replies.marks_cursors = true;
     client.ok()
 }
 

@@ -103,6 +103,11 @@ impl Parser {
         }
     }
 
+    /// What has arrived after the frame that [`Parser::peek`] has just given.
+    pub fn following(&self) -> &[u8] {
+        self.buffer.get(self.cursor..).unwrap_or_default()
+    }
+
     pub fn consume(&mut self) {
         let size = self.cursor.saturating_sub(self.start);
         self.start = self.cursor;

@@ -19,12 +19,16 @@ pub enum Protocol {
 pub struct Replies {
     pub protocol: Protocol,
     pub audit: crate::audit::AuditTrail,
+    /// Whether the connection is in a snapshot, so that its scans' cursors are marked.
+    pub marks_cursors: bool,
     buffer: Vec<u8>,
     sent: usize,
     /// What must be sent before the buffer.
     stream: Option<Box<Stream>>,
     /// After `CLIENT REPLY OFF`, how many of the unsent bytes are from before that.
     audible: Option<usize>,
+    /// The replies that wait for the end of a block, if they are to.
+    withheld: Option<Vec<u8>>,
 }
 
 /// A part of a reply that is too long to be written at once.
@@ -154,12 +158,30 @@ impl Replies {
         is_nil
     }
 
+    pub fn begin_withholding(&mut self) {
+        self.withheld.get_or_insert_default();
+    }
+
+    /// If replies are being withheld, adds what was written since so many bytes were unsent, and returns
+    /// the size of them all.
+    pub fn withhold(&mut self, unsent: usize) -> Option<usize> {
+        let withheld = self.withheld.as_mut()?;
+        withheld.extend(self.buffer.drain(self.sent + unsent..));
+        Some(withheld.len())
+    }
+
+    /// Writes the replies that were withheld. It must come before any later command's reply.
+    pub fn end_withholding(&mut self) {
+        self.buffer.extend(self.withheld.take().unwrap_or_default());
+    }
+
     pub fn append(&mut self, replies: &[u8]) {
         self.buffer.extend_from_slice(replies);
     }
 
     pub fn memory(&self) -> usize {
-        self.buffer.capacity() + self.stream_bytes()
+        let withheld = self.withheld.as_ref().map_or(0, Vec::capacity);
+        self.buffer.capacity() + self.stream_bytes() + withheld
     }
 
     pub fn reserve(&mut self, bytes: usize) {
