@@ -6,6 +6,7 @@ pub mod modes;
 pub mod multi;
 pub mod read_modify_write;
 mod subscriptions;
+mod tail;
 
 use std::net::SocketAddr;
 
@@ -58,6 +59,7 @@ pub struct Client {
     pub failed_logins: u8,
     pub replies: Replies,
     pub block: Block,
+    pub tail: tail::Tail,
     /// The most memory that the block may take, if the node has said.
     pub block_allowance: Option<usize>,
     /// Between `SNAPSHOT BEGIN` and `END`.

@@ -17,6 +17,7 @@ use crate::{
         command::{Command, Run},
         connection::BEFORE_LOGIN,
         pubsub::{self, PubSubReply},
+        snapshots,
         table::TABLE,
     },
     error::{Error, Limit, Result},
@@ -34,6 +35,7 @@ impl Session {
     /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
     pub(super) fn run_next(&mut self) -> Option<()> {
         let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
+        client.look_for_tail(&mut self.parser);
         let (frame, unsent) = (self.parser.peek()?, client.replies.unsent().len());
         let is_async = match frame {
             Frame::Command(words) => is(&words[0], "async"),
@@ -86,6 +88,7 @@ impl Session {
                 client.closing = true;
             }
         }
+        client.withhold_reply(unsent);
         self.parser.consume();
         self.command_count += 1;
         if matches!(client.awaited, Some(Awaited::PubSub(PubSubReply::Receivers(_)))) {
@@ -166,6 +169,8 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
     {
         return result;
     }
+    client.refuse_tail(command)?;
+    snapshots::check_cursor(client, command.name, arguments)?;
     let _activity = activity::enter_command(command.name, arguments.len());
     match (dispatch(client, command, arguments), command.run) {
         (Err(Error::Deferred), _) if let Some(namespace) = pubsub::published_in(command.name) => {
