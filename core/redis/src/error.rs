@@ -52,6 +52,7 @@ impl Error {
     /// Whether it says nothing of its command, and so must not become an ID's outcome.
     pub fn may_pass(&self) -> bool {
         matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW].contains(&&**text))
+            || matches!(self, Error::Reply(text) if text.starts_with("ERR Error compiling script"))
             || self.is_denial()
     }
 
