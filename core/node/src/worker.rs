@@ -141,6 +141,11 @@ impl Worker {
         self.ctx.router.clock.set_wall(now, wall);
     }
 
+    /// Tells it again within a turn, so that no script is told an earlier time than a write before it was.
+    pub fn set_wall_after_input(&mut self, wall: Timestamp) {
+        self.ctx.router.clock.set_wall_after_input(wall);
+    }
+
     /// Bounds on the wall time that this node and others agree on.
     pub fn agreed_wall(&self, now: Instant) -> Interval {
         self.ctx.router.clock.agreed_wall(now)

@@ -410,6 +410,8 @@ impl Login {
             Op::Keyspace(_) if !reaches_all(&self.user, right) => {
                 Err(self.lacks("access all keys"))
             }
+            // It only orders a write, and no client is told its output.
+            Op::Unchanged { .. } if self.may(Right::Write, &step.key).is_ok() => Ok(()),
             _ => self.may(right, &step.key),
         }
     }

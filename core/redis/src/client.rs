@@ -1,5 +1,6 @@
 //! What commands can see and change of their connection.
 
+mod checked_read;
 mod contention;
 pub mod listing;
 pub mod modes;
@@ -7,6 +8,7 @@ pub mod multi;
 pub mod read_modify_write;
 mod subscriptions;
 mod tail;
+pub mod time_order;
 
 use std::net::SocketAddr;
 

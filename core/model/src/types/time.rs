@@ -81,6 +81,16 @@ fn plausible<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error
     plausible.then_some(nanoseconds).ok_or_else(|| de::Error::custom("an absurd timestamp"))
 }
 
+impl Timestamp {
+    /// This reading of a node's own wall clock, or the [agreed time](Interval::if_agreed) if that shows
+    /// the reading to be wrong.
+    pub fn corrected(self, agreed: [UnixMillis; 2]) -> Timestamp {
+        let [earliest, latest] =
+            agreed.map(|millis| Timestamp((millis as u64).saturating_mul(1_000_000)));
+        if earliest <= self && self <= latest + DATE_MARGIN { self } else { earliest }
+    }
+}
+
 impl ops::Add<Duration> for Timestamp {
     type Output = Timestamp;
 
@@ -105,6 +115,8 @@ pub struct Clock {
     base: (Timestamp, Instant),
     /// This node's own wall clock when it was last told, and when that was.
     own_wall: (Timestamp, Instant),
+    /// That clock when the latest input had arrived.
+    wall_after_input: Timestamp,
     witnesses: Witnesses,
     /// The wall time that they and this node agreed on at that instant.
     agreed_wall: Interval,
@@ -141,6 +153,7 @@ impl Clock {
             reading,
             base,
             own_wall,
+            wall_after_input: wall,
             witnesses,
             agreed_wall,
             last_agreement: now,
@@ -166,12 +179,23 @@ impl Clock {
 
     /// Tells what this node's own wall clock shows. It may jump either way.
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
-        self.own_wall = (wall, now);
+        (self.own_wall, self.wall_after_input) = ((wall, now), wall);
         let was_narrow = self.agreed_wall.is_narrow();
         self.agreed_wall = self.witnesses.agree(wall, now);
         if was_narrow || self.agreed_wall.is_narrow() {
             self.last_agreement = now;
         }
+    }
+
+    /// Tells what this node's own wall clock shows, now that more input has arrived within a turn.
+    pub fn set_wall_after_input(&mut self, wall: Timestamp) {
+        self.wall_after_input = wall;
+    }
+
+    /// What `TIME` tells a script that runs now, if enough clocks agree. It is never carried forward by
+    /// the monotonic clock, which could take it past the next reading.
+    pub fn script_time(&self) -> Option<Timestamp> {
+        Some(self.wall_after_input.corrected(self.agreed_wall(self.base.1).if_agreed()?))
     }
 
     /// Tells what other nodes' wall clocks show.

@@ -18,8 +18,10 @@ use crate::{
     acl::Access,
     api::{Moment, Response},
     client::{
+        checked_read::CheckedRead,
         contention::Contention,
         multi::{Block, Exec},
+        time_order::{Stage, TimeOrder},
     },
     error::{Error, Result, is_not_final},
     plan::{
@@ -71,6 +73,10 @@ pub struct ReadModifyWrite {
     /// A command's number and its error, while it is checked that what led to it still holds.
     unproven_failure: Option<(usize, Error)>,
     contention: Contention,
+    time_order: TimeOrder,
+    /// Whether it has made a request only so that its pipeline is told the time again.
+    is_awaiting_clock: bool,
+    checked_read: Option<CheckedRead>,
     /// Until the first read phase takes it.
     scripts: Option<Box<Scripts>>,
     /// How it ends, while it gives up its places in queues.
@@ -90,6 +96,9 @@ impl ReadModifyWrite {
             ending: None,
             unproven_failure: None,
             contention: Contention::default(),
+            time_order: TimeOrder::default(),
+            is_awaiting_clock: false,
+            checked_read: None,
             scripts,
             parting: None,
             refusal: None,
@@ -110,11 +119,32 @@ impl ReadModifyWrite {
             };
         }
         let purpose = self.plan.scripts().ok().and_then(|scripts| scripts.purpose.take());
+        let response = match (response, self.checked_read.take()) {
+            (Response::Answer(answer), Some(read)) => Response::Answer(read.check(answer)),
+            (response, _) => response,
+        };
         match (response, self.ending.take()) {
+            (Response::Answer(Answer::Snapshot { at, .. }), _)
+                if self.time_order.stage == Stage::Reading =>
+            {
+                self.time_order.stage = Stage::AwaitingTime(at);
+                return Ok(Next::AskTime(self));
+            }
+            (Response::Moment(moment), _)
+                if let Stage::AwaitingTime(at) = self.time_order.stage =>
+            {
+                self.time_order.stage = Stage::Dated(at);
+                self.restart(moment);
+                self.plan.scripts().into_iter().for_each(|scripts| scripts.has_time = false);
+            }
             (Response::Moment(moment), _) => {
                 self.contention.note_try(moment);
                 self.restart(moment);
                 self.plan.scripts().into_iter().for_each(Scripts::restart);
+                self.time_order.stage = Stage::Unread;
+                if let Some(read) = self.time_order.begin_read() {
+                    return self.ask(read, None);
+                }
             }
             (Response::Refused(line), _) => return Err(line.into()),
             (Response::Answer(answer), _) if let Some(purpose) = purpose => {
@@ -160,12 +190,27 @@ impl ReadModifyWrite {
     /// As [`ReadModifyWrite::resume`], for a command in the pipeline. Its first response is to the
     /// request with which it was queued, or to one that stood for that.
     pub fn resume_queued(mut self: Box<Self>, response: Response) -> Result<Next> {
-        match (self.plan.scripts().is_ok_and(|scripts| scripts.is_queuing), response) {
+        let was_awaiting_clock = std::mem::take(&mut self.is_awaiting_clock);
+        let next = match (self.plan.scripts().is_ok_and(|scripts| scripts.is_queuing), response) {
+            (_, Response::Answer(Answer::Snapshot { .. })) if was_awaiting_clock => {
+                return Ok(Next::AskTime(self));
+            }
             (true, Response::Answer(Answer::Snapshot { .. })) => {
                 self.resume(Response::Answer(Answer::Outdated))
             }
             (_, response) => self.resume(response),
+        };
+        match next? {
+            Next::AskTime(mut it) if matches!(it.time_order.stage, Stage::AwaitingTime(_)) => {
+                it.is_awaiting_clock = true;
+                Ok(Next::Ask(Request::ScriptTime { work: 0 }, it))
+            }
+            next => Ok(next),
         }
+    }
+
+    pub fn is_awaiting_clock(&self) -> bool {
+        self.is_awaiting_clock
     }
 
     /// If it has scripts, whether they are to run in the session.
@@ -197,7 +242,10 @@ impl ReadModifyWrite {
     pub fn memory(&self) -> usize {
         // The last request has taken what was read with it.
         let read_phase = self.plan.read_phase.as_ref().filter(|_| self.ending.is_none());
-        self.block.memory() + self.plan.memory() + read_phase.map_or(0, |it| it.memory())
+        self.block.memory()
+            + self.plan.memory()
+            + self.time_order.memory()
+            + read_phase.map_or(0, |it| it.memory())
     }
 
     /// Whether it would hold more than this while it waits to be told what it has asked. Its last
@@ -215,6 +263,7 @@ impl ReadModifyWrite {
         let compiled = self.compile();
         self.plan.scripts().into_iter().for_each(|scripts| scripts.purpose = None);
         match compiled {
+            Ok(Exec::Ask(Request::Write { .. }, _)) if self.read_phase().has_told_time => None,
             Ok(Exec::Ask(request, reply_formats)) => Some((request, self.ending(reply_formats))),
             _ => None,
         }
@@ -233,7 +282,12 @@ impl ReadModifyWrite {
         self.contention.note_moment(moment);
         let draws_first = self.plan.draws_first();
         let seed = self.plan.read_phase.as_ref().map_or_else(|| Seed::of(moment), |it| it.seed);
-        let mut read_phase = Box::new(ReadPhase::new(moment, seed, self.block.open, draws_first));
+        // Only a lone `TIME` tells this node's own clock.
+        let has_scripts = self.scripts.is_some() || self.plan.scripts().is_ok();
+        let agreed = moment.agreed.filter(|_| self.block.open || has_scripts);
+        let told =
+            Moment { wall: agreed.map_or(moment.wall, |it| moment.wall.corrected(it)), ..moment };
+        let mut read_phase = Box::new(ReadPhase::new(told, seed, self.block.open, draws_first));
         if let Some(earlier) = &mut self.plan.read_phase {
             read_phase.publications.receivers = std::mem::take(&mut earlier.publications.receivers);
             read_phase.publications.stamp = earlier.publications.stamp;
@@ -259,8 +313,37 @@ impl ReadModifyWrite {
                 None if error.may_pass() => self.conclude(Err((number, error))),
                 None => self.fail_unless_outdated(number, error),
             },
+            Ok(exec) if self.read_phase().has_told_time => self.conclude_in_time_order(exec),
             compiled => self.conclude(compiled),
         }
+    }
+
+    fn conclude_in_time_order(mut self: Box<Self>, exec: Exec) -> Result<Next> {
+        let (mut steps, reply_formats) = match exec {
+            Exec::Ask(Request::Read(steps) | Request::Write { steps, .. }, formats) => {
+                (steps, formats)
+            }
+            Exec::Trivial(formats) => (Vec::new(), formats),
+            exec => return self.conclude(Ok(exec)),
+        };
+        if let Some(read) = self.order_time(&steps) {
+            return self.ask(read, None);
+        }
+        steps.splice(..0, self.time_order.checks());
+        let exec = self.block.conclude(steps, reply_formats);
+        self.conclude(Ok(exec))
+    }
+
+    /// After a run that was told the time, returns the read that must come first, unless it has.
+    fn order_time(&mut self, steps: &[Step]) -> Option<Request> {
+        let position = self.plan.position;
+        let seen = match self.plan.scripts() {
+            Ok(scripts) if !scripts.setting.is_pinned => scripts.version_checks(position).collect(),
+            Err(_) if steps.iter().any(|step| step.op.writes()) => Vec::new(),
+            _ => return None,
+        };
+        self.time_order.note_run(steps, seen);
+        self.time_order.begin_read()
     }
 
     /// Ends a read-modify-write that has no more questions.
@@ -272,7 +355,10 @@ impl ReadModifyWrite {
             return Ok(Next::Ask(request, self));
         }
         match compiled {
-            Ok(Exec::Ask(request, reply_formats)) => {
+            Ok(Exec::Ask(mut request, reply_formats)) => {
+                if self.plan.scripts().is_ok_and(|scripts| !scripts.setting.is_pinned) {
+                    self.checked_read = CheckedRead::replace(&mut request);
+                }
                 let ending = self.ending(reply_formats);
                 self.ask(request, Some(ending))
             }
@@ -350,6 +436,12 @@ impl ReadModifyWrite {
     /// that have changed since. If so, the block starts again. A script's keys too are checked by their
     /// versions here, since a value may have changed and changed back.
     fn fail_unless_outdated(mut self: Box<Self>, number: usize, error: Error) -> Result<Next> {
+        if self.read_phase().has_told_time {
+            if let Some(read) = self.order_time(&[]) {
+                return self.ask(read, None);
+            }
+            self.plan.steps.extend(self.time_order.checks());
+        }
         let consulted = self.plan.steps.iter().filter(|it| matches!(it.op, Op::Unchanged { .. }));
         let mut consulted: Vec<_> =
             consulted.map(|it| Step { answered: true, ..it.clone() }).collect();

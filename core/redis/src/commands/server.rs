@@ -31,7 +31,7 @@ pub const COMMANDS: &[Command] = &[
         "(GET pattern... | SET (name value)...)",
         "Returns the Redis settings that clients ask about, and changes the slow log's.",
     ),
-    Command::new("time", 1, Keys::None, Constant(time)).doc("", "Returns this node's wall time."),
+    Command::new("time", 1, Keys::None, Constant(time)).doc("", "Returns the wall time."),
     Command::new("function", -2, Keys::None, Constant(function))
         .doc("FLUSH [ASYNC | SYNC]", "Leaves no functions, since none can be loaded."),
 ];
@@ -83,7 +83,7 @@ const LAYOUT_HINTS: [&str; 12] = [
 ];
 
 fn time(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    Ok(ReplyFormat::Time(plan.moment()?.wall.0 / 1000))
+    Ok(ReplyFormat::Time(plan.tell_time()?.0 / 1000))
 }
 
 fn function(arguments: Arguments, _: &mut Plan) -> Result<ReplyFormat> {

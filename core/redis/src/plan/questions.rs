@@ -1,7 +1,7 @@
 //! The questions that a command may put to its [read phase](super::read_phase).
 
 use tallyport_model::{
-    Blob, HashSet,
+    Blob, HashSet, Timestamp,
     key_scan::{KeyScan, Scope},
     request::{Answer, Request},
     step::{Op, Output, Reason, Step, UnixMillis, WriteOp},
@@ -36,6 +36,20 @@ impl Plan {
     /// The earliest and the latest that the wall time can be.
     pub fn now(&self) -> Result<[UnixMillis; 2]> {
         Ok(self.moment()?.agreed.ok_or(NO_AGREED_TIME)?)
+    }
+
+    /// What `TIME` answers. A block or a script may act on it, so there it must be the agreed time, and
+    /// is [kept in order](crate::client::time_order).
+    pub fn tell_time(&mut self) -> Result<Timestamp> {
+        if self.is_in_block() {
+            self.now()?;
+            // A leader would tell the block's scripts another time.
+            if self.scripts().is_ok() {
+                self.run_scripts_here()?;
+            }
+            self.read_phase.iter_mut().for_each(|it| it.has_told_time = true);
+        }
+        Ok(self.moment()?.wall)
     }
 
     /// The same on every run of one command. It is not fit for secrets.

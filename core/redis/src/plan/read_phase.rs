@@ -20,6 +20,8 @@ use crate::{
 pub struct ReadPhase {
     moment: Moment,
     pub seed: Seed,
+    /// Whether a command or a script has been told the time by `TIME`.
+    pub has_told_time: bool,
     is_in_block: bool,
     /// Whether each `SPOP` draws its members by a read, and then removes exactly those. A trial read
     /// sets this when it meets one that has not, and the block is then compiled again.
@@ -44,6 +46,7 @@ impl ReadPhase {
         ReadPhase {
             moment,
             seed,
+            has_told_time: false,
             is_in_block,
             draws_first,
             scripts: None,

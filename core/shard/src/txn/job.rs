@@ -10,7 +10,7 @@
 //! | [`advance`] | all that it must pass before it runs, in order |
 //! | [`locking`], [`table`], [`wound_wait`] | its locks, its place among the parked, and waking it |
 //! | [`outcome`] | what it logs and answers, when it runs or is refused |
-//! | [`scripts`] | working out the plan of a job that has scripts |
+//! | [`scripts`], [`script_time`] | working out the plan of a job that has scripts |
 //! | [`expire`] | the jobs that delete overdue keys |
 
 mod advance;
@@ -18,6 +18,7 @@ mod begin;
 mod expire;
 mod locking;
 mod outcome;
+mod script_time;
 mod scripts;
 pub mod table;
 mod wound_wait;

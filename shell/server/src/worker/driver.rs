@@ -258,6 +258,7 @@ impl Driver {
     fn work(&mut self, now: Instant) {
         // An answer lets its client's next pipelined call start, in time for this turn's packets.
         loop {
+            self.worker.set_wall_after_input(system::wall_time());
             let disk = &self.dispatcher.node.disk;
             self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
             let effects = self.worker.effects();
@@ -279,6 +280,7 @@ impl Driver {
         let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
         let mut handle = |arrived: &mut Vec<Input>| {
             self.worker.notice_standstill(node.now());
+            self.worker.set_wall_after_input(system::wall_time());
             let mut inputs = arrived.drain(..);
             while let count @ 1.. = self.worker.prefetch(inputs.as_slice().iter().map(Some)) {
                 inputs.by_ref().take(count).for_each(|input| self.worker.handle(now, input));
@@ -310,6 +312,7 @@ impl Driver {
     fn handle_mail(&mut self, now: Instant) {
         self.pacer.count(self.mail.len());
         self.worker.notice_standstill(self.dispatcher.node.now());
+        self.worker.set_wall_after_input(system::wall_time());
         let (mut rest, mut fetched) = (self.mail.drain(..), 0);
         while rest.len() > 0 {
             if fetched == 0 {

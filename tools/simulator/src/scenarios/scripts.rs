@@ -2,7 +2,9 @@
 
 mod answers;
 mod draws;
+mod readers;
 mod rights;
+mod time;
 
 use tallyport_model::{
     GroupId, Instant, SlotMap, Timestamp,
@@ -14,6 +16,9 @@ use tallyport_redis::{Call, Moment, Response, Session};
 
 use super::{SHARDS, cluster};
 use crate::{rng::wall_time, run::Run, statement::Reply};
+
+/// A session's own clock stands still, so no command runs out of time between its requests.
+const NOW: Instant = Instant(1);
 
 /// A client with its session.
 struct Caller {
@@ -34,14 +39,15 @@ impl Caller {
     /// Pipelines inline commands that are separated by `;`.
     fn send(&mut self, commands: &str) {
         let lines = commands.replace('\n', " ").replace(';', "\r\n") + "\r\n";
-        self.session.receive(lines.as_bytes(), Instant(0));
+        self.session.receive(lines.as_bytes(), NOW);
     }
 
     /// Serves its calls, each request after `before` has seen it, and returns the replies.
     fn finish(&mut self, run: &mut Run, mut before: impl FnMut(&mut Run, &Request)) -> Vec<Reply> {
         let mut started = std::collections::VecDeque::new();
-        loop {
-            while let Some((id, call)) = self.session.poll(Instant(0)) {
+        for count in 0.. {
+            assert!(count < 5000, "the commands never end");
+            while let Some((id, call)) = self.session.poll(NOW) {
                 match call {
                     Call::Request(request) => started.push_back((id, request)),
                     _ => {
@@ -65,7 +71,7 @@ impl Caller {
         self.moments += 1;
         let wall = wall_time(run.cluster.now);
         let agreed = Some([(wall.0 / 1_000_000) as i64; 2]);
-        Moment { now: Instant(0), wall, agreed, serial: self.moments }
+        Moment { now: NOW, wall, agreed, serial: self.moments }
     }
 
     /// Nobody listens on any channel.

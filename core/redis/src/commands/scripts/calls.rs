@@ -57,20 +57,26 @@ pub struct Surroundings<'a> {
     pub receivers: Option<&'a BTreeMap<Topic, i64>>,
 }
 
+/// What a run has done besides its steps.
+#[derive(Default)]
+pub struct SideEffects {
+    pub messages: Vec<PubSubOp>,
+    pub has_told_time: bool,
+}
+
 /// As [`evaluate_script`], for a leader or a session. A step whose output the script is waiting
-/// for is left answered, and the caller must give each [`Op::Unchanged`] its timestamp. It also returns
-/// what the script publishes.
+/// for is left answered, and the caller must give each [`Op::Unchanged`] its timestamp.
 pub fn expand(
     script: &Script,
     position: u32,
     work: &mut u64,
     try_step: &mut TryStep,
     surroundings: Surroundings,
-) -> (Expansion, Vec<PubSubOp>) {
+) -> (Expansion, SideEffects) {
     let rights = Rights::of_script(script);
     let declared = script.keys.iter().map(|key| &**key);
     if let Some(Err(denial)) = rights.as_ref().map(|rights| rights.screen(declared)) {
-        return (Expansion { steps: Vec::new(), end: forbidden(denial) }, Vec::new());
+        return (Expansion { steps: Vec::new(), end: forbidden(denial) }, SideEffects::default());
     }
     let (steps, end) = (Vec::with_capacity(16), None);
     let mut calls = Calls {
@@ -78,7 +84,7 @@ pub fn expand(
         position,
         try_step,
         surroundings,
-        messages: Vec::new(),
+        side_effects: SideEffects::default(),
         rights,
         denial: None,
         steps,
@@ -114,7 +120,7 @@ pub fn expand(
         (ScriptEnd::Error(_), Some(denial)) if script.is_in_block => forbidden(denial),
         (end, _) => end,
     };
-    (Expansion { steps: calls.steps, end }, calls.messages)
+    (Expansion { steps: calls.steps, end }, calls.side_effects)
 }
 
 fn forbidden(denial: Error) -> ScriptEnd {
@@ -126,7 +132,7 @@ struct Calls<'a, 'b> {
     position: u32,
     try_step: &'a mut TryStep<'b>,
     surroundings: Surroundings<'a>,
-    messages: Vec<PubSubOp>,
+    side_effects: SideEffects,
     rights: Option<Rights>,
     /// The latest error for want of a right.
     denial: Option<Error>,
@@ -202,7 +208,7 @@ impl Calls<'_, '_> {
             .and_then(|it| it.get(&channel).copied().or(is_blind.then_some(0)));
         let count = count.ok_or_else(|| self.stop(ScriptEnd::Publishes(channel)))?;
         self.work += WORK_PER_STEP + message.size() / BYTES_PER_UNIT;
-        self.messages.push(message);
+        self.side_effects.messages.push(message);
         Ok(count)
     }
 
@@ -256,6 +262,8 @@ impl Calls<'_, '_> {
         loop {
             match compile(arguments, &mut plan) {
                 Ok(reply_format) => {
+                    self.side_effects.has_told_time |=
+                        plan.read_phase.is_some_and(|it| it.has_told_time);
                     plan.steps.retain(|step| !matches!(step.op, Op::Unchanged { .. }));
                     return Ok((reply_format, plan.steps));
                 }

@@ -30,7 +30,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let is_listing =
         plan.scripts()?.snapshots.get(&position).is_some_and(|it| !it.key_scans.is_empty());
     let written_keys = if is_listing { plan.written_keys() } else { Vec::new() };
-    let ReadPhase { scripts, publications, .. } =
+    let ReadPhase { scripts, publications, has_told_time, .. } =
         plan.read_phase.as_deref_mut().ok_or(Error::Deferred)?;
     let scripts = scripts.as_deref_mut().ok_or(Error::Deferred)?;
     if scripts.allowance > SHORT_SCRIPT_WORK && !scripts.has_time {
@@ -51,8 +51,9 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         written_keys: &written_keys,
         receivers: Some(&publications.receivers),
     };
-    let (Expansion { mut steps, end }, messages) =
+    let (Expansion { mut steps, end }, side_effects) =
         calls::expand(script, position, &mut work_left, try_step, surroundings);
+    *has_told_time |= side_effects.has_told_time;
     let tried = replay.steps;
     for step in &mut steps {
         if let Op::Unchanged { since } = &mut step.op {
@@ -100,7 +101,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
             Err(String::from_utf8_lossy(&text).into_owned().into())
         }
         ScriptEnd::Reply(reply) => {
-            publications.messages.extend(messages);
+            publications.messages.extend(side_effects.messages);
             let is_txn = scripts.setting.is_txn;
             if shares_commit || steps.iter().any(|step| step.op.writes()) {
                 add_steps(steps, &reply, plan)?;

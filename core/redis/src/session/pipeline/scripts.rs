@@ -4,13 +4,13 @@
 //! connection can each have a script under way across shards, as they can a `TXN`.
 
 use tallyport_model::{
-    Timestamp, coverage,
+    Instant, Timestamp, coverage,
     request::{Answer, Request},
 };
 
 use super::Pipeline;
 use crate::{
-    api::{Response, Sequence},
+    api::{Moment, Response, Sequence},
     client::{
         Awaited, Client,
         multi::Exec,
@@ -78,6 +78,11 @@ impl Pipeline {
                 return Some(refusal(Limit::Memory.into()));
             }
             Ok(Next::Ask(request, read_modify_write)) => {
+                if read_modify_write.is_awaiting_clock() {
+                    // Even a time that was told in this turn may be too early for it.
+                    self.moment =
+                        Some(Moment { now: Instant(moment.now.0.saturating_sub(1)), ..moment });
+                }
                 let growth = read_modify_write.memory().saturating_sub(memory);
                 (self.timed, self.request_bytes) = (self.timed + 1, self.request_bytes + growth);
                 let entry = self.entry(sequence);

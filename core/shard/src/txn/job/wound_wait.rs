@@ -10,6 +10,7 @@ use tallyport_model::{
     Clock, Threshold, coverage,
     cpu_cost::CpuCost,
     protocol::{Attempt, Refusal},
+    step::{Reason, StepError},
 };
 
 use super::{Job, Task};
@@ -21,6 +22,8 @@ use crate::{
 
 /// A job with no more locks than this is tried again whenever it wakes, since a guard may now fail.
 pub(super) const FEW_LOCKS: Threshold = Threshold::new(16, 1);
+/// A session needs a round trip for each read, so a script with more steps than this ends sooner by waiting.
+const MAX_STEPS_FOR_SNAPSHOT: usize = 128;
 
 impl Leader {
     /// Ends a parked job because its attempt was pushed or released.
@@ -122,6 +125,28 @@ impl Leader {
         let in_the_way = self.jobs.values().filter(is_in_the_way);
         for attempt in in_the_way.map(|job| job.attempt).collect::<Vec<_>>() {
             self.refuse_parked_as_busy(attempt, clock);
+        }
+        self.send_readers_to_snapshots(clock);
+    }
+
+    /// Hands back the scripts that only read and have waited long for a lock. Their sessions run them on
+    /// snapshots, which pass the intents of a dead coordinator.
+    fn send_readers_to_snapshots(&mut self, clock: &mut Clock) {
+        let is_held_up = |job: &&Job| {
+            let steps = &job.plan.steps;
+            job.scripts.is_some()
+                && job.sleeps_on.is_some()
+                && job.arrived + self.tuning.sweep <= clock.now()
+                && job.plan.receipt.is_none()
+                && steps.len() <= MAX_STEPS_FOR_SNAPSHOT
+                && !steps.iter().any(|step| step.op.writes())
+        };
+        for attempt in Vec::from_iter(self.jobs.values().filter(is_held_up).map(|job| job.attempt))
+        {
+            coverage::reached("a script that only reads stops waiting for a lock");
+            let job = self.jobs.parked.remove(&attempt).expect("it was just found");
+            let outdated = StepError { reason: Reason::Outdated, position: 0 };
+            self.refuse(job, Refusal::Failed(outdated), clock);
         }
     }
 }

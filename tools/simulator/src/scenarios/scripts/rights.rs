@@ -32,7 +32,7 @@ fn a_queued_script_loses_and_gains_rights_with_its_user() {
         caller.say(run, &format!("{SET} 2 {a} {b} {a}"));
         caller.send(&format!("GET {a}; {SET} 2 {a} {b} {secret}"));
         let (id, first) = loop {
-            match caller.session.poll(Instant(0)).unwrap() {
+            match caller.session.poll(NOW).unwrap() {
                 (id, Call::Request(request)) => break (id, request),
                 (id, _) => {
                     let moment = caller.moment(run);
