@@ -1,0 +1,31 @@
+# The time in scripts
+
+**Conclusion.** `TIME` in a script, or in a block that writes, is read from a wall clock after every earlier commit on its keys. If the agreed time shows that clock to be wrong, the agreed time is told instead.
+The other options were argued, not built.
+
+## The problem
+
+The time was taken as the request came, so [it ran backwards](../bugs/clocks/script-time-runs-back.md) between one commit on a key and the next, in a tenth of the calls of twelve clients.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Run again if a key's version is above the time | Versions come from hybrid clocks, which heed the wall only as they start. One that is an hour ahead would refuse every script, and one that is behind would check nothing. |
+| Tell the hybrid clock itself | It is exactly in order, but after a suspension or a correction it is not the time. |
+| Store the latest time told with each key | It is exact under any skew. But it changes every row, and one fast clock would hold a key's time ahead. |
+| Run every script that calls `TIME` in its session | A rate limiter on a hot key would fall from thousands a second to hundreds. |
+| Read the clock after the earlier commits | Chosen. It needs no new format. |
+
+A leader [takes the time](../../core/shard/src/txn/job/script_time.rs) as it runs the script, and again if one of the script's keys has been written since.
+It does not take it for every run, because a script that names a member by the microsecond would then always have another row to load.
+The clock is read after each batch of input, and not only as a turn begins, since a commit from a session may arrive within a turn.
+
+A session [reads the keys first](../../core/redis/src/client/time_order.rs), then takes the time, and commits only if no key has been written since that read.
+
+## What is left
+
+- Two nodes' clocks may differ by less than the agreed time can show. Where successive commits on a key take their times on different nodes, the time can go back by that difference, less the time between them.
+- A node whose own clock is wrong tells the earliest agreed time, which can be about a tenth of a second early.
+- An add whose reply is dropped is not ordered, so that many scripts can still share a counter.
+- A leader of the previous release tells the time at which the request came.
