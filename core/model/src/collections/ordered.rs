@@ -100,6 +100,9 @@ pub trait Rows {
     /// Sets or deletes a row, and returns the value that it had.
     fn set(&mut self, row: FieldKey, value: Option<Blob>) -> Result<Option<Blob>, Reason>;
 
+    /// Pays for so many random draws, before they are made. It fails once the request has made too many.
+    fn draw(&mut self, count: u64) -> Result<(), Reason>;
+
     /// How many rows there are, with the header unless that is the default.
     fn count(&self) -> u64;
 

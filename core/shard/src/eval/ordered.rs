@@ -9,6 +9,7 @@ use tallyport_model::{
     Blob, Threshold,
     collections::{
         Access, CollectionKind, CollectionOp, FieldKey, MAX_ROW_NAME_BYTES, MAX_ROWS, Rows,
+        sorted_set::MAX_LISTED,
     },
     coverage,
     step::{MAX_VALUE_BYTES, Output, Reason},
@@ -28,11 +29,13 @@ pub const MAX_LACKED_ROWS: Threshold = Threshold::new(16_384, 9);
 /// A page has this many rows more than its step wants, for the steps that will follow it.
 const READ_AHEAD_ROWS: Threshold = Threshold::new(64, 1);
 
-/// The rows that a request's steps have gone through.
+/// The rows that a request's steps have gone through, or have looked for in vain.
 #[derive(Default)]
 pub struct RowWork {
     pub rows: usize,
     pub bytes: usize,
+    /// The members that they have drawn at random, with each repeat.
+    pub draws: u64,
     /// An intent's writes have kept within the limits once, and must not fail now.
     pub is_replay: bool,
     /// What the last step lacked, if it failed with [`Reason::Outdated`] for want of a row.
@@ -55,6 +58,7 @@ impl RowWork {
 
     fn lack(&mut self, part: Part) -> Reason {
         coverage::reached("a step lacks one of its ordered rows");
+        self.rows += 1;
         self.missing.push(part);
         // Any other error makes the step give up at once.
         if self.missing.len() < MAX_LACKED_ROWS.get() { Reason::Outdated } else { Reason::TooLarge }
@@ -178,6 +182,14 @@ impl Rows for OverlaidRows<'_> {
             self.overlay.grow_by_row(growth, row, value);
         }
         Ok(was)
+    }
+
+    fn draw(&mut self, count: u64) -> Result<(), Reason> {
+        if self.work.draws + count > MAX_LISTED && !self.work.is_replay {
+            return Err(Reason::TooLarge);
+        }
+        self.work.draws += count;
+        Ok(())
     }
 
     fn count(&self) -> u64 {

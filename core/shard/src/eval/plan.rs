@@ -6,6 +6,7 @@ mod load;
 mod memo;
 mod need;
 mod order;
+mod spent;
 mod trial;
 
 use std::{cell::RefCell, collections::BTreeMap};
@@ -17,31 +18,27 @@ use tallyport_model::{
     codec,
     protocol::{Attempt, Refusal},
     request::Receipt,
-    step::{
-        KeyspaceOp, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, ScriptOp, Step, StepError, Stop,
-    },
+    step::{MAX_WRITE_REPLY_BYTES, Op, Output, Reason, ScriptOp, Step, StepError, Stop},
 };
 
-use self::order::{Order, PlanIndex};
 pub use self::{
     load::Limits,
     order::{RequestIndex, RequestOutputs},
     trial::Trial,
 };
+use self::{
+    order::{Order, PlanIndex},
+    spent::Spent,
+};
 use crate::{
-    cost::{Cost, MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
-    eval::{
-        ordered::{self, RowWork},
-        probe,
-        sample::Draws,
-    },
+    cost::{MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
+    eval::sample::Draws,
     ids::{BatchId, KeyId},
     keyspace::steps::Keyspace,
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
         cache::{Cache, Stamp},
         census::ReadPoint,
-        key::Key,
         overlay::{Overlay, Pool},
     },
     outbox::Outbox,
@@ -50,9 +47,6 @@ use crate::{
 
 /// A request that names more fields of one hash than this locks the whole hash.
 const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
-/// Once a request's steps have taken this much [effort](Overlay::effort), any that would take more
-/// fails, since everything else on the thread waits for them.
-const MAX_EFFORT: u64 = 1 << 20;
 /// A request's steps in one shard run in one turn, so it may have no more than this.
 const MAX_STEPS: usize = 125_000;
 /// So many steps fit in a log entry, whatever their keys and values.
@@ -538,88 +532,5 @@ impl Plan {
         let mut overlay = Overlay::of(&cache[key]);
         overlay.set(&cache[key], None, Some(Blob::new(&codec::encode(receipt))));
         cache.commit(key, overlay, stamp, |_| false, outbox);
-    }
-}
-
-/// The work that a request's steps have done so far. Everything else on the thread waits for them.
-struct Spent {
-    effort: u64,
-    /// The bytes that edits have copied or added to strings.
-    built: usize,
-    rows: RowWork,
-}
-
-impl Spent {
-    #[inline]
-    fn new(is_replay: bool) -> Spent {
-        Spent { effort: 0, built: 0, rows: RowWork { is_replay, ..RowWork::default() } }
-    }
-
-    /// Runs a step, and charges the turn for all that it went through or copied.
-    #[inline]
-    fn run(
-        &mut self,
-        overlay: &mut Overlay,
-        key: &Key,
-        step: &Step,
-        cost: &Cost,
-    ) -> Result<Output, Reason> {
-        if let Op::Collection(op) = &step.op {
-            let (rows, bytes) = (self.rows.rows, self.rows.bytes);
-            let output = ordered::run(op, overlay, key, &mut self.rows);
-            let listed = if let Ok(Output::Fields(pairs)) = &output { pairs.len() } else { 0 };
-            cost.charge(1 + listed + self.rows.rows - rows, self.rows.bytes - bytes);
-            return output;
-        }
-        let probes = overlay.probes_for(&step.op);
-        if let Some(draw) = probes {
-            let (rows, bytes) = (self.rows.rows, self.rows.bytes);
-            self.rows.missing.clear();
-            let pool = probe::choose(overlay, key, draw, &mut self.rows);
-            cost.charge(self.rows.rows - rows, self.rows.bytes - bytes);
-            overlay.pool = pool?.map(Box::new);
-        }
-        let (effort, built) = (self.effort, self.built);
-        let fields = overlay.fields_walked(&step.op);
-        let output = self.run_within_limits(overlay, key, step);
-        overlay.pool.take_if(|_| probes.is_some());
-        let returned = output.as_ref().map_or(0, Output::size);
-        let units = (self.effort - effort).saturating_add(1 + fields as u64);
-        cost.charge(units as usize, returned + self.built - built);
-        output
-    }
-
-    /// The same for a step on all keys, unless its snapshot is too long ago.
-    fn run_on_all(&mut self, op: KeyspaceOp, keyspace: Keyspace) -> Option<Result<Output, Reason>> {
-        if self.effort > MAX_EFFORT {
-            return Some(Err(Reason::TooLarge));
-        }
-        let (output, work) = keyspace.run(op)?;
-        self.effort += work as u64;
-        keyspace.cache.cost.charge(1 + work, output.as_ref().map_or(0, Output::size));
-        Some(output)
-    }
-
-    #[inline]
-    fn run_within_limits(
-        &mut self,
-        overlay: &mut Overlay,
-        key: &Key,
-        step: &Step,
-    ) -> Result<Output, Reason> {
-        if !matches!(step.op, Op::Fields | Op::ReadOp(_) | Op::WriteOp { .. }) {
-            return overlay.run(key, &step.op);
-        }
-        let effort = overlay.effort(&step.op);
-        let is_spent = self.built > MAX_CHANGE_BYTES;
-        if is_spent || effort > 0 && self.effort > MAX_EFFORT {
-            return Err(Reason::TooLarge);
-        }
-        self.effort = self.effort.saturating_add(effort);
-        let edited = |overlay: &Overlay| overlay.edited().map_or(0, <[u8]>::len);
-        let before = edited(overlay);
-        let output = overlay.run(key, &step.op)?;
-        self.built += edited(overlay).saturating_sub(before);
-        Ok(output)
     }
 }

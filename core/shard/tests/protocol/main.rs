@@ -44,3 +44,4 @@ mod splits;
 mod standbys;
 mod transferee;
 mod whole_keyspace;
+mod work;

@@ -126,6 +126,7 @@ impl Tree<'_> {
         if wanted > MAX_LISTED || wanted.min(size) > MAX_SAMPLED {
             return Err(Reason::TooLarge);
         }
+        self.rows.draw(wanted)?;
         let (mut drawn, mut different) = (Vec::new(), BTreeSet::new());
         for left in (0..wanted).rev() {
             // This is Floyd's way to draw without repeats.

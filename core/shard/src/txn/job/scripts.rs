@@ -138,7 +138,10 @@ impl Leader {
         for step in request {
             let Some(script) = step.script() else {
                 if !matches!(step.script_op(), Some(ScriptOp::Declare { .. })) {
-                    trial.run(step, cache);
+                    // Beyond this cost no script's call is tried, so none can miss this step.
+                    if work_of(trial.cost()) <= most_work {
+                        trial.run(step, cache);
+                    }
                     steps.push(step.clone());
                 }
                 continue;
