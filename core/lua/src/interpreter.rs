@@ -3,20 +3,20 @@
 use std::cell::RefCell;
 
 use mlua::{
-    Function, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value, VmState,
-    chunk::{ChunkMode, Compiler},
+    Function, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value, VmState, chunk::ChunkMode,
 };
 use tallyport_model::{Blob, HashMap};
 
 use crate::{
-    Commands, Failure, Halt, Input, MAX_MEMORY_BYTES, MAX_SOURCE_BYTES, blind_calls, error_text,
+    Commands, Failure, Halt, Input, MAX_MEMORY_BYTES, compiler, error_text,
     library::{self, redis::Caller},
-    meter, reply, shebang,
+    meter, reply,
+    stepping::{self, Profile, Stepper},
 };
 
-/// Compiled scripts are all dropped when their sources come to this. Each collection goes through them.
-const MAX_COMPILED_BYTES: usize = 2 << 20;
-const BYTES_PER_SCRIPT: usize = 1 << 10;
+/// Compiled scripts are all dropped when their weights come to this. Each collection goes through them.
+const MAX_COMPILED_WEIGHT: usize = 4 << 20;
+const WEIGHT_PER_SCRIPT: usize = 1 << 10;
 /// Garbage is collected between runs, when there is so much.
 const MAX_GARBAGE_BYTES: usize = 512 << 10;
 
@@ -26,11 +26,12 @@ thread_local! {
 
 struct Interpreter {
     lua: Lua,
+    stepper: Stepper,
     /// A script's globals, and the prelude's function that runs a script.
     globals: Table,
     start: Function,
-    compiled: HashMap<Blob, Function>,
-    compiled_bytes: usize,
+    compiled: HashMap<Blob, (Function, Profile)>,
+    compiled_weight: usize,
     /// The memory in use after the last collection.
     live_bytes: usize,
 }
@@ -41,9 +42,10 @@ pub fn reset() {
     INTERPRETER.set(None);
 }
 
-/// Checks that a script compiles. The error says which line is at fault, and how.
-pub fn compile(source: &Blob) -> std::result::Result<(), String> {
-    with_interpreter(|interpreter| interpreter.function(source).map(drop))
+/// Compiles a script, or returns false if this [turn](crate::begin_turn) has no time left for that. The
+/// error says which line is at fault, and how.
+pub fn compile(source: &Blob) -> std::result::Result<bool, String> {
+    with_interpreter(|interpreter| Ok(interpreter.function(source)?.is_some()))
 }
 
 /// Runs a script, and returns its reply in RESP3. What it does is taken from `work`.
@@ -56,8 +58,11 @@ pub fn run(
     with_interpreter(|interpreter| {
         let script =
             interpreter.function(source).map_err(|text| Failure::Error { text, line: 0 })?;
+        let (script, profile) = script.ok_or(Failure::Halt(Halt::Time))?;
         let (lua, memory) = (&interpreter.lua, interpreter.lua.used_memory());
         meter::start(*work, memory);
+        interpreter.stepper.start(profile);
+        library::random::seed(input.seed);
         lua.set_memory_limit(memory + MAX_MEMORY_BYTES).expect("Luau's memory can be limited");
         let result = interpreter.run(script, input, commands).unwrap_or_else(|error| {
             Err(Failure::Error { text: format!("ERR {}", library::message_of(&error)), line: 0 })
@@ -86,37 +91,36 @@ impl Interpreter {
         let (globals, start) = prelude.call(library::natives(&lua)?)?;
         lua.set_interrupt(|lua| meter::interrupt(lua).map(|()| VmState::Continue));
         let (compiled, live_bytes) = (HashMap::default(), lua.used_memory());
-        Ok(Interpreter { lua, globals, start, compiled, compiled_bytes: 0, live_bytes })
+        let stepper = Stepper::new(&lua)?;
+        Ok(Interpreter { lua, stepper, globals, start, compiled, compiled_weight: 0, live_bytes })
     }
 
-    fn function(&mut self, source: &Blob) -> std::result::Result<Function, String> {
+    /// The compiled script, unless this turn has no time left to compile it.
+    fn function(
+        &mut self,
+        source: &Blob,
+    ) -> std::result::Result<Option<(Function, Profile)>, String> {
         if let Some(function) = self.compiled.get(source) {
-            return Ok(function.clone());
+            return Ok(Some(function.clone()));
         }
-        if source.len() > MAX_SOURCE_BYTES {
-            return Err(format!(
-                "ERR script too large: the limit is {} KiB",
-                MAX_SOURCE_BYTES >> 10
-            ));
+        let code = compiler::screen(source)?;
+        let weight = WEIGHT_PER_SCRIPT + compiler::weight(source);
+        if !compiler::admit(weight) {
+            return Ok(None);
         }
-        let code = blind_calls::mark(shebang::strip(source)?);
         // The source is always compiled, so nobody can pass off bytecode as a script.
-        let bytecode = Compiler::new().set_optimization_level(0).compile(code);
-        let function = bytecode.and_then(|bytecode| {
+        let function = compiler::bytecode(code).and_then(|bytecode| {
             let chunk =
                 self.lua.load(bytecode).set_mode(ChunkMode::Binary).set_name("=user_script");
             chunk.set_environment(self.globals.clone()).into_function()
         });
-        let function = function.map_err(|error| {
-            let message = error_text(library::message_of(&error).as_bytes());
-            format!("ERR Error compiling script (new function): user_script:{message}")
-        })?;
-        if self.compiled_bytes > MAX_COMPILED_BYTES {
-            (self.compiled, self.compiled_bytes) = Default::default();
+        let function = (function.map_err(|error| compiler::fault(&error))?, Profile::of(code));
+        if self.compiled_weight > MAX_COMPILED_WEIGHT {
+            (self.compiled, self.compiled_weight, self.live_bytes) = Default::default();
         }
-        self.compiled_bytes += BYTES_PER_SCRIPT + source.len();
+        self.compiled_weight += weight;
         self.compiled.insert(source.clone(), function.clone());
-        Ok(function)
+        Ok(Some(function))
     }
 
     fn run(
@@ -128,6 +132,7 @@ impl Interpreter {
         let lua = &self.lua;
         let list = |words: &[Blob]| {
             meter::charge(8 * words.len())?;
+            words.iter().for_each(|word| stepping::note_string(word.len()));
             lua.create_sequence_from(words.iter().map(|word| mlua::LuaString::wrap(&**word)))
         };
         let (keys, arguments) = (list(input.keys)?, list(input.arguments)?);
@@ -139,7 +144,7 @@ impl Interpreter {
         let (value, is_resp3, line): (Value, bool, Option<usize>) = lua.scope(|scope| {
             let call =
                 scope.create_function_mut(|lua, words: MultiValue| caller.call(lua, words))?;
-            self.start.call((script, call, input.seed as i32))
+            self.start.call((script, call))
         })?;
         match (value, line) {
             (value, None) => reply::to_resp(&value, is_resp3).map(Ok),

@@ -7,25 +7,30 @@
 //! | module | what it holds |
 //! |---|---|
 //! | `interpreter` | a thread's Luau, its compiled scripts and its garbage |
-//! | `meter` | counting a run's work and memory |
+//! | `compiler` | checking a source, and compiling it within a budget |
+//! | `meter`, `stepping` | counting a run's work and memory, and timing its operators on long strings |
 //! | `library`, `prelude.lua` | what a script can reach: the parts in Rust, and those in Lua |
-//! | `blind_calls` | finding the commands whose replies a script ignores |
+//! | `blind_calls`, `tokens` | finding the commands whose replies a script ignores |
 //! | `shebang` | the flags on a script's first line |
 //! | `reply`, `number` | values to and from RESP, and numbers to and from text |
 
 #![warn(missing_docs)]
 
 mod blind_calls;
+mod compiler;
 mod interpreter;
 mod library;
 mod meter;
 mod number;
 mod reply;
 mod shebang;
+mod stepping;
+mod tokens;
 
 use tallyport_model::Blob;
 
 pub use crate::{
+    compiler::{begin_turn, weight},
     interpreter::{compile, reset, run},
     meter::set_cpu_clock,
     shebang::forbids_writes,
@@ -89,8 +94,8 @@ pub enum Halt {
     Work,
     /// It would have passed [`MAX_MEMORY_BYTES`].
     Memory,
-    /// It has used far more [CPU time](set_cpu_clock) than its work accounts for. Unlike the others,
-    /// this may not happen again.
+    /// It has used far more [CPU time](set_cpu_clock) than its work accounts for, or the
+    /// [turn](begin_turn) has no time left to compile it. Unlike the others, this may not happen again.
     Time,
     /// A [call](Commands::call) has ended it.
     Call,

@@ -2,33 +2,43 @@
 
 /// A table of functions, each of which takes a `&Lua` and its [`Arguments`].
 macro_rules! functions {
-    ($lua:expr, $($name:literal => $function:expr),+ $(,)?) => {{
+    (at $work:expr, $lua:expr, $($name:literal => $function:expr),+ $(,)?) => {{
         let table = $lua.create_table()?;
-        $(table.raw_set($name, $crate::library::function($lua, $name, $function)?)?;)+
+        $(table.raw_set($name, $crate::library::function($lua, $name, $work, $function)?)?;)+
         table
     }};
+    (of_numbers, $($rest:tt)+) => { functions!(at $crate::library::WORK_PER_NUMBER, $($rest)+) };
+    ($($rest:tt)+) => { functions!(at $crate::library::WORK_PER_VALUE, $($rest)+) };
 }
 
 mod arguments;
+mod bits;
 mod json;
 mod msgpack;
+pub mod random;
 pub mod redis;
 mod structs;
 
-use mlua::{Error, Function, IntoLuaMulti, Lua, Result, Table, Value};
+use mlua::{Error, Function, IntoLuaMulti, Lua, LuaString, Result, Table, Value};
 
 pub use self::arguments::{Arguments, number_in};
-use crate::{Halt, meter};
+use crate::{Halt, meter, stepping};
 
 /// Nested tables are read and written to this depth, which bounds the thread's stack.
 pub const MAX_NESTING: usize = 200;
 /// The work of moving one value between Rust and Luau.
 pub const WORK_PER_VALUE: usize = 16;
+const WORK_PER_NUMBER: usize = 5;
 
 /// What the prelude is given.
 pub fn natives(lua: &Lua) -> Result<Table> {
     let natives = functions!(lua,
         "find_literal" => find_literal,
+        "is_builtin" => |_, it| Ok(it.get(0).as_function().is_some_and(|it| it.info().what == "C")),
+        "note_metatable" => |_, _| {
+            stepping::note_metatable();
+            Ok(())
+        },
         "sha1hex" => redis::sha1hex,
         "locate" => locate,
         "line" => |lua, _| Ok(line(lua)),
@@ -45,6 +55,12 @@ pub fn natives(lua: &Lua) -> Result<Table> {
     natives
         .raw_set("charge", lua.create_function(|_, units: f64| meter::charge(units as usize))?)?;
     natives.raw_set("afford", lua.create_function(|_, units| afford(units))?)?;
+    for (library, name) in [("math", c"max"), ("math", c"min"), ("string", c"char")] {
+        let library: Table = lua.globals().get(library)?;
+        library.raw_set(name, stepping::pay_for_strings(lua, name, library.get(name)?)?)?;
+    }
+    natives.raw_set("bit", bits::library(lua)?)?;
+    natives.raw_set("math", random::library(lua)?)?;
     natives.raw_set("cjson", json::library(lua)?)?;
     natives.raw_set("cmsgpack", msgpack::library(lua)?)?;
     natives.raw_set("struct", structs::library(lua)?)?;
@@ -54,9 +70,16 @@ pub fn natives(lua: &Lua) -> Result<Table> {
 fn function<T: IntoLuaMulti + 'static>(
     lua: &Lua,
     name: &'static str,
+    work_per_value: usize,
     run: fn(&Lua, &Arguments) -> Result<T>,
 ) -> Result<Function> {
-    lua.create_function(move |lua, values| run(lua, &Arguments::new(name, values)?))
+    lua.create_function(move |lua, values| run(lua, &Arguments::new(name, values, work_per_value)?))
+}
+
+/// A string that may be longer than any that the run has had.
+pub fn new_string(lua: &Lua, text: &[u8]) -> Result<LuaString> {
+    stepping::note_string(text.len());
+    lua.create_string(text)
 }
 
 /// Ends the run unless it has so much work left. Returns what it has.

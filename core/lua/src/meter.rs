@@ -6,13 +6,14 @@
 //!
 //! That leaves operators on long strings and sparse tables, such as `<` or a string used as a number.
 //! An interrupt costs more the more memory there is for those to go through. A server also lends its CPU
-//! clock, which ends a run whose count has fallen far behind. The simulator lends none.
+//! clock, which ends a run whose count has fallen far behind, even [between interrupts](stepping). The
+//! simulator lends none.
 
 use std::{cell::RefCell, sync::OnceLock, time::Duration};
 
 use mlua::{Error, Lua, Result};
 
-use crate::Halt;
+use crate::{Halt, stepping};
 
 const WORK_PER_INTERRUPT: usize = 8;
 /// For one unit of work, so many bytes are written to fresh memory, or are there at an interrupt.
@@ -22,6 +23,8 @@ const BYTES_HELD_PER_UNIT: usize = 16 << 10;
 const TIME_PER_UNIT: Duration = Duration::from_nanos(14);
 /// Half of the delay that a script may cause, since a request can meet one on each of two nodes.
 const MAX_TIME: Duration = Duration::from_millis(5);
+/// A run that is watched at each instruction is so much slower, and is given that much longer.
+const STEPPING_SLOWDOWN: u32 = 3;
 /// The clock is read once in so much work, so a small script reads it once or never.
 const WORK_PER_READING: u64 = 1024;
 
@@ -66,8 +69,9 @@ impl Meter {
 
     fn read_clock(&mut self) {
         self.next_reading = self.work_left.saturating_sub(WORK_PER_READING);
+        let allowed = self.time_allowed * if stepping::is_on() { STEPPING_SLOWDOWN } else { 1 };
         if let Some(now) = CPU_CLOCK.get().map(|clock| clock())
-            && now > *self.began.get_or_insert(now) + self.time_allowed
+            && now > *self.began.get_or_insert(now) + allowed
         {
             self.halt.get_or_insert(Halt::Time);
         }
@@ -93,6 +97,12 @@ pub fn halted() -> Option<Halt> {
     METER.with_borrow(|meter| meter.halt)
 }
 
+/// Reads the clock, and says whether anything has ended the run.
+pub fn check_time() -> Option<Halt> {
+    METER.with_borrow_mut(Meter::read_clock);
+    halted()
+}
+
 /// Ends the run, at its next interrupt at the latest.
 pub fn halt(halt: Halt) {
     METER.with_borrow_mut(|meter| _ = meter.halt.get_or_insert(halt));
@@ -112,7 +122,7 @@ pub fn append(buffer: &mut Vec<u8>, text: &[u8]) -> Result<()> {
 pub fn interrupt(lua: &Lua) -> Result<()> {
     let memory = lua.used_memory();
     METER.with_borrow_mut(|meter| {
-        if meter.work_left < meter.next_reading {
+        if stepping::is_clock_due() || meter.work_left < meter.next_reading {
             meter.read_clock();
         }
         let allocated = memory.saturating_sub(std::mem::replace(&mut meter.last_memory, memory));

@@ -28,12 +28,13 @@ local function text(value)
   return value
 end
 
-local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal rawget rawset select setmetatable type")
+local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal rawget rawset select type")
 globals._G, globals._VERSION = globals, "Lua 5.1"
 globals.cjson, globals.cmsgpack, globals.struct = native.cjson, native.cmsgpack, native.struct
+globals.bit = native.bit
 
 -- The state of the run that is under way.
-local call, is_resp3, protected_calls
+local call, is_resp3, protected_calls, has_metatable
 
 ---------------------------------------------------------------------------------------------------- errors
 
@@ -85,6 +86,14 @@ function globals.xpcall(task, handler)
 end
 
 ---------------------------------------------------------------------------------------------------- base
+
+function globals.setmetatable(...)
+  if not has_metatable then
+    has_metatable = true
+    native.note_metatable()
+  end
+  return setmetatable(...)
+end
 
 function globals.tostring(value)
   return tostring(text(value))
@@ -234,45 +243,25 @@ end
 
 function tables.sort(list, order)
   charge(2 * length(list) * math.log(length(list) + 1, 2))
-  -- Luau's own comparison would never be interrupted, however long the strings.
+  -- Luau's own comparison would never be interrupted, however long the strings, nor would its functions.
+  if order and native.is_builtin(order) then
+    return table.sort(list, function(a, b)
+      return order(a, b)
+    end)
+  end
   table.sort(list, order or function(a, b)
     return a < b
   end)
 end
 
----------------------------------------------------------------------------------------------------- math, bit
+---------------------------------------------------------------------------------------------------- math
 
 globals.math = pick(math, [[
   abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log log10
-  max min modf pi pow rad random randomseed sin sinh sqrt tan tanh
+  max min modf pi pow rad sin sinh sqrt tan tanh
 ]])
 globals.math.mod = math.fmod
-
-local bit = {}
-globals.bit = bit
-
--- These differ from Luau's in their names, and in giving signed results.
-for name, operation in {
-  tobit = bit32.bor, bnot = bit32.bnot, band = bit32.band, bor = bit32.bor, bxor = bit32.bxor,
-  rol = bit32.lrotate, ror = bit32.rrotate, bswap = bit32.byteswap,
-} do
-  bit[name] = function(first, ...)
-    local bits = operation(first, ...)
-    return bits < 2 ^ 31 and bits or bits - 2 ^ 32
-  end
-end
-
-for _, name in { "lshift", "rshift", "arshift" } do
-  bit[name] = function(bits, by)
-    return bit.tobit(bit32[name](bits, by % 32))
-  end
-end
-
-function bit.tohex(bits, width)
-  width = width or 8
-  local digits = string.format(width < 0 and "%08X" or "%08x", bit32.bor(bits))
-  return string.sub(digits, 9 - math.min(math.abs(width), 8))
-end
+globals.math.random, globals.math.randomseed = native.math.random, native.math.randomseed
 
 ---------------------------------------------------------------------------------------------------- redis
 
@@ -360,9 +349,8 @@ local function uncaught(problem)
 end
 
 -- Returns the script's value and whether it chose RESP3, or else its error and, third, the line of that.
-return globals, function(script, new_call, seed)
-  call, is_resp3, protected_calls, line = new_call, false, 0, 0
-  math.randomseed(seed)
+return globals, function(script, new_call)
+  call, is_resp3, protected_calls, has_metatable, line = new_call, false, 0, false, 0
   local has_succeeded, value = leave(xpcall(script, uncaught))
   return value, is_resp3, not has_succeeded and line or nil
 end

@@ -11,7 +11,7 @@ use crate::{
 /// What a script sees of the next reply in `input`.
 pub fn from_resp(lua: &Lua, input: &mut &[u8]) -> Result<Value> {
     meter::charge(WORK_PER_VALUE)?;
-    let string = |text| lua.create_string(text).map(Value::String);
+    let string = |text| crate::library::new_string(lua, text).map(Value::String);
     let record = |name, value| lua.create_table_from([(name, value)]).map(Value::Table);
     let is_resp3_nil = input.starts_with(b"_");
     let token =

@@ -1,5 +1,7 @@
 //! Scripts by themselves: the language, the sandbox, the limits, and each parser on any input.
 
+use std::collections::BTreeSet;
+
 use proptest::prelude::*;
 use tallyport_lua::{Call, Commands, Failure, Halt, Input};
 use tallyport_model::{
@@ -113,6 +115,68 @@ fn deep_scripts_fail_without_overflowing_a_workers_stack() {
     for source in sources.iter().map(|it| it.replace("--", "- -")) {
         let reply = run(&source);
         assert!(reply.starts_with("-ERR") || reply == "Work", "{source:.60} gave {reply:.60}");
+    }
+}
+
+#[test]
+fn the_deepest_trees_compile_without_overflowing_a_workers_stack() {
+    for link in [".a", "()", "''", "{}", "[1]", ":a()", "+1", "<1", " or a"] {
+        let chain = link.repeat(900) + ")";
+        let chains = 65_000 / (chain.len() + 1);
+        let tree = format!("{}a{}", "(".repeat(chains), chain.repeat(chains));
+        for source in [format!("return {tree}"), format!("if {tree} then end")] {
+            assert!(run(&source).starts_with("-ERR"), "{link}");
+        }
+    }
+}
+
+#[test]
+fn a_script_with_a_zero_byte_does_not_run_in_part() {
+    for rest in ["-- \0\n redis.call('b')", "\0 redis.call('b')", "--[[\0]]", "return '\0'"] {
+        let (source, mut calls) = (format!("redis.call('a')\n{rest}"), Counter::default());
+        let result = run_with(source.as_bytes(), &[], &mut calls);
+        let is_named = |text: &str| text.contains(":2: a script may not hold a zero byte");
+        assert!(
+            matches!(&result, Err(Failure::Error { text, .. }) if is_named(text)),
+            "{result:?}"
+        );
+        assert!(calls.0.is_empty());
+    }
+}
+
+/// Optimised code would leave the calls out.
+#[test]
+fn a_script_cannot_turn_the_optimiser_on() {
+    let calls = "local function f() end for i = 1, 4e4 do f() f() f() end return 1";
+    for order in ["--!optimize 2", "--!native", "#!lua\n-- a\n--!optimize 2"] {
+        assert_eq!(run(&format!("{order}\n{calls}")), "Work");
+    }
+    assert!(run(&format!("@native {calls}")).contains("may not use the attribute"));
+    assert_eq!(run("-- @native\nreturn '@native'"), "$7 @native");
+}
+
+#[test]
+fn every_bit_of_a_seed_counts() {
+    let roll = "return math.random(2^30) .. '-' .. math.random(2^30)";
+    let given = (0..64).map(|bit| {
+        let (input, calls) =
+            (Input { seed: 1 << bit, ..Input::default() }, &mut Counter::default());
+        tallyport_lua::run(&roll.into(), &input, &mut { MAX_SCRIPT_WORK }, calls).unwrap()
+    });
+    assert_eq!(BTreeSet::from_iter(given).len(), 64);
+    let chosen = (0..100).map(|power| run(&format!("math.randomseed(2^{power}) {roll}")));
+    assert_eq!(BTreeSet::from_iter(chosen).len(), 100);
+    assert_eq!(run("local n = math.random(2^40, 2^41) return n > 2^40 and n < 2^41"), ":1");
+}
+
+#[test]
+fn a_small_seed_gives_the_numbers_that_luau_gives() {
+    for seed in ["0", "42", "-7", "1.9", "2^31 - 1"] {
+        let source = format!(
+            "math.randomseed({seed}) return math.random() .. math.random(6) .. math.random(-1e9, 2e9)"
+        );
+        let expected: String = mlua::Lua::new().load(&source).eval().unwrap();
+        assert_eq!(run(&source), format!("${} {expected}", expected.len()));
     }
 }
 

@@ -58,4 +58,6 @@ pub use session::{
     Session,
     blocked::{AwaitedKey, Standing},
 };
-pub use tallyport_lua::{reset as reset_interpreter, set_cpu_clock};
+pub use tallyport_lua::{
+    begin_turn as renew_compiling_time, reset as reset_interpreter, set_cpu_clock,
+};

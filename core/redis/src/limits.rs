@@ -14,6 +14,9 @@ pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 pub const MAX_ARGUMENTS: usize = 250_000;
 /// A `TXN` with more clauses is refused.
 pub const MAX_CLAUSES: usize = 1000;
+/// So is one whose different script texts [weigh](tallyport_lua::weight) more. They must all stay
+/// compiled while it runs.
+pub const MAX_TXN_SCRIPT_WEIGHT: usize = 1 << 20;
 /// So is a block with more commands.
 pub const MAX_BLOCK_COMMANDS: usize = 10_000;
 /// So is a block with more `LCS` commands, since their work is repeated for each `OUTCOME`.

@@ -2,7 +2,6 @@
 
 use mlua::{Error, Lua, LuaString, MultiValue, Result, Value};
 
-use super::WORK_PER_VALUE;
 use crate::{meter, number};
 
 pub struct Arguments {
@@ -20,8 +19,12 @@ pub fn number_in(value: &Value) -> Option<f64> {
 }
 
 impl Arguments {
-    pub fn new(function: &'static str, values: MultiValue) -> Result<Arguments> {
-        meter::charge(WORK_PER_VALUE * (1 + values.len())).map(|()| Arguments { function, values })
+    pub fn new(
+        function: &'static str,
+        values: MultiValue,
+        work_per_value: usize,
+    ) -> Result<Arguments> {
+        meter::charge(work_per_value * (1 + values.len())).map(|()| Arguments { function, values })
     }
 
     /// Nil if it is missing.

@@ -26,7 +26,7 @@ pub fn library(lua: &Lua) -> Result<Table> {
             let mut output = Vec::with_capacity(128);
             require_one(arguments)?;
             encode::encode(arguments.get(0), 0, &mut output)?;
-            lua.create_string(output)
+            super::new_string(lua, &output)
         },
         "decode" => |lua, arguments| {
             require_one(arguments)?;

@@ -23,7 +23,7 @@ fn pack(lua: &Lua, arguments: &Arguments) -> Result<LuaString> {
     }
     let mut output = Vec::with_capacity(128);
     arguments.values.iter().try_for_each(|value| pack_value(value, 0, &mut output))?;
-    lua.create_string(output)
+    super::new_string(lua, &output)
 }
 
 /// Writes a tag, and the last `size` bytes of a number.

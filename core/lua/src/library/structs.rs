@@ -126,7 +126,7 @@ fn pack(lua: &Lua, arguments: &Arguments) -> Result<LuaString> {
             }
         }
     }
-    lua.create_string(output)
+    super::new_string(lua, &output)
 }
 
 fn unpack(lua: &Lua, arguments: &Arguments) -> Result<MultiValue> {

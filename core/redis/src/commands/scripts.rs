@@ -10,7 +10,8 @@ pub mod library;
 
 use tallyport_model::{
     Blob,
-    step::{Script, ScriptOp, Writes},
+    request::Request,
+    step::{MAX_SCRIPT_WORK, Script, ScriptOp, Writes},
 };
 
 use super::command::{
@@ -21,7 +22,7 @@ use super::command::{
 use crate::{
     error::{Error, Limit, NO_SCRIPT, Result},
     limits::MAX_KEY_BYTES,
-    plan::Plan,
+    plan::{Plan, scripts::Purpose},
     reply::ReplyFormat,
     resp::{Arguments, Replies, integer, is},
     script_cache::{Sha, parse_sha, sha_of},
@@ -86,7 +87,10 @@ impl<'a> Invocation<'a> {
     pub fn compile(&self, may_write: bool, plan: &mut Plan) -> Result<ReplyFormat> {
         let (moment, seed, is_in_block) = (plan.moment()?, plan.seed()?, plan.is_in_block());
         let source = match &self.source {
-            Source::Text(text) => library::remember(text, plan).map(|()| text.clone())?,
+            Source::Text(text) => {
+                compile_in_turn(text, plan)?;
+                library::remember(text, plan).map(|()| text.clone())?
+            }
             Source::Sha(sha) => library::find(&sha.ok_or(NO_SCRIPT)?, plan)?.ok_or(NO_SCRIPT)?,
         };
         let may_write = may_write && !tallyport_lua::forbids_writes(&source);
@@ -103,11 +107,14 @@ impl<'a> Invocation<'a> {
             user: setting.user.clone(),
         };
         let mut shards = self.keys.iter().map(|key| setting.slots.owner_of_key(key));
-        if shards.next().is_none_or(|first| shards.any(|other| other != first)) {
+        let is_spread = shards.next().is_none_or(|first| shards.any(|other| other != first));
+        // Each step takes its source to the leader, however briefly the client has named it.
+        if is_spread || !plan.scripts()?.run_here && plan.afford(0, script.source.len()).is_err() {
             plan.run_scripts_here()?;
         }
         let scripts = plan.scripts()?;
         if scripts.run_here && !scripts.is_queuing {
+            compile_in_turn(&script.source, plan)?;
             return in_session::run(&script, plan);
         }
         let may_write = script.writes == Writes::Allowed;
@@ -122,6 +129,14 @@ impl<'a> Invocation<'a> {
     }
 }
 
+/// Compiles a script on this thread, or defers the command to a turn that has time for that.
+fn compile_in_turn(source: &Blob, plan: &mut Plan) -> Result {
+    if tallyport_lua::compile(source)? {
+        return Ok(());
+    }
+    Err(plan.ask_for_script(Request::ScriptTime { work: MAX_SCRIPT_WORK }, Purpose::Time))
+}
+
 fn eval<const IS_BY_SHA: bool, const MAY_WRITE: bool>(
     words: Arguments,
     plan: &mut Plan,
@@ -134,7 +149,7 @@ fn script(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     match (&*name, arguments.len()) {
         (b"load", 1) => {
             let source = Blob::new(&arguments[0]);
-            tallyport_lua::compile(&source)?;
+            compile_in_turn(&source, plan)?;
             library::load(&source, plan)?;
             Ok(ReplyFormat::Echo(Blob::new(&sha_of(&source))))
         }

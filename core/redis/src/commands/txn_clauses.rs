@@ -19,11 +19,11 @@ use super::{
 };
 use crate::{
     error::{Error, Limit, Result, quote},
-    limits::{MAX_CLAUSES, MAX_NOTE_BYTES},
+    limits::{MAX_CLAUSES, MAX_NOTE_BYTES, MAX_TXN_SCRIPT_WEIGHT},
     plan::{Fingerprint, Plan, transaction_id},
     reply::outcome,
     resp::{Arguments, is, natural},
-    script_cache::identity,
+    script_cache::{Sha, identity},
 };
 
 pub const SYNTAX: &str = "id (\
@@ -130,6 +130,8 @@ pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
         memo: Blob::default(),
         needs_time: false,
         has_script: false,
+        texts: Vec::new(),
+        weight: 0,
     };
     // Nearly every clause has three words or more, so this is nearly always the only allocation.
     plan.steps.reserve_exact(MAX_CLAUSES.min(arguments.len() / 3 + 1));
@@ -227,6 +229,9 @@ struct Words<'a> {
     memo: Blob,
     needs_time: bool,
     has_script: bool,
+    /// The different scripts that have come as text, and what they weigh together.
+    texts: Vec<Sha>,
+    weight: usize,
 }
 
 impl<'a> Words<'a> {
@@ -285,7 +290,16 @@ impl<'a> Words<'a> {
             count.ok_or_else(|| self.fault("numargs is not a count of the words after it"))?;
         script.arguments = rest.skip(1).first(count as usize);
         let source = self.take()?;
-        self.fingerprint.add(identity(source, is_by_sha));
+        let sha = identity(source, is_by_sha);
+        self.fingerprint.add(sha);
+        if !is_by_sha && !self.texts.contains(&sha) {
+            self.texts.push(sha);
+            self.weight += tallyport_lua::weight(source);
+        }
+        if self.weight > MAX_TXN_SCRIPT_WEIGHT {
+            let most = MAX_TXN_SCRIPT_WEIGHT >> 20;
+            return Err(self.fault(&format!("scripts too large: the limit is {most} MiB in a TXN")));
+        }
         while self.rest.len() >= rest.len() - count as usize {
             self.operand()?;
         }

@@ -135,6 +135,7 @@ impl Driver {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         while !self.exiting {
             turns.begin_turn();
+            tallyport_redis::renew_compiling_time();
             self.await_input(&mut events);
             let now = self.dispatcher.node.now();
             self.clients.note_time(now);

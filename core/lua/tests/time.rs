@@ -1,0 +1,73 @@
+//! What a script can take of its thread's time. The clock here gains a millisecond at each reading.
+
+use std::{cell::Cell, time::Duration};
+
+use tallyport_lua::{Call, Commands, Failure, Halt, Input, begin_turn, compile};
+use tallyport_model::{Blob, step::MAX_SCRIPT_WORK};
+
+const DIGITS: usize = 100_000;
+const TOO_SLOW: Result<(), Failure> = Err(Failure::Halt(Halt::Time));
+
+struct LongReply;
+
+impl Commands for LongReply {
+    fn call(&mut self, _: Call) -> Option<(Vec<u8>, u64)> {
+        Some((format!("${DIGITS}\r\n{}\r\n", "0".repeat(DIGITS)).into_bytes(), 0))
+    }
+}
+
+fn run(source: &str, arguments: &[Blob]) -> Result<(), Failure> {
+    thread_local!(static READINGS: Cell<u64> = const { Cell::new(0) });
+    tallyport_lua::set_cpu_clock(|| Duration::from_millis(READINGS.replace(READINGS.get() + 1)));
+    let input = Input { arguments, ..Input::default() };
+    tallyport_lua::run(&source.into(), &input, &mut { MAX_SCRIPT_WORK }, &mut LongReply).map(drop)
+}
+
+#[test]
+fn operators_on_long_strings_are_stopped_with_no_loop_and_no_call() {
+    let long = [Blob::from(&*"0".repeat(DIGITS))];
+    for (origin, arguments) in [
+        ("ARGV[1]".to_string(), &long[..]),
+        ("redis.call('GET', 'k')".into(), &[]),
+        (format!("('0'):rep({DIGITS})"), &[]),
+        (format!("'0' {}", "s = s .. s ".repeat(17)), &[]),
+        (format!("'{}'", "0".repeat(30_000)), &[]),
+        (format!("`{}`", "0".repeat(30_000)), &[]),
+    ] {
+        for statement in ["x=s+s ", "x=-s ", "x=s<t ", "for i=1,s do end "] {
+            let statements = statement.repeat(35_000 / statement.len());
+            let source = format!("local s = {origin} local t, x = '' {statements}");
+            // The second time, Luau has the string already.
+            for _ in 0..2 {
+                assert_eq!(run(&source, arguments), TOO_SLOW, "{statement} on {origin:.30}");
+            }
+        }
+    }
+}
+
+#[test]
+fn builtin_metamethods_are_stopped_too() {
+    let statements = "x=t.a ".repeat(10_000);
+    let source = format!("local t, x = setmetatable({{}}, {{__index = table.maxn}}) {statements}");
+    assert_eq!(run(&source, &[]), TOO_SLOW);
+}
+
+#[test]
+fn a_long_script_or_a_long_string_alone_is_not_stopped() {
+    assert_eq!(run("return ARGV[1] + ARGV[1]", &[Blob::from(&*"0".repeat(DIGITS))]), Ok(()));
+    let source = format!("local s, x = ARGV[1] {}", "x=s+s ".repeat(10_000));
+    assert_eq!(run(&source, &["1".into()]), Ok(()));
+}
+
+#[test]
+fn a_turn_compiles_only_so_much_and_the_next_goes_on() {
+    for body in ["-".repeat(60_000), "_ = function() end ".repeat(230)] {
+        let script = |number| format!("if false then {body}\n end return {number}");
+        let compiles = |number| compile(&Blob::from(&*script(number))).unwrap();
+        begin_turn();
+        assert_eq!((0..100).filter(|&number| compiles(number)).count(), 5);
+        assert_eq!([run(&script(4), &[]), run(&script(5), &[])], [Ok(()), TOO_SLOW]);
+        begin_turn();
+        assert_eq!(run(&script(5), &[]), Ok(()));
+    }
+}
