@@ -16,7 +16,7 @@ use tallyport_model::{
     },
 };
 
-use super::{Job, Task, advance::Loaded};
+use super::{Job, Task, advance::Loaded, script_time::ScriptTime};
 use crate::{
     Leader,
     cost::Cost,
@@ -37,6 +37,7 @@ const WORK_OF_COST: u64 = 8;
 pub struct Scripts {
     /// The request's steps, as they came.
     steps: Vec<Step>,
+    time: ScriptTime,
     has_run: bool,
     /// Whether they have been found to need more than a short run.
     is_long: bool,
@@ -46,7 +47,14 @@ impl Scripts {
     #[inline]
     pub fn of(plan: &Plan) -> Option<Box<Scripts>> {
         (plan.has_script_ops() && plan.steps.iter().any(|step| step.script().is_some())).then(
-            || Box::new(Scripts { steps: plan.steps.clone(), has_run: false, is_long: false }),
+            || {
+                Box::new(Scripts {
+                    steps: plan.steps.clone(),
+                    time: ScriptTime::default(),
+                    has_run: false,
+                    is_long: false,
+                })
+            },
         )
     }
 }
@@ -83,12 +91,17 @@ impl Leader {
         if job.plan.stored_receipt(&self.cache).is_some() {
             return self.load_job(job, clock);
         }
+        scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, clock);
         let expanded = self.expand_at_pace(scripts, name, evaluator, clock)?;
         if expanded.steps != job.plan.steps {
             job.leave_queues(&mut self.locks);
             let id = job.plan.receipt.map(|id| self.cache[id].name.clone());
             let plan = Plan::new(expanded.steps, id.as_ref(), &mut self.cache);
             std::mem::replace(&mut job.plan, plan).finish(&mut self.cache);
+        }
+        let scripts = job.scripts.as_mut().expect("it has scripts");
+        if scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, clock) {
+            return self.load_scripts(job, clock);
         }
         let loaded = self.load_job(job, clock);
         if !expanded.is_complete {
