@@ -26,8 +26,10 @@ use crate::{
     session::Session,
 };
 
-/// The releases whose directories this build opens. The second ran with `TALLYPORT_PARALLEL_COMMITS=never`.
-const RELEASES: [&str; 2] = ["fd0a86f8", "dffd4bf"];
+/// The releases whose directories this build opens.
+const RELEASES: [&str; 3] = ["f4bd482c", MIGRATED[0], MIGRATED[1]];
+/// Those that have an older format. The second ran with `TALLYPORT_PARALLEL_COMMITS=never`.
+const MIGRATED: [&str; 2] = ["fd0a86f8", "dffd4bf"];
 /// The same with `always`.
 const PARALLEL: &str = "dffd4bf-parallel";
 

@@ -12,7 +12,7 @@ use std::{
 use tempfile::TempDir;
 
 use super::{
-    PARALLEL, RELEASES, contents, expect_whole_in_place,
+    MIGRATED, PARALLEL, contents, expect_whole_in_place,
     fixture::{Fixture, NODES},
 };
 use crate::harness::Process;
@@ -56,7 +56,7 @@ fn data_files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 
 #[test]
 fn a_migration_that_is_killed_at_any_call_gives_what_an_undisturbed_one_does() {
-    for release in RELEASES {
+    for release in MIGRATED {
         let mut fixture = Fixture::unpack(release, "killed");
         // This node runs alone, so it need not hold the others up.
         fixture.leave_addresses();
@@ -95,7 +95,7 @@ fn a_migration_that_is_killed_at_any_call_gives_what_an_undisturbed_one_does() {
 
 #[test]
 fn a_cluster_whose_migrations_are_killed_again_and_again_opens_whole() {
-    for release in RELEASES {
+    for release in MIGRATED {
         let fixture = Fixture::unpack(release, "killed");
         for node in NODES {
             // Each run starts from what the last one left. The nodes are killed at different calls.
@@ -121,7 +121,7 @@ fn a_node_that_holds_an_unfinished_parallel_commit_is_refused_untouched() {
 
 #[test]
 fn a_format_that_has_no_migration_is_refused_untouched_with_the_way_forward() {
-    let fixture = Fixture::unpack(RELEASES[0], "stopped");
+    let fixture = Fixture::unpack(MIGRATED[0], "stopped");
     let dir = fixture.path("stopped/node1");
     let backup = "take a backup with that release's `tallyport backup`";
     for (format, advice) in [(3, backup), (4, backup), (FORMAT + 1, "newer than this release")] {
