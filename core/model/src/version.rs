@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::{Property, ShardMap};
 
 /// Every gate. "Changing a format" in CONTRIBUTING.md says how to add one.
-pub const GATES: &[Gate] = &[];
+pub const GATES: &[Gate] = &[crate::wall_time::KERNELS];
 
 /// The gate of a made-up next release, to which the simulator and the process tests upgrade.
 pub const NEXT_RELEASE: Gate = Gate { version: Version(Version::NEWEST.0 + 1), forms: &[] };
@@ -24,7 +24,7 @@ impl Version {
     /// The version of a shard map that names none.
     pub const FIRST: Version = Version(1);
     /// This build speaks every version up to this one.
-    pub const NEWEST: Version = Version(1);
+    pub const NEWEST: Version = Version(2);
 }
 
 impl Default for Version {

@@ -266,9 +266,12 @@ impl Replica {
     }
 
     /// A node that has just started, or whose wall clock has just jumped, must first hear the
-    /// time from a peer. A shard that needs no peer does not wait for one.
+    /// time from a peer. A shard that needs no other machine does not wait for one.
     fn can_date_commits(&self, ctx: &WorkerContext) -> bool {
-        ctx.router.clock.has_witness() || self.raft.report().membership.voters == [self.id()]
+        let clock = &ctx.router.clock;
+        clock.has_witness()
+            || clock.witnesses().are_all_on_this_machine()
+            || self.raft.report().membership.voters == [self.id()]
     }
 
     /// The start of a turn: runs timers, and acts on what has arrived.

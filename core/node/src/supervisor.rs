@@ -76,7 +76,7 @@ impl Supervisor {
             may_have_changed: true,
             detector: SlowNodeDetector::new(config.node, !seed, &config.tuning.placement, now),
             samples: WorkerSamples::new(config.workers),
-            wall_clocks: WallClocks::new(seed),
+            wall_clocks: WallClocks::new(config.node, config.identity.kernel, seed),
             sync_check: SyncCheck::new(
                 config.node,
                 &config.identity,

@@ -1,20 +1,22 @@
 //! Asks a few other nodes for the [wall time](tallyport_model::wall_time), and tells the workers.
 //!
 //! A node goes on asking those that answer, in the [rounds](next_round) of the slow-node detector.
-//! While fewer than two do, it also asks the nodes with which it shares a group, so a leader that has a
-//! majority soon has a second clock, and the other members too. It takes a few of each in turn, at a
-//! rate that is the same in a cluster of any size.
+//! While fewer than two other machines do, it also asks the nodes with which it shares a group, so a
+//! leader that has a majority soon has a second clock, and the other members too. It takes a few of
+//! each in turn, at a rate that is the same in a cluster of any size.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+mod machines;
+
+use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Address, Endpoint, Instant, Message, NodeId, Timestamp,
-    placement::ShardMap,
+    Address, Endpoint, Instant, Message, NodeId, Timestamp, coverage,
     transport::{self, TokenBucket},
-    wall_time::{self, MAX_ROUND_TRIP, Reading, Witnesses},
+    wall_time::{self, KERNELS, Kernel, MAX_ROUND_TRIP, Reading, Witnesses},
 };
 use tallyport_placement::{PlacementView, slow_nodes::next_round};
 
+use self::machines::Machines;
 use crate::{router::Router, worker_message::SupervisorCommand};
 
 /// The interval while the node has only its own clock, since its leaders wait for another.
@@ -23,13 +25,19 @@ const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 const LEAST_INTERVAL: Duration = Duration::from_millis(3);
 /// It takes this many other clocks to outvote a wrong one.
 const WITNESSES_NEEDED: usize = 2;
+/// When no other machine has answered for so many rounds, leaders stop waiting for one.
+const ROUNDS_BEFORE_GOING_ON: u32 = 8;
 const NEIGHBOURS_PER_ROUND: usize = 4;
 /// Every question is paid for from this, so that a node which hears nothing cannot fill the network.
 const QUESTIONS: TokenBucket = TokenBucket::new(128, Duration::from_millis(50));
 
 pub(crate) struct WallClocks {
     witnesses: Witnesses,
-    map: Option<Arc<ShardMap>>,
+    machines: Machines,
+    kernel: Kernel,
+    names_kernel: bool,
+    /// The rounds since another machine last answered.
+    unanswered_rounds: u32,
     /// The members that share a group with this node, and all the others.
     neighbours: Vec<NodeId>,
     strangers: Vec<NodeId>,
@@ -50,12 +58,15 @@ pub(crate) struct WallClocks {
 }
 
 impl WallClocks {
-    pub fn new(seed: u64) -> WallClocks {
+    pub fn new(node: NodeId, kernel: Kernel, seed: u64) -> WallClocks {
         let (witnesses, neighbours, strangers, last_round, next_round) = Default::default();
         let next_stranger = seed as u16 as usize;
         WallClocks {
             witnesses,
-            map: None,
+            machines: Machines::new(node, kernel),
+            kernel,
+            names_kernel: false,
+            unanswered_rounds: 0,
             neighbours,
             strangers,
             next_neighbour: next_stranger,
@@ -72,7 +83,8 @@ impl WallClocks {
     }
 
     pub fn set_view(&mut self, view: &PlacementView, router: &mut Router) {
-        self.map = Some(view.map.clone());
+        self.machines.set_map(&view.map);
+        self.names_kernel = view.map.cluster_version().allows(KERNELS);
         let members = view
             .map
             .members
@@ -106,10 +118,12 @@ impl WallClocks {
             return;
         }
         (self.last_round, *due) = (now, after(now));
+        self.unanswered_rounds = self.unanswered_rounds.saturating_add(1);
         let mut asked: BTreeSet<_> = self.witnesses.fresh(own, now).collect();
         if asked.len() < WITNESSES_NEEDED {
+            let may_find_more = asked.len() < self.machines.others();
             asked.extend(in_turn(&self.neighbours, &mut self.next_neighbour, NEIGHBOURS_PER_ROUND));
-            if now >= self.strangers_due {
+            if may_find_more && now >= self.strangers_due {
                 asked.extend(in_turn(&self.strangers, &mut self.next_stranger, WITNESSES_NEEDED));
                 self.strangers_due = now + 2 * transport::patience(self.strangers.len());
             }
@@ -144,41 +158,55 @@ impl WallClocks {
         message: wall_time::Message,
         router: &mut Router,
     ) {
-        let (now, own) = (router.now(), router.clock.own_wall());
-        match message {
-            wall_time::Message::Ask { token, askers } => {
-                let answer = wall_time::Message::Tell { token, askers, own: own.0 };
-                router.send(Endpoint::Agent, from, Message::WallTime(answer));
+        use wall_time::Message::{Ask, Tell, TellOn};
+        let (token, askers, theirs, kernel) = match message {
+            Ask { token, askers } => return self.answer(from, token, askers, router),
+            Tell { token, askers, own } => (token, askers, own, None),
+            TellOn { token, askers, own, kernel } => (token, askers, own, Some(kernel)),
+        };
+        let (node, now) = (from.node, router.now());
+        let asked = Instant(token.wrapping_sub(self.token_offset));
+        let is_prompt = asked <= now && now - asked <= MAX_ROUND_TRIP;
+        if is_prompt && node != router.node && self.machines.is_member(node) {
+            if let Some(kernel) = kernel {
+                self.machines.note_kernel(node, kernel);
             }
-            wall_time::Message::Tell { token, askers, own: theirs } => {
-                let asked = Instant(token.wrapping_sub(self.token_offset));
-                if asked <= now && now - asked <= MAX_ROUND_TRIP && from.node != router.node {
-                    let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
-                    let reading = Reading {
-                        node: from.node,
-                        time,
-                        stamp,
-                        asked,
-                        own_when_asked,
-                        answered: now,
-                    };
-                    // A machine whose disk is emptied comes back as a new node, with the same clock.
-                    // So each address has one vote, and a node that is gone may share any node's machine.
-                    let address = |node| {
-                        let member = self.map.as_ref()?.members.get(&node)?;
-                        (!member.role.is_gone()).then_some(&member.profile.peer)
-                    };
-                    let Some(theirs) = address(from.node) else { return };
-                    self.witnesses.forget(|it| {
-                        it != from.node && address(it).is_none_or(|other| other == theirs)
-                    });
-                    self.witnesses.add(reading, own);
-                    self.answered.insert(from.node);
-                    self.answered.retain(|&it| self.witnesses.fresh(own, now).any(|one| one == it));
-                    self.publish(router);
-                }
-            }
+            let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
+            self.count(Reading { node, time, stamp, asked, own_when_asked, answered: now }, router);
         }
+    }
+
+    fn answer(&self, asker: Address, token: u64, askers: u64, router: &mut Router) {
+        let own = router.clock.own_wall().0;
+        let answer = match asker.endpoint {
+            Endpoint::Agent if self.names_kernel => {
+                wall_time::Message::TellOn { token, askers, own, kernel: self.kernel }
+            }
+            // A coordinator asks whether its machine has slept, which this node would not know either.
+            Endpoint::Coordinator(_) if self.machines.share_clock(asker.node, router.node) => {
+                return;
+            }
+            _ => wall_time::Message::Tell { token, askers, own },
+        };
+        router.send(Endpoint::Agent, asker, Message::WallTime(answer));
+    }
+
+    /// Gives the reading its machine's one vote.
+    fn count(&mut self, reading: Reading, router: &mut Router) {
+        let (now, own) = (router.now(), router.clock.own_wall());
+        let WallClocks { machines, witnesses, .. } = self;
+        let is_companion = |node| machines.share_clock(node, router.node);
+        witnesses.forget(|it| !machines.is_member(it) || is_companion(it));
+        if !is_companion(reading.node) {
+            self.unanswered_rounds = 0;
+            witnesses.add_shared(reading, own, |it| machines.share_clock(it, reading.node));
+            self.answered.insert(reading.node);
+        } else if self.unanswered_rounds >= ROUNDS_BEFORE_GOING_ON {
+            coverage::reached("only nodes on the same machine tell the time");
+            witnesses.set_companion(reading);
+        }
+        self.answered.retain(|&it| self.witnesses.fresh(own, now).any(|one| one == it));
+        self.publish(router);
     }
 
     fn publish(&mut self, router: &mut Router) {

@@ -32,6 +32,8 @@ pub struct Identity {
     pub accepts_partial_transactions: bool,
     /// The build that the node runs.
     pub release: Release,
+    /// The kernel on which the node runs.
+    pub kernel: tallyport_model::wall_time::Kernel,
 }
 
 impl Identity {

@@ -64,7 +64,7 @@ pub(crate) struct Overlaps {
 /// What two names of one zone have in common. Taking two zones for one only narrows the choice of
 /// nodes, while taking one for two puts a majority in it. So case and punctuation do not count,
 /// except that punctuation keeps two numbers apart.
-pub(crate) fn zone_key(name: &str) -> String {
+pub fn zone_key(name: &str) -> String {
     let words = name.split(|it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
     let mut key = String::new();
     for word in words {

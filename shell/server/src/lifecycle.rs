@@ -382,6 +382,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
             new_cluster: config.new_cluster.clone(),
             accepts_partial_transactions: config.accepts_partial_transactions,
             release: Release { name: config.release.clone(), speaks: SPEAKS },
+            kernel: crate::system::kernel(),
         },
         index,
         workers: config.threads,

@@ -6,7 +6,8 @@ use rustix::{
     io::Errno,
     process::{Resource, Rlimit, getrlimit, setrlimit},
 };
-use tallyport_model::Timestamp;
+use tallyport_model::{Timestamp, wall_time::Kernel};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The most that a ticket has room for, and more than any machine has.
 const MAX_FILES: u64 = 1 << 24;
@@ -65,6 +66,11 @@ pub fn thread_cpu_time() -> Duration {
 
 pub fn wall_time() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Where the system names no boot, all nodes give one name, which then says nothing.
+pub fn kernel() -> Kernel {
+    xxh3_64(&std::fs::read(tallyport_storage::BOOT_ID).unwrap_or_default())
 }
 
 /// Linux enlarges a process's table of descriptors as it fills, and once there are threads, each

@@ -37,7 +37,7 @@ use crate::{
 
 const EXTENSION: &str = ".mark";
 /// The kernel draws this at each boot. An unsynced file from an earlier boot may be out of date.
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+pub const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The numbers by which Linux knows tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// The file begins with the [`LastSyncSeq`] and its checksum. The [`Owner`] follows.

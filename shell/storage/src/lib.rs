@@ -70,6 +70,7 @@ pub use crate::{
     config::Config,
     directory::node_of,
     error::OpenError,
+    evidence::BOOT_ID,
     evidence::default_run_dir,
     fresh_marker::discard_if_unused,
     salvage::{Salvaged, salvage},

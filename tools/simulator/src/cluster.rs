@@ -138,6 +138,7 @@ impl Cluster {
                 relocating: None,
                 address: index,
                 id: 0,
+                kernel: index as u64,
             }
         };
         let machines: Vec<_> = (0..setup.nodes + setup.spares).map(blank).collect();
@@ -263,6 +264,7 @@ impl Cluster {
             new_cluster: None,
             accepts_partial_transactions: false,
             release: Default::default(),
+            kernel: self.machines[index].kernel,
         };
         let (rng, setup, machine) = (&mut self.rng, &self.setup, &mut self.machines[index]);
         let rate = (1000 + rng.between(-setup.drift, setup.drift)) as u64;

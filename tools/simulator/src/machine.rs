@@ -34,6 +34,8 @@ pub struct Machine {
     pub address: usize,
     /// What it gives as its ID. Unless a scenario says otherwise all have one, as clones do.
     pub id: u32,
+    /// Each has its own, unless a scenario makes some of them containers on one host.
+    pub kernel: tallyport_model::wall_time::Kernel,
     pub disk: Disk,
     pub process: Option<Process>,
     /// Meant to be running as a member of the cluster, and not a spare.

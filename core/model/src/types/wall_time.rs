@@ -1,7 +1,7 @@
 //! The wall time that several nodes agree on.
 //!
-//! **Nothing is deleted, refused for good or left out on the word of one node's wall clock.** Each
-//! node keeps asking a few others for the time, and goes by what a majority of those clocks say,
+//! **Nothing is deleted, refused for good or left out on the word of one wall clock.** Each node
+//! keeps asking a few other machines for the time, and goes by what a majority of those clocks say,
 //! its own among them. The result is an interval, as in Marzullo's algorithm. Its latest end dates
 //! what happens now. Only a time that those clocks have really shown makes anything old, since the
 //! interval is carried forward from their answers by this node's monotonic clock.
@@ -16,7 +16,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Instant, Mark, NodeId, Timestamp, step::UnixMillis};
+use crate::{
+    Instant, Mark, NodeId, Timestamp,
+    step::UnixMillis,
+    version::{Gate, Version},
+};
 
 /// A node heeds the clocks of at most this many others.
 pub const MAX_WITNESSES: usize = 4;
@@ -36,6 +40,13 @@ pub(crate) const DATE_MARGIN: Duration = Duration::from_millis(150);
 /// Clocks that are further apart than this do not say what time it is.
 pub const DISPUTE: Duration = Duration::from_secs(2);
 
+/// From this version on, a node says whose clock it has read.
+pub const KERNELS: Gate =
+    Gate { version: Version(2), forms: &["model::types::wall_time::Message::TellOn"] };
+
+/// Names one boot of one machine. All of its processes and containers read the same wall clock.
+pub type Kernel = u64;
+
 /// How one node reads another's wall clock.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub enum Message {
@@ -54,6 +65,17 @@ pub enum Message {
         askers: u64,
         /// The sender's own wall clock.
         own: u64,
+    },
+    /// A `Tell` that names its clock.
+    TellOn {
+        /// Copied from the question.
+        token: u64,
+        /// Copied from the question.
+        askers: u64,
+        /// The sender's own wall clock.
+        own: u64,
+        /// The kernel that keeps that clock.
+        kernel: Kernel,
     },
 }
 
@@ -150,6 +172,8 @@ pub struct Witnesses {
     /// The node is its cluster's only member.
     pub is_alone: bool,
     readings: Vec<Reading>,
+    /// The latest answer of a node on this machine, while no other machine answers. It has no vote.
+    companion: Option<Reading>,
     /// The newest reading followed a fresh one of the same clock, so others have had a round to answer.
     has_waited: bool,
     /// The last time that rested on a second clock, what this node's own showed then, and when.
@@ -182,17 +206,37 @@ impl Witnesses {
 
     /// Notes a reading that has just come, while this node's `own` clock shows this.
     pub fn add(&mut self, reading: Reading, own: Timestamp) {
-        let Reading { node, asked, answered: now, .. } = reading;
-        if self.readings.iter().any(|it| it.node == node && it.asked >= asked) {
+        self.add_shared(reading, own, |it| it == reading.node);
+    }
+
+    /// The same for a clock that several nodes read. It keeps one reading.
+    pub fn add_shared(
+        &mut self,
+        reading: Reading,
+        own: Timestamp,
+        reads_it: impl Fn(NodeId) -> bool,
+    ) {
+        let Reading { asked, answered: now, .. } = reading;
+        if self.readings.iter().any(|it| reads_it(it.node) && it.asked >= asked) {
             return;
         }
-        let has_waited = self.fresh(own, now).any(|it| it == node);
-        self.has_waited = has_waited;
-        self.readings.retain(|it| it.node != node && it.is_fresh(now, own));
+        let has_waited = self.fresh(own, now).any(&reads_it);
+        (self.has_waited, self.companion) = (has_waited, None);
+        self.readings.retain(|it| !reads_it(it.node) && it.is_fresh(now, own));
         if self.readings.len() < MAX_WITNESSES {
             self.readings.push(reading);
         }
         self.note_time(own, now);
+    }
+
+    /// Notes that a node on this machine has answered, while every other machine is silent.
+    pub fn set_companion(&mut self, reading: Reading) {
+        self.companion = Some(reading);
+    }
+
+    /// Whether only nodes on this machine answer. They may be a shard's majority, which must serve.
+    pub fn are_all_on_this_machine(&self) -> bool {
+        self.companion.is_some()
     }
 
     /// Drops the readings of these nodes' clocks.
@@ -246,7 +290,7 @@ impl Witnesses {
     /// The earliest time that another clock has shown since this moment.
     pub(crate) fn least_shown_after(&self, mark: Mark) -> Option<Timestamp> {
         let is_later = |it: &&Reading| it.stamp > mark.stamp && it.asked > mark.asked_after;
-        self.readings.iter().filter(is_later).map(|it| it.time).min()
+        self.readings.iter().chain(&self.companion).filter(is_later).map(|it| it.time).min()
     }
 
     pub(crate) fn last_shown(&self) -> Timestamp {
@@ -254,7 +298,7 @@ impl Witnesses {
     }
 
     pub(crate) fn last_stamp(&self) -> Timestamp {
-        self.readings.iter().map(|it| it.stamp).max().unwrap_or_default()
+        self.readings.iter().chain(&self.companion).map(|it| it.stamp).max().unwrap_or_default()
     }
 
     fn counted(&self, own: Timestamp, now: Instant) -> impl Iterator<Item = &Reading> {

@@ -538,9 +538,75 @@ fn the_clock_of_a_node_that_has_left_has_no_vote() {
 }
 
 #[test]
-#[should_panic(expected = "to have come")]
 fn the_clock_of_a_node_that_has_just_stopped_has_no_vote() {
-    hand_on_a_fast_clock(|run| run.cluster.crash(0));
+    let mut drill = Drill::new();
+    drill.set_until(drill.now() + i64::from(DAY) * 1000);
+    drill.set_clock(YEAR);
+    drill.pass(seconds(3));
+    drill.run.cluster.crash(0);
+    drill.run.cluster.next_wall_fault = YEAR;
+    move_beside_first(&mut drill.run, 1);
+    drill.pass(seconds(5));
+    drill.set_shared_clock(0);
+    drill.run.cluster.start(0);
+    drill.pass(seconds(3));
+    assert!(drill.has_key());
+}
+
+/// Starts a node again on the first one's machine, as a container that keeps its address.
+fn move_beside_first(run: &mut Run, machine: usize) {
+    run.cluster.crash(machine);
+    run.cluster.machines[machine].kernel = run.cluster.machines[0].kernel;
+    run.cluster.start(machine);
+}
+
+impl Drill {
+    /// The first two nodes share a machine.
+    fn on_two_machines() -> Drill {
+        let mut drill = Drill::with_history();
+        move_beside_first(&mut drill.run, 1);
+        drill.run.recover().unwrap();
+        drill.await_leadership(Some(tallyport_model::Slot::of(&drill.key).shard(SHARDS)));
+        drill
+    }
+
+    fn set_shared_clock(&mut self, seconds_fast: i64) {
+        for machine in &mut self.run.cluster.machines[..2] {
+            machine.process.iter_mut().for_each(|it| it.wall_fault = seconds_fast);
+        }
+    }
+}
+
+#[test]
+fn two_nodes_on_one_machine_give_its_clock_one_vote() {
+    for is_other_down in [false, true] {
+        let mut drill = Drill::on_two_machines();
+        drill.set_until(drill.now() + i64::from(DAY) * 1000);
+        if is_other_down {
+            drill.run.cluster.crash(2);
+        }
+        drill.set_shared_clock(YEAR);
+        drill.pass(seconds(10));
+        drill.set_shared_clock(0);
+        if is_other_down {
+            drill.run.cluster.start(2);
+        }
+        drill.pass(seconds(3));
+        assert!(drill.has_key());
+    }
+}
+
+#[test]
+fn a_majority_on_one_machine_commits_with_no_second_clock() {
+    let mut drill = Drill::on_two_machines();
+    drill.run.cluster.crash(2);
+    drill.pass(seconds(5));
+    for machine in [0, 1] {
+        drill.run.cluster.crash(machine);
+        drill.run.cluster.start(machine);
+        drill.pass(seconds(5));
+        drill.trade(3);
+    }
 }
 
 impl Drill {
