@@ -18,7 +18,10 @@ use std::{
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use crate::{Config, config::Access, error::DiskError, notifier::Notifier, space::Space};
+use crate::{
+    Config, config::Access, error::DiskError, fs_util::sync_directory, notifier::Notifier,
+    space::Space,
+};
 
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
 /// of its contents, by its own length up to this much. An idle node's files thus stay small.
@@ -125,8 +128,12 @@ impl FileSystem for Files {
         self.change(|| fs::remove_file(path))
     }
 
+    /// A file that is reused is overwritten next. A power cut must not leave that under its old name,
+    /// which is in the log's sequence.
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        self.change(|| fs::rename(from, to))
+        self.change(|| fs::rename(from, &to))?;
+        let folder = to.as_ref().parent().expect("the log's files are in a folder");
+        self.change(|| sync_directory(folder).inspect_err(|it| self.stop("sync", it)))
     }
 
     fn new_reader(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
