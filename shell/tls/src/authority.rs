@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType,
     ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth},
@@ -35,7 +35,10 @@ impl Authority {
 
     /// Loads the authority whose key [`Authority::generate`] made.
     pub fn with_key(key: &str) -> Result<Authority> {
-        Ok(Authority(Issuer::new(own_params()?, KeyPair::from_pem(key)?)))
+        // The parser's error may quote the key.
+        let key = KeyPair::from_pem(key)
+            .map_err(|_| anyhow!("the authority's key is not a PEM private key"))?;
+        Ok(Authority(Issuer::new(own_params()?, key)))
     }
 
     /// Issues a certificate to a node that clients reach by any of `hosts`, which are names or IP

@@ -5,12 +5,15 @@ use std::{
     sync::{Arc, RwLock},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    pki_types::{
+        CertificateDer, PrivateKeyDer, ServerName, UnixTime,
+        pem::{self, PemObject},
+    },
     server::{ParsedCertificate, WebPkiClientVerifier},
     version::TLS13,
 };
@@ -37,6 +40,12 @@ impl NodeTls {
         WebPkiServerVerifier::builder_with_provider(roots.clone(), provider())
             .build()?
             .verify_server_cert(&chain[0], &chain[1..], &node_name(), &[], UnixTime::now())?;
+        // A node shows the same certificate when it dials a peer.
+        let of_clients =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+        of_clients
+            .verify_client_cert(&chain[0], &chain[1..], UnixTime::now())
+            .context("a node's certificate must be valid for client authentication too")?;
         let serve = |verifier| -> Result<_> {
             let builder = ServerConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
@@ -58,13 +67,11 @@ impl NodeTls {
             expires: expiries(&chain)?.into_iter().chain(last_authority).fold(i64::MAX, i64::min),
             without_client_auth: serve(WebPkiClientVerifier::no_client_auth())?,
             with_optional_client_auth: serve(
-                WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+                WebPkiClientVerifier::builder_with_provider(roots, provider())
                     .allow_unauthenticated()
                     .build()?,
             )?,
-            with_client_auth: serve(
-                WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
-            )?,
+            with_client_auth: serve(of_clients)?,
             to_peers: Arc::new(to_peers),
             certificate: chain[0].clone(),
         };
@@ -168,14 +175,23 @@ fn roots(authorities: &str) -> Result<Arc<RootCertStore>> {
 }
 
 fn parse(pem: &Pem) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-    let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes()).context("the key is not PEM")?;
+    let key = PrivateKeyDer::from_pem_slice(pem.key.as_bytes()).map_err(not_pem("the key"))?;
     Ok((certificates(&pem.certificate)?, key))
 }
 
 fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>> {
-    let all = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+    let all = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>();
+    let all = all.map_err(not_pem("a certificate file"))?;
     ensure!(!all.is_empty(), "a certificate file holds no PEM certificate");
     Ok(all)
+}
+
+/// The parser's own errors quote their input, and any of these files may hold a private key.
+fn not_pem(file: &str) -> impl Fn(pem::Error) -> anyhow::Error {
+    move |error| match error {
+        pem::Error::NoItemsFound => anyhow!("{file} is not PEM: it has no section of that kind"),
+        _ => anyhow!("{file} is not PEM: it is cut short or garbled, or has lost its line breaks"),
+    }
 }
 
 fn expiries(certificates: &[CertificateDer]) -> Result<Vec<i64>> {
@@ -191,6 +207,35 @@ mod tests {
 
     use super::*;
     use crate::Authority;
+
+    #[test]
+    fn no_error_quotes_a_key_however_it_was_saved_and_whichever_file_has_it() {
+        let authority = Authority::generate().unwrap();
+        let issuer = Authority::with_key(&authority.key).unwrap();
+        let complaints = || {
+            let own = issuer.issue_node_certificate(&[], Duration::from_secs(60)).unwrap();
+            let spoilt = [" ", "\\n", ""].map(|it| own.key.replace('\n', it));
+            let garbled = [own.key.replacen('\n', " ", 1), own.key.replacen("-----\n", "\n", 1)];
+            let mut complaints = Vec::new();
+            for bad in spoilt.into_iter().chain(garbled) {
+                let as_key = Pem { certificate: own.certificate.clone(), key: bad.clone() };
+                let as_certificate = Pem { certificate: bad.clone(), key: own.key.clone() };
+                let errors = [
+                    NodeTls::new(&authority.certificate, &as_key).err(),
+                    NodeTls::new(&authority.certificate, &as_certificate).err(),
+                    NodeTls::new(&bad, &own).err(),
+                    ClientTls::new(&authority.certificate, Some(&as_key)).err(),
+                ];
+                let errors = errors.map(|it| it.expect("it is refused")).into_iter();
+                complaints.extend(
+                    errors.chain(Authority::with_key(&bad).err()).map(|it| format!("{it:#}")),
+                );
+            }
+            complaints
+        };
+        // Errors that are the same for two keys tell nothing of either.
+        assert_eq!(complaints(), complaints());
+    }
 
     #[test]
     fn a_certificate_is_valid_by_a_clock_that_is_behind_but_not_once_it_has_expired() {
