@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     GroupId, HashSet, Instant, NodeId, ReplicaId,
+    disk::Membership,
     placement::{NodeReport, Participation, Readiness, Role, ShardMap},
 };
 
@@ -59,9 +60,8 @@ impl ReadinessCheck {
         now: Instant,
     ) -> Readiness {
         let own = self.judge_own_replicas(map, responses, now);
-        let is_founder = map.replicas_on(self.me).any(|(_, replica)| replica.generation() == 0);
         self.awaits_cluster =
-            self.is_newcomer && !is_founder && !matches!(own, Readiness::Behind(_));
+            self.is_newcomer && !is_founder(map, self.me) && !matches!(own, Readiness::Behind(_));
         match (self.awaits_cluster, is_healthy) {
             (false, _) | (true, Some(true)) => own,
             (true, _) => Readiness::Behind(
@@ -79,28 +79,32 @@ impl ReadinessCheck {
     ) -> Readiness {
         let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
         let is_down = |group| summary.leader(group).is_none() && !can_elect(map, responses, group);
-        let own = map.groups.iter().filter_map(|(&group, assignment)| {
-            Some((group, *assignment.target.iter().find(|it| it.node() == self.me)?))
+        let own = map.groups.iter().flat_map(|(&group, assignment)| {
+            let replicas = assignment.replicas().filter(|it| it.node() == self.me);
+            replicas.map(move |it| (group, it, assignment.target.contains(&it)))
         });
         let own: Vec<_> = own.collect();
         let (mut behind, mut down) = (0, 0);
-        for &(group, replica) in &own {
+        for &(group, replica, stays) in &own {
             match summary.leader(group) {
-                Some((_, leading)) if !leading.membership.voters.contains(&replica) => {
+                Some((_, leading)) if stays && !leading.membership.voters.contains(&replica) => {
                     self.is_newcomer = true;
                     behind += 1;
                 }
                 Some((_, leading)) => {
-                    let takes_part =
-                        participation(responses, group, replica) == Some(Participation::Normal);
-                    behind += usize::from(!takes_part || !leading.caught_up.contains(&replica));
+                    // One that is being replaced votes until its successor has been filled.
+                    let Membership { voters, outgoing, .. } = &leading.membership;
+                    let votes = voters.contains(&replica) || outgoing.contains(&replica);
+                    let has_caught_up = leading.caught_up.contains(&replica)
+                        && participation(responses, group, replica) == Some(Participation::Normal);
+                    behind += usize::from(votes && !has_caught_up);
                 }
                 None if is_down(group) => down += 1,
                 None => behind += 1,
             }
         }
 
-        let is_empty = own.iter().all(|(group, _)| *group == GroupId::MAP);
+        let is_empty = own.iter().all(|&(group, _, stays)| group == GroupId::MAP || !stays);
         self.is_newcomer |= is_empty || has_predecessor(map, self.me);
         let is_accepted = report_of(responses, self.me).is_some_and(|report| report.accepted);
         if behind > 0 {
@@ -115,6 +119,13 @@ impl ReadinessCheck {
             Readiness::CaughtUp
         }
     }
+}
+
+/// Whether the node has a replica that `init` gave it. A split's new shard starts at generation 0 too.
+fn is_founder(map: &ShardMap, node: NodeId) -> bool {
+    let slots = map.slots();
+    let is_from_init = |group: GroupId| group == GroupId::MAP || group.0 < slots.formed_with();
+    map.replicas_on(node).any(|(group, replica)| is_from_init(group) && replica.generation() == 0)
 }
 
 /// Whether the node has taken the address of a member whose replicas have yet to be rebuilt.
