@@ -34,8 +34,8 @@ use crate::{
     ids::{BatchId, LoadId, RoundId},
     keyspace::{clocks, expiry::Expirer, gate::Gate, polled::Polled, scan::Scans},
     limits::{
-        entry_size::EntrySize, full_disk::ReceiptAllowance, large_edits::LargeEdits,
-        log_queue::LogQueue, turn_budget::TurnBudget,
+        entry_size::EntrySize, full_disk::Allowance, large_edits::LargeEdits, log_queue::LogQueue,
+        turn_budget::TurnBudget,
     },
     locks::LockTable,
     mvcc::{
@@ -104,7 +104,7 @@ pub struct Leader {
     pub(crate) expirer: Expirer,
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
-    pub(crate) receipt_allowance: ReceiptAllowance,
+    pub(crate) full_disk_allowance: Allowance,
     /// Set during [`Leader::refuse_as_busy`].
     pub(crate) is_shedding: bool,
     pub(crate) counters: Counters,
@@ -176,7 +176,7 @@ impl Leader {
             expirer: Expirer::default(),
             serial: seed >> 1,
             disk_is_full: false,
-            receipt_allowance: Default::default(),
+            full_disk_allowance: Default::default(),
             is_shedding: false,
             counters: Counters::default(),
             next_sweep: now,

@@ -1,10 +1,10 @@
 //! What a shard still writes while its disks are full.
 //!
-//! Deletes are how a full disk is cured, so they pass, with an ID too. But a receipt is kept for
-//! ever, and an application that went on sending deletes with IDs would use up the disk's reserve.
-//! So receipts draw on a token bucket, which is large enough for a cure and refills very slowly.
-//! A transaction that frees more than its receipt takes needs no token, so the application cannot
-//! starve the cure.
+//! Deletes and lifetimes are how a full disk is cured, so they pass, with an ID too. But they leave
+//! things behind: a receipt, a record in history, or a row in the index of expiries. An application
+//! that went on sending them would use up the disk's reserve. So what they leave draws on token
+//! buckets, which are large enough for a cure and refill very slowly. A transaction that frees more
+//! than it leaves needs no token, so the application cannot starve the cure.
 
 use std::time::Duration;
 
@@ -12,46 +12,71 @@ use tallyport_model::Instant;
 
 use crate::{
     eval::plan::{Evaluation, Plan},
-    mvcc::cache::Cache,
+    mvcc::{cache::Cache, key::Key, overlay::Overlay},
+    row_keys,
 };
 
-/// How many receipts a leader may write at once on full disks. Each can be for a thousand deletes.
-const RECEIPT_BURST: u32 = 10_000;
-/// After those, it may write one this often, so that a cure is never impossible.
-const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);
 /// Generously more than a receipt takes on disk, apart from the reply that it holds.
 const RECEIPT_BYTES: usize = 1024;
+/// A bucket gains this much, so that a cure is never impossible.
+const BYTES_A_SECOND: u32 = RECEIPT_BYTES as u32;
+/// It holds what it gains in this long: 10,000 receipts, each of which can be for a thousand deletes.
+const BURST: Duration = Duration::from_secs(10_000);
+/// A row of the index of expiries is weighed as generously as a record of history is.
+const EXPIRY_ROW_WEIGHT: usize = 5;
 
+/// Each has its own bucket, so that renewing lifetimes leaves room for the receipts of a cure.
 #[derive(Default)]
-pub struct ReceiptAllowance {
-    /// When the bucket will be full again.
-    refilled_at: Instant,
+pub struct Allowance {
+    receipts: Bucket,
+    rows: Bucket,
 }
 
-impl ReceiptAllowance {
-    /// Whether a full disk has space for the plan's receipt, if it has one. This may take a token.
+impl Allowance {
+    /// Whether a full disk has space for what the plan leaves behind. If so, that is charged.
     /// A plan that failed has no evaluation, but its abort is stored too.
-    #[inline]
-    pub fn may_store_receipt(
+    pub fn admit(
         &mut self,
         plan: &Plan,
         evaluation: Option<&Evaluation>,
         cache: &Cache,
         now: Instant,
     ) -> bool {
-        let pays_for_it = |evaluation: &Evaluation| {
-            plan.freed_bytes(evaluation, cache) > RECEIPT_BYTES + evaluation.outputs.size()
-        };
-        plan.receipt.is_none() || evaluation.is_some_and(pays_for_it) || self.take(now)
-    }
-
-    /// Takes one token, if there is one.
-    fn take(&mut self, now: Instant) -> bool {
-        let refilled_at = self.refilled_at.max(now) + RECEIPT_INTERVAL;
-        let has_token = refilled_at <= now + RECEIPT_INTERVAL * RECEIPT_BURST;
-        if has_token {
-            self.refilled_at = refilled_at;
+        let (mut freed, mut rows, mut reply) = (0, 0, 0);
+        if let Some(evaluation) = evaluation {
+            let left = |(key, new)| left_behind(&cache[key], new, cache.records_history);
+            rows = plan.written(evaluation).map(left).sum::<usize>();
+            (freed, reply) = (plan.freed_bytes(evaluation, cache), evaluation.outputs.size());
         }
-        has_token
+        let is_receipt_free = plan.receipt.is_none() || freed > RECEIPT_BYTES + reply;
+        let receipt = if is_receipt_free { 0 } else { RECEIPT_BYTES.max(reply) };
+        let charged =
+            self.receipts.less(receipt, now).zip(self.rows.less(rows.saturating_sub(freed), now));
+        if let Some((receipts, rows)) = charged {
+            *self = Allowance { receipts, rows };
+        }
+        charged.is_some()
+    }
+}
+
+/// Generously more than a write adds outside its key.
+fn left_behind(key: &Key, new: &Overlay, is_recorded: bool) -> usize {
+    let gains_lifetime = key.meta.expires.is_none() && new.meta.expires.is_some();
+    let expiry = EXPIRY_ROW_WEIGHT * row_keys::row_overhead(&key.name);
+    usize::from(gains_lifetime) * expiry + usize::from(is_recorded) * new.recorded_bytes(key)
+}
+
+#[derive(Default, Clone, Copy)]
+struct Bucket {
+    /// When it will be full again.
+    refilled_at: Instant,
+}
+
+impl Bucket {
+    /// What is left without so many bytes, if it has them.
+    fn less(self, bytes: usize, now: Instant) -> Option<Bucket> {
+        let refilled_at =
+            self.refilled_at.max(now) + Duration::from_secs(bytes as u64) / BYTES_A_SECOND;
+        (refilled_at <= now + BURST).then_some(Bucket { refilled_at })
     }
 }

@@ -159,7 +159,7 @@ impl Leader {
         let point = ReadPoint { at: reader.request.at, expired_through: reader.expired_through };
         let mut outputs = reader.plan.read(point, &self.cache);
         if let (ReadPass::GuardCheck, Some(outputs)) = (reader.request.pass, &mut outputs) {
-            readers::hide_unsettled(&reader.plan, outputs, &self.locks);
+            readers::hide_unsettled(&reader.plan, outputs, &self.cache, &self.locks, clock);
         }
         let bytes = outputs.as_ref().map_or(0, RequestOutputs::size);
         if bytes > room {

@@ -244,10 +244,18 @@ impl Readers {
     }
 }
 
-/// Hides what a guard check found on the keys that an intent may have changed already.
-pub(super) fn hide_unsettled(plan: &Plan, outputs: &mut RequestOutputs, locks: &LockTable) {
+/// Hides what a guard check found on the keys that an intent may have changed already, and on those
+/// whose expiry waits for an intent.
+pub(super) fn hide_unsettled(
+    plan: &Plan,
+    outputs: &mut RequestOutputs,
+    cache: &Cache,
+    locks: &LockTable,
+    clock: &Clock,
+) {
     for (index, step, key) in plan.answered_steps() {
-        if locks.pending_write(key, step.op.field()).is_some() {
+        if locks.pending_write(key, step.op.field()).is_some() || cache[key].meta.is_overdue(clock)
+        {
             outputs[index] = Output::Nil;
         }
     }

@@ -79,6 +79,25 @@ fn listed(answer: HistoryAnswer) -> Vec<String> {
 }
 
 #[test]
+fn full_disks_ration_the_history_of_writes_that_free_nothing() {
+    let mut harness = with_history();
+    assert_eq!(harness.run(&format!("SET a1 {}", "x".repeat(4000))), "ok");
+    let on_all = |verb: &str, word: String| {
+        (100..200).map(|n| format!("{verb} a{n}{word}")).collect::<Vec<_>>().join(", ")
+    };
+    assert_eq!(harness.run(&on_all("SET", " 1".into())), "ok");
+    harness.shard('a').leader.refuse_writes(true);
+    let later = harness.shard('a').clock.wall() + 3_600_000;
+    let renew = |n: &i64| harness.run(&on_all("EXPIRE", format!(" {}", later + n))) == "ok";
+    let taken = (0..100).take_while(renew).count();
+    assert!((20..60).contains(&taken), "{taken}");
+    assert_eq!(harness.run(&on_all("DEL", String::new())), "DiskFull");
+    assert_eq!(harness.run("ID a-cure, DEL a1"), "ok");
+    ask(&mut harness, HistoryRequest::Configure(0));
+    assert_eq!(harness.run(&on_all("DEL", String::new())), "ok");
+}
+
+#[test]
 fn the_feed_waits_below_a_transaction_that_is_half_resolved() {
     let (mut harness, mut cursor) = (with_history(), None);
     harness.delay(Kind::Resolve);

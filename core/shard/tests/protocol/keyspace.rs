@@ -69,6 +69,29 @@ fn no_write_shares_an_overdue_key_with_an_intent_that_is_stuck() {
 }
 
 #[test]
+fn no_guard_fails_on_a_value_whose_expiry_waits_for_an_intent() {
+    // The guard meets a lock, a counter in escrow, or the check of a transaction that waits elsewhere.
+    for (held, late) in [
+        ("IF d GE 1", "IF d GE 0, ADD d -1, IF d EQ -1"),
+        ("ADD d 1", "ADD d -100, IF d GE -50"),
+        ("IF a5 GE 1, SET e 1", "IF a5 GE 8, SET a6 1, SET e 2"),
+    ] {
+        let mut harness = Harness::new();
+        let name = held.split(' ').nth(1).expect("it names a key");
+        let soon = harness.shard('d').clock.wall() + 200;
+        assert_eq!(harness.run(&format!("SET {name} 7, EXPIRE {name} {soon}")), "ok");
+        harness.prepare(&format!("SET b {}, {held}", "x".repeat(3000)));
+        harness.kill_coordinator();
+        harness.delay(Push);
+        harness.pass(400);
+        let answer = harness.run(late);
+        assert!(["Unavailable", "Overloaded"].contains(&answer.as_str()), "{late}: {answer}");
+        harness.allow(Push);
+        harness.pass(2000);
+    }
+}
+
+#[test]
 fn the_count_of_keys_follows_creations_and_deletions_and_leaves_out_receipts() {
     let mut harness = Harness::new();
     for (line, count) in [("ID d9, SET d 1, SET d1.x 1", 5), ("DEL d, DEL e", 4), ("DEL d1.x", 3)] {

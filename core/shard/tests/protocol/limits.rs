@@ -89,6 +89,26 @@ fn full_disks_take_a_burst_of_deletes_with_ids_and_then_only_a_trickle() {
 }
 
 #[test]
+fn full_disks_ration_new_lifetimes_and_large_receipts_by_their_size() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run(&format!("SET a1 {}", "x".repeat(50_000))), "ok");
+    let on_batch = |batch: usize, verb: &str, word: i64| {
+        let clause = |n| format!("{verb} a{batch}-{n:0>600} {word}");
+        (0..100).map(clause).collect::<Vec<_>>().join(", ")
+    };
+    (0..25).for_each(|batch| assert_eq!(harness.run(&on_batch(batch, "SET", 1)), "ok"));
+    harness.shard('a').leader.refuse_writes(true);
+    let is_taken = |n: &u32| harness.run(&format!("ID a-{n}, DEL a0, GET a1")) != "DiskFull";
+    let taken = (0..1000).take_while(is_taken).count();
+    assert!((190..220).contains(&taken), "{taken}");
+
+    let later = harness.shard('a').clock.wall() + 2_000;
+    let is_taken = |batch: &usize| harness.run(&on_batch(*batch, "EXPIRE", later)) == "ok";
+    let taken = (0..25).take_while(is_taken).count();
+    assert!((15..25).contains(&taken), "{taken}");
+}
+
+#[test]
 fn small_deletes_with_ids_cannot_starve_one_that_frees_space() {
     let mut harness = Harness::new();
     assert_eq!(harness.run(&format!("SET a1 {}, SET a2 1", "x".repeat(2000))), "ok");

@@ -174,16 +174,19 @@ impl Leader {
         if self.disk_is_full && job.may_add_data() {
             return Err(Refusal::DiskFull);
         }
-        if let Some(conflict) = job.check_locks(ctx)? {
-            return Ok(Next::Queue(conflict));
-        }
+        let next = match job.check_locks(ctx) {
+            Ok(Some(conflict)) => return Ok(Next::Queue(conflict)),
+            Ok(None) => Ok(Next::Evaluate(loaded)),
+            Err(refusal) => Err(refusal),
+        };
+        // A value whose time has passed may neither pass a guard nor fail one.
         if !matches!(job.task, Task::Expire)
             && let Some(refusal) =
                 expiry::refusal_for_overdue_key(&job.plan, ctx.cache, ctx.locks, clock)
         {
             return Err(refusal);
         }
-        Ok(Next::Evaluate(loaded))
+        next
     }
 
     /// Evaluates it, and logs the result if there is room. Any number of jobs may wake at once.
@@ -209,9 +212,15 @@ impl Leader {
             }
         }
         let (evaluation, now) = (job.plan.evaluate(&self.cache), clock.now());
-        let allowance = &mut self.receipt_allowance;
+        // A key must go when its time has come, and its two rows make room for its record.
         if self.disk_is_full
-            && !allowance.may_store_receipt(&job.plan, evaluation.as_ref().ok(), &self.cache, now)
+            && !matches!(job.task, Task::Expire)
+            && !self.full_disk_allowance.admit(
+                &job.plan,
+                evaluation.as_ref().ok(),
+                &self.cache,
+                now,
+            )
         {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
