@@ -59,8 +59,8 @@ impl Task {
             Request::Write { steps, idempotency_key } => {
                 Task::Write(Write::new(steps, idempotency_key, slots, now))
             }
-            Request::MergedWrite { steps, tied } => {
-                Task::Write(Write::new(steps, None, slots, now).with_tied_keys(tied))
+            Request::MergedWrite { steps, ties } => {
+                Task::Write(Write::new(steps, None, slots, now).into_batch(ties))
             }
             Request::Abort { idempotency_key, fault } => {
                 Task::finalize(OutcomeRequest::for_transaction(

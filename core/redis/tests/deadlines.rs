@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
     Blob, Instant, Slot, SlotMap, Timestamp,
-    request::{Answer, Outages, Outcome, Request},
+    request::{Answer, Outages, Outcome, Request, Ties},
     step::{Output, Reason, StepError},
 };
 use tallyport_redis::{Call, CallId, Moment, Response, Session, limits::*};
@@ -302,6 +302,39 @@ fn a_write_with_an_id_is_never_stale_since_its_client_can_fence_it() {
     }
 }
 
+fn tied_keys(ties: &Ties, shards: u16) -> BTreeSet<Blob> {
+    let slots = SlotMap::even(shards);
+    ties.tied_keys(|key| slots.owner_of_key(key))
+}
+
+#[test]
+fn a_batch_ties_a_command_whose_keys_a_split_has_parted_since() {
+    let (before, after) = (SlotMap::even(2), SlotMap::even(4));
+    let on = |shard| {
+        let mut keys = (0..).map(|number: u32| format!("k{number}"));
+        keys.find(|key| after.owner_of_key(key.as_bytes()).0 == shard).unwrap()
+    };
+    let (a, b, far) = (on(0), on(1), on(3));
+    for command in [
+        format!("MSET {a} 1 {b} 1|"),
+        format!("DEL {a} {b}|"),
+        format!("MULTI|DEL {a}|SET {b} 1|EXEC|"),
+    ] {
+        let mut harness = Harness::new(&format!("SET {far} 1|{command}").repeat(20));
+        harness.session.set_slots(&before);
+        let mut batches = 0;
+        while let Some((id, request, _)) = harness.poll() {
+            if let Request::MergedWrite { ties, .. } = &request {
+                assert_eq!(tied_keys(ties, 2), BTreeSet::new());
+                assert_eq!(tied_keys(ties, 4), [&a, &b].map(|it| Blob::from(it.as_str())).into());
+                batches += 1;
+            }
+            harness.session.respond(id, Response::Answer(success(&request)));
+        }
+        assert!(batches > 0, "{command}");
+    }
+}
+
 #[test]
 fn a_short_pipeline_shares_no_transaction_for_which_a_lost_shard_could_hold_keys() {
     let round =
@@ -314,7 +347,7 @@ fn a_short_pipeline_shares_no_transaction_for_which_a_lost_shard_could_hold_keys
             let commands = harness.session.commands_of(id).len();
             let mut shards = steps.iter().map(|step| Slot::of(&step.key).shard(16));
             let first = shards.next();
-            let is_loose = matches!(&request, Request::MergedWrite { tied, .. } if tied.is_empty())
+            let is_loose = matches!(&request, Request::MergedWrite { ties, .. } if tied_keys(ties, 16).is_empty())
                 && steps.len() == commands;
             assert!(
                 commands == 1 || is_loose || shards.all(|shard| Some(shard) == first),
@@ -349,11 +382,12 @@ fn a_batch_ties_only_the_keys_of_its_commands_across_shards_and_tears_no_command
             let across = batch.iter().filter(|keys| is_across(keys));
             let expected: BTreeSet<_> = across.flatten().cloned().collect();
             match &request {
-                Request::MergedWrite { tied, .. } => {
+                Request::MergedWrite { ties, .. } => {
+                    let tied = tied_keys(ties, 4);
                     let is_whole = |keys: &Vec<Blob>| {
                         keys.iter().all(|it| tied.contains(it) == tied.contains(&keys[0]))
                     };
-                    assert!(*tied == expected && batch.iter().all(is_whole), "{request:?}");
+                    assert!(tied == expected && batch.iter().all(is_whole), "{request:?}");
                 }
                 _ => {
                     let keys = batch.concat();
@@ -420,7 +454,7 @@ fn a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it(
         // The next pipeline is short, and ties no keys together however long it waits.
         harness.send(&scattered(100));
         while let Some((id, request, _)) = harness.poll() {
-            let is_tied = matches!(&request, Request::MergedWrite { tied, .. } if !tied.is_empty());
+            let is_tied = matches!(&request, Request::MergedWrite { ties, .. } if !tied_keys(ties, 16).is_empty());
             assert!(!is_tied, "{request:?}");
             harness.now += 10;
             harness.session.respond(id, Response::Answer(success(&request)));
@@ -686,8 +720,8 @@ fn widths(harness: &mut Harness, commands: &str, meets_others: bool) -> Vec<usiz
     harness.send(commands);
     let mut widths = Vec::new();
     while let Some((id, request, _)) = harness.poll() {
-        if let Request::MergedWrite { tied, .. } = &request {
-            assert!(tied.is_empty(), "{request:?}");
+        if let Request::MergedWrite { ties, .. } = &request {
+            assert!(tied_keys(ties, 16).is_empty(), "{request:?}");
             if meets_others {
                 harness.session.note_contention();
             }

@@ -10,7 +10,7 @@ use tallyport_model::{
     Blob, GroupId, SlotMap, coverage,
     placement::{AdminAnswer, AdminRequest, RecoverRequest, Role},
     quorum_recovery::{AffectedTxn, PartState, RecoveryReport, TxnOutcome},
-    request::{Answer, IdempotencyKey, Outcome, Request},
+    request::{Answer, IdempotencyKey, Outcome, Request, Ties},
     step::{Op, Output},
 };
 
@@ -575,9 +575,9 @@ impl Disaster<'_> {
             |kind| shards.iter().map(move |&it| name_on(&format!("{kind}-{number}"), it, slots));
         let keys: Vec<_> = keys_of("first").chain(keys_of("second")).collect();
         let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
-        let tied = keys_of("first").take(self.run.rng.pick(&[0, 2])).collect();
+        let ties = Ties::of([keys[..shards.len()].iter().take(self.run.rng.pick(&[0, 2]))]);
         let machine = self.run.rng.pick(&self.run.cluster.running());
-        let call = self.run.cluster.request(machine, Request::MergedWrite { steps, tied });
+        let call = self.run.cluster.request(machine, Request::MergedWrite { steps, ties });
         self.batches.push((call, keys, self.trades.len()));
     }
 

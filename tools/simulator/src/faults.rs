@@ -12,6 +12,7 @@ pub mod links;
 pub mod settings;
 pub mod single;
 pub mod slow_nodes;
+pub mod split_batches;
 pub mod unseen_copies;
 
 use std::time::Duration;

@@ -12,7 +12,7 @@ use std::{
 use tallyport_model::{
     Blob, GroupId, HashMap, Timestamp,
     protocol::{Attempt, ToShard},
-    request::{Answer, IdempotencyKey, Outcome, Request},
+    request::{Answer, IdempotencyKey, Outcome, Request, Ties},
     step::{Op, ScriptOp, Step, UnixMillis},
 };
 
@@ -47,8 +47,8 @@ pub struct Call {
     pub may_be_too_large: bool,
     /// Whether it also reserves a key that it neither reads nor writes.
     pub reserves_other_keys: bool,
-    /// If it is a batch of writes: the keys that no shard may drop.
-    pub tied: Option<BTreeSet<Blob>>,
+    /// If it is a batch of writes: the keys that must share a fate.
+    pub ties: Option<Ties>,
     /// If it has committed with scripts: its steps, with those replaced by what they mean.
     pub expanded: OnceCell<Vec<Step>>,
     /// Whether its coordinator has reported that it met another transaction.
@@ -294,10 +294,10 @@ impl History {
             Request::Abort { fault, .. } => mark(&mut fault.position),
             _ => {}
         }
-        let (mut request, tied) = match request.clone() {
+        let (mut request, ties) = match request.clone() {
             Request::MergedRead(steps) => (Request::Read(steps), None),
-            Request::MergedWrite { steps, tied } => {
-                (Request::Write { steps, idempotency_key: None }, Some(tied))
+            Request::MergedWrite { steps, ties } => {
+                (Request::Write { steps, idempotency_key: None }, Some(ties))
             }
             request => (request, None),
         };
@@ -331,7 +331,7 @@ impl History {
             exchanges,
             may_be_too_large,
             reserves_other_keys,
-            tied,
+            ties,
             expanded: OnceCell::new(),
             memo,
         });
@@ -422,7 +422,8 @@ impl History {
     /// A shard has given an attempt up. Only the loose keys of a batch may be lost by that.
     pub fn saw_drop(&mut self, attempt: Attempt, shard: GroupId) {
         let Some(call) = self.attempts.get(&attempt).map(|&call| &self.calls[call]) else { return };
-        let Some(tied) = &call.tied else { return };
+        let Some(ties) = &call.ties else { return };
+        let tied = ties.tied_keys(|key| self.owners.now(key));
         let keys = call.steps().iter().map(|step| &step.key);
         let loose = keys.filter(|&it| self.owners.now(it) == shard && !tied.contains(it));
         self.dropped.entry(attempt).or_default().extend(loose.cloned());

@@ -203,6 +203,10 @@ impl Run {
             self.read_a_part_that_is_never_logged()?;
             self.recover()?;
         }
+        if self.cluster.setup.features.pipelines && self.cluster.setup.features.splits {
+            self.split_under_batches()?;
+            self.recover()?;
+        }
         self.race_slow_logs()?;
         self.recover()
     }

@@ -88,6 +88,14 @@ impl Cluster {
         self.map.as_ref().is_some_and(|map| !map.splits().pending.is_empty())
     }
 
+    pub fn has_room_for_a_split(&self) -> bool {
+        let planned = &self.history.owners.planned;
+        // Some checks write one key on every shard, in a single transaction.
+        let most = self.setup.max_write_steps().unwrap_or(usize::MAX);
+        usize::from(planned.shard_count()) + MAX_SPLITS / 2 < most
+            && usize::from(planned.shard_count() - planned.formed_with()) < MAX_SPLITS
+    }
+
     pub fn owner(&self, key: &[u8]) -> GroupId {
         self.slots().owner_of_key(key)
     }
@@ -98,12 +106,7 @@ impl Run {
     /// lie in wait for its copy or its handover.
     pub fn ask_for_split(&mut self) {
         let (running, planned) = (self.cluster.running(), &self.cluster.history.owners.planned);
-        // Some checks write one key on every shard, in a single transaction.
-        let most = self.cluster.setup.max_write_steps().unwrap_or(usize::MAX);
-        if running.is_empty()
-            || usize::from(planned.shard_count()) + MAX_SPLITS / 2 >= most
-            || usize::from(planned.shard_count() - planned.formed_with()) >= MAX_SPLITS
-        {
+        if running.is_empty() || !self.cluster.has_room_for_a_split() {
             return;
         }
         let ranges: Vec<_> = planned.ranges().map(|(_, range)| range).collect();

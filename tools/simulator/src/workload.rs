@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 use tallyport_model::{
     Blob,
-    request::{Answer, IdempotencyKey, Request},
+    request::{Answer, IdempotencyKey, Request, Ties},
     step::{Op, ReadOp, Reason, Step, StepError, Test, UnixMillis},
 };
 
@@ -244,7 +244,8 @@ impl Workload {
             {
                 let share = self.rng.pick(&[0.0, 0.4]);
                 let tied = steps.iter().filter(|_| self.rng.chance(share));
-                Request::MergedWrite { tied: tied.map(|step| step.key.clone()).collect(), steps }
+                let ties = Ties::of([Vec::from_iter(tied.map(|step| &step.key))]);
+                Request::MergedWrite { steps, ties }
             }
             request => request,
         }

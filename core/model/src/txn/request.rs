@@ -3,6 +3,9 @@
 pub use crate::txn::receipt::{
     IdempotencyKey, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes,
 };
+mod ties;
+
+pub use self::ties::Ties;
 use crate::{
     Blob, ClusterId, GroupId, Instant, SlotMap, Timestamp,
     control::{ControlRequest, ControlResponse, Pin},
@@ -76,9 +79,8 @@ pub enum Request {
     MergedWrite {
         /// The steps, in the order in which they run.
         steps: Vec<Step>,
-        /// The keys that are written together or not at all. The other keys of each shard are too,
-        /// but a lost shard does not hold those of another.
-        tied: std::collections::BTreeSet<Blob>,
+        /// The keys that are written together or not at all, even then.
+        ties: Ties,
     },
     /// Which shards the coordinator has given up for lost. It answers at once, and asks nobody.
     Outages,

@@ -158,7 +158,7 @@ impl Session {
 
     /// Tells the node how long a request's command has waited already, and whether it is a read that
     /// had better fail than be large: merged commands can go singly, and an intersection can look
-    /// members up. A batch of writes says which of its keys need not share a fate.
+    /// members up. A batch of writes says which of its keys must share a fate.
     fn qualify(&self, caller: Caller, request: Request, now: Instant) -> Request {
         let has_fallback = match caller {
             Caller::Batch => self.pipeline.batch_len() > 1,
@@ -170,9 +170,9 @@ impl Session {
             Request::Read(steps) if has_fallback => Request::MergedRead(steps),
             Request::Write { steps, .. }
                 if caller == Caller::Batch
-                    && let Some(tied) = self.pipeline.tied_keys() =>
+                    && let Some(ties) = self.pipeline.ties() =>
             {
-                Request::MergedWrite { steps, tied }
+                Request::MergedWrite { steps, ties }
             }
             request => request,
         };

@@ -8,7 +8,7 @@
 use tallyport_model::{
     Blob, GroupId, Slot, Timestamp,
     control::{Content, ControlRequest, ControlResponse, Entry, Pin, RestorePhase, Retention},
-    request::{Answer, IdempotencyKey, Outcome, Request},
+    request::{Answer, IdempotencyKey, Outcome, Request, Ties},
     step::{
         Claimant, Conditions, Kind, Lifetime, Op, Output, ReadOp, Reservation, Step, Test, WriteOp,
     },
@@ -63,7 +63,8 @@ pub fn operation(line: &str, pin: Option<Pin>) -> Option<Request> {
 pub fn request(line: &str, watched: Timestamp) -> Request {
     if let Some((tied, line)) = line.strip_prefix("BATCH").and_then(|rest| rest.split_once(": ")) {
         let Request::Write { steps, .. } = request(line, watched) else { panic!("it only reads") };
-        return Request::MergedWrite { steps, tied: tied.split_whitespace().map(key).collect() };
+        let tied = Vec::from_iter(tied.split_whitespace().map(key));
+        return Request::MergedWrite { steps, ties: Ties::of([&tied]) };
     }
     let (mut steps, mut idempotency_key) = (Vec::new(), None);
     for clause in line.split(", ") {

@@ -153,7 +153,7 @@ fn a_dropped_part_that_was_read_or_acknowledged() {
         let mut story = Story::new();
         story.history.owners = crate::splits::Owners::even(1);
         let steps = vec![step(&"stock".into(), add(1))];
-        story.tell(Request::MergedWrite { steps, tied: Default::default() }, Some(20), answer);
+        story.tell(Request::MergedWrite { steps, ties: Default::default() }, Some(20), answer);
         story.history.saw_drop(Attempt { start_ts: Timestamp(20), incarnation: 1 }, GroupId(0));
         assert_eq!(story.tell(look(), None, saw(30, stock)).breaks(), broken);
     }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use tallyport_model::{
     Blob, GroupId, Timestamp, coverage,
     placement::LeaderStatus,
-    request::{Answer, IdempotencyKey, Outcome, Request},
+    request::{Answer, IdempotencyKey, Outcome, Request, Ties},
     step::{Lifetime, Op, Output, Step, Test, UnixMillis, WriteOp},
 };
 use tallyport_node::Tuning;
@@ -252,9 +252,9 @@ impl Run {
             keys.truncate(6);
             let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
             let count = self.rng.pick(&[0, keys.len() / 3]);
-            let tied = keys.drain(..count).collect();
+            let ties = Ties::of([keys.drain(..count).as_slice()]);
             let machine = self.rng.pick(&self.cluster.running());
-            self.cluster.request(machine, Request::MergedWrite { steps, tied });
+            self.cluster.request(machine, Request::MergedWrite { steps, ties });
             loose.extend(keys);
             let pause = self.rng.up_to(self.cluster.network.latency * 4);
             self.pass(pause)?;
@@ -292,7 +292,7 @@ impl Run {
         let long = "x".repeat(400);
         let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
         self.cluster.network.storm = Some(Storm::of_lost(OUTCOMES));
-        self.cluster.request(client, Request::MergedWrite { steps, tied: BTreeSet::new() });
+        self.cluster.request(client, Request::MergedWrite { steps, ties: Ties::default() });
         let drops = self.rng.chance(0.5);
         self.pass(if drops { seconds(3) } else { round_trips + millis(50) })?;
         // This raises the leader's bound, so that the next read need not wait for the log to do so.
@@ -322,8 +322,8 @@ impl Run {
     ) -> Verdict {
         let slots = self.cluster.slots();
         for key in keys.into_iter().filter(|it| serving.contains(&slots.owner_of_key(it))) {
-            let ties = |call: &Call| match &call.tied {
-                Some(tied) => tied.contains(&key),
+            let ties = |call: &Call| match &call.ties {
+                Some(ties) => ties.tied_keys(|it| slots.owner_of_key(it)).contains(&key),
                 None => {
                     matches!(call.request, Request::Write { .. })
                         && call.steps().iter().any(|step| step.key == key)
@@ -413,7 +413,10 @@ impl Run {
         };
         // Whatever was sent earlier than that had been settled when the fault struck.
         let unsettled = calls.iter().filter(|call| call.sent + SETTLE_WITHIN * 2 >= began);
-        let held_by = |call: &Call| call.tied.clone().map_or_else(|| keys_of(call), Vec::from_iter);
+        let held_by = |call: &Call| match &call.ties {
+            Some(ties) => Vec::from_iter(ties.tied_keys(|key| self.cluster.owner(key))),
+            None => keys_of(call),
+        };
         let excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(held_by).collect();
         let used: BTreeSet<_> =
             calls.iter().filter(|it| it.sent >= began).flat_map(keys_of).collect();

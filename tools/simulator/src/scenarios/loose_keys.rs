@@ -1,10 +1,8 @@
 //! The loose keys of a batch whose anchor is silent, while their shard changes leaders.
 
-use std::collections::BTreeSet;
-
 use tallyport_model::{
     Blob, GroupId,
-    request::{Answer, Request},
+    request::{Answer, Request, Ties},
 };
 
 use super::cluster;
@@ -43,7 +41,7 @@ fn a_loose_key_is_served_although_a_new_leader_is_due_to_hand_its_shard_back() {
         let long = "x".repeat(400);
         let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
         run.cluster.network.storm = Some(Storm::of_lost(&[Kind::Resolve, Kind::Status]));
-        run.cluster.request(client, Request::MergedWrite { steps, tied: BTreeSet::new() });
+        run.cluster.request(client, Request::MergedWrite { steps, ties: Ties::default() });
         run.pass(seconds(5)).unwrap();
 
         run.cluster.crash(preferred);
@@ -68,7 +66,7 @@ fn strand_a_batch(nodes: usize) -> (Run, Blob, usize) {
     let long = "x".repeat(400);
     let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
     run.cluster.network.storm = Some(Storm::of_lost(&[Kind::Resolve, Kind::Status]));
-    let request = Request::MergedWrite { steps, tied: BTreeSet::new() };
+    let request = Request::MergedWrite { steps, ties: Ties::default() };
     run.cluster.request(client, request);
     run.pass(seconds(5)).unwrap();
     (run, key, client)
@@ -122,4 +120,15 @@ fn a_decommission_ends_although_an_anchor_stays_silent_and_nobody_wants_its_keys
     };
     run.pass_until(seconds(30), |run| !holds_some(run)).unwrap();
     assert!(!holds_some(&run));
+}
+
+#[test]
+fn a_split_that_parts_the_keys_of_a_batched_command_leaves_none_of_them_loose() {
+    let mut run = cluster(3);
+    for splits in 1..=3 {
+        run.pass(seconds(20)).unwrap();
+        run.split_under_batches().unwrap();
+        assert_eq!(run.cluster.slots().shard_count(), super::SHARDS + splits);
+    }
+    run.conclude().unwrap();
 }

@@ -25,7 +25,8 @@ impl Write {
         self.retries = self.retries.saturating_add(self.first_start_ts.is_some().into());
         (self.anchor, self.reply_bytes, self.edited_bytes) = (anchor, 0, 0);
         self.lifetimes = Lifetimes::default();
-        self.batch.iter_mut().for_each(|batch| batch.reset());
+        debug_assert_eq!(self.shard_batches.shards, context.routes.slots.shard_count());
+        self.batch.iter_mut().for_each(|batch| batch.begin_attempt(&context.routes.slots));
         let range = context.routes.slots.range(self.shard_batches.batches[anchor].shard);
         let txn_meta = TxnMeta {
             attempt,

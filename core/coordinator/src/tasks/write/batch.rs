@@ -2,21 +2,26 @@
 //!
 //! A participant whose anchor is silent may drop its loose keys, even after the anchor has committed.
 //! So the batch is acknowledged only when each such participant has logged its part as applied.
+//!
+//! Which keys are loose depends on the division of the slots, so each attempt works that out for itself.
+//! No split divides an open intent, so the answer holds for as long as the attempt lasts.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, Instant, coverage,
+    Blob, GroupId, Instant, SlotMap, coverage,
     protocol::{Attempt, ToShard},
-    request::Answer,
+    request::{Answer, Ties},
     step::{Output, Step},
 };
 
 use super::Write;
 use crate::{context::TaskContext, deadline::Deadline, progress::Progress};
 
+#[derive(Default)]
 pub struct Batch {
-    /// The keys that a command ties to another shard. All others are loose.
+    ties: Ties,
+    /// The keys that those tie to another shard in this attempt. All others are loose.
     tied: BTreeSet<Blob>,
     /// The participants of this attempt that may drop something, and have not said that they did not.
     awaited: Vec<GroupId>,
@@ -41,8 +46,9 @@ impl Batch {
         !self.awaited.is_empty() && deadline.is_overdue(now + round * 5 / 2)
     }
 
-    /// A new attempt begins.
-    pub fn reset(&mut self) {
+    /// A new attempt begins, whose steps are divided by these slots.
+    pub fn begin_attempt(&mut self, slots: &SlotMap) {
+        self.tied = self.ties.tied_keys(|key| slots.owner_of_key(key));
         self.awaited.clear();
     }
 
@@ -62,8 +68,8 @@ impl Batch {
 
 impl Write {
     /// Makes this transaction a batch, in which only these keys must be written together.
-    pub fn with_tied_keys(self, tied: BTreeSet<Blob>) -> Write {
-        Write { batch: Some(Box::new(Batch { tied, awaited: Vec::new(), outputs: None })), ..self }
+    pub fn into_batch(self, ties: Ties) -> Write {
+        Write { batch: Some(Box::new(Batch { ties, ..Batch::default() })), ..self }
     }
 
     pub fn is_batch(&self) -> bool {

@@ -8,6 +8,7 @@
 //! A batch of writes spans shards where that saves rounds of consensus. It is then a [`Request::MergedWrite`],
 //! so that a lost shard holds only the *tied* keys, which are those of commands that themselves write across
 //! shards. A shard may drop its other keys, and the commands on those have then failed.
+//! The session names only each command's keys. Its own slots may be outdated, and decide only what goes together.
 //!
 //! Such a batch is [kept narrow enough](super::span_width) not to meet others, and ties no keys, unless its
 //! pipeline is *pressed*: so long that it might outlast its client's timeout, and be sent all over again.
@@ -22,13 +23,13 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, BinaryHeap, VecDeque},
+    collections::{BinaryHeap, VecDeque},
     time::Duration,
 };
 
 use tallyport_model::{
     Blob, HashMap, Instant, SlotMap, Threshold, coverage,
-    request::{Answer, Outcome, Request},
+    request::{Answer, Outcome, Request, Ties},
     step::{Op, Output, Reason, Step},
 };
 
@@ -156,16 +157,18 @@ impl Pipeline {
         self.batching.in_flight
     }
 
-    /// The tied keys of the batch of writes in flight, if it spans shards and has any other key.
-    pub fn tied_keys(&self) -> Option<BTreeSet<Blob>> {
+    /// The ties of the batch of writes in flight, if it seems to span shards and to have loose keys.
+    /// Otherwise it goes as an ordinary write, which is whole under any division of the slots.
+    pub fn ties(&self) -> Option<Ties> {
         let batch = || self.plain_entries().take(self.batch_len());
         let steps = || batch().flat_map(Entry::steps);
         if self.batch_len() == 1 || !self.spans_shards(steps()) {
             return None;
         }
-        let ties = batch().filter(|entry| self.ties_keys(entry)).flat_map(Entry::steps);
-        let tied: BTreeSet<_> = ties.map(|step| step.key.clone()).collect();
-        steps().any(|step| !tied.contains(&step.key)).then_some(tied)
+        let writes = batch().filter(|entry| entry.is_write());
+        let ties = Ties::of(writes.map(|entry| entry.steps().iter().map(|step| &step.key)));
+        let tied = ties.tied_keys(|key| self.batching.slots.owner_of_key(key));
+        steps().any(|step| !tied.contains(&step.key)).then_some(ties)
     }
 
     fn ties_keys(&self, entry: &Entry) -> bool {
@@ -178,7 +181,7 @@ impl Pipeline {
     }
 
     /// The most of the first `count` commands that can go together without any write's having both
-    /// tied keys and others. A shard that dropped only those others would leave half of that write.
+    /// tied keys and others. Those others would be tied too, to keep it whole, and a lost shard could hold them.
     fn without_torn_writes(&self, count: usize) -> usize {
         let batch = || self.plain_entries().take(count).zip(1..);
         // For each key, the length of the shortest batch that ties it.
