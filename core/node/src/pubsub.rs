@@ -4,6 +4,7 @@
 
 mod publisher;
 mod receiver;
+mod tally;
 
 pub use receiver::Subscribers;
 pub(crate) use {publisher::Publisher, receiver::Receiver};

@@ -4,7 +4,7 @@
 //! every node that answered the one before, so a dead node delays only one.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -17,6 +17,7 @@ use tallyport_model::{
     step::Output,
 };
 
+use super::tally::Tally;
 use crate::{Effect, router::Router};
 
 /// A round takes no further op once it has so many, or so many bytes.
@@ -51,6 +52,7 @@ pub(crate) struct Publisher {
     probe_at: Option<Instant>,
 }
 
+#[derive(Default)]
 struct Peer {
     is_silent: bool,
     /// The latest round that it has served.
@@ -71,6 +73,7 @@ type JobId = (Instant, Ticket);
 /// A request whose ops are queued or in flight. They are sent even if it is answered first.
 struct Job {
     ops: usize,
+    is_listing: bool,
     outputs: Vec<Output>,
     /// The answer of its transaction, if it has one.
     answer: Option<Answer>,
@@ -78,7 +81,7 @@ struct Job {
 
 struct Round {
     ops: Arc<Vec<PubSubOp>>,
-    outputs: Vec<(JobId, Output)>,
+    outputs: Vec<(JobId, Tally)>,
     /// The nodes that have yet to answer, and until when each is waited for.
     unanswered: BTreeMap<NodeId, Instant>,
     began: Instant,
@@ -110,7 +113,7 @@ impl Publisher {
             // It may have had subscribers before this worker heard of it.
             self.peers.entry(node).or_insert_with(|| {
                 self.probe_at = self.last_published.map(|(_, at)| at).or(self.probe_at);
-                Peer { is_silent: false, answered: 0, unconfirmed: self.last_published }
+                Peer { unconfirmed: self.last_published, ..Peer::default() }
             });
         }
     }
@@ -189,7 +192,8 @@ impl Publisher {
         router: &Router,
     ) {
         let id = ((router.now() + PATIENCE).min(begun + ANSWER_WITHIN), ticket);
-        self.jobs.insert(id, Job { ops: ops.len(), outputs: Vec::new(), answer });
+        let is_listing = matches!(ops[..], [PubSubOp::Names(_)]);
+        self.jobs.insert(id, Job { ops: ops.len(), is_listing, outputs: Vec::new(), answer });
         self.waiting_bytes += size(&ops);
         self.queue.extend(ops.into_iter().map(|op| (id, op)));
     }
@@ -205,6 +209,7 @@ impl Publisher {
 
     pub fn tick(&mut self, router: &mut Router) {
         let now = router.now();
+        self.round.iter_mut().for_each(|round| round.allow_for_absence(now));
         if let Some(round) =
             self.round.take_if(|it| it.unanswered.values().all(|&until| until <= now))
         {
@@ -244,7 +249,7 @@ impl Publisher {
             && let Some((job, op)) = self.queue.pop_front()
         {
             bytes += op.size();
-            outputs.push((job, Output::Integer(0)));
+            outputs.push((job, Tally::Count(0)));
             ops.push(op);
         }
         self.waiting_bytes -= bytes;
@@ -270,9 +275,14 @@ impl Publisher {
         }
         self.probe_at =
             self.peers.values().any(Peer::needs_probe).then(|| router.now() + PROBE_INTERVAL);
-        for (id, output) in round.outputs {
+        // A node that answered until now may only be slow to list its names.
+        let lacks_a_node = round.unanswered.values().any(|&until| until > round.began);
+        for (id, tally) in round.outputs {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
-            job.outputs.push(output);
+            if lacks_a_node && job.is_listing && !matches!(tally, Tally::Failed(_)) {
+                job.answer = Some(Answer::Unavailable);
+            }
+            job.outputs.push(tally.into_output());
             if job.outputs.len() == job.ops
                 && let Some(job) = self.jobs.remove(&id)
             {
@@ -304,9 +314,21 @@ impl Publisher {
         peer.unconfirmed.take_if(|(number, _)| *number <= id.number);
         if let Some(round) = round {
             round.unanswered.remove(&from);
-            round.outputs.iter_mut().zip(outputs).for_each(|((_, sum), output)| add(sum, output));
+            round.outputs.iter_mut().zip(outputs).for_each(|((_, sum), output)| sum.add(output));
         }
         self.tick(router);
+    }
+}
+
+impl Round {
+    /// A worker that is late by a whole interval may have left answers unread, so that time is nobody's silence.
+    fn allow_for_absence(&mut self, now: Instant) {
+        let absence = now - self.resend_at;
+        if absence > LONGEST_RESEND {
+            let awaited = self.unanswered.values_mut().filter(|until| **until > self.began);
+            awaited.for_each(|until| *until = *until + absence);
+            self.resend_at = now;
+        }
     }
 }
 
@@ -316,17 +338,6 @@ impl Peer {
     }
 }
 
-fn add(sum: &mut Output, output: Output) {
-    *sum = match (&*sum, output) {
-        (Output::Failed(_), _) => return,
-        (Output::Integer(a), Output::Integer(b)) => Output::Integer(a.saturating_add(b)),
-        (Output::Fields(a), Output::Fields(b)) => {
-            Output::Fields(BTreeSet::from_iter(a.iter().chain(b.iter())).into_iter().collect())
-        }
-        (_, output) => output,
-    };
-}
-
 fn size(ops: &[PubSubOp]) -> usize {
     ops.iter().map(PubSubOp::size).sum()
 }
@@ -334,3 +345,6 @@ fn size(ops: &[PubSubOp]) -> usize {
 fn snapshot(outputs: Vec<Output>) -> Answer {
     Answer::Snapshot { at: Timestamp(0), outputs }
 }
+
+#[cfg(test)]
+mod tests;

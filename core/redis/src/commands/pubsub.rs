@@ -175,7 +175,7 @@ pub fn reply(format: PubSubReply, response: Response, replies: &mut Replies) -> 
         unreachable!("it is answered as a read is")
     };
     if reply::failure(&outputs).is_some() {
-        return Err(format!("ERR too many channels to list: the limit is {MAX_LISTED_CHANNELS} on a node, and 1 MiB of names").into());
+        return Err(format!("ERR too many channels to list: the limit is {MAX_LISTED_CHANNELS} on a node, and 1 MiB of names; a reply holds 250000 and 8 MiB").into());
     }
     match format {
         PubSubReply::Receivers(_) => {

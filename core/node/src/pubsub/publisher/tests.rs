@@ -1,0 +1,99 @@
+//! One publisher among many nodes, which answer as each test says.
+
+use std::ops::Range;
+
+use tallyport_model::{
+    pubsub::{Namespace, Topic},
+    step::Reason,
+};
+
+use super::*;
+use crate::{Config, Tuning};
+
+const NODES: u64 = 30;
+
+struct Harness {
+    publisher: Publisher,
+    router: Router,
+}
+
+impl Harness {
+    fn new() -> Harness {
+        let config = Config {
+            node: NodeId(NODES),
+            identity: Default::default(),
+            index: 0,
+            workers: 1,
+            seed: 1,
+            wall: Timestamp(1),
+            memory: 1 << 20,
+            echo_local: false,
+            tuning: Tuning::default(),
+        };
+        let mut publisher = Publisher::new(Endpoint::Coordinator(0), 1);
+        publisher.peers.extend((0..NODES).map(|node| (NodeId(node), Peer::default())));
+        Harness { publisher, router: Router::new(&config, Instant(1)) }
+    }
+
+    fn ask(&mut self, op: impl FnOnce(Topic) -> PubSubOp) {
+        let request =
+            Request::PubSub(vec![op(Topic { namespace: Namespace::Channel, name: "*".into() })]);
+        self.publisher.submit(Ticket(1), request, self.router.now(), &mut self.router);
+        self.publisher.tick(&mut self.router);
+    }
+
+    fn answer(&mut self, nodes: Range<u64>, output: impl Fn(u64) -> Output) {
+        let id = self.publisher.id;
+        for node in nodes {
+            self.publisher.receive(NodeId(node), id, Some(vec![output(node)]), &mut self.router);
+        }
+    }
+
+    /// The worker takes so many turns of so many milliseconds.
+    fn pass(&mut self, turns: usize, millis: u64) {
+        for _ in 0..turns {
+            self.router.clock.advance(self.router.now() + Duration::from_millis(millis));
+            self.publisher.tick(&mut self.router);
+        }
+    }
+
+    fn result(&mut self) -> Option<Answer> {
+        self.router.effects().find_map(|effect| match effect {
+            Effect::Answer(_, answer) => Some(answer),
+            _ => None,
+        })
+    }
+}
+
+fn names(numbers: Range<u64>) -> Output {
+    let names = Vec::from_iter(numbers.map(|number| format!("{number:07}")));
+    Output::Fields(names.iter().map(|name| (name.as_bytes(), &[][..])).collect())
+}
+
+#[test]
+fn a_listing_is_whole_or_is_refused_for_its_total() {
+    for (step, expected) in [(100, names(0..12_900)), (10_000, Output::Failed(Reason::TooLarge))] {
+        let mut harness = Harness::new();
+        harness.ask(PubSubOp::Names);
+        harness.answer(0..NODES, |node| names(node * step..node * step + 10_000));
+        assert!(harness.result() == Some(snapshot(vec![expected])));
+    }
+}
+
+#[test]
+fn a_workers_own_long_turn_makes_no_node_silent() {
+    let mut harness = Harness::new();
+    harness.ask(PubSubOp::Subscribers);
+    harness.pass(1, 600);
+    harness.answer(0..NODES, |_| Output::Integer(1));
+    assert_eq!(harness.result(), Some(snapshot(vec![Output::Integer(NODES as i64)])));
+}
+
+#[test]
+fn a_listing_for_which_a_node_is_late_is_refused() {
+    let mut harness = Harness::new();
+    harness.ask(PubSubOp::Names);
+    harness.answer(1..NODES, |node| names(node..node + 1));
+    harness.pass(50, 10);
+    assert_eq!(harness.result(), Some(Answer::Unavailable));
+}
