@@ -53,6 +53,12 @@ impl Stream for Script {
         Ok(bytes.len())
     }
     fn end_output(&mut self) {}
+    fn undelivered(&self) -> u64 {
+        0
+    }
+    fn has_hung_up(&self) -> bool {
+        false
+    }
     fn has_input(&self) -> bool {
         self.is_readable()
     }

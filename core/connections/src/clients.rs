@@ -16,6 +16,7 @@
 //! After a [standstill](tallyport_node::standstill), nobody knows how long the bytes in a socket have waited. They
 //! are given to the session as stale, and so is all that follows until the [`backlog`] has ended.
 //! A node that is cut off sends its cluster-mode clients away; see [`departure`].
+//! A connection that the node ends is closed only once its replies are safe; see [`linger`].
 //! A busy worker gives connections to one that has less to do; see [`balance`] and [`moves`].
 
 mod backlog;
@@ -25,6 +26,7 @@ mod departure;
 mod key_count;
 mod large_pages;
 mod large_requests;
+mod linger;
 mod memory;
 pub mod moves;
 mod notices;
@@ -58,11 +60,11 @@ use self::{
     large_requests::LargeRequests,
     moves::Move,
     rotation::Rotation,
+    subscribers::Owed,
 };
 use crate::{
     ClientLoad, Stream,
     spool::Progress,
-    subscriptions::Delivery,
     tickets::key_of,
     wire::{Spools, Wire},
 };
@@ -116,7 +118,7 @@ pub struct Clients<S> {
     /// This turn's logins and denials, with their clients' addresses.
     audit_entries: Vec<(Option<SocketAddr>, AuditEntry)>,
     key_count: key_count::KeyCount,
-    deliveries: VecDeque<Delivery>,
+    deliveries: VecDeque<Owed>,
     delivered_in_turn: usize,
     large_requests: LargeRequests,
     /// The connection that holds the node's one large page, if it is here, and since which turn.
@@ -252,10 +254,10 @@ impl<S: Stream> Clients<S> {
         self.look_at = is_cut_off.then(|| now + LOOK_INTERVAL);
         for key in 0..self.connections.capacity() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            let Connection { wire, session, backlog, departure, ended, .. } = connection;
+            let Connection { wire, session, backlog, departure, ended, linger, .. } = connection;
             if is_cut_off && session.is_cluster_mode() {
                 departure.get_or_insert_default();
-            } else if backlog.is_none() && departure.is_none() {
+            } else if backlog.is_none() && departure.is_none() && linger.is_none() {
                 continue;
             } else if !*ended {
                 *departure = None;
@@ -264,6 +266,7 @@ impl<S: Stream> Clients<S> {
             let has_input = wire.has_spooled_input() || wire.socket.has_input();
             backlog.iter_mut().for_each(|backlog| backlog.note_look(received, has_input));
             departure.iter_mut().for_each(|departure| departure.note_look());
+            linger.iter_mut().for_each(|linger| linger.note_look(wire.socket.undelivered()));
             self.schedule_flush(key);
             self.look_at = Some(now + LOOK_INTERVAL);
         }
@@ -406,7 +409,7 @@ impl<S: Stream> Clients<S> {
         if !std::mem::replace(&mut self.closing, true) {
             let keys: Vec<_> = self.connections.iter().map(|(key, _)| key).collect();
             for key in keys {
-                self.connections[key].ended = true;
+                self.connections[key].end();
                 self.schedule_flush(key);
             }
         }

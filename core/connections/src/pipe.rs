@@ -31,6 +31,8 @@ struct State {
     has_input_ended: bool,
     output: Vec<u8>,
     capacity: usize,
+    /// How much of the output reaches the client before it is taken, if not all.
+    window: Option<usize>,
     has_output_ended: bool,
     is_reset: bool,
     has_event: bool,
@@ -93,6 +95,17 @@ impl Stream for Pipe {
         self.state.borrow_mut().has_output_ended = true;
     }
 
+    fn undelivered(&self) -> u64 {
+        let state = self.state.borrow();
+        state.window.map_or(0, |window| state.output.len().saturating_sub(window)) as u64
+    }
+
+    /// The end of the stream comes behind whatever the window holds back.
+    fn has_hung_up(&self) -> bool {
+        let state = self.state.borrow();
+        state.has_input_ended && state.input.len() as u64 <= WINDOW_BYTES
+    }
+
     fn has_input(&self) -> bool {
         self.is_readable || !self.state.borrow().input.is_empty()
     }
@@ -135,6 +148,11 @@ impl Peer {
     /// Has the node's next read stop after so many bytes.
     pub fn cut_next_read(&self, bytes: usize) {
         self.0.borrow_mut().cut = Some(bytes);
+    }
+
+    /// Lets only so much untaken output reach the client. The rest stays on the node's side.
+    pub fn limit_window(&self, bytes: usize) {
+        self.0.borrow_mut().window = Some(bytes);
     }
 
     /// Says that nothing more will be sent.

@@ -28,6 +28,12 @@ pub trait Stream {
     /// Tells the other end that nothing more will be written.
     fn end_output(&mut self);
 
+    /// How many written bytes have yet to reach the other end, and would be lost by a reset.
+    fn undelivered(&self) -> u64;
+
+    /// Whether the other end is known to have finished sending, even if some of that is unread.
+    fn has_hung_up(&self) -> bool;
+
     /// Whether there is anything to read, even if its event has yet to be collected.
     fn has_input(&self) -> bool;
 

@@ -55,7 +55,7 @@ impl<S: Stream> Wire<S> {
             return if self.has_ended {
                 Err(ErrorKind::UnexpectedEof.into())
             } else {
-                self.socket.read(scratch)
+                self.socket.read(scratch).inspect_err(|_| self.has_ended = true)
             };
         };
         let count = input.front(scratch.len()).len().min(scratch.len());
@@ -73,6 +73,23 @@ impl<S: Stream> Wire<S> {
     /// Whether the client may be waiting for the node to read.
     pub fn is_sending(&self) -> bool {
         self.socket.is_readable() && !self.has_ended
+    }
+
+    /// Whether the client is known to have finished sending, even if some of that is unread.
+    pub fn has_hung_up(&self) -> bool {
+        self.has_ended || self.socket.has_hung_up()
+    }
+
+    /// Drops what is spooled, and what one read of the socket brings. Says whether there was any.
+    pub fn discard_input(&mut self, scratch: &mut [u8]) -> bool {
+        let before = self.socket.received();
+        self.has_ended = self.has_ended || self.socket.read(scratch).is_err();
+        self.input.take().is_some() || self.socket.received() > before
+    }
+
+    /// Whether the socket has been read to its end, so that closing it resets nothing.
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
     }
 
     pub fn can_spool_input(&self) -> bool {

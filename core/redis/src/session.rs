@@ -88,6 +88,7 @@ pub struct Session {
     run_bytes: usize,
     command_count: u64,
     has_refused_stale_input: bool,
+    is_dismissed: bool,
     /// No more commands run while this much output is unsent.
     output_limit: usize,
     /// No more is read while this much input is waiting.
@@ -119,6 +120,7 @@ impl Session {
             run_bytes: 0,
             command_count: 0,
             has_refused_stale_input: false,
+            is_dismissed: false,
             output_limit: BUFFER_BYTES,
             input_limit: BUFFER_BYTES,
         }
@@ -152,6 +154,7 @@ impl Session {
         let may_listen = self.client.access.permit_subscriptions(self.client.subscriptions.iter());
         self.client.closing |= has_kept_rights.is_err();
         self.client.closing |= may_listen.is_err();
+        self.is_dismissed |= has_kept_rights.is_err() || may_listen.is_err();
         has_kept_rights.unwrap_or(false)
     }
 
@@ -197,8 +200,18 @@ impl Session {
     /// Whether its client could go on from here on a new connection. It could not within a block, after
     /// a `WATCH` or in a snapshot, since the commands that follow would run without those.
     pub fn can_be_left(&self) -> bool {
-        let Client { awaited, block, pin, .. } = &self.client;
-        self.is_between_commands() && awaited.is_none() && !block.is_in_use() && pin.is_none()
+        self.is_between_commands() && self.can_end_here()
+    }
+
+    /// The same, if the beginning of a command that has yet to arrive were dropped.
+    pub fn can_end_here(&self) -> bool {
+        self.needs_input() && self.client.awaited.is_none() && !self.needs_input_to_end()
+    }
+
+    /// Whether only further commands can bring it to such a place.
+    pub fn needs_input_to_end(&self) -> bool {
+        let Client { block, pin, .. } = &self.client;
+        self.needs_input() && (block.is_in_use() || pin.is_some())
     }
 
     /// Whether it has nothing that lasts from one command to the next and that its worker may know of,
@@ -324,6 +337,11 @@ impl Session {
     /// Whether it will take no further command.
     pub fn is_closing(&self) -> bool {
         self.client.closing
+    }
+
+    /// Whether it is closing because it has been killed, or has lost its user or its channels.
+    pub fn is_dismissed(&self) -> bool {
+        self.is_dismissed
     }
 
     /// Whether the last reply has been sent, and the connection should be closed.

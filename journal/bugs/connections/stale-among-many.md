@@ -1,6 +1,6 @@
 # Idle connections kept waiting callers refused after a pause
 
-After a pause, callers with more replies than the node could withhold had their writes refused without end. A backlog now expires after nine seconds, since a write without an ID that arrives late is within the fault model. The rest of this entry is from before that.
+After a pause, callers with more replies than the node could withhold had their writes refused without end. Such a connection is [ended after nine seconds](backlog-outlasts-refusal.md), so that its client connects again. The rest of this entry is from before that.
 
 **How it showed.** In `tools/defects/stale_among_many.py`, four callers with pipelines of a thousand writes share a connection to a node that has nine hundred others. Ten seconds after a pause, every write was still refused.
 

@@ -1,6 +1,6 @@
 # A pause makes a node refuse a stream of writes until it stops
 
-After a pause, a connection that streamed writes without IDs had them refused without end. A backlog now expires after nine seconds, since a write without an ID that arrives late is within the fault model. The rest of this entry is from before that.
+After a pause, a connection that streamed writes without IDs had them refused without end. Such a connection is [ended after nine seconds](backlog-outlasts-refusal.md), so that its client connects again. The rest of this entry is from before that.
 
 **How it shows.** In `tools/defects/stale_for_good.py`, a client streams writes as fast as its node takes them. Ten seconds after a pause of three, the healthy node still refuses every one. The script is expected to fail.
 The same goes for [any other connection that is never quiet](stale-for-minutes.md).

@@ -1,6 +1,6 @@
 # A busy connection that writes without IDs is refused after a pause
 
-After a pause, a busy connection that was never quiet had its writes without IDs refused without end. A backlog now expires after nine seconds, since a write without an ID that arrives late is within the fault model. That is as short as the scripts of late writes allow: the backlogs of `late_behind_proxy` and `late_under_tls` take about seven seconds to arrive. An abandoned backlog that takes longer has its end run. The rest of this entry is from before that.
+After a pause, a busy connection that was never quiet had its writes without IDs refused without end. Such a connection is [ended after nine seconds](backlog-outlasts-refusal.md), so that its client connects again. The rest of this entry is from before that.
 
 **How it shows.** In `tools/defects/stale_for_minutes.py`, a connection carries two writes of 20 KB a second over a link of 1 Mbit/s, and its node is paused for three seconds. Fifteen seconds later all are still refused. The script is expected to fail.
 A server that shares one connection among the requests of its own users is such a client, if it sends about 16 KiB during the pause.

@@ -46,8 +46,8 @@ use crate::{
 
 /// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(400);
-/// A little over the time within which every request is answered.
-const CLOSE_TIMEOUT: Duration = Duration::from_millis(3200);
+/// Every request is answered within 3 seconds. The rest is for clients that are still taking their replies.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Opens the disk, starts every thread, and waits until the node stops. Returns why it stopped, or
 /// `None` if the process must exit at once.

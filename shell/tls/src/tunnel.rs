@@ -58,6 +58,7 @@ pub struct Tunnel {
     /// At least as many bytes as have arrived and are kept until their record or message is whole.
     unfinished: usize,
     record: Record,
+    has_peer_closed: bool,
 }
 
 impl Tunnel {
@@ -74,6 +75,7 @@ impl Tunnel {
             encrypted: 0,
             unfinished: 0,
             record: Record::default(),
+            has_peer_closed: false,
         })
     }
 
@@ -97,6 +99,11 @@ impl Tunnel {
         !self.plaintext.is_empty()
     }
 
+    /// Whether the other end has sent its close_notify.
+    pub fn has_peer_closed(&self) -> bool {
+        self.has_peer_closed
+    }
+
     /// Whether some of a record has arrived, and the rest has not.
     pub fn is_within_record(&self) -> bool {
         self.record.header_bytes > 0
@@ -114,9 +121,9 @@ impl Tunnel {
         self.record.advance(arrived);
         // Nothing more is taken once the other end has sent its close_notify.
         while !arrived.is_empty() && self.connection.read_tls(&mut arrived)? > 0 {
-            if let Err(error) =
-                self.connection.process_new_packets().map(drop).and(self.verify_peer_name())
-            {
+            let state = self.connection.process_new_packets();
+            self.has_peer_closed |= state.as_ref().is_ok_and(|state| state.peer_has_closed());
+            if let Err(error) = state.map(drop).and(self.verify_peer_name()) {
                 self.send_alert(&error, socket);
                 return Err(io::Error::new(ErrorKind::InvalidData, error));
             }

@@ -1,7 +1,7 @@
 //! Whether a connection's input may still be what its client sent while the node stood still.
 //!
 //! A socket holds one window. Any amount more may have waited behind that, in the client's kernel, and
-//! may take any time to arrive. So a backlog ends early only on
+//! may take any time to arrive. So no count of bytes or of seconds ends a backlog. It ends only on
 //! evidence that the client's kernel has had nothing left to send, of which there are two kinds.
 //!
 //! - All that had gathered in the socket was far less than its window, so nothing was held back.
@@ -9,15 +9,16 @@
 //!   callers wait for their replies is made to show this, since those are withheld meanwhile.
 //!
 //! How the input is cut up is no evidence, since a proxy may hand on a backlog one command at a time.
-//! Nor is a connection that gives none ever closed, since its client might then repeat its writes.
-//! Its backlog [expires](Backlog::has_expired) instead. What comes later still is like any write that the
-//! network has delayed.
+//!
+//! A connection that gives no evidence would be refused for ever, so it is [ended](Backlog::is_endless), and its
+//! client connects again. But a client that is sending one long pipeline might then repeat all of it, with the
+//! writes that were made. So a connection is ended only if it does not look like that. A pipeline ends by itself.
 
 use std::time::Duration;
 
 use tallyport_redis::{
     Session,
-    limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES, MAX_REQUEST_BYTES},
+    limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES},
 };
 
 use crate::Inflow;
@@ -28,8 +29,18 @@ pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const QUIET_LOOKS: u8 = 5;
 /// All replies may be withheld for so many looks after a standstill, which leaves them in time.
 const WITHHOLDING_LOOKS: u8 = 8;
-/// A backlog expires after so many, which is nine seconds. A megabyte takes eight on a link of 1 Mbit/s.
-const EXPIRY_LOOKS: u8 = 36;
+/// A connection has so many in which to fall quiet, which is nine seconds, before it may be ended.
+const PATIENT_LOOKS: u8 = 36;
+/// One pipeline does not stop for so long between two commands, so many times.
+const PAUSE: Duration = Duration::from_millis(250);
+const PAUSES_OF_CALLERS: u8 = 8;
+/// Nor does it mostly arrive as whole commands of so few bytes, which outnumber other arrivals by so many.
+const SMALL_ARRIVAL_BYTES: u64 = 4 << 10;
+const SMALL_ARRIVALS_OF_CALLERS: u8 = 32;
+/// No kernels hold so many replies, so a client that has taken them reads while it sends.
+const UNREAD_REPLY_BYTES: u64 = 64 << 20;
+/// No pipeline that is sent before any of its replies is read may be longer than this.
+const PIPELINE_BYTES: u64 = 1 << 30;
 
 /// An *arrival* is what is read between two moments at which the socket is empty.
 #[derive(Default)]
@@ -40,8 +51,13 @@ pub(super) struct Backlog {
     is_first: bool,
     looks: u8,
     quiet_looks: u8,
-    /// How many bytes the socket had received when its time ran out.
-    received_by_expiry: Option<u64>,
+    /// Whether the last arrival ended with a whole command.
+    was_whole: bool,
+    /// The signs that its client is not sending one long pipeline.
+    pauses: u8,
+    small_arrivals: u8,
+    bytes_in: u64,
+    bytes_out: u64,
 }
 
 impl Backlog {
@@ -53,9 +69,6 @@ impl Backlog {
     /// Takes a look at the socket, which has received so many bytes in all.
     pub fn note_look(&mut self, received: u64, has_input: bool) {
         self.looks = self.looks.saturating_add(1);
-        if self.looks == EXPIRY_LOOKS {
-            self.received_by_expiry = Some(received);
-        }
         let is_quiet = received == self.received && !has_input;
         self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
     }
@@ -80,10 +93,32 @@ impl Backlog {
         }
     }
 
-    /// Whether its time has run out, and all that the socket held by then has been read.
-    pub fn has_expired(&self, received: u64, has_input: impl FnOnce() -> bool) -> bool {
-        self.received_by_expiry
-            .is_some_and(|then| received - then > MAX_REQUEST_BYTES as u64 || !has_input())
+    /// Input has come after so long a time without any.
+    pub fn note_silence(&mut self, silence: Duration, session: &Session) {
+        let is_pause = silence >= PAUSE && self.was_whole && session.is_between_commands();
+        self.pauses = self.pauses.saturating_add(is_pause.into());
+    }
+
+    pub fn note_written(&mut self, bytes: usize) {
+        self.bytes_out += bytes as u64;
+    }
+
+    /// Whether its client is being refused, has had its time to fall quiet, and is not sending one long pipeline.
+    pub fn is_endless(&self, session: &Session) -> bool {
+        self.looks >= PATIENT_LOOKS
+            && session.has_refused_stale_input()
+            && (self.pauses >= PAUSES_OF_CALLERS
+                || self.small_arrivals >= SMALL_ARRIVALS_OF_CALLERS
+                || self.bytes_out > UNREAD_REPLY_BYTES
+                || self.bytes_in > PIPELINE_BYTES)
+    }
+
+    fn note_arrival(&mut self, bytes: u64, is_whole: bool) {
+        (self.quiet_looks, self.bytes_in) = (0, self.bytes_in + bytes);
+        let was_whole = std::mem::replace(&mut self.was_whole, is_whole);
+        let is_small = was_whole && is_whole && bytes <= SMALL_ARRIVAL_BYTES;
+        self.small_arrivals =
+            self.small_arrivals.saturating_add_signed(if is_small { 1 } else { -1 });
     }
 
     /// Says whether the backlog has ended. The socket is empty, and has received so many bytes in all.
@@ -96,7 +131,7 @@ impl Backlog {
         let bytes = received - std::mem::replace(&mut self.received, received);
         let is_first = std::mem::take(&mut self.is_first);
         if bytes > 0 {
-            self.quiet_looks = 0;
+            self.note_arrival(bytes, session.is_between_commands());
         }
         if is_first {
             // A sender may stop short of the window's end, and may take half a window for its segment.

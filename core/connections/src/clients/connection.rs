@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
 use tallyport_model::{HashMap, Instant, coverage, request::Ticket};
 use tallyport_redis::{CallId, Session};
 
-use super::{backlog::Backlog, departure::Departure, large_requests::Arriving};
+use super::{backlog::Backlog, departure::Departure, large_requests::Arriving, linger::Linger};
 use crate::{
     ClientLoad, Stream,
     inbox::{Notice, lock},
@@ -59,6 +59,8 @@ pub(super) struct Connection<S> {
     pub is_backed_up: bool,
     /// No more will be read, but the client may still be waiting for replies.
     pub ended: bool,
+    /// Set once the node has chosen to end it, or owes it nothing more.
+    pub linger: Option<Linger>,
     /// Its part of the table's sum of memory.
     pub buffered: usize,
     /// Whether it holds the node's one large page, which is no part of that.
@@ -97,6 +99,7 @@ impl<S: Stream> Connection<S> {
             withheld: 0,
             is_backed_up: false,
             ended: false,
+            linger: None,
             buffered: 0,
             has_large_page: false,
             arriving: None,
@@ -138,7 +141,14 @@ impl<S: Stream> Connection<S> {
         self.session.wants_input()
             && !self.ended
             && !self.is_leaving
+            && (!self.must_reconnect() || self.session.needs_input_to_end())
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
+    }
+
+    /// Whether its writes would be refused without end, so that it is to be ended at the next safe place.
+    fn must_reconnect(&self) -> bool {
+        self.backlog.as_ref().is_some_and(|backlog| backlog.is_endless(&self.session))
+            && !self.wire.has_spooled_input()
     }
 
     pub fn may_spool(&self) -> bool {
@@ -152,7 +162,10 @@ impl<S: Stream> Connection<S> {
 
     /// Decides what becomes of excess input. Returns when to decide again, if no event will say so.
     pub fn review_stall(&mut self, now: Instant) -> Option<Instant> {
-        let is_stuck = self.is_backed_up && self.session.is_logged_in() && !self.ended;
+        // A blocking command must notice that its client has hung up, and that news comes behind all input.
+        let is_blocked = self.session.blocked_command().is_some();
+        let is_stuck =
+            (self.is_backed_up || is_blocked) && self.session.is_logged_in() && !self.ended;
         if !is_stuck || now < self.after_last_write(STALL) {
             self.excess = Excess::Left;
             return (is_stuck && self.wire.is_sending()).then(|| self.after_last_write(STALL));
@@ -176,11 +189,17 @@ impl<S: Stream> Connection<S> {
         let written = wire.write(offered)?;
         self.is_backed_up = written < offered.len() || wire.has_spooled_output();
         session.written(written);
-        if written > 0 {
-            self.written_at = Some(now);
-        }
+        self.note_written(written, now);
         // If the socket takes all of a stream that is ready, no event will ask for the rest.
-        Ok(!self.is_backed_up && session.output().len() > *withheld)
+        Ok(!self.is_backed_up && self.session.output().len() > self.withheld)
+    }
+
+    pub fn note_written(&mut self, bytes: usize, now: Instant) {
+        if bytes > 0 {
+            self.written_at = Some(now);
+            self.backlog.iter_mut().for_each(|backlog| backlog.note_written(bytes));
+            self.linger.iter_mut().for_each(Linger::note_write);
+        }
     }
 
     pub fn is_all_written(&self) -> bool {
@@ -200,16 +219,20 @@ impl<S: Stream> Connection<S> {
             && now >= self.after_last_write(IDLE_TIME)
     }
 
-    /// Ends the backlog if there is evidence for that. Otherwise says how much of the output to withhold.
+    /// Ends the backlog or the connection, if there is evidence for either. Otherwise says how much of the output to withhold.
     pub fn review_backlog(&mut self, unit: usize, spare: usize) -> usize {
         let Connection { wire, session, backlog, .. } = self;
         backlog.take_if(|backlog| {
             let received = wire.socket.received();
             !wire.has_spooled_input()
-                && (backlog.has_expired(received, || wire.socket.has_input())
-                    || !wire.socket.is_readable()
-                        && backlog.has_ended(received, session, || wire.socket.inflow()))
+                && !wire.socket.is_readable()
+                && backlog.has_ended(received, session, || wire.socket.inflow())
         });
+        if !self.ended && self.must_reconnect() && self.session.can_end_here() {
+            coverage::reached("connections: one that is never quiet after a standstill is ended");
+            self.send_away();
+        }
+        let Connection { wire, session, backlog, .. } = self;
         let backlog = backlog.as_ref().filter(|_| !self.ended && !self.is_backed_up);
         let limit = backlog.map_or(unit, |it| it.output_limit(session, spare));
         session.limit_output(if wire.has_spooled_output() { 0 } else { limit });
@@ -221,28 +244,49 @@ impl<S: Stream> Connection<S> {
         let Some(departure) = self.departure.as_ref().filter(|_| !self.ended) else { return 0 };
         let silence =
             if self.wire.socket.has_input() { Duration::ZERO } else { now - self.read_at };
-        self.ended = !self.wire.has_spooled_input() && departure.may_end(silence, &self.session);
-        if self.ended || self.is_backed_up {
+        if !self.wire.has_spooled_input() && departure.may_end(silence, &self.session) {
+            coverage::reached("connections: a client is sent away");
+            self.send_away();
+            0
+        } else if self.is_backed_up {
             0
         } else {
             departure.withheld_bytes(silence, &self.session)
         }
     }
 
-    /// Ends a connection that is owed nothing more. Says whether it can be closed yet.
-    pub fn finish(&mut self) -> bool {
-        let Some(departure) = &mut self.departure else { return true };
-        if !departure.is_draining() {
-            self.ended = true;
-            coverage::reached("connections: a client is sent away");
-            departure.begin_draining();
-            self.wire.socket.end_output();
-        }
-        departure.has_drained()
+    /// Has it answer what it has read, and discard all further input.
+    pub fn end(&mut self) {
+        self.ended = true;
+        self.linger.get_or_insert_default();
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.departure.as_ref().is_some_and(Departure::is_draining)
+    /// The same for a client that is at work, and so is given its time to close its own side.
+    fn send_away(&mut self) {
+        self.ended = true;
+        self.linger.get_or_insert_default().is_sending = true;
+    }
+
+    /// Reads a connection that lingers, at most once.
+    pub fn discard_input(&mut self, scratch: &mut [u8]) {
+        if let Some(linger) = &mut self.linger {
+            linger.is_sending |= self.wire.discard_input(scratch);
+        }
+    }
+
+    /// Ends a connection that is owed nothing more. Says whether it can be closed yet.
+    pub fn finish(&mut self, now: Instant) -> bool {
+        self.end();
+        self.wire.socket.presume_readable();
+        self.discard_input(&mut [0; 64]);
+        let Connection { wire, session, linger, .. } = self;
+        let (linger, undelivered) = (linger.get_or_insert_default(), wire.socket.undelivered());
+        if linger.note_last_reply() {
+            linger.is_sending |= session.is_shared() && now < self.read_at + IDLE_TIME;
+            wire.socket.end_output();
+        }
+        let is_stranger = !session.is_logged_in() && !session.is_dismissed();
+        wire.has_ended() || is_stranger || linger.may_close(undelivered)
     }
 
     /// Keeps a sum of the connections' memory true for this one. A user's connection does not count
@@ -276,7 +320,7 @@ impl<S: Stream> Connection<S> {
         });
         let standing = waiters.standing(place, load.connections.len());
         drop(waiters);
-        self.session.review_blocked(self.ended, &standing, now)
+        self.session.review_blocked(self.ended || self.wire.has_hung_up(), &standing, now)
     }
 
     pub fn stop_waiting(&mut self, load: &ClientLoad) {

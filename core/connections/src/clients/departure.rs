@@ -6,8 +6,7 @@
 //! byte of its reply is withheld meanwhile. A connection of many callers may never fall quiet. But such
 //! clients send again only what was unanswered, which the node has not read, so any command will do as its last.
 //!
-//! The node then sends the end of its output, and discards what still arrives. Closing a socket that has
-//! input would reset it, and the client might lose replies.
+//! The connection then [lingers](super::linger), so that its client loses no reply.
 
 use std::time::Duration;
 
@@ -17,20 +16,15 @@ use tallyport_redis::Session;
 const QUIET: Duration = Duration::from_secs(1);
 /// Nor does a quiet connection end before so many looks, which span a second, so a short cut ends none.
 const GRACE_LOOKS: u8 = 5;
-/// A client that has been sent the end has so many looks in which to close its own side.
-const DRAINING_LOOKS: u8 = 8;
 
 #[derive(Default)]
 pub(super) struct Departure {
     looks: u8,
-    /// How many looks there have been since the end of the output was sent, if it has been.
-    draining_looks: Option<u8>,
 }
 
 impl Departure {
     pub fn note_look(&mut self) {
         self.looks = self.looks.saturating_add(1);
-        self.draining_looks = self.draining_looks.map(|looks| looks.saturating_add(1));
     }
 
     /// Whether the node may stop reading here, when nothing has arrived for so long.
@@ -44,17 +38,5 @@ impl Departure {
     pub fn withheld_bytes(&self, silence: Duration, session: &Session) -> usize {
         let is_answered = !session.is_waiting() && !session.is_closing();
         usize::from(silence < QUIET && is_answered && session.can_be_left())
-    }
-
-    pub fn begin_draining(&mut self) {
-        self.draining_looks = Some(0);
-    }
-
-    pub fn is_draining(&self) -> bool {
-        self.draining_looks.is_some()
-    }
-
-    pub fn has_drained(&self) -> bool {
-        self.draining_looks >= Some(DRAINING_LOOKS)
     }
 }

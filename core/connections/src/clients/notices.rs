@@ -5,7 +5,7 @@ use tallyport_redis::{
     ClientAction, ClientsCall, ClientsFound, Response, limits::MAX_REQUEST_BYTES,
 };
 
-use super::Clients;
+use super::{Clients, subscribers::Owed};
 use crate::{Stream, inbox::Notice, tickets};
 
 const TOO_MANY: &str = "ERR reply too large: the limit is 8 MiB, so list clients by TYPE or ID";
@@ -26,7 +26,7 @@ impl<S: Stream> Clients<S> {
                     self.schedule_flush(key)
                 }
                 Notice::FirstInLine(_) => {}
-                Notice::Deliver(delivery) => self.deliveries.push_back(delivery),
+                Notice::Deliver(delivery) => self.deliveries.push_back(Owed::Message(delivery)),
                 Notice::Gap(at) => self.close_subscribers(at),
                 Notice::Survey(ticket, call, found) => self.survey(ticket, call, found, now),
             }

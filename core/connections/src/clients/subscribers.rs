@@ -2,34 +2,47 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tallyport_model::{Instant, Threshold, coverage, pubsub::Topic};
+use tallyport_model::{Instant, Threshold, coverage, pubsub::Topic, request::Ticket};
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
 
 use super::Clients;
-use crate::{Stream, inbox::lock, subscriptions::Delivery};
+use crate::{Stream, inbox::lock, subscriptions::Delivery, tickets::key_of};
 
 /// About how much is delivered in one turn.
 const BYTES_PER_TURN: Threshold = Threshold::new(1 << 20, 200);
 /// A subscriber is closed if it has left this much untaken.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 
+/// What a worker has yet to give its subscribers, in order.
+pub(super) enum Owed {
+    Message(Delivery),
+    /// The response to an unsubscription. A connection has at most one.
+    Confirmation(Ticket),
+}
+
 impl<S: Stream> Clients<S> {
     pub(super) fn change_subscriptions(
         &mut self,
-        key: usize,
+        ticket: Ticket,
         topics: &[Topic],
         is_adding: bool,
         now: Instant,
-    ) -> Response {
-        let mut subscriptions = lock(&self.load.subscriptions);
+    ) {
+        let (key, mut subscriptions) = (key_of(ticket), lock(&self.load.subscriptions));
         if !is_adding {
             topics.iter().for_each(|topic| subscriptions.remove(topic, self.worker, key));
-        } else if let Err(line) = subscriptions.add(topics, self.worker, key) {
-            return Response::Refused(line);
-        } else if self.connections[key].session.subscriptions().next().is_none() {
+            drop(subscriptions);
+            // Publishers post under that lock, so every message that has counted it is in the inbox by now.
+            self.take_notices(now);
+            self.deliveries.push_back(Owed::Confirmation(ticket));
+            return self.deliver_messages();
+        }
+        let added = subscriptions.add(topics, self.worker, key);
+        drop(subscriptions);
+        if self.connections[key].session.subscriptions().next().is_none() {
             self.connections[key].subscribed_at = now;
         }
-        Response::Done
+        self.respond(ticket, added.map_or_else(Response::Refused, |()| Response::Done));
     }
 
     pub(super) fn drop_subscriptions(&self, key: usize) {
@@ -56,11 +69,18 @@ impl<S: Stream> Clients<S> {
     }
 
     pub(super) fn deliver_messages(&mut self) {
-        while let Some(mut delivery) = self.deliveries.pop_front() {
+        while let Some(owed) = self.deliveries.pop_front() {
+            let mut delivery = match owed {
+                Owed::Message(delivery) => delivery,
+                Owed::Confirmation(ticket) => {
+                    self.respond(ticket, Response::Done);
+                    continue;
+                }
+            };
             for &key in delivery.receivers.clone().range(delivery.next_key..) {
                 if self.delivered_in_turn >= BYTES_PER_TURN.get() {
                     delivery.next_key = key;
-                    return self.deliveries.push_front(delivery);
+                    return self.deliveries.push_front(Owed::Message(delivery));
                 }
                 self.delivered_in_turn += delivery.bytes_each();
                 self.deliver(&delivery, key);

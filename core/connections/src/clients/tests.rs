@@ -10,10 +10,12 @@ use super::{turn::COALESCE_DELAY, *};
 use crate::pipe::Pipe;
 
 mod departures;
+mod endings;
 mod harness;
 mod moves;
 mod pauses;
 mod resends;
+mod subscribers;
 mod unread;
 
 #[test]

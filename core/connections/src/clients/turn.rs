@@ -8,7 +8,7 @@ use tallyport_model::{HashMap, Instant, request::Ticket};
 use tallyport_node::{Input, IntakeBudget, Worker};
 use tallyport_redis::{Call, CallId, LoadShedder, Response, Session, limits::BUFFER_BYTES};
 
-use super::{BURST, Clients, connection::Connection, rotation::Visit};
+use super::{BURST, Clients, backlog::LOOK_INTERVAL, connection::Connection, rotation::Visit};
 use crate::{
     Stream,
     tickets::{self, NOBODY},
@@ -129,14 +129,7 @@ impl<S: Stream> Clients<S> {
                 None
             }
             Call::Subscriptions { topics, is_adding } => {
-                let response =
-                    self.change_subscriptions(tickets::key_of(ticket), &topics, is_adding, now);
-                // What was published before an unsubscription comes before its reply.
-                if !is_adding {
-                    self.take_notices(now);
-                    self.deliver_messages();
-                }
-                self.respond(ticket, response);
+                self.change_subscriptions(ticket, &topics, is_adding, now);
                 None
             }
             Call::InfoFields if self.wants_key_count(ticket) && worker.slots().is_some() => {
@@ -260,12 +253,12 @@ impl<S: Stream> Clients<S> {
     pub(super) fn read(&mut self, key: usize, scratch: &mut [u8], now: Instant) -> Option<()> {
         let unit = self.unit();
         let connection = &mut self.connections[key];
-        if connection.is_draining() {
-            let is_new = !std::mem::replace(&mut connection.was_read, true);
-            if is_new && connection.wire.read(&mut scratch[..BUFFER_BYTES]).is_err() {
-                self.close(key);
+        if let Some(linger) = &connection.linger {
+            let may_run = !linger.has_output_ended();
+            if !std::mem::replace(&mut connection.was_read, true) {
+                connection.discard_input(&mut scratch[..BUFFER_BYTES]);
             }
-            return None;
+            return may_run.then_some(());
         }
         connection.session.limit_input(unit);
         let most = match self.rotation.reduced_read() {
@@ -282,7 +275,11 @@ impl<S: Stream> Clients<S> {
         let Connection { wire, session, .. } = connection;
         connection.last_read = (self.awake_at, wire.socket.received());
         if wire.is_readable() {
-            connection.read_at = now;
+            let silence = now - std::mem::replace(&mut connection.read_at, now);
+            connection
+                .backlog
+                .iter_mut()
+                .for_each(|backlog| backlog.note_silence(silence, session));
         }
         let read = match may_read {
             true => wire.read(&mut scratch[..most]).map(|bytes| session.receive(bytes, now)),
@@ -330,8 +327,7 @@ impl<S: Stream> Clients<S> {
         self.commands += commands;
         self.period.count(key, &mut connection.recent_commands, commands);
         match connection.wire.send_spooled(unit) {
-            Ok(0) => {}
-            Ok(_) => connection.written_at = Some(now),
+            Ok(bytes) => connection.note_written(bytes, now),
             Err(_) => return self.close(key),
         }
         connection.withheld =
@@ -369,11 +365,22 @@ impl<S: Stream> Clients<S> {
         let session = &connection.session;
         let idle = !has_more && !session.is_waiting() && session.output().is_empty();
         let is_over = session.is_finished() || connection.ended && idle;
-        if is_over && !connection.wire.has_spooled_output() && connection.finish() {
+        if is_over && !connection.wire.has_spooled_output() && connection.finish(now) {
             return self.close(key);
         }
-        let may_read = match connection.may_read() || connection.is_draining() {
+        // Neither a node that stops nor an operator who has ended a session waits on a client's whim.
+        if self.closing || connection.session.is_dismissed() {
+            connection.end();
+            if connection.linger.as_ref().is_some_and(|it| it.is_overdue(connection.is_backed_up)) {
+                return self.close(key);
+            }
+        }
+        if connection.linger.is_some() {
+            self.look_at.get_or_insert(now + LOOK_INTERVAL);
+        }
+        let may_read = match connection.may_read() {
             true => connection.wire.is_readable(),
+            false if connection.linger.is_some() => connection.wire.is_sending(),
             false => connection.may_spool(),
         };
         connection.update_buffered(&mut self.buffered);

@@ -137,12 +137,21 @@ impl Session {
             .then_some(self.current.end)
     }
 
+    /// Whether a blocking pop has begun. One that has only been compiled may be behind a whole pipeline.
+    pub(super) fn has_begun_blocking_pop(&self) -> bool {
+        self.blocked.is_some() && self.pipeline.is_empty()
+    }
+
     /// Makes that command give up, and says whether there was one.
     pub fn unblock(&mut self, with_error: bool) -> bool {
         if let Some(Awaited::Changes(consumer)) = &mut self.client.awaited {
             return consumer.unblock(with_error);
         }
-        self.blocked.as_mut().is_some_and(|blocked| blocked.unblocked.replace(with_error).is_none())
+        self.has_begun_blocking_pop()
+            && self
+                .blocked
+                .as_mut()
+                .is_some_and(|blocked| blocked.unblocked.replace(with_error).is_none())
     }
 
     /// The keys for which that command stands in line.

@@ -28,8 +28,8 @@ impl Session {
     /// Has it run no further command. Says whether a blocking pop is under way, whose element would be
     /// lost if the connection were closed before its reply.
     pub fn kill(&mut self) -> bool {
-        self.client.closing = true;
-        self.blocked.is_some()
+        (self.client.closing, self.is_dismissed) = (true, true);
+        self.has_begun_blocking_pop()
     }
 
     /// How many commands it has taken up since this was last asked.

@@ -223,6 +223,20 @@ impl Stream for Socket {
         self.received
     }
 
+    /// Only Linux says. It counts what has been sent in segments, and not in bytes.
+    fn undelivered(&self) -> u64 {
+        #[cfg(target_os = "linux")]
+        if let Some(info) = self.tcp_info() {
+            let sent = u64::from(info.tcpi_unacked) * u64::from(info.tcpi_snd_mss);
+            return sent + u64::from(info.tcpi_notsent_bytes);
+        }
+        0
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.hung_up || self.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_peer_closed())
+    }
+
     fn has_input(&self) -> bool {
         self.is_readable() || self.stream.peek(&mut [0]).is_ok()
     }

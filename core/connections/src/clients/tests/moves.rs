@@ -89,7 +89,8 @@ fn a_connection_stays_if_it_turns_out_to_have_state_that_its_worker_knows() {
             let response = match call {
                 Call::Request(Request::Pin) => Response::Answer(Answer::Pinned(pin)),
                 Call::Subscriptions { topics, .. } => {
-                    from.clients.change_subscriptions(0, &topics, true, NOW)
+                    from.clients.change_subscriptions(ticket, &topics, true, NOW);
+                    continue;
                 }
                 _ if command != "BLPOP q 0" => Response::Answer(Answer::Overloaded),
                 _ => continue,

@@ -96,7 +96,7 @@ fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
 
 #[test]
 fn so_are_those_whose_connection_waits_long_for_its_turn() {
-    for (steps, has_expired) in [(80, false), (200, true)] {
+    for steps in [80, 200] {
         let mut resumed = Resumed::with_backlog();
         resumed.client.peer.send("SET owner ann\r\n");
         // Not even its event is collected.
@@ -104,7 +104,7 @@ fn so_are_those_whose_connection_waits_long_for_its_turn() {
         resumed.sent += 15;
         assert!(!resumed.runs(""));
         resumed.wait(1, 1);
-        assert_eq!(resumed.runs("SET owner ann\r\n"), has_expired);
+        assert!(!resumed.runs("SET owner ann\r\n"));
     }
 }
 
@@ -170,14 +170,45 @@ fn a_connection_is_not_closed_for_what_is_withheld_from_it() {
 }
 
 #[test]
-fn callers_that_never_fall_quiet_are_refused_only_until_the_backlog_expires() {
-    let mut resumed = Resumed::with_backlog();
-    for _ in 0..17 {
-        resumed.wait(2, 250);
-        assert!(!resumed.runs(&"SET owner ann\r\n".repeat(100)));
+fn callers_that_never_fall_quiet_are_refused_until_their_connection_is_ended() {
+    for (bytes, millis) in [(3, 50), (3, 500), (2000, 50), (20_000, 500)] {
+        let mut resumed = Resumed::with_backlog();
+        let (write, mut sent) = (format!("SET owner {}\r\n", "a".repeat(bytes)), 0);
+        let earlier = resumed.sent / 1012;
+        while !resumed.client.is_finished() {
+            assert!(!resumed.runs(&write) && sent * millis < 10_000, "{bytes}");
+            resumed.wait(millis as usize / 50, 50);
+            sent += 1;
+        }
+        assert!(sent * millis > 8000 && !resumed.runs(&write));
+        let replies = resumed.client.replies();
+        assert_eq!(replies.matches("idle seconds\r\n").count() as u64, earlier + sent);
     }
-    resumed.wait(2, 250);
-    assert!(resumed.runs("SET owner bob\r\n"));
+}
+
+#[test]
+fn it_is_not_ended_within_a_block() {
+    let mut resumed = Resumed::with_backlog();
+    assert!(!resumed.runs("MULTI\r\n"));
+    for _ in 0..40 {
+        resumed.wait(2, 250);
+        assert!(!resumed.runs("SET owner ann\r\n") && !resumed.client.is_finished());
+    }
+    assert!(!resumed.runs("EXEC\r\nSET own") && resumed.client.is_finished());
+}
+
+#[test]
+fn one_long_pipeline_is_refused_to_its_end_and_never_hung_up_on() {
+    let pipeline = format!("SET owner {}\r\n", "a".repeat(111)).repeat(30_000);
+    for piece in [1400, 50 * 123] {
+        let mut resumed = Resumed::with_backlog();
+        resumed.client.reads.set(Reads::Always);
+        for bytes in pipeline.as_bytes().chunks(piece).take(600) {
+            resumed.wait(1, 100);
+            assert!(!resumed.runs(str::from_utf8(bytes).unwrap()), "{piece}");
+        }
+        assert!(!resumed.client.is_finished());
+    }
 }
 
 #[test]
@@ -193,7 +224,7 @@ fn nothing_is_withheld_from_a_client_that_has_quit() {
 }
 
 #[test]
-fn a_backlog_that_arrives_in_whole_commands_is_refused_for_nine_seconds_and_never_hung_up_on() {
+fn a_backlog_that_arrives_in_whole_commands_is_never_run_and_not_hung_up_on_for_nine_seconds() {
     for bytes in [3, 800, 2000] {
         let mut resumed = Resumed::with_backlog();
         let write = format!("SET owner {}\r\n", "a".repeat(bytes));
@@ -204,7 +235,7 @@ fn a_backlog_that_arrives_in_whole_commands_is_refused_for_nine_seconds_and_neve
         assert_eq!(resumed.node.clients.connection_count(), 1);
         assert!(resumed.runs("TXN id SET other bob\r\n"));
         resumed.wait(2, 250);
-        assert!(resumed.runs(&write), "{bytes}");
+        assert!(!resumed.runs(&write), "{bytes}");
     }
 }
 

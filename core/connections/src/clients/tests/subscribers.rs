@@ -1,0 +1,40 @@
+//! Messages that take many turns to deliver.
+
+use tallyport_model::pubsub::{Namespace, PubSubOp, Topic};
+use tallyport_node::Subscribers;
+
+use super::*;
+
+fn serve(node: &mut Node) {
+    while node.collect_events() {
+        node.clients.take_notices(Instant(0));
+        node.clients.deliver_messages();
+        while let Some((ticket, call)) = node.next_call(Instant(0)) {
+            let Call::Subscriptions { topics, is_adding } = call else { panic!("{call:?}") };
+            node.clients.change_subscriptions(ticket, &topics, is_adding, Instant(0));
+        }
+        node.clients.flush(Instant(0));
+    }
+}
+
+#[test]
+fn a_subscriber_that_leaves_first_gets_every_message_that_has_counted_it() {
+    for (join, leave, last) in [
+        ("SUBSCRIBE news", "UNSUBSCRIBE news", ":0\r\n"),
+        ("PSUBSCRIBE n*", "PUNSUBSCRIBE", ":0\r\n"),
+        ("SUBSCRIBE news", "RESET", "+RESET\r\n"),
+    ] {
+        let mut node = Node::new(usize::MAX);
+        let clients = Vec::from_iter((0..50).map(|_| node.connect()));
+        clients.iter().for_each(|client| client.peer.send(format!("{join}\r\n")));
+        serve(&mut node);
+        let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
+        let ops = vec![PubSubOp::Publish(topic, [b'x'; 1000][..].into()); 100];
+        assert_eq!(node.clients.load.serve(&ops), Some(vec![Output::Integer(50); 100]));
+        clients[49].peer.send(format!("{leave}\r\n"));
+        serve(&mut node);
+        let replies = clients[49].replies();
+        assert_eq!(replies.matches("message\r\n").count(), 100, "{leave}");
+        assert!(replies.ends_with(last), "{leave}");
+    }
+}
