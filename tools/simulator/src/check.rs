@@ -320,6 +320,16 @@ impl<'a> Replay<'a> {
             let output = outputs.get(expected.len()).unwrap_or(&Output::Nil);
             let right = match op {
                 Op::Keyspace(_) => Ok(output.clone()),
+                // It must notice a write that the snapshot has, and may notice a later one.
+                Op::Unchanged { since }
+                    if *output == Output::Failed(Reason::Outdated)
+                        || self.keys[key]
+                            .later_than(*since)
+                            .first()
+                            .is_some_and(|it| it.at <= at.at) =>
+                {
+                    Err(Reason::Outdated)
+                }
                 _ => value.expected(op, output, expected.last().unwrap_or(&Output::Nil)),
             };
             expected.extend(answered.then_some(right.unwrap_or_else(Output::Failed)));
