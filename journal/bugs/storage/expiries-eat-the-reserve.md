@@ -1,0 +1,20 @@
+# EXPIRE used up the reserve of full disks
+
+Writes that add no data still add history and rows of expiry, and a full shard now rations those as it does receipts.
+
+**Who found it.** An independent model's test of disks.
+
+**How it showed.** In `tools/defects/expiries_eat_the_reserve.py`, history is on and an application renews its sessions on full disks. After 150,000 `EXPIRE`s, reads, deletes and `HISTORY DISABLE` all got `OVERLOADED`.
+
+**The cause.** A full shard judged a write by the kind of its steps, and rationed only receipts. Three more things grow: the record of each write in history, which a small delete also leaves; the index row of a key's first lifetime; and a receipt's reply, of up to 64 KiB, which cost the same one token as an empty one.
+
+**The fix.** The [allowance](../../../core/shard/src/limits/full_disk.rs) counts bytes. What a write leaves behind, less the values that it frees, comes from a second bucket, so that renewals cannot take the tokens of a cure's receipts.
+An expiry is never refused, since a key must not outlive its time. It removes two rows that hold the key's name, and adds about as many.
+
+**The tests** are the script, `full_disks_ration_the_history_of_writes_that_free_nothing` and `full_disks_ration_new_lifetimes_and_large_receipts_by_their_size`.
+
+**Wrong guesses.** None.
+
+**What is left.** The buckets are each leader's own, and are not sized by the reserve. A tiny disk with very many shards, or many elections, can still give out more than it has.
+
+**The cost.** While history is on or a backup runs, a full shard takes some tens of thousands of small deletes and then a few a second. The same holds for first lifetimes, with or without history.
