@@ -38,7 +38,7 @@ const SPARE_RECORD: &[u8] = b"s";
 
 pub(crate) struct Log {
     store: raft_engine::Engine<files::Files>,
-    /// Keeps a file from being reused while entries are read from it.
+    /// Held by a purge, which can take seconds. A fetch waits for it only in order to be sure of a failure.
     purging: RwLock<()>,
     /// The seconds that each write and its sync have taken.
     pub sync_durations: Histogram,
@@ -106,7 +106,20 @@ impl Log {
         range: RangeInclusive<u64>,
         max_bytes: usize,
     ) -> Result<Vec<Entry>, DiskError> {
-        let _no_purge = self.purging.read().expect("not poisoned");
+        // A purge may take a file away just as it is read, but has by then moved the entries elsewhere.
+        let read = || self.read(group, &range, max_bytes);
+        read().or_else(|_| read()).or_else(|_| {
+            let _no_purge = self.purging.read().expect("not poisoned");
+            read()
+        })
+    }
+
+    fn read(
+        &self,
+        group: GroupId,
+        range: &RangeInclusive<u64>,
+        max_bytes: usize,
+    ) -> Result<Vec<Entry>, DiskError> {
         let (owner, first) = (group.0.into(), *range.start());
         let mut stored = Vec::new();
         loop {
@@ -134,7 +147,7 @@ impl Log {
 
     /// Recycles the oldest files. The few entries that quiet groups have there are copied aside.
     pub fn purge(&self) -> Result<(), DiskError> {
-        let _no_fetch = self.purging.write().expect("not poisoned");
+        let _purging = self.purging.write().expect("not poisoned");
         self.store.purge_expired_files()?;
         Ok(())
     }
@@ -172,5 +185,33 @@ impl Stored {
         };
         let position = Position { term: stored.term, index: stored.index };
         Entry { position, kind, body: stored.data }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, thread, time::Duration};
+
+    use super::*;
+    use crate::{Config, notifier::Notifier, open};
+
+    #[test]
+    fn entries_are_read_back_while_a_purge_is_under_way() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let notifier = Arc::new(Notifier::new(&config, Box::new(|_, _| {})));
+        let log = &open::recover(&config, notifier).unwrap().0.log;
+        let position = Position { term: 1, index: 1 };
+        let entry = Entry { position, kind: EntryKind::Rows, body: "rows".into() };
+        let mut batch = raft_engine::LogBatch::default();
+        batch.add_entries::<Stored>(7, &[Stored::from_entry(entry)]).unwrap();
+        log.store.write(&mut batch, true).unwrap();
+
+        let (sender, fetched) = crossbeam_channel::unbounded();
+        thread::scope(|scope| {
+            let _purging = log.purging.write().unwrap();
+            scope.spawn(|| sender.send(log.fetch(GroupId(7), 1..=1, 100).unwrap()));
+            assert_eq!(fetched.recv_timeout(Duration::from_secs(30)).unwrap()[0].body, "rows");
+        });
     }
 }

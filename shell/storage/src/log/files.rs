@@ -11,7 +11,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
@@ -38,10 +38,13 @@ pub(crate) struct Files {
     full_length: u64,
     /// The files that the log had at its start, and that raft-engine has yet to open.
     pub unopened: Arc<Mutex<BTreeSet<PathBuf>>>,
+    /// The files that have been opened, and neither reused nor deleted since. No name comes twice.
+    current: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
 
 pub(crate) struct LogFile {
     file: File,
+    path: PathBuf,
     files: Files,
     /// Where the file would end, if it had been cut although it is read-only.
     cut_at: AtomicU64,
@@ -83,6 +86,7 @@ impl Files {
             access,
             full_length: full_length(config),
             unopened: Arc::default(),
+            current: Arc::default(),
         }
     }
 
@@ -90,6 +94,10 @@ impl Files {
     fn change(&self, make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         self.notifier.check().map_err(io::Error::other)?;
         if self.access == Access::ReadOnly { Ok(()) } else { make() }
+    }
+
+    fn current(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
+        self.current.lock().expect("not poisoned")
     }
 
     fn stop(&self, operation: &str, error: &io::Error) {
@@ -114,9 +122,11 @@ impl FileSystem for Files {
         self.unopened.lock().expect("not poisoned").remove(path.as_ref());
         let is_finished = permission == Permission::ReadOnly;
         let writable = !is_finished && self.access == Access::ReadWrite;
-        let file = File::options().read(true).write(writable).open(path)?;
+        let file = File::options().read(true).write(writable).open(&path)?;
+        self.current().insert(path.as_ref().into());
         Ok(LogFile {
             file,
+            path: path.as_ref().into(),
             files: self.clone(),
             cut_at: u64::MAX.into(),
             is_finished,
@@ -125,12 +135,14 @@ impl FileSystem for Files {
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.current().remove(path.as_ref());
         self.change(|| fs::remove_file(path))
     }
 
     /// A file that is reused is overwritten next. A power cut must not leave that under its old name,
     /// which is in the log's sequence.
     fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
+        self.current().remove(from.as_ref());
         self.change(|| fs::rename(from, &to))?;
         let folder = to.as_ref().parent().expect("the log's files are in a folder");
         self.change(|| sync_directory(folder).inspect_err(|it| self.stop("sync", it)))
@@ -190,8 +202,12 @@ impl LogFile {
 
 impl Read for Cursor {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let LogFile { file, files, .. } = &*self.log;
+        let LogFile { file, path, files, .. } = &*self.log;
         let count = file.read_at(buffer, self.offset).inspect_err(|it| files.stop("read", it))?;
+        // It may have been overwritten with later entries, whose checksums are good.
+        if !files.current().contains(path) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         self.offset += count as u64;
         Ok(count)
     }
@@ -293,6 +309,24 @@ mod tests {
             expected[end..end.next_multiple_of(PAGE_BYTES)].fill(0);
             assert!(fs::read(&path).unwrap() == expected, "after write {byte}");
         }
+    }
+
+    #[test]
+    fn a_reader_gets_nothing_from_a_file_that_has_been_reused() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let crate::Shared { space, notifier, .. } = &*disk.shared;
+        let files = Files::new(&config, space.clone(), notifier.clone(), Access::ReadWrite);
+        let [old, new] = ["old", "new"].map(|name| dir.path().join(name));
+        fs::write(&old, [1, 2]).unwrap();
+
+        let file = files.open(&old, Permission::ReadOnly).unwrap();
+        let mut reader = files.new_reader(file.into()).unwrap();
+        reader.read_exact(&mut [0]).unwrap();
+        files.reuse(&old, &new).unwrap();
+        assert!(reader.read(&mut [0]).is_err());
+        notifier.check().expect("the disk goes on");
     }
 
     #[test]
