@@ -60,11 +60,7 @@ impl Division {
 
     /// The slots that a shard had, or will have, before any split of its own.
     pub fn first_range(&self, shard: GroupId) -> Option<SlotRange> {
-        let highest = self.orders_for(shard).first().map_or(shard, |order| order.child);
-        Some(SlotRange {
-            first: self.planned.range(shard)?.first,
-            last: self.planned.range(highest)?.last,
-        })
+        self.planned.as_of(shard.0.checked_add(1)?).range(shard)
     }
 
     /// If a split makes this shard, a slot that its parent always keeps.
