@@ -1,0 +1,100 @@
+"""One node's disk stops answering reads, while its writes and syncs still work, as on a volume that fetches its old
+blocks from a store that has gone away. The other two nodes are well, and have all the data. A client of one of those
+reads and writes keys that are not in memory. On the shards that the sick node leads, all of them are refused for as
+long as the fault lasts.
+
+What must hold: "A leader whose disk stalls hands over" (P78), and every shard with a majority keeps serving (P6).
+Killing the sick node ends the outage at once, as does a read that fails instead of hanging.
+
+Cause: only writes are timed. `tick_election` (core/replication/src/group/campaigning.rs) calls a disk stalled by the
+waits of the log's writer and of checkpoints (`disk_waits`). Loads have no timer, so the replica goes on reporting
+`Health::Fit` (core/replication/src/group.rs:245). The watchdog may find `EngineRead` (core/node/src/replica.rs:471),
+but only tells `status`. So the node even takes leaderships over from healthy ones. It then wins the election and never
+loads its first rows, and the whole shard is UNAVAILABLE while its heartbeats prevent another election.
+
+Both are tried: the fault strikes a leader, and then a node that has just restarted and is about to get its leaders
+back. The control has the same library and restarts, and no read hangs.
+"""
+
+import os
+import signal
+import subprocess
+import time
+
+from rig import CONTROL, Cluster, Skipped, at_once, brief, eventually, failed, judge, require
+
+HANGING_READS = r"""
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread(int file, void *bytes, size_t count, off_t at) {
+  while (!access(getenv("HANG_FLAG"), F_OK)) usleep(10000);
+  return syscall(SYS_pread64, file, bytes, count, at);
+}
+ssize_t pread64(int file, void *bytes, size_t count, off_t at) { return pread(file, bytes, count, at); }
+"""
+SICK, KEYS, PATIENCE = 2, 200, 30
+
+
+class SickDisk(Cluster):
+    def form(self):
+        self.flag, self.library = self.root / "hang", self.root / "hang.so"
+        build = ["cc", "-shared", "-fPIC", "-xc", "-o", self.library, "-"]
+        if subprocess.run(build, input=HANGING_READS, text=True).returncode:
+            raise Skipped("needs a C compiler")
+        super().form()
+
+    def options(self, node):
+        if node != SICK:
+            return {}
+        return {"env": {**os.environ, "LD_PRELOAD": str(self.library), "HANG_FLAG": str(self.flag)}}
+
+
+def refusals(cluster, number):
+    """Reads one key of each shard and appends to another, neither of which has been used since the restart."""
+
+    def use(tag):
+        client = cluster.client()
+        replies = client("GET", f"{tag}{number}"), client("APPEND", f"{tag}{number + 1}", "x")
+        return [brief(reply) for reply in replies if failed(reply)]
+
+    return [errors[0] for errors in at_once(use, cluster.tags) if errors]
+
+
+def outage(cluster, unused):
+    """Makes reads hang, and says what is still refused once the cluster has had its time."""
+    if not CONTROL:
+        cluster.flag.touch()
+    end = time.monotonic() + PATIENCE
+    while time.monotonic() < end:
+        refusals(cluster, next(unused))
+        time.sleep(1)
+    errors = refusals(cluster, next(unused))
+    verdict = cluster.command("status").stdout.split(":")[0]
+    cluster.flag.unlink(missing_ok=True)
+    return errors and f"{len(errors)} of {cluster.shards} shards answer {errors[0]} (status says {verdict})"
+
+
+def check():
+    with SickDisk(memory_mib=256) as cluster:
+        client, unused = cluster.client(), iter(range(0, KEYS, 2))
+        for number in range(KEYS):
+            client.insist("MSET", *[word for tag in cluster.tags for word in (f"{tag}{number}", os.urandom(20_000))])
+        cluster.restart()
+        cluster.settle()
+        leading = outage(cluster, unused)
+
+        cluster.settle()
+        cluster.stop(SICK, how=signal.SIGTERM)
+        cluster.start(SICK)
+        eventually(20, lambda: failed(cluster.client(SICK)("GET", "any")) and "no reply", "restarting")
+        returning = outage(cluster, unused)
+        require(
+            not leading and not returning,
+            f"{PATIENCE} s after one leader's reads began to hang, {leading or 'all is well'}; "
+            f"when it led nothing at first, {returning or 'all is well'}",
+        )
+
+
+judge(check)

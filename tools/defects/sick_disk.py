@@ -1,0 +1,54 @@
+"""A cluster in which one node's syncs can be made to hang."""
+
+import os
+import subprocess
+import time
+
+from rig import Cluster, SetUpFailed, Skipped
+
+HANGING_SYNCS = r"""
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void hang(void) { while (!access(getenv("HANG_FLAG"), F_OK)) usleep(10000); }
+int fsync(int file) { return hang(), syscall(SYS_fsync, file); }
+int fdatasync(int file) { return hang(), syscall(SYS_fdatasync, file); }
+"""
+SICK = 4
+
+
+class SickDisk(Cluster):
+    source, sick = HANGING_SYNCS, SICK
+
+    def form(self):
+        self.flag, self.library = self.root / "hang", self.root / "hang.so"
+        build = ["cc", "-shared", "-fPIC", "-xc", "-o", self.library, "-"]
+        if subprocess.run(build, input=self.source, text=True).returncode:
+            raise Skipped("needs a C compiler")
+        super().form()
+
+    def options(self, node):
+        if node != self.sick:
+            return {}
+        return {"env": {**os.environ, "LD_PRELOAD": str(self.library), "HANG_FLAG": str(self.flag)}}
+
+    def hang(self):
+        """Returns once the node has had time to hand over its leaders."""
+        self.flag.touch()
+        for _ in range(5):
+            self.stuck_shards()
+            time.sleep(1)
+
+
+def grow(cluster):
+    def held():
+        return {tag for tag in cluster.tags if SICK in cluster.locate(tag)[2]}
+
+    before, deadline = held(), time.monotonic() + 40
+    cluster.start(5, 6)
+    while held() == before:
+        if time.monotonic() > deadline:
+            raise SetUpFailed("no replica left the node")
+        time.sleep(0.5)
+    time.sleep(8)
