@@ -1,6 +1,7 @@
 """`tallyport import`, from real Redis servers. These tests compare the two sides for themselves."""
 
 import itertools
+import os
 import random
 import signal
 import subprocess
@@ -288,6 +289,68 @@ def test_following_stops_and_keeps_the_copy_if_changes_may_have_been_missed(move
     process.terminate()
     assert 'not copied: "grown"' in ended(process, code=3)
     assert contents(move.target) == {b"new": (b"1", -1)}
+
+
+def test_only_keys_that_the_chosen_database_has_had_are_deleted(move):
+    source, target = move.source, move.target
+    other = move.cluster.enter_context(redis.Redis("127.0.0.1", move.cluster.spare_port, db=1, protocol=2))
+    source.mset({"sold": 1, "renewed": 1})
+    patiently(lambda: target.hset("own", "a", 1))
+    move.url += "/0"
+    process = move.follow("--replace")
+    source.delete("sold", "renewed")
+    for marker in "first", "second":
+        source.set(marker, 1)
+        eventually(lambda marker=marker: patiently(lambda: target.get(marker)))
+    patiently(lambda: target.mset({"later": 1, "renewed": 2}))
+    other.mset({"own": 3, "later": 3, "renewed": 3})
+    process.terminate()
+    ended(process)
+    assert set(contents(target)) == {b"own", b"later", b"renewed", b"first", b"second"}
+
+
+def test_a_swap_within_a_round_reaches_no_key_of_the_copy(move):
+    source, names = move.source, [f"key:{it}" for it in range(20_000)]
+    for value in "wrong", "right":
+        source.swapdb(0, 1)
+        source.mset(dict.fromkeys(names, value))
+    process = move.start("--follow", "--jobs", "1")
+    eventually(lambda: "cmdstat_get" in source.info("commandstats"))
+    source.swapdb(0, 1)
+    assert "SWAPDB" in ended(process, code=1)
+    assert b"wrong" not in patiently(lambda: move.target.mget(names))
+
+
+@pytest.mark.parametrize("mishap", [["SWAPDB 0 1", "CONFIG RESETSTAT"], ["REPLICAOF 127.0.0.1 {port}", "REPLICAOF NO ONE"]])
+def test_a_mishap_is_noticed_though_it_is_over_at_once(move, mishap):
+    process, steps = move.follow(), move.source.pipeline(transaction=False)
+    for line in mishap:
+        steps.execute_command(*line.format(port=move.cluster.spare_port).split())
+    steps.execute()
+    process.terminate()
+    assert "lost track" in ended(process, code=1)
+
+
+def test_a_master_is_trusted_only_once_its_replica_has_shown_that_it_follows(move):
+    source, port = move.source, move.cluster.spare_port
+    source.config_set("repl-diskless-sync-delay", 0)
+    source.config_set("repl-ping-replica-period", 1)
+    source.set("wallet", 1)
+    replica = start_redis(move.cluster, port + 1, "--replicaof", "127.0.0.1", port)
+    eventually(lambda: replica.get("wallet"))
+    move.run()
+    move.assert_equal()
+
+    # The master goes on listing a replica that is silent, as it does one that is cut off and promoted.
+    process, pid = move.follow(), replica.info()["process_id"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        process.terminate()
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(3)
+    finally:
+        os.kill(pid, signal.SIGKILL)
+    assert "may have failed over" in ended(process, code=1)
 
 
 def test_a_redis_cluster_is_followed_until_its_slots_move(move):

@@ -6,10 +6,12 @@
 
 mod changes;
 mod contents;
+mod imported;
 mod large;
 mod passes;
 mod small;
 mod source;
+mod standing;
 mod target;
 
 use std::{
@@ -32,6 +34,7 @@ use signal_hook::{
 use self::{
     changes::{Changes, Tracker},
     contents::{count_of, some_names},
+    imported::Imported,
     passes::{Keys, Passes},
     source::Source,
     target::Target,
@@ -78,8 +81,9 @@ pub fn run(args: Args) -> Result<()> {
 fn import(args: Args) -> Result<()> {
     let source = Source::discover(&args.source)?;
     let members = args.host.follow()?;
-    let target = |timeout| Target::new(members.client().with_timeout(timeout));
-    target(FIRST_TIMEOUT).check(&mut source.reader(0))?;
+    let imported = Arc::new(Imported::new(args.delete));
+    let target = |timeout| Target::new(members.client().with_timeout(timeout), imported.clone());
+    source.readers().iter_mut().try_for_each(|reader| target(FIRST_TIMEOUT).check(reader))?;
     let tracker = Tracker::start(&source)?;
     let timeout = if args.follow { FOLLOW_TIMEOUT } else { COPY_TIMEOUT };
     let mut passes = Passes::new(&source, args.jobs, || target(timeout));
@@ -119,6 +123,9 @@ fn run_rounds(args: &Args, tracker: &Tracker, passes: &mut Passes) -> Result<()>
 
     loop {
         let is_last = is_ending.load(Relaxed);
+        if is_last {
+            passes.await_replicas()?;
+        }
         changes.merge(tracker.take()?);
         let keys = if changes.was_flushed {
             ensure!(args.delete, "Redis was flushed, and the cluster has kept its keys; {AGAIN}");
@@ -144,7 +151,8 @@ fn run_rounds(args: &Args, tracker: &Tracker, passes: &mut Passes) -> Result<()>
 }
 
 /// The advice after any failure that leaves a copy behind.
-const AGAIN: &str = "to make the cluster an exact copy, import again with --replace --delete";
+const AGAIN: &str = "check that --from names the present master and that it has lost no keys, and \
+                     then import again with --replace --delete to make the cluster an exact copy";
 
 /// Returns how many of the keys were found to be equal, and what has changed since the round began.
 fn round(keys: Keys, tracker: &Tracker, passes: &mut Passes) -> Result<(usize, Changes)> {

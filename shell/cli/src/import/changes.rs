@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
-use tallyport_client::redis::{Connection, InfoDict, PushInfo, PushKind, Value};
+use tallyport_client::redis::{Connection, PushInfo, PushKind, Value};
 
 use super::{
     contents::{Key, command, parse},
@@ -70,7 +70,6 @@ struct Feed {
     connection: Connection,
     /// Any query on the connection may come across some, and would otherwise drop them.
     pushes: mpsc::Receiver<PushInfo>,
-    swaps: Option<String>,
 }
 
 impl<'a> Tracker<'a> {
@@ -80,12 +79,12 @@ impl<'a> Tracker<'a> {
             let mut connection = master.connect()?;
             let (sender, pushes) = mpsc::channel();
             connection.set_push_sender(sender);
-            master.check_role(&mut connection).map_err(|error| master.lost(error))?;
+            master.check_role(&mut connection)?;
             command(("HELLO", 3))
                 .exec(&mut connection)
                 .and_then(|()| command(("CLIENT", "TRACKING", "ON", "BCAST")).exec(&mut connection))
                 .map_err(|error| anyhow!("--from must allow HELLO and CLIENT TRACKING: {error}"))?;
-            state.feeds.push(Feed { swaps: swaps(&mut connection)?, connection, pushes });
+            state.feeds.push(Feed { connection, pushes });
         }
         let state = Arc::new(Mutex::new(state));
         let weak = Arc::downgrade(&state);
@@ -103,11 +102,7 @@ impl<'a> Tracker<'a> {
             return Err(self.source.masters[*number].lost(cause));
         }
         for (feed, master) in state.feeds.iter_mut().zip(&self.source.masters) {
-            let mut check = || {
-                ensure!(swaps(&mut feed.connection)? == feed.swaps, "it has run SWAPDB");
-                master.check_role(&mut feed.connection)
-            };
-            check().map_err(|error| master.lost(error))?;
+            master.check_role(&mut feed.connection)?;
         }
         Ok(mem::take(&mut state.changes))
     }
@@ -127,11 +122,6 @@ fn keep_polling(state: &Weak<Mutex<State>>) {
         lock(&state).poll();
         thread::sleep(POLL_INTERVAL);
     }
-}
-
-/// `SWAPDB` changes every key and announces none, so only its statistics show it.
-fn swaps(connection: &mut Connection) -> Result<Option<String>> {
-    Ok(command(("INFO", "commandstats")).query::<InfoDict>(connection)?.get("cmdstat_swapdb"))
 }
 
 impl State {

@@ -47,6 +47,9 @@ impl Large<'_, '_> {
 
     fn walk(&mut self) -> Result<()> {
         let (key, kind) = (self.key, self.kind);
+        if self.mends {
+            self.target.imported.add(key);
+        }
         let found =
             Kind::named(&self.target.read::<String>(command(("TYPE", key)))?).ok().flatten();
         let is_new = found != Some(kind);

@@ -91,6 +91,12 @@ impl<'a> Passes<'a> {
         self.progress.suspend(|| eprintln!("{line}"));
     }
 
+    pub fn await_replicas(&mut self) -> Result<()> {
+        self.source.await_replicas(|replica| {
+            self.progress.show(format!("waiting to hear from the replica at {replica}"));
+        })
+    }
+
     pub fn has_left_keys_out(&self) -> bool {
         !self.left_out.is_empty()
     }
@@ -118,7 +124,8 @@ impl<'a> Passes<'a> {
     /// Counts the keys that only the cluster has, and deletes them if told to.
     pub fn find_extra_keys(&mut self, deletes: bool) -> Result<()> {
         let job = |Worker { readers, target }: &mut Worker, Batch { master, keys }| {
-            let extra = select(&mut readers[master], keys, false)?;
+            let (_, mut extra) = divide(&mut readers[master], target, keys)?;
+            extra.retain(|key| deletes || !target.imported.contains(key));
             for key in extra.iter().filter(|_| deletes) {
                 target.delete(key);
                 target.commit_if_full()?;
@@ -181,7 +188,7 @@ impl<'a> Passes<'a> {
         let job = |Worker { readers, target }: &mut Worker, Batch { master, keys: mut names }| {
             let reader = &mut readers[master];
             if matches!(keys, Keys::InBoth) {
-                names = select(reader, names, true)?;
+                (names, _) = divide(reader, target, names)?;
             }
             let pass = if mends { small::copy } else { small::compare };
             let verdicts = pass(reader, target, &names)?.into_iter();
@@ -243,14 +250,16 @@ impl Tally<'_> {
     }
 }
 
-/// Keeps the keys that Redis has, or else those that it lacks.
-fn select(reader: &mut Reader, keys: Vec<Key>, exists: bool) -> Result<Vec<Key>> {
+/// Returns the keys that Redis has, and those that it lacks. The former count as imported from now on,
+/// since an earlier run may have copied one that Redis deletes before this run reaches it.
+fn divide(reader: &mut Reader, target: &Target, keys: Vec<Key>) -> Result<(Vec<Key>, Vec<Key>)> {
     let replies = reader.read_each(keys.iter().map(|key| command(("EXISTS", key))))?;
-    let mut selected = Vec::new();
+    let (mut present, mut absent) = (Vec::new(), Vec::new());
     for (key, reply) in keys.into_iter().zip(replies) {
-        selected.extend((parse::<bool>(reply)? == exists).then_some(key));
+        if parse(reply)? { present.push(key) } else { absent.push(key) }
     }
-    Ok(selected)
+    present.iter().for_each(|key| target.imported.add(key));
+    Ok((present, absent))
 }
 
 /// All of one side's keys, about [`SORTED_KEYS`] at a time.

@@ -43,6 +43,9 @@ type Verdicts<'a> = Vec<(&'a [u8], Verdict)>;
 pub fn copy<'a>(source: &mut Reader, target: &mut Target, keys: &'a [Key]) -> Result<Verdicts<'a>> {
     let verdicts = read(source, keys, |_, entries, verdicts| {
         for Entry { key, kind, items, expiry } in entries {
+            if !items.is_empty() {
+                target.imported.add(key);
+            }
             if kind != Kind::String || items.is_empty() {
                 target.delete(key);
             }
@@ -70,7 +73,12 @@ pub fn compare<'a>(
         for (Entry { key, kind, items, expiry }, (copy, copy_expiry)) in
             entries.into_iter().zip(copies)
         {
-            let is_equal = expiry.has_ended_like(copy_expiry, now)
+            if expiry == Expiry::Gone && copy_expiry == Expiry::Gone {
+                target.imported.remove(key);
+            }
+            let is_kept = expiry == Expiry::Gone && !target.imported.contains(key);
+            let is_equal = is_kept
+                || expiry.has_ended_like(copy_expiry, now)
                 || expiry.is_within(source.expiry_tolerance(), copy_expiry)
                     && !is_misfit(&copy)
                     && kind.items(copy)? == items;

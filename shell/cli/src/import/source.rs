@@ -1,6 +1,13 @@
 //! Finding Redis's masters, and reading from them. Nothing is ever written there.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyport_client::{
@@ -15,6 +22,7 @@ use tallyport_model::Slot;
 use super::{
     AGAIN,
     contents::{Expiry, Side, command, count_of, error_line, millis},
+    standing::{Report, Standing, field},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -22,6 +30,12 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Redis 6 gives only the time that a key has left, so two readings of an expiry can differ by this
 /// many milliseconds.
 const ROUGH_EXPIRY: u64 = 1000;
+/// By default a master pings its replicas every 10 seconds, and drops one that is silent for 60.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(60);
+const REPLICA_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The slots of each master of a Redis Cluster, by its ID, as `CLUSTER NODES` writes them.
+type Layout = BTreeMap<String, String>;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -81,17 +95,24 @@ pub struct Master {
     info: ConnectionInfo,
     /// This is new whenever Redis starts.
     run_id: String,
-    is_clustered: bool,
     has_expire_time: bool,
     /// Its slots, as `CLUSTER NODES` writes them.
     slots: String,
+    /// The whole cluster's, when the import began.
+    layout: Arc<Layout>,
+    standing: Standing,
 }
 
 impl Source {
     pub fn discover(options: &Options) -> Result<Source> {
-        let seed = Master::find(options.connection_info()?, "")?;
-        let mut owners = vec![(!seed.is_clustered).then_some(0); Slot::COUNT.into()];
-        let masters = if seed.is_clustered { seed.peers()? } else { vec![seed] };
+        let seed = options.connection_info()?;
+        let (mut connection, facts) = dial_first(&seed)?;
+        let is_clustered = facts.get("cluster_enabled") == Some(1);
+        let mut owners = vec![(!is_clustered).then_some(0); Slot::COUNT.into()];
+        let masters = match is_clustered {
+            true => Master::find_all(&seed, &mut connection)?,
+            false => vec![Master::find(seed, "", Arc::default())?],
+        };
         for (number, master) in masters.iter().enumerate() {
             for range in master.slots.split_whitespace() {
                 let (first, last) = range.split_once('-').unwrap_or((range, range));
@@ -121,6 +142,39 @@ impl Source {
         self.readers().iter_mut().map(|reader| reader.read::<usize>(command("DBSIZE"))).sum()
     }
 
+    /// Fails unless no replica had been promoted when this was called. A replica shows that by
+    /// acknowledging something that its master sends later, which is a ping if nobody writes.
+    pub fn await_replicas(&self, mut on_wait: impl FnMut(&str)) -> Result<()> {
+        let (mut masters, mut awaited) = (Vec::new(), BTreeSet::new());
+        for master in &self.masters {
+            let mut connection = master.connect()?;
+            let report = master.check(&mut connection)?;
+            awaited.extend(master.standing.replicas());
+            masters.push((master, connection, report));
+        }
+        let deadline = Instant::now() + REPLICA_TIMEOUT;
+        while let Some(replica) = awaited.first() {
+            ensure!(
+                Instant::now() < deadline,
+                may_have_failed_over(replica, "is silent or behind")
+            );
+            on_wait(replica);
+            sleep(REPLICA_INTERVAL);
+            // A replica of a Redis Cluster may move from one master to another.
+            let mut has_shown = BTreeMap::new();
+            for (master, connection, first) in &mut masters {
+                for (replica, offset) in master.check(connection)?.replicas() {
+                    *has_shown.entry(replica).or_insert(true) &= offset > first.offset()?;
+                }
+            }
+            if let Some(replica) = awaited.iter().find(|it| !has_shown.contains_key(*it)) {
+                bail!(may_have_failed_over(replica, "has left its master"));
+            }
+            awaited.retain(|replica| !has_shown[replica]);
+        }
+        Ok(())
+    }
+
     /// Describes whatever Redis stores that a scan of one database does not show.
     pub fn omissions(&self) -> Result<Vec<String>> {
         let mut omissions = Vec::new();
@@ -129,9 +183,7 @@ impl Source {
             let (at, chosen) = (info.addr(), info.redis_settings().db());
             let text: String = reader.read(command("INFO"))?;
             for (name, facts) in text.lines().filter_map(|line| line.split_once(':')) {
-                let fact = |name| {
-                    facts.split(',').find_map(|it| it.strip_prefix(name)?.parse::<usize>().ok())
-                };
+                let fact = |name| field(facts, name)?.parse::<usize>().ok();
                 match name.strip_prefix("db").and_then(|it| it.parse::<i64>().ok()) {
                     Some(number) if number == chosen => {
                         if let Some(count @ 1..) =
@@ -158,33 +210,38 @@ impl Source {
     }
 }
 
+fn may_have_failed_over(replica: &str, why: &str) -> String {
+    format!("Redis may have failed over, since the replica at {replica} {why}; {AGAIN}")
+}
+
 impl Master {
-    fn find(info: ConnectionInfo, slots: &str) -> Result<Master> {
+    fn find(info: ConnectionInfo, slots: &str, layout: Arc<Layout>) -> Result<Master> {
         let at = info.addr();
-        let (_, facts) = dial(&info).map_err(|error| {
-            let error = error.to_string().replace('\n', " ");
-            anyhow!("cannot use the Redis at {at}: {error}; check --from, and any password")
-        })?;
+        let (mut connection, facts) = dial_first(&info)?;
         let version: String = facts.get("redis_version").unwrap_or_default();
         let major = version.split('.').next().and_then(|it| it.parse::<u32>().ok()).unwrap_or(0);
         ensure!(
             major >= 6,
             "the Redis at {at} has version {version:?}; upgrade it to 6.0 or later"
         );
+        let report = Report::ask(&mut connection).map_err(|error| {
+            anyhow!("cannot use the Redis at {at}: {error}; --from must name a master")
+        })?;
         Ok(Master {
             run_id: facts.get("run_id").unwrap_or_default(),
-            is_clustered: facts.get("cluster_enabled") == Some(1),
             has_expire_time: major >= 7,
             slots: slots.into(),
+            layout,
+            standing: Standing::new(report),
             info,
         })
     }
 
-    /// The masters of this node's cluster that have slots.
-    fn peers(&self) -> Result<Vec<Master>> {
-        let nodes: String = command(("CLUSTER", "NODES")).query(&mut self.connect()?)?;
-        let mut masters = Vec::new();
-        for (address, _, slots) in nodes.lines().filter_map(node_with_slots) {
+    /// The masters of a node's cluster that have slots.
+    fn find_all(seed: &ConnectionInfo, connection: &mut Connection) -> Result<Vec<Master>> {
+        let nodes: String = command(("CLUSTER", "NODES")).query(connection)?;
+        let (mut masters, layout) = (Vec::new(), Arc::new(layout_in(&nodes)));
+        for (_, address, slots) in nodes.lines().filter_map(node_with_slots) {
             ensure!(
                 !slots.contains('['),
                 "the Redis Cluster is moving slots; import once it has finished"
@@ -196,14 +253,14 @@ impl Master {
                 .and_then(|it| it.rsplit_once(':'))
                 .context("Redis gave a node no address")?;
             let name = [parts.nth(1).unwrap_or(""), ip].into_iter().find(|it| !it.is_empty());
-            let mut peer = self.info.addr().clone();
+            let mut peer = seed.addr().clone();
             if let Some(name) = name
                 && let ConnectionAddr::Tcp(host, old_port)
                 | ConnectionAddr::TcpTls { host, port: old_port, .. } = &mut peer
             {
                 (*host, *old_port) = (name.into(), port.parse()?);
             }
-            masters.push(Master::find(self.info.clone().set_addr(peer), slots)?);
+            masters.push(Master::find(seed.clone().set_addr(peer), slots, layout.clone())?);
         }
         Ok(masters)
     }
@@ -221,30 +278,44 @@ impl Master {
         anyhow!("lost track of the Redis at {}: {cause}; {AGAIN}", self.info.addr())
     }
 
-    /// Fails if keys may be changing somewhere other than here.
+    fn check(&self, connection: &mut Connection) -> Result<Report> {
+        self.standing.check(connection).map_err(|error| self.lost(error))
+    }
+
+    /// Fails if it knows that keys may be changing somewhere that the import does not watch. A master
+    /// that is cut off goes on claiming its slots, so each is asked about the others too.
     pub fn check_role(&self, connection: &mut Connection) -> Result<()> {
-        let facts: InfoDict = command(("INFO", "replication")).query(connection)?;
-        let link: Option<String> = facts.get("master_link_status");
-        ensure!(link.is_none_or(|it| it == "up"), "it is a replica that cannot reach its master");
-        if self.is_clustered {
-            let nodes: String = command(("CLUSTER", "NODES")).query(connection)?;
-            let own = nodes
-                .lines()
-                .filter_map(node_with_slots)
-                .find(|(_, flags, _)| flags.contains("myself"));
+        self.check(connection)?;
+        if !self.layout.is_empty() {
+            let nodes = command(("CLUSTER", "NODES")).query::<String>(connection);
             ensure!(
-                own.is_some_and(|(_, _, slots)| slots == self.slots),
-                "its slots are moving or have moved"
+                layout_in(&nodes.map_err(|error| self.lost(error))?) == *self.layout,
+                self.lost("its cluster's slots are moving or have moved")
             );
         }
         Ok(())
     }
 }
 
-/// The address, the flags and the slots in a line of `CLUSTER NODES`.
+fn layout_in(nodes: &str) -> Layout {
+    nodes
+        .lines()
+        .filter_map(node_with_slots)
+        .map(|(id, _, slots)| (id.into(), slots.into()))
+        .collect()
+}
+
+/// The ID, the address and the slots in a line of `CLUSTER NODES`.
 fn node_with_slots(line: &str) -> Option<(&str, &str, &str)> {
     let mut fields = line.splitn(9, ' ');
-    Some((fields.nth(1)?, fields.next()?, fields.nth(5)?))
+    Some((fields.next()?, fields.next()?, fields.nth(6)?))
+}
+
+fn dial_first(info: &ConnectionInfo) -> Result<(Connection, InfoDict)> {
+    dial(info).map_err(|error| {
+        let (at, error) = (info.addr(), error.to_string().replace('\n', " "));
+        anyhow!("cannot use the Redis at {at}: {error}; check --from, and any password")
+    })
 }
 
 fn dial(info: &ConnectionInfo) -> redis::RedisResult<(Connection, InfoDict)> {
@@ -284,6 +355,8 @@ impl Side for Reader<'_> {
                 bail!(self.master.lost(error_line(error)));
             }
         }
+        // What was read from a swapped database or a demoted master must not reach the copy.
+        self.master.check(self.connection.as_mut().expect("it has just answered"))?;
         Ok(replies)
     }
 

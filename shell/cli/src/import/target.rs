@@ -3,6 +3,8 @@
 //! Every write is in a block with an ID. So a resend pushes no element twice, a stray copy cannot undo
 //! a later round, and nodes with `--require-ids` accept it.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use tallyport_client::{
     Client, Error, Transaction,
@@ -12,6 +14,7 @@ use tallyport_model::Slot;
 
 use super::{
     contents::{Expiry, Item, Kind, MAX_CLOCK_SKEW, Side, command, parse},
+    imported::Imported,
     source::Reader,
 };
 
@@ -27,6 +30,7 @@ pub fn weight(key: &[u8], (first, second): &Item) -> usize {
 
 pub struct Target {
     client: Client,
+    pub imported: Arc<Imported>,
     /// The writes that have not been sent, and the slot of the first.
     block: Pipeline,
     slot: Option<Slot>,
@@ -34,8 +38,8 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn new(client: Client) -> Target {
-        Target { client, block: Pipeline::new(), slot: None, weight: 0 }
+    pub fn new(client: Client, imported: Arc<Imported>) -> Target {
+        Target { client, imported, block: Pipeline::new(), slot: None, weight: 0 }
     }
 
     pub fn check(&mut self, source: &mut Reader) -> Result<()> {
@@ -58,8 +62,11 @@ impl Target {
         self.block.add_command(write);
     }
 
+    /// Does nothing to a key that is the cluster's own.
     pub fn delete(&mut self, key: &[u8]) {
-        self.write(key, command(("DEL", key)));
+        if self.imported.contains(key) {
+            self.write(key, command(("DEL", key)));
+        }
     }
 
     pub fn add(&mut self, key: &[u8], kind: Kind, items: &[Item]) {

@@ -1,0 +1,108 @@
+//! Whether a Redis is still the master of the keys that the import began with.
+//!
+//! A master that has been failed over goes on calling itself one until somebody tells it. Only its
+//! replicas know better, so the import succeeds only once each has shown that it still follows.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use anyhow::{Context, Result, ensure};
+use tallyport_client::redis::{self, Connection, InfoDict};
+
+use super::contents::command;
+
+/// What a master says of itself at one moment.
+pub struct Report {
+    facts: InfoDict,
+}
+
+/// What a master has said of itself so far.
+pub struct Standing {
+    first: Report,
+    /// How often it has answered `INFO`. That falls only when its statistics are reset.
+    questions: AtomicU64,
+    replicas: Mutex<BTreeSet<String>>,
+}
+
+impl Report {
+    pub fn ask(connection: &mut Connection) -> Result<Report> {
+        let sections: [String; 2] = redis::pipe()
+            .add_command(command(("INFO", "replication")))
+            .add_command(command(("INFO", "commandstats")))
+            .query(connection)?;
+        let report = Report { facts: InfoDict::new(&sections.join("\n")) };
+        ensure!(
+            report.text("role") == "master",
+            "it is a replica of {}:{}, and may lack writes",
+            report.text("master_host").escape_debug(),
+            report.text("master_port").escape_debug()
+        );
+        Ok(report)
+    }
+
+    /// How many bytes it has made for its replicas.
+    pub fn offset(&self) -> Result<u64> {
+        self.facts.get("master_repl_offset").context("its INFO has no master_repl_offset")
+    }
+
+    /// Each replica's address, and the offset that it has acknowledged.
+    pub fn replicas(&self) -> Vec<(String, u64)> {
+        let replica = |line: String| {
+            // A tool that only fetches a dump listens on no port, and cannot be promoted.
+            let (ip, port) = (field(&line, "ip=")?, field(&line, "port=").filter(|it| *it != "0")?);
+            let offset = field(&line, "offset=").and_then(|it| it.parse().ok());
+            Some((format!("{}:{}", ip.escape_debug(), port.escape_debug()), offset.unwrap_or(0)))
+        };
+        (0..).map_while(|it| self.facts.get(&format!("slave{it}"))).filter_map(replica).collect()
+    }
+
+    fn questions(&self) -> u64 {
+        field(&self.text("cmdstat_info"), "calls=").and_then(|it| it.parse().ok()).unwrap_or(0)
+    }
+
+    fn text(&self, name: &str) -> String {
+        self.facts.get(name).unwrap_or_default()
+    }
+}
+
+impl Standing {
+    pub fn new(first: Report) -> Standing {
+        let replicas = first.replicas().into_iter().map(|(address, _)| address).collect();
+        Standing { questions: first.questions().into(), replicas: Mutex::new(replicas), first }
+    }
+
+    /// Fails unless all that the master has answered so far was about the same keys.
+    pub fn check(&self, connection: &mut Connection) -> Result<Report> {
+        let questions = self.questions.load(SeqCst);
+        let report = Report::ask(connection)?;
+        let is_unchanged = |name| report.text(name) == self.first.text(name);
+        // A promotion sets this ID. A master clears it when it makes or frees its backlog.
+        ensure!(
+            is_unchanged("master_replid2")
+                || report.text("master_replid2").bytes().all(|it| it == b'0'),
+            "it has been a replica meanwhile"
+        );
+        // `SWAPDB` changes every key and announces none, so only the statistics show it.
+        ensure!(report.questions() >= questions, "it has run CONFIG RESETSTAT, which hides SWAPDB");
+        ensure!(is_unchanged("cmdstat_swapdb"), "it has run SWAPDB");
+        self.questions.fetch_max(report.questions(), SeqCst);
+        let addresses = report.replicas().into_iter().map(|(address, _)| address);
+        self.replicas.lock().expect("no holder panics").extend(addresses);
+        Ok(report)
+    }
+
+    /// The address of every replica that it has been seen to have.
+    pub fn replicas(&self) -> BTreeSet<String> {
+        self.replicas.lock().expect("no holder panics").clone()
+    }
+}
+
+/// Finds a value in a line of `INFO` that has several, such as `keys=1,expires=0`.
+pub fn field<'a>(line: &'a str, prefix: &str) -> Option<&'a str> {
+    line.split(',').find_map(|it| it.strip_prefix(prefix))
+}
