@@ -1,7 +1,7 @@
 //! The commands, with a file for each family. [`command`] says how one is declared, and [`table`]
 //! lists the families.
 
-mod acl;
+pub mod acl;
 pub mod async_requests;
 pub mod blocking;
 pub mod client;

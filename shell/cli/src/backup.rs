@@ -5,13 +5,14 @@
 //! | [`create`] | copying the shards' pages, and then their changes |
 //! | [`restore`](mod@restore), [`replay`] | filling a cluster, and reading a backup as of one moment |
 //! | [`follow`], [`promote`](mod@promote), [`standby`] | keeping a standby up to date, opening it, and what both ask of it |
-//! | [`settings`] | the users and periods that a backup holds |
+//! | [`settings`], [`authority`] | the users and periods that a backup holds, and who may give them to a cluster |
 //! | [`moment`] | choosing that moment, from a time or a cursor |
 //! | [`format`](mod@format), [`legacy`] | the files of a backup, and those of older formats |
 //! | [`store`] | a directory, or a bucket of S3-compatible storage |
 //! | [`patience`] | how long an outage of either is waited out |
 //! | [`cluster`], [`jobs`] | requests to the shards, and the threads that send them |
 
+mod authority;
 mod cluster;
 mod create;
 mod follow;

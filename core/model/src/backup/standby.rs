@@ -8,12 +8,29 @@
 //! Whoever takes over first *fences* every shard with a higher epoch, after which no earlier follower can
 //! stage anything, and then [settles](settle) the round that it finds. A promotion is the highest epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::Patch;
-use crate::{Blob, Threshold, Timestamp, codec, control::Entry, step::UnixMillis};
+use crate::{
+    Blob, Threshold, Timestamp, codec,
+    control::{Entry, Retention},
+    step::UnixMillis,
+    version::{Gate, Version},
+};
+
+/// Whether a restore gives its settings by [orders that the shards fence](SettingsOrder).
+pub const FENCED_SETTINGS: Gate = Gate {
+    version: Version(2),
+    forms: &[
+        "model::backup::standby::Provenance",
+        "model::backup::standby::SettingsOrder",
+        "model::messages::control::RestorePhase::Settings",
+        "model::messages::control::RestorePhase::Recall",
+        "model::messages::control::ControlResponse::Provenance",
+    ],
+};
 
 /// The epoch of a promotion.
 pub const PROMOTION: u64 = u64::MAX;
@@ -71,6 +88,38 @@ pub struct RestoreReport {
     pub is_shut: bool,
     /// How far it has come.
     pub notes: RestoreNotes,
+}
+
+impl RestoreReport {
+    /// Whether the run with this restore's ID and this epoch may still change the shard. One that fills
+    /// it has the epoch 0.
+    pub fn obeys(&self, id: u64, epoch: u64) -> bool {
+        let follower = self.notes.standby.map(|state| state.epoch);
+        self.id == Some(id) && self.is_shut && follower == (epoch > 0).then_some(epoch)
+    }
+}
+
+/// What a restored cluster's first shard remembers of the backups that the cluster has been given.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The first checkpoint of the latest follower's backup.
+    pub backup_began: Timestamp,
+    /// The XXH3 hashes of the names of the users that came from a backup.
+    pub users: BTreeSet<u64>,
+}
+
+/// A change besides data. A shard that does not [obey](RestoreReport::obeys) its sender answers with a
+/// [`RestoreReport`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SettingsOrder {
+    /// Raise a standby's epoch to the sender's, and set [`Provenance::backup_began`] in the same step.
+    Follow(Timestamp),
+    /// Set [`Provenance::users`].
+    Users(BTreeSet<u64>),
+    /// Keep outcomes for so long.
+    Retain(Retention),
+    /// Keep history for so many seconds, or turn it off with 0.
+    KeepHistory(u32),
 }
 
 /// Why a shard that has a leader serves nobody.

@@ -10,7 +10,7 @@ use crate::{
     Blob, Slot, Timestamp,
     backup::{
         ExcludedShards, Export, Lease, LeaseGrant,
-        standby::{Item, Origin, RestoreReport, StandbyOrder},
+        standby::{Item, Origin, Provenance, RestoreReport, SettingsOrder, StandbyOrder},
     },
     collections::{CollectionKind, FieldKey, MAX_ROW_NAME_BYTES},
     history::{Epoch, Piece, PieceRequest, Position, Selection, ShardQuery, ShardReport},
@@ -160,6 +160,15 @@ pub enum RestorePhase {
     },
     /// It comes after `Finish`, if the [`Origin`] says that the shard is to stand by.
     Standby(StandbyOrder),
+    /// It comes before `Finish`, or from a standby's follower.
+    Settings {
+        /// See [`RestoreReport::obeys`].
+        epoch: u64,
+        /// What to change.
+        order: SettingsOrder,
+    },
+    /// Give your [provenance](ControlResponse::Provenance), whatever the restore's ID.
+    Recall,
 }
 
 impl RestorePhase {
@@ -232,6 +241,8 @@ pub enum ControlResponse {
     PagePiece(Box<Page>, Box<Piece>),
     /// How far a restore or a standby has come.
     Restoring(Box<RestoreReport>),
+    /// The answer to a `Recall`.
+    Provenance(Box<Provenance>),
 }
 
 /// A part of one shard's contents at a pinned snapshot.

@@ -41,6 +41,8 @@ pub enum UserEdit {
     Set(String, Vec<Rule>),
     /// `ACL DELUSER`: removes those of these users that exist.
     Delete(Vec<String>),
+    /// An edit that may be made only to this edition of the table.
+    AtEdition(u64, Box<UserEdit>),
 }
 
 /// One rule of `ACL SETUSER`.
@@ -103,8 +105,16 @@ impl UserEdit {
 
     /// The next edition of `users`, or an error reply.
     pub fn apply(&self, users: &Users, hasher: &impl Hasher) -> std::result::Result<Users, String> {
-        let mut users = Users { edition: users.edition + 1, ..users.clone() };
+        let (old, mut users) = (users, Users { edition: users.edition + 1, ..users.clone() });
         match self {
+            UserEdit::AtEdition(edition, edit) if *edition == old.edition => {
+                return edit.apply(old, hasher);
+            }
+            UserEdit::AtEdition(..) => {
+                return Err(
+                    "UNKNOWN the users have changed meanwhile; send the same change again".into()
+                );
+            }
             UserEdit::Delete(names) => users.by_name.retain(|name, _| !names.contains(name)),
             UserEdit::Set(name, rules) => {
                 let user = Arc::make_mut(users.by_name.entry(name.clone()).or_default());

@@ -1,6 +1,11 @@
 //! `ACL`. Reading the users needs only this node's copy of them, and changing them is a call.
 
-use tallyport_model::users::{KeyPattern, User};
+use tallyport_model::{
+    ClusterId,
+    control::{ControlRequest, ControlResponse, RestorePhase},
+    request::{Answer, Request},
+    users::{KeyPattern, User},
+};
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
@@ -8,6 +13,7 @@ use crate::{
     api::Call,
     client::{Awaited, Client},
     error::{Error, Result},
+    reply::outcome::settled,
     resp::{Arguments, Replies},
 };
 
@@ -39,12 +45,51 @@ fn acl(client: &mut Client, arguments: Arguments) -> Result {
             let edit = UserEdit::Delete(rest.iter().map(text).collect());
             client.call(Call::EditUsers(edit, client.access.sender()?), Awaited::DeleteUsers)?;
         }
+        (b"restoring", 5..) => ask_fence(client, rest)?,
         (b"whoami" | b"users" | b"list" | b"getuser" | b"setuser" | b"deluser", _) => {
             return Err(Error::arity(&format!("acl|{}", verb.escape_ascii())));
         }
         _ => return Err(Error::unknown_subcommand("ACL", &arguments[0])),
     }
     Ok(())
+}
+
+/// `ACL RESTORING cluster restore epoch (SETUSER | DELUSER) ...` is how `tallyport restore` edits a user.
+///
+/// The edit is bound to the edition from before the shards were asked. Whoever takes them over makes a
+/// new edition, so the edit cannot arrive afterwards, however long this node stalls.
+fn ask_fence(client: &mut Client, arguments: Arguments) -> Result {
+    let number = |place: usize| {
+        let text = str::from_utf8(&arguments[place]).ok();
+        text.and_then(|it| u64::from_str_radix(it, 16).ok()).ok_or("ERR invalid ID or epoch")
+    };
+    let (cluster, id, epoch) = (ClusterId(number(0)?), number(1)?, number(2)?);
+    let (verb, rest) = subcommand(arguments.skip(3));
+    let edit = match (&verb[..], rest.len()) {
+        (b"setuser", _) => UserEdit::set(&rest[0], rest.skip(1))?,
+        (b"deluser", 1) => UserEdit::Delete(vec![String::from_utf8_lossy(&rest[0]).into()]),
+        _ => return Err("ERR syntax error".into()),
+    };
+    let edit = UserEdit::AtEdition(client.access.policy().users.edition, edit.into());
+    let control = ControlRequest::Restore(id, RestorePhase::Report);
+    let request = Request::ForCluster(cluster, Request::Control { shard: None, control }.into());
+    client.request(request, Awaited::RestoreFence(id, epoch, edit.into()))
+}
+
+pub fn edit_unless_fenced(
+    client: &mut Client,
+    id: u64,
+    epoch: u64,
+    edit: UserEdit,
+    answer: Answer,
+) -> Result {
+    let Answer::Control(responses) = answer else { return settled(answer).map(drop) };
+    let obeys = |it: &_| matches!(it, ControlResponse::Restoring(it) if it.obeys(id, epoch));
+    // Another cluster's node gives no responses.
+    if responses.is_empty() || !responses.iter().all(obeys) {
+        return Err("ERR that run of the restore does not command this cluster".into());
+    }
+    client.call(Call::EditUsers(edit, client.access.sender()?), Awaited::SetUser)
 }
 
 fn list(items: impl ExactSizeIterator<Item = impl AsRef<[u8]>>, replies: &mut Replies) {

@@ -9,7 +9,8 @@ use crate::{
     api::{Call, Response, SlowLogResponse},
     client::{Awaited, Client, read_modify_write::Next},
     commands::{
-        client, cluster, connection, history, listing_guard, pubsub, server, slowlog, snapshots,
+        acl, client, cluster, connection, history, listing_guard, pubsub, server, slowlog,
+        snapshots,
     },
     error::{Limit, Result},
     reply::{
@@ -47,6 +48,9 @@ impl Client {
                     self.block.watch_was_invalid |= !will_pass;
                 }
                 return Err(line.into());
+            }
+            (Awaited::RestoreFence(id, epoch, edit), Response::Answer(answer)) => {
+                acl::edit_unless_fenced(self, id, epoch, *edit, answer)?
             }
             (Awaited::SetUser, Response::UsersEdited { .. }) => replies.ok(),
             (Awaited::DeleteUsers, Response::UsersEdited { removed }) => {

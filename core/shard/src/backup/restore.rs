@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Instant, Timestamp,
     backup::standby::{
-        Origin, PROMOTION, RestoreNotes, RestoreReport, Restoring, StandbyOrder, StandbyState,
+        Origin, PROMOTION, Provenance, RestoreNotes, RestoreReport, Restoring, SettingsOrder,
+        StandbyOrder, StandbyState,
     },
     codec::{self, Malformed},
     collections::CollectionKind,
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
+    history::ShardQuery,
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
 };
@@ -55,7 +57,7 @@ enum State {
 }
 
 #[cfg(test)]
-tallyport_golden::stored_types!(State, RestoreNotes);
+tallyport_golden::stored_types!(State, RestoreNotes, Provenance);
 
 /// How far a restore has come in this shard.
 #[derive(Default)]
@@ -64,6 +66,8 @@ pub struct Restoration {
     mark: Option<(u64, State)>,
     /// They follow the mark in its row, unless they are empty.
     notes: RestoreNotes,
+    /// It follows the notes, unless it is empty.
+    provenance: Provenance,
     /// The last batch that holds that row.
     logged_in: BatchId,
     replayer: Replayer,
@@ -99,7 +103,8 @@ struct Inspection {
 impl Restoration {
     pub fn recover(&mut self, mut row: &[u8]) -> Result<(), Malformed> {
         self.mark = codec::take(&mut row)?;
-        self.notes = if row.is_empty() { RestoreNotes::default() } else { codec::decode(row)? };
+        self.notes = if row.is_empty() { RestoreNotes::default() } else { codec::take(&mut row)? };
+        self.provenance = if row.is_empty() { Provenance::default() } else { codec::decode(row)? };
         Ok(())
     }
 
@@ -145,6 +150,11 @@ impl Restoration {
             (RestorePhase::Report | RestorePhase::Standby(_), _) => {
                 return self.report(caller, ctx.outbox);
             }
+            (RestorePhase::Recall, _) => {
+                let provenance = ControlResponse::Provenance(self.provenance.clone().into());
+                return ctx.outbox.send_confirmed(self.logged_in, caller.reply(provenance));
+            }
+            (RestorePhase::Settings { .. }, _) => unreachable!("it goes to `admit_settings`"),
             (RestorePhase::FillFrom { .. }, _) => unreachable!("it has become a Fill"),
             (_, Some(State::Finished | State::StandingBy)) => ControlResponse::Restored,
             (RestorePhase::Inspect | RestorePhase::Claim | RestorePhase::Begin(_), Some(_)) => {
@@ -217,6 +227,37 @@ impl Restoration {
         ctx.outbox.send_after(ctx.outbox.open_batch(), caller.reply(report));
     }
 
+    /// Answers an order about settings, or else returns the request that it stands for.
+    pub fn admit_settings(
+        &mut self,
+        caller: Caller,
+        backup: u64,
+        epoch: u64,
+        order: SettingsOrder,
+        outbox: &mut Outbox,
+    ) -> Option<ControlRequest> {
+        if let (SettingsOrder::Follow(_), Some(state)) = (&order, &mut self.notes.standby)
+            && self.mark == Some((backup, State::StandingBy))
+        {
+            (state.epoch, state.cycles) = (epoch, 0).max((state.epoch, state.cycles));
+        }
+        if !self.account().obeys(backup, epoch) {
+            self.report(caller, outbox);
+            return None;
+        }
+        match order {
+            SettingsOrder::Follow(began) => self.provenance.backup_began = began,
+            SettingsOrder::Users(users) => self.provenance.users = users,
+            SettingsOrder::Retain(period) => return Some(ControlRequest::Retain(Some(period))),
+            SettingsOrder::KeepHistory(seconds) => {
+                return Some(ControlRequest::History(ShardQuery::Configure(seconds)));
+            }
+        }
+        self.log(outbox);
+        self.report(caller, outbox);
+        None
+    }
+
     /// Carries out an order to a standby, as far as it can be just now.
     fn obey(
         &mut self,
@@ -266,10 +307,13 @@ impl Restoration {
         self.report(caller, ctx.outbox);
     }
 
-    fn report(&self, caller: Caller, outbox: &mut Outbox) {
+    fn account(&self) -> RestoreReport {
         let id = self.mark.as_ref().map(|(id, _)| *id);
-        let report = RestoreReport { id, is_shut: self.is_under_way(), notes: self.notes.clone() };
-        let reply = caller.reply(ControlResponse::Restoring(report.into()));
+        RestoreReport { id, is_shut: self.is_under_way(), notes: self.notes.clone() }
+    }
+
+    fn report(&self, caller: Caller, outbox: &mut Outbox) {
+        let reply = caller.reply(ControlResponse::Restoring(self.account().into()));
         outbox.send_confirmed(self.logged_in, reply);
     }
 
@@ -374,6 +418,7 @@ impl Restoration {
             }
             (self.filled_in, self.drains_until) = (batch, now);
             self.notes = RestoreNotes { origin, ..RestoreNotes::default() };
+            self.provenance = Provenance::default();
             self.log_mark(Some((backup, State::Claimed)), ctx.outbox);
         }
         ctx.outbox.send_after(batch, caller.reply(ControlResponse::Done));
@@ -385,7 +430,7 @@ impl Restoration {
 
     fn log_mark(&mut self, mark: Option<(u64, State)>, outbox: &mut Outbox) -> ControlResponse {
         if mark.is_none() {
-            self.notes = RestoreNotes::default();
+            (self.notes, self.provenance) = Default::default();
         }
         self.mark = mark;
         self.log(outbox);
@@ -393,9 +438,11 @@ impl Restoration {
     }
 
     fn log(&mut self, outbox: &mut Outbox) {
-        match self.notes == RestoreNotes::default() {
-            true => outbox.put(row_keys::RESTORATION, &self.mark),
-            false => outbox.put(row_keys::RESTORATION, &(&self.mark, &self.notes)),
+        let (row, Restoration { mark, notes, provenance, .. }) = (row_keys::RESTORATION, &*self);
+        match (*notes == RestoreNotes::default(), *provenance == Provenance::default()) {
+            (true, true) => outbox.put(row, mark),
+            (false, true) => outbox.put(row, &(mark, notes)),
+            (_, false) => outbox.put(row, &(mark, notes, provenance)),
         }
         self.logged_in = outbox.open_batch();
     }

@@ -78,6 +78,13 @@ impl Leader {
                     (self.receipt_gc.retention_cutoff(), &self.splitter.ownership.children);
                 self.history.lease(caller, lease, cutoff, children.clone(), clock, ctx)
             }
+            ControlRequest::Restore(backup, RestorePhase::Settings { epoch, order }) => {
+                if let Some(control) =
+                    self.restoration.admit_settings(caller, backup, epoch, order, ctx.outbox)
+                {
+                    self.handle_control(caller, control, clock);
+                }
+            }
             ControlRequest::Restore(backup, phase) => {
                 let target =
                     RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };

@@ -4,9 +4,12 @@ use tallyport_model::{
     GroupId, Timestamp,
     backup::{
         Delta, Patch,
-        standby::{Chunk, Item, Mark, Origin, PROMOTION, RestoreReport, StandbyOrder},
+        standby::{
+            Chunk, Item, Mark, Origin, PROMOTION, RestoreReport, SettingsOrder, StandbyOrder,
+        },
     },
-    control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
+    control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase, Retention},
+    history::ShardQuery,
     request::{Answer, Outcome, Receipt, Request},
 };
 
@@ -66,6 +69,53 @@ fn apply(harness: &mut Harness) {
 fn opens_at(harness: &mut Harness, at: u64) -> bool {
     fence(harness, PROMOTION);
     !order(harness, StandbyOrder::Open(mark(at))).is_shut
+}
+
+/// Tries to set both periods, and returns what they are then.
+fn set_periods(harness: &mut Harness, epoch: u64, seconds: u32) -> [u32; 2] {
+    let retain = SettingsOrder::Retain(Retention { seconds, wall: 0 });
+    for order in [retain, SettingsOrder::KeepHistory(seconds)] {
+        send(harness, RestorePhase::Settings { epoch, order });
+    }
+    [ControlRequest::Retain(None), ControlRequest::History(ShardQuery::Status)].map(|control| {
+        let ticket = harness.submit(Request::Control { shard: Some(GroupId(3)), control });
+        let Answer::Control(responses) = harness.wait_for_answer(ticket) else { panic!() };
+        match &responses[0] {
+            ControlResponse::Retains { seconds } => *seconds,
+            ControlResponse::History(report) => report.status.retain_seconds,
+            other => panic!("got {other:?}"),
+        }
+    })
+}
+
+#[test]
+fn only_the_present_follower_changes_a_period() {
+    let mut harness = standing_by();
+    assert_eq!(set_periods(&mut harness, 1, 100), [100; 2]);
+    assert_eq!(set_periods(&mut harness, 0, 5), [100; 2]);
+    fence(&mut harness, 2);
+    assert_eq!(set_periods(&mut harness, 1, 5), [100; 2]);
+    assert_eq!(set_periods(&mut harness, 2, 0), [0; 2]);
+    assert!(opens_at(&mut harness, 1));
+    for epoch in [0, 2, PROMOTION] {
+        assert_eq!(set_periods(&mut harness, epoch, 5), [0; 2]);
+    }
+}
+
+#[test]
+fn a_new_leader_knows_what_the_latest_follower_noted() {
+    let mut harness = standing_by();
+    for epoch in [3, 2] {
+        for order in [SettingsOrder::Follow(Timestamp(epoch)), SettingsOrder::Users([epoch].into())]
+        {
+            send(&mut harness, RestorePhase::Settings { epoch, order });
+        }
+    }
+    harness.fail_over('d');
+    let ControlResponse::Provenance(known) = send(&mut harness, RestorePhase::Recall) else {
+        panic!()
+    };
+    assert_eq!((known.backup_began, known.users), (Timestamp(3), [3].into()));
 }
 
 #[test]

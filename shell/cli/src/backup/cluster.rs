@@ -17,6 +17,7 @@ use tallyport_model::{
     control::{ControlRequest, ControlResponse},
     placement::Status,
     step::MAX_VALUE_BYTES,
+    version::{ClusterVersion, Gate},
 };
 
 use super::{
@@ -34,7 +35,9 @@ pub struct Unanswered(pub Error);
 
 pub struct Cluster {
     /// Every request names it, since another cluster may come to answer at the same addresses.
-    id: Option<String>,
+    pub id: Option<String>,
+    /// As it was when the command began.
+    version: ClusterVersion,
     members: Members,
     idle_clients: Mutex<Vec<Client>>,
     /// When any job last had an answer.
@@ -47,6 +50,7 @@ impl Cluster {
     pub fn new(members: Members, status: &Status, patience: Patience) -> Cluster {
         Cluster {
             id: status.cluster.clone(),
+            version: status.version,
             members,
             idle_clients: Mutex::default(),
             answered_at: Mutex::new(Instant::now()),
@@ -69,6 +73,20 @@ impl Cluster {
     /// Sends an ordinary command that is idempotent, until it is answered.
     pub fn ask<T: FromRedisValue>(&self, command: &redis::Cmd) -> Result<T> {
         self.try_until_answered(|client, _| client.insist(command))
+    }
+
+    /// As [`Cluster::ask`], but gives up after `timeout`.
+    pub fn ask_within(&self, command: &redis::Cmd, timeout: Duration) -> Result<(), Error> {
+        self.members.client().with_timeout(timeout).insist(command)
+    }
+
+    /// An upgrade may be finalized while the command runs.
+    pub fn allows(&self, gate: Gate) -> Result<bool> {
+        if self.version.allows(gate) {
+            return Ok(true);
+        }
+        let status: String = self.ask(redis::cmd("TALLYPORT").arg("STATUS"))?;
+        Ok(serde_json::from_str::<Status>(&status).is_ok_and(|it| it.version.allows(gate)))
     }
 
     /// Sends a request to one shard, and then a command to the node that passed it on. That node has

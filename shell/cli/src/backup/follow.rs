@@ -15,13 +15,14 @@ use tallyport_model::{
     SlotMap,
     backup::{
         Patches,
-        standby::{self, Chunk, Item, Mark, PROMOTION, StandbyOrder},
+        standby::{self, Chunk, Item, Mark, PROMOTION, RestoreReport, SettingsOrder, StandbyOrder},
     },
     control::{Content, ControlResponse, Entry},
     history::KeyChanges,
 };
 
 use super::{
+    authority::{Authority, provenance, void_earlier_edits},
     cluster::Cluster,
     describe_lag,
     format::{CHANGES, Missing},
@@ -36,6 +37,8 @@ use crate::progress::Progress;
 const MANIFEST_INTERVAL: Duration = Duration::from_millis(200);
 /// How long to pause before asking again for a file that has yet to arrive, or for room on a disk.
 const PAUSE: Duration = Duration::from_secs(1);
+/// A follower that has changed nothing on any shard for this long is taken to have stopped.
+const SILENCE: Duration = Duration::from_secs(15);
 
 /// What one segment has for one of the standby's shards.
 #[derive(Default)]
@@ -72,11 +75,26 @@ pub fn follow(
     ensure!(latest.epoch != PROMOTION, Fenced::ByPromotion);
     // A command that names the wrong backup must not stop the right one.
     first_segment(&reader, latest.applied)?;
+    let (began, followed) = (reader.checkpoints[0].at, provenance(cluster)?.backup_began);
+    if began < followed {
+        ensure!(
+            reader.mark() > latest.applied && is_abandoned(cluster, &reports)?,
+            "the standby has moved on from {} to a newer backup; it goes back only to one that has \
+             later changes, and only once the newer one's `restore --follow` has stopped",
+            reader.store
+        );
+    }
 
-    // Two commands that start together differ in the lower half.
-    let epoch = ((latest.epoch >> 32) + 1) << 32 | RandomState::new().hash_one(()) >> 32;
+    // Two commands that start together differ in the lower half, and that of a newer backup wins.
+    let step = 1 + u64::from(began > followed);
+    let epoch = ((latest.epoch >> 32) + step) << 32 | RandomState::new().hash_one(()) >> 32;
     let standby = Standby { cluster, id, epoch };
-    match (Follower { standby, slots, reader, copies_settings }).run() {
+    end_if_promoted((Follower { standby, slots, reader, copies_settings }).run())
+}
+
+/// A promotion is how following is meant to end.
+pub fn end_if_promoted(result: Result<()>) -> Result<()> {
+    match result {
         Err(error) if error.downcast_ref() == Some(&Fenced::ByPromotion) => {
             println!("{}, and follows no longer", Fenced::ByPromotion);
             Ok(())
@@ -85,33 +103,51 @@ pub fn follow(
     }
 }
 
+/// Whether the shards stay as they were in these reports.
+fn is_abandoned(cluster: &Cluster, first: &[RestoreReport]) -> Result<bool> {
+    for _ in 0..SILENCE.div_duration_f64(PAUSE) as u32 {
+        sleep(PAUSE);
+        if reports(cluster)? != first {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 impl Follower<'_> {
     fn run(&mut self) -> Result<()> {
+        let Standby { cluster, id, epoch } = self.standby;
+        let authority = Authority { cluster, id, epoch };
+        authority.note(SettingsOrder::Follow(self.reader.checkpoints[0].at))?;
         let mut applied = self.standby.take_over()?;
+        void_earlier_edits(cluster)?;
         println!("following {} from {}", self.reader.store, format_time(applied.time));
-        let (mut progress, mut given_settings) = (Progress::new(), None);
-        for cycles in 1.. {
+        let (mut progress, mut given_settings, mut cycles) = (Progress::new(), None, 0);
+        loop {
             self.reader.refresh()?;
             let (to, settings) = (self.reader.mark(), &self.reader.manifest.settings);
+            // Whoever takes over applies a round that has been staged, so its settings come first.
+            if self.copies_settings && to >= applied && *settings != given_settings {
+                let new = self.await_file(|| self.reader.settings())?;
+                new.map_or(Ok(()), |new| new.give_to(authority, true))?;
+                given_settings.clone_from(settings);
+            }
             let is_new = to > applied;
             if is_new {
                 self.stage(applied, to)?;
                 self.standby.apply(to)?;
                 applied = to;
             }
-            if self.copies_settings && to == applied && *settings != given_settings {
-                let new = self.await_file(|| self.reader.settings())?;
-                self.note_cycles(0)?;
-                new.map_or(Ok(()), |new| new.give_to(self.standby.cluster, true))?;
-                given_settings.clone_from(settings);
-            }
+            // A backup that is behind the standby is not the one that has the last changes.
+            let is_behind = to < applied;
+            cycles += u64::from(!is_behind);
             self.note_cycles(cycles)?;
-            progress.show(describe_lag(applied.time));
+            let remark = if is_behind { "; this backup has yet to reach that time" } else { "" };
+            progress.show(describe_lag(applied.time) + remark);
             if !is_new {
                 sleep(MANIFEST_INTERVAL);
             }
         }
-        Ok(())
     }
 
     /// Tells a promotion that waits how far this has come, and fails if the standby has been taken over.

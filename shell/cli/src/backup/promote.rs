@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail};
 use tallyport_model::backup::standby::{PROMOTION, RestoreReport, StandbyOrder, StandbyState};
 
 use super::{
+    authority::void_earlier_edits,
     cluster::Cluster,
     format_time,
     patience::Patience,
@@ -47,6 +48,7 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
     let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };
     let unfinished = "the promotion is unfinished";
     let mark = standby.take_over().context(unfinished)?;
+    void_earlier_edits(&cluster).context(unfinished)?;
     let open = || standby.order_all(StandbyOrder::Open(mark)).context(unfinished);
     while open()?.iter().any(|it| it.is_shut) {
         sleep(ORDER_INTERVAL);

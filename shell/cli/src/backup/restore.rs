@@ -22,14 +22,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     ClusterArgs,
+    authority::{Authority, void_earlier_edits},
     cluster::Cluster,
-    follow::follow,
+    follow::{end_if_promoted, follow},
     format_time,
     jobs::Stage,
     moment::{self, Moment, Until},
     patience::Patience,
     replay::{Reader, Sink, Totals},
-    standby,
+    standby::{self, Fenced},
     store::Store,
 };
 use crate::admin::Admin;
@@ -150,8 +151,12 @@ fn restore_into(
         println!("... going on with the restore as of {}", format_time(mark.time));
         reader.rewind(mark);
     }
-    let slots = restore_moment(args, cluster, admin, &reader, &check(args, &reader)?)?;
-    if args.follow { follow(cluster, slots, reader, !args.data_only) } else { Ok(()) }
+    match restore_moment(args, cluster, admin, &reader, &check(args, &reader)?) {
+        Ok(slots) if args.follow => {
+            end_if_promoted(follow(cluster, slots, reader, !args.data_only))
+        }
+        result => end_if_promoted(result.map(drop)),
+    }
 }
 
 /// Returns how the cluster is divided.
@@ -181,13 +186,20 @@ fn restore_moment(
         keys[usize::from(target.slots.owner(slot).0)] += count.load(Relaxed);
     }
     if let Some(settings) = reader.settings()?.filter(|_| !args.data_only && !is_filled) {
-        settings.give_to(cluster, args.follow).with_context(unfinished)?;
+        match settings.give_to(Authority { cluster, id, epoch: 0 }, args.follow) {
+            // Another run has filled every shard, and has given its own settings.
+            Err(error) if error.is::<Fenced>() => ensure!(!args.follow, error),
+            result => result.with_context(unfinished)?,
+        }
     }
     let retention_cutoff = moment.retention_cutoff;
     let finish = |it| target.send(it, RestorePhase::Finish { keys: keys[it], retention_cutoff });
     let stage = Stage::new("opened", args.cluster.jobs, None);
     stage.run(shards.into(), "shards", finish).with_context(unfinished)?;
     drop(stage);
+    if !args.follow {
+        void_earlier_edits(cluster)?;
+    }
     println!("restored {} into {shards} shards", describe(reader, moment, &totals));
     moment.edges.iter().for_each(|edges| println!("{edges}"));
     Ok(target.slots)

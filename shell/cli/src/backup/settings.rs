@@ -1,20 +1,27 @@
 //! The users and settings that a backup holds, and giving them to another cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
-use tallyport_client::{Error, redis};
+use tallyport_client::redis;
 use tallyport_model::{
+    backup::standby::SettingsOrder,
     control::{ControlRequest, ControlResponse},
     history::ShardQuery,
     users::DEFAULT_USER,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::cluster::{Cluster, Unanswered};
+use super::{
+    authority::{Authority, provenance},
+    cluster::Cluster,
+};
 
 /// Beyond this many, the user that was deleted first is forgotten.
 const MAX_DELETED: usize = 4096;
+/// The rules that `default` has in a new cluster that is not secure.
+const OPEN: &str = "on nopass ~* +@all";
 
 /// What a cluster was told besides its data, as far as it does not depend on its machines.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -70,48 +77,126 @@ impl Settings {
 
     /// Gives a cluster the users and periods that it lacks. If it `overwrites`, it also changes and
     /// deletes those that the cluster has, except for the user that this command has logged in as.
-    pub fn give_to(&self, cluster: &Cluster, overwrites: bool) -> Result<()> {
-        let own = Settings::of(cluster, 0)?;
+    pub fn give_to(&self, authority: Authority, overwrites: bool) -> Result<()> {
+        authority.check()?;
+        let cluster = authority.cluster;
+        let (own, given) = (Settings::of(cluster, 0)?, provenance(cluster)?.users);
         let caller: String = cluster.ask(redis::cmd("ACL").arg("WHOAMI"))?;
-        let may_change = |name: &String| overwrites && *name != caller;
-        for name in self.deleted.iter().filter(|it| own.users.contains_key(*it) && may_change(it)) {
-            edit_user(cluster, name, redis::cmd("ACL").arg("DELUSER").arg(name))?;
-        }
-        for (name, rules) in &self.users {
-            let words: Vec<_> = rules.split(' ').collect();
-            // An open cluster has this user from the start, and it would open any other to everybody.
-            let is_anyone = name == DEFAULT_USER && words.contains(&"nopass");
-            match own.users.get(name) {
-                known if is_anyone || *name == caller || known == Some(rules) => {}
-                Some(_) if !may_change(name) => {
+        let steps = self.plan(&own, &given, |name| overwrites && name != caller);
+
+        // It is noted first, so that no later run takes one of these users for the cluster's own.
+        let from_backup = steps.iter().map(|(name, step)| (hash_of(name), step));
+        let from_backup =
+            from_backup.filter(|(hash, step)| **step != Step::Leave || given.contains(hash));
+        authority.note(SettingsOrder::Users(from_backup.map(|(hash, _)| hash).collect()))?;
+        for (name, step) in steps {
+            match step {
+                Step::Delete => authority.edit_user(name, ("DELUSER", name))?,
+                Step::Set(rules) => {
+                    let words: Vec<_> = rules.split(' ').collect();
+                    authority.edit_user(name, ("SETUSER", name, "reset", words))?;
+                }
+                Step::Leave => {
                     eprintln!("... user {name} keeps this cluster's own password and rights");
                 }
-                _ => edit_user(
-                    cluster,
-                    name,
-                    redis::cmd("ACL").arg("SETUSER").arg(name).arg("reset").arg(words),
-                )?,
+                Step::Matches => {}
             }
         }
-        let is_due = |new: u32, old: u32| new != old && (overwrites || old == 0);
+        let is_due = |new: u32, old: u32| overwrites || old == 0 || old == new;
         if is_due(self.retention_seconds, own.retention_seconds) {
-            cluster.ask::<()>(redis::cmd("RETENTION").arg(self.retention_seconds))?;
+            authority.set_retention(self.retention_seconds)?;
         }
-        match self.history_seconds {
-            seconds if !is_due(seconds, own.history_seconds) => Ok(()),
-            0 => cluster.ask(redis::cmd("HISTORY").arg("DISABLE")),
-            seconds => cluster.ask(redis::cmd("HISTORY").arg("ENABLE").arg(seconds)),
+        if is_due(self.history_seconds, own.history_seconds) {
+            authority.set_history(self.history_seconds)?;
         }
+        Ok(())
+    }
+
+    /// What to do about each user of a cluster that has the settings `own`. Those in `given` came from
+    /// a backup, which need not be this one.
+    fn plan<'a>(
+        &'a self,
+        own: &'a Settings,
+        given: &BTreeSet<u64>,
+        may_change: impl Fn(&str) -> bool,
+    ) -> Vec<(&'a str, Step)> {
+        let names: BTreeSet<_> = self.users.keys().chain(own.users.keys()).collect();
+        let step_for = |name: &'a String| {
+            let (old, mut new) = (own.users.get(name), self.users.get(name).cloned());
+            let is_default = name == DEFAULT_USER;
+            // Nobody chose the rules with which an open cluster begins.
+            let is_own =
+                !(given.contains(&hash_of(name)) || is_default && old.is_some_and(|it| it == OPEN));
+            let needs_no_password =
+                old.is_some_and(|it| it.split(' ').any(|word| word == "nopass"));
+            let mut would_open = false;
+            if let Some(rules) = new.as_mut().filter(|it| is_default && old != Some(it))
+                && (is_own || !needs_no_password)
+            {
+                would_open = rules.starts_with("on nopass ");
+                *rules = rules.replacen("off nopass ", "off ", 1);
+            }
+            let step = match new {
+                new if new.as_ref() == old => Step::Matches,
+                _ if would_open || old.is_some() && !may_change(name) => Step::Leave,
+                Some(rules) => Step::Set(rules),
+                None if is_own && !self.deleted.contains(name) => Step::Leave,
+                None => Step::Delete,
+            };
+            (name.as_str(), step)
+        };
+        let mut steps: Vec<_> = names.into_iter().map(step_for).collect();
+        // The table may have room for the new users only once the old have gone.
+        steps.sort_by_key(|(_, step)| *step != Step::Delete);
+        steps
     }
 }
 
-/// A user that this cluster cannot have, such as one without a password, must not keep the data out.
-fn edit_user(cluster: &Cluster, name: &str, command: &redis::Cmd) -> Result<()> {
-    cluster.ask(command).or_else(|error| match error.downcast_ref() {
-        Some(Unanswered(Error::Refused(why))) if why.starts_with("ERR") => {
-            eprintln!("warning: user {name} is not as the backup has it: {why}");
-            Ok(())
+#[derive(Debug, PartialEq)]
+enum Step {
+    Delete,
+    Set(String),
+    /// It is not as the backup has it, and stays so.
+    Leave,
+    Matches,
+}
+
+fn hash_of(name: &str) -> u64 {
+    xxh3_64(name.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Empty rules stand for no such user.
+    fn step(name: &str, backup: &str, own: &str, is_given: bool) -> Step {
+        let [backup, own] = [backup, own].map(|rules| Settings {
+            users: (!rules.is_empty()).then(|| (name.into(), rules.into())).into_iter().collect(),
+            ..Settings::default()
+        });
+        let given = is_given.then(|| hash_of(name)).into_iter().collect();
+        backup.plan(&own, &given, |_| true).remove(0).1
+    }
+
+    #[test]
+    fn a_standby_follows_the_default_user_unless_that_opens_what_its_operator_has_shut() {
+        let (off, reader) = ("off nopass ~* +@all", "on nopass ~* -@all +@read");
+        for narrower in [off, reader] {
+            assert_eq!(step("default", narrower, OPEN, false), Step::Set(narrower.into()));
+            assert_eq!(step("default", OPEN, narrower, true), Step::Set(OPEN.into()));
+            assert_eq!(step("default", OPEN, narrower, false), Step::Leave);
         }
-        _ => Err(error),
-    })
+        assert_eq!(step("default", "", OPEN, false), Step::Delete);
+        for shut in ["", "on #hash ~* +@all"] {
+            assert_eq!(step("default", OPEN, shut, true), Step::Leave);
+            assert_eq!(step("default", off, shut, false), Step::Set("off ~* +@all".into()));
+        }
+    }
+
+    #[test]
+    fn a_user_that_the_backup_never_knew_is_deleted_if_an_earlier_backup_gave_it() {
+        assert_eq!(step("mal", "", "on #hash +@all", true), Step::Delete);
+        assert_eq!(step("ops", "", "on #hash +@all", false), Step::Leave);
+    }
 }

@@ -50,6 +50,16 @@ fn await_standby(standby: &Cluster) {
     });
 }
 
+fn first_shards_report(cluster: &Cluster) -> Box<RestoreReport> {
+    let ask = codec::encode(&(Some(GroupId(0)), ControlRequest::Restore(0, RestorePhase::Report)));
+    let reply: Vec<u8> =
+        Client::new(cluster.hosts()).insist(redis::cmd("ARCHIVE").arg(&ask)).unwrap();
+    match codec::decode::<Vec<_>>(&reply).unwrap().pop() {
+        Some(ControlResponse::Restoring(report)) => report,
+        other => panic!("{other:?}"),
+    }
+}
+
 /// Every key's type, contents and expiry time.
 fn contents(session: &mut Session) -> BTreeMap<String, String> {
     let keys = session.ask("KEYS *");
@@ -162,6 +172,39 @@ fn a_standby_has_every_type_and_the_users_and_moves_on_to_a_newer_backup() {
 }
 
 #[test]
+fn neither_an_older_backup_nor_a_displaced_follower_changes_a_standby() {
+    let (source, mut standby) = (Cluster::start(1), Cluster::start(3));
+    let (_older, older_dir) = start_backup(&source, "older");
+    let (_newer, newer_dir) = start_backup(&source, "newer");
+    let follow_older = format!("restore --from {older_dir} --follow");
+    let mut earlier = start(&standby, &follow_older);
+    let cluster =
+        standby.await_status("a status", |_| true)["cluster"].as_str().unwrap().to_owned();
+    let present_prefix = || {
+        await_standby(&standby);
+        await_standby(&standby);
+        let report = first_shards_report(&standby);
+        let (id, epoch) = (report.id.unwrap(), report.notes.standby.unwrap().epoch);
+        format!("ACL RESTORING {cluster} {id:x} {epoch:x}")
+    };
+    let as_earlier = present_prefix();
+    let mut later = start(&standby, &format!("restore --from {newer_dir} --follow"));
+    assert_eq!(earlier.exit_code(), Some(1));
+    // Its supervisor starts it again at once, while its backup still grows.
+    assert!(fails(command(&standby, &follow_older)).contains("has moved on"));
+    let as_later = present_prefix();
+
+    let mut session = Session::open(standby.host(0));
+    session.expect(&format!("{as_earlier} SETUSER mal on"), "-ERR");
+    session.expect(&format!("{as_later} SETUSER shop on"), "OK");
+    standby.kill(&[2]);
+    assert!(run(&standby, "promote --wait 1m").contains("all that the backup had"));
+    assert_eq!(later.exit_code(), Some(0));
+    session.expect(&format!("{as_later} DELUSER shop"), "-ERR");
+    session.expect("ACL USERS", "[default shop]");
+}
+
+#[test]
 fn a_restore_that_is_killed_goes_on_with_its_moment_although_the_backup_has_grown() {
     let (source, target) = (Cluster::start(1), Cluster::start_with(1, "--shards 3"));
     let mut session = Session::open(source.host(0));
@@ -171,15 +214,7 @@ fn a_restore_that_is_killed_goes_on_with_its_moment_although_the_backup_has_grow
     }
     let (mut backup, dir) = start_backup(&source, "backup");
     let restore = format!("restore --from {dir} --jobs 1");
-    let ask = codec::encode(&(Some(GroupId(0)), ControlRequest::Restore(0, RestorePhase::Report)));
-    let mut client = Client::new(target.hosts());
-    let mut report = || -> Box<RestoreReport> {
-        let reply: Vec<u8> = client.insist(redis::cmd("ARCHIVE").arg(&ask)).unwrap();
-        match codec::decode::<Vec<_>>(&reply).unwrap().pop() {
-            Some(ControlResponse::Restoring(report)) => report,
-            other => panic!("{other:?}"),
-        }
-    };
+    let report = || first_shards_report(&target);
 
     // The last shard's pages become a pipe, which gives them to the check and then holds the restore up.
     let files = fs::read_dir(&dir).unwrap().map(|file| file.unwrap().path());

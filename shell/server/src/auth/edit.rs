@@ -48,6 +48,7 @@ pub fn commit(
             match edit {
                 UserEdit::Set(user, _) => tracing::info!(user, "a user was set"),
                 UserEdit::Delete(_) => tracing::info!(removed, "users were deleted"),
+                UserEdit::AtEdition(..) => tracing::info!(removed, "a restore changed a user"),
             }
             return Ok(Response::UsersEdited { removed });
         }
@@ -63,6 +64,14 @@ mod tests {
 
     use super::*;
     use crate::mailbox::MailboxReceiver;
+
+    #[test]
+    fn an_edit_that_is_bound_to_an_edition_is_not_made_to_a_later_one() {
+        let edit = UserEdit::AtEdition(2, UserEdit::Set("mal".into(), Vec::new()).into());
+        let users = |edition| Users { edition, ..tallyport_redis::Policy::default().users };
+        assert!(edit.apply(&users(2), &Argon).unwrap().by_name.contains_key("mal"));
+        assert!(edit.apply(&users(3), &Argon).unwrap_err().starts_with("UNKNOWN"));
+    }
 
     #[test]
     fn an_edit_is_refused_if_its_sender_has_been_deleted_since_it_was_let_through() {

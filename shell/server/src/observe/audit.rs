@@ -78,15 +78,20 @@ fn describe(call: &Call) -> Option<(&'static str, String)> {
         Call::Admin { verb, arguments, .. } => {
             Some(("cluster", format!("{verb} {}", arguments.join(" "))))
         }
-        Call::EditUsers(UserEdit::Delete(names), _) => {
-            Some(("users", format!("delete {}", names.join(" "))))
-        }
-        Call::EditUsers(UserEdit::Set(name, rules), _) => {
-            let rules: Vec<_> = rules.iter().map(describe_rule).collect();
-            Some(("users", format!("set {name} {}", rules.join(" "))))
-        }
+        Call::EditUsers(edit, _) => Some(("users", describe_edit(edit))),
         Call::SlowLog(SlowLogCall::Configure { .. }) => Some(("setting", "slow log".into())),
         _ => None,
+    }
+}
+
+fn describe_edit(edit: &UserEdit) -> String {
+    match edit {
+        UserEdit::Delete(names) => format!("delete {}", names.join(" ")),
+        UserEdit::Set(name, rules) => {
+            let rules: Vec<_> = rules.iter().map(describe_rule).collect();
+            format!("set {name} {}", rules.join(" "))
+        }
+        UserEdit::AtEdition(_, edit) => describe_edit(edit),
     }
 }
 
