@@ -20,8 +20,9 @@ use std::{
 
 use anyhow::{Chain, Context, Result, anyhow, bail, ensure};
 use object_store::{
-    Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError, UpdateVersion,
-    aws::{AmazonS3, AmazonS3Builder},
+    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
+    UpdateVersion,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path as ObjectPath,
 };
 use tokio::{
@@ -33,10 +34,14 @@ use super::patience::{Patience, Stopped, TIMEOUT};
 
 /// How the name of a file ends until it is put in its place.
 const DRAFT: &str = ".draft";
-/// The object with which a bucket is tested. Most servers never store it.
+/// The object with which a bucket is tested.
 const PROBE: &str = "probe.draft";
 /// How long to pause before a bucket that has failed is tried again.
 const PAUSE: Duration = Duration::from_secs(1);
+/// How long a server may send nothing, once it has a request.
+const SILENCE: Duration = Duration::from_secs(30);
+/// The library does not say how far an upload has come, so each has the time that this rate needs.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 8000;
 /// S3's names for errors that come with the status 400.
 const EXPIRED_CODES: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const PASSING_CODES: [&str; 3] = ["RequestTimeout", "IncompleteBody", "Throttling"];
@@ -50,6 +55,8 @@ pub struct Store {
 
 struct Bucket {
     client: AmazonS3,
+    /// It has no limit on silence, which the library would count from the start of an upload.
+    uploader: AmazonS3,
     prefix: ObjectPath,
     runtime: Runtime,
     /// Without this, an [`Outage`] is returned at once.
@@ -217,8 +224,15 @@ impl fmt::Display for Store {
 impl Bucket {
     fn open(builder: AmazonS3Builder, bucket_and_prefix: &str) -> Result<Bucket> {
         let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
+        let limit = |builder: AmazonS3Builder, key, seconds: u64| {
+            builder.with_config(AmazonS3ConfigKey::Client(key), format!("{seconds}s"))
+        };
+        let builder =
+            limit(builder.with_bucket_name(bucket), ClientConfigKey::Timeout, u32::MAX.into());
         Ok(Bucket {
-            client: builder.with_bucket_name(bucket).build()?,
+            client: limit(builder.clone(), ClientConfigKey::ReadTimeout, SILENCE.as_secs())
+                .build()?,
+            uploader: builder.build()?,
             prefix: ObjectPath::parse(prefix)?,
             runtime: runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?,
             patience: None,
@@ -234,7 +248,7 @@ impl Bucket {
                     return answer;
                 }
                 if self.patience.as_ref().is_some_and(Patience::has_run_out) {
-                    return Err(Error::Generic { store: "S3", source: "no answer".into() });
+                    return Err(no_answer());
                 }
             }
         })
@@ -256,8 +270,10 @@ impl Bucket {
     /// Returns the object's new tag.
     fn put(&self, name: &str, contents: &[u8], mode: PutMode) -> Result<Option<String>, Error> {
         let path = self.prefix.clone().join(name);
-        let put = self.client.put_opts(&path, contents.to_vec().into(), mode.into());
-        Ok(self.run(put)?.e_tag)
+        let put = self.uploader.put_opts(&path, contents.to_vec().into(), mode.into());
+        let limit =
+            SILENCE + Duration::from_secs(contents.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        Ok(self.run(async { timeout(limit, put).await.map_err(|_| no_answer())? })?.e_tag)
     }
 
     fn replace(
@@ -293,15 +309,29 @@ impl Bucket {
             Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(true),
             result => result.map(|_| false).map_err(classify),
         };
-        // Some servers heed a tag only once the object exists.
-        let wrong_tag = || if_tag_is(Some(format!("\"{:032}\"", 0)));
+        // Another run may have stored it already.
+        is_refused(PutMode::Create)?;
         ensure!(
-            is_refused(wrong_tag())? || is_refused(wrong_tag())? && is_refused(PutMode::Create)?,
+            is_refused(PutMode::Create)? && is_refused(if_tag_is(Some(format!("\"{:032}\"", 0))))?,
             "the server ignores If-Match or If-None-Match, so a late upload could undo a backup; \
              use one that has conditional writes, or a directory"
         );
+        let stored_tag = || anyhow::Ok(self.read(PROBE)?.and_then(|it| it.e_tag));
+        let complaint = "the server refuses conditions that hold, or gives its objects no ETag; use \
+                         one that has conditional writes, or a directory";
+        let tag = Some(stored_tag()?.context(complaint)?);
+        match self.put(PROBE, PROBE.as_bytes(), if_tag_is(tag.clone())) {
+            Err(Error::Precondition { .. }) => ensure!(stored_tag()? != tag, complaint),
+            // That is the library's word for a conflict with another run's upload.
+            Ok(_) | Err(Error::AlreadyExists { .. }) => {}
+            Err(error) => return Err(classify(error)),
+        }
         Ok(())
     }
+}
+
+fn no_answer() -> Error {
+    Error::Generic { store: "S3", source: "no answer".into() }
 }
 
 fn if_tag_is(e_tag: Option<String>) -> PutMode {
@@ -318,6 +348,11 @@ fn classify(error: Error) -> anyhow::Error {
     if EXPIRED_CODES.iter().any(has_code) {
         return anyhow!(
             "the credentials have expired; renew them, and run the same command again ({error})"
+        );
+    }
+    if status == Some(501) {
+        return anyhow!(
+            "the server lacks something that a backup needs, such as conditional writes ({error})"
         );
     }
     let is_final = matches!(status, Some(400..=499))

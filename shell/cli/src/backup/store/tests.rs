@@ -18,6 +18,8 @@ const NAME: &str = "manifest.json";
 struct Server {
     objects: BTreeMap<String, Vec<u8>>,
     ignores_conditions: bool,
+    /// What it makes of each request's headers.
+    misreads: Option<fn(&mut Request)>,
     /// Whether to fail the next upload, and keep it in `held`.
     holds_next: bool,
     held: Option<Request>,
@@ -32,7 +34,8 @@ struct Request {
 }
 
 impl Server {
-    fn answer(&mut self, request: Request) -> (u16, Vec<u8>) {
+    fn answer(&mut self, mut request: Request) -> (u16, Vec<u8>) {
+        self.misreads.inspect(|misread| misread(&mut request));
         if let Some((status, code)) = self.errors.pop() {
             return (status, format!("<Error><Code>{code}</Code></Error>").into());
         }
@@ -174,6 +177,25 @@ fn a_server_that_ignores_conditions_is_refused() {
     store.check_conditions().unwrap();
     server.lock().unwrap().ignores_conditions = true;
     assert!(format!("{:#}", store.check_conditions().unwrap_err()).contains("ignores If-Match"));
+}
+
+#[test]
+fn a_server_that_gets_any_one_condition_wrong_or_lacks_them_is_refused() {
+    let faults: [fn(&mut Request); 3] = [
+        |it| _ = it.headers.remove("if-none-match"),
+        |it| _ = it.headers.remove("if-match"),
+        |it| _ = it.headers.get_mut("if-match").map(String::clear),
+    ];
+    for fault in faults {
+        let (store, server) = bucket();
+        server.lock().unwrap().misreads = Some(fault);
+        assert!(
+            format!("{:#}", store.check_conditions().unwrap_err()).contains("conditional writes")
+        );
+    }
+    let (store, server) = bucket();
+    server.lock().unwrap().errors = vec![(501, "NotImplemented")];
+    assert!(!store.check_conditions().unwrap_err().is::<Outage>());
 }
 
 #[test]
