@@ -29,6 +29,9 @@ use crate::{
 const MAX_LEASES: usize = 64;
 /// The most of a lease's age that a change of leader can lose.
 const COUNT_INTERVAL: Duration = Duration::from_secs(1);
+/// The most that one count takes off a lease. A leader that was later than this stood still, and could
+/// not have renewed it.
+const MAX_COUNT: Duration = Duration::from_secs(3);
 
 /// What a shard has promised to backups.
 #[derive(Default, Serialize, Deserialize)]
@@ -161,9 +164,9 @@ impl History {
         let (count, mut has_aged) = (leases.len(), false);
         leases.retain(|_, held| {
             let counted = held.counted.get_or_insert(now);
-            let passed = (now - *counted).as_secs().min(held.seconds.into());
+            let passed = (now - *counted).as_secs();
             *counted = *counted + Duration::from_secs(passed);
-            held.seconds -= passed as u32;
+            held.seconds = held.seconds.saturating_sub(passed.min(MAX_COUNT.as_secs()) as u32);
             has_aged |= passed > 0;
             held.seconds > 0
         });

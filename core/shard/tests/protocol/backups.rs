@@ -267,6 +267,16 @@ fn a_backup_whose_lease_has_lapsed_is_told_of_the_gap() {
 }
 
 #[test]
+fn a_lease_is_not_charged_for_the_time_that_its_leader_stood_still() {
+    let mut harness = Harness::new();
+    let backup = Backup::begin(&mut harness);
+    harness.now = harness.now + std::time::Duration::from_secs(600);
+    harness.pass(10);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    assert!(backup.changes(&mut harness).is_ok());
+}
+
+#[test]
 fn a_lease_lapses_although_no_leader_lasts_as_long() {
     let mut harness = Harness::new();
     let backup = Backup::begin(&mut harness);

@@ -156,10 +156,11 @@ impl Cluster {
         self.send_until_answered(|_| self.command(None, &control))
     }
 
-    /// Sends a request to one shard at most once, and ignores the result.
-    pub fn notify(&self, shard: usize, control: ControlRequest) {
+    /// Sends a request to one shard at most once, and returns the response if one comes.
+    pub fn notify(&self, shard: usize, control: ControlRequest) -> Option<ControlResponse> {
         let command = self.command(Some(GroupId(shard as u16)), &control);
-        _ = self.with_client(|client| client.call::<()>(&command));
+        let reply: Vec<u8> = self.with_client(|client| client.call(&command)).ok()?;
+        decode_responses(&reply).ok()?.pop()
     }
 
     /// `next_try` is told whether an earlier one has failed.

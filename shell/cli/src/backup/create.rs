@@ -6,6 +6,7 @@
 mod checkpoint;
 
 use std::{
+    collections::BTreeMap,
     hash::{BuildHasher, RandomState},
     path::PathBuf,
     sync::{
@@ -442,13 +443,26 @@ impl Backup {
     }
 
     /// Keeps every lease alive while pages are copied, and while one shard holds a checkpoint up.
+    ///
+    /// A shard that is split off inherits a lease, which may lapse before a checkpoint learns of it. So
+    /// this keeps its own list of shards, each with the shard of the manifest whose terms it has.
     fn renew_leases(&self, ended: mpsc::Receiver<()>) {
         let is_running_after = |pause| ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
+        let mut known = BTreeMap::new();
         while is_running_after(RENEWAL_INTERVAL) {
-            let shards = self.shards();
+            known.extend(self.shards().into_iter().map(|shard| (shard, shard)));
+            let shards: Vec<_> = known.clone().into_iter().collect();
             let batches = shards.chunks(shards.len().div_ceil(RENEWAL_BATCHES));
-            let renew =
-                |shard| self.cluster.notify(shard, ControlRequest::Lease(self.lease(shard)));
+            let known = &Mutex::new(&mut known);
+            let renew = |(shard, ancestor)| {
+                let response =
+                    self.cluster.notify(shard, ControlRequest::Lease(self.lease(ancestor)));
+                if let Some(ControlResponse::Leased(grant)) = response {
+                    let children =
+                        grant.children.iter().map(|(it, _)| (usize::from(it.0), ancestor));
+                    known.lock().expect("no holder panics").extend(children);
+                }
+            };
             for batch in batches.take_while(|_| is_running_after(Duration::ZERO)) {
                 thread::scope(|scope| {
                     batch.iter().for_each(|&it| _ = scope.spawn(move || renew(it)))
