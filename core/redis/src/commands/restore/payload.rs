@@ -11,7 +11,7 @@ use tallyport_model::{Blob, HashSet, collections::sorted_set::Score, step::MAX_C
 use super::packed::{self, BAD_FORMAT, Input, Unpack};
 use crate::{
     commands::sets,
-    error::{Limit, Result},
+    error::{Error, Limit, Result},
     limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES},
 };
 
@@ -74,6 +74,9 @@ impl<'a> Decoder<'a> {
             17 => sorted_set(self.whole(packed::listpack)?, Score::parse),
             18 => list(self.repeat(Self::list_node)?),
             20 => set(self.whole(packed::listpack)?),
+            // These two begin with the earliest expiry, and give each field its own, or else 0.
+            24 => self.input.take(8).and_then(|_| hash(self.repeat(Self::lasting_field)?)),
+            25 => self.input.take(8).and_then(|_| hash(self.lasting_fields()?)),
             other => Err(format!(
                 "{BAD_FORMAT}: Tallyport does not support RDB type {other}; it restores strings, \
                  lists, sorted sets, and sets and hashes in which no member or field expires"
@@ -94,6 +97,26 @@ impl<'a> Decoder<'a> {
 
     fn unpack(&mut self, unpack: Unpack) -> Result {
         unpack(Input(&self.string()?), &mut |item| self.push(item))
+    }
+
+    fn lasting_field(&mut self) -> Result {
+        if self.length()? != 0 {
+            return Err(field_expires());
+        }
+        self.item().and_then(|()| self.item())
+    }
+
+    fn lasting_fields(&mut self) -> Result<Vec<Blob>> {
+        let mut count = 0;
+        packed::listpack(Input(&self.string()?), &mut |item| {
+            count += 1;
+            match (count % 3, item) {
+                (0, b"0") => Ok(()),
+                (0, _) => Err(field_expires()),
+                _ => self.push(item),
+            }
+        })?;
+        if count % 3 == 0 { Ok(std::mem::take(&mut self.items)) } else { Err(BAD_FORMAT.into()) }
     }
 
     fn list_node(&mut self) -> Result {
@@ -163,6 +186,10 @@ impl<'a> Decoder<'a> {
         }
         packed::inflate(Input(self.input.take(compressed)?), length).map(Cow::from)
     }
+}
+
+fn field_expires() -> Error {
+    format!("{BAD_FORMAT}: Tallyport restores only hashes in which no field expires").into()
 }
 
 fn list(elements: Vec<Blob>) -> Result<Value> {

@@ -69,6 +69,20 @@ fn the_layouts_of_old_releases_are_read() {
 }
 
 #[test]
+fn a_hash_in_a_layout_with_expiries_is_read_only_if_no_field_has_one() {
+    let bodies = |expiry: u8| {
+        let table = [&[24][..], &[0; 8], &[1, expiry], b"\x01a\x011"];
+        let listpack =
+            [&[25][..], &[0; 8], b"\x0e\x0e\0\0\0\x03\0\x81a\x02\x01\x01", &[expiry, 1, 0xff]];
+        [table.concat(), listpack.concat()]
+    };
+    for (lasting, expiring) in bodies(0).iter().zip(bodies(1)) {
+        assert_eq!(decode(lasting).unwrap().0, made_by("HSET a 1"));
+        assert!(format!("{:?}", decode(&expiring)).contains("no field expires"));
+    }
+}
+
+#[test]
 fn what_no_key_could_hold_is_refused() {
     let (empty, twice, nan) = (b"\x02\0", b"\x02\x02\x011\xc0\x01", b"\x03\x01\x01a\xfd");
     let lone_field = b"\x10\x09\x09\0\0\0\x01\0\x05\x01\xff";
