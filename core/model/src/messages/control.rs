@@ -7,11 +7,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Slot, Timestamp,
+    Blob, GroupId, Slot, Timestamp,
     backup::{
         ExcludedShards, Export, Lease, LeaseGrant,
         standby::{Item, Origin, Provenance, RestoreReport, SettingsOrder, StandbyOrder},
     },
+    codec::{self, Malformed},
     collections::{CollectionKind, FieldKey, MAX_ROW_NAME_BYTES},
     history::{Epoch, Piece, PieceRequest, Position, Selection, ShardQuery, ShardReport},
     key_scan::{MAX_NAME_BYTES, Scope},
@@ -21,10 +22,25 @@ use crate::{
     txn::receipt::{MAX_RECEIPT_BYTES, Outcome, Receipt},
 };
 
-/// How many bytes of an operator's order may be numbers, tags and lengths. The largest outcome has
-/// three for each of a request's 250,000 arguments and two for each key that it counts, and must fit
-/// in an order of its own.
+/// How many bytes of an operator's order may be numbers, tags and lengths.
 pub const MAX_ORDER_STRUCTURE_BYTES: usize = 1 << 20;
+/// The same for an order that brings one outcome, which cannot be divided. An outcome has at most five
+/// for each of a request's 250,000 arguments and 65,536 counts of keys, and eleven for each of its
+/// 10,000 commands.
+const MAX_OUTCOME_STRUCTURE_BYTES: usize = 2 << 20;
+
+/// Reads an operator's order for one shard or for all, unless it would grow too large in memory.
+pub fn decode_order(bytes: &[u8]) -> Result<(Option<GroupId>, ControlRequest), Malformed> {
+    codec::decode_bounded(bytes, MAX_ORDER_STRUCTURE_BYTES).or_else(|refusal| {
+        let order = codec::decode_bounded(bytes, MAX_OUTCOME_STRUCTURE_BYTES)?;
+        let (_, ControlRequest::Restore(_, phase)) = &order else { return Err(refusal) };
+        if matches!(phase.contents(), ([_], _) | (_, [Item::Outcome(_)])) {
+            Ok(order)
+        } else {
+            Err(refusal)
+        }
+    })
+}
 
 /// Names a [`Pin`] by the request that opened it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -12,10 +12,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use tallyport_model::{
-    Slot, SlotMap,
+    GroupId, Slot, SlotMap,
     backup::standby::{Origin, RestoreReport},
     codec,
-    control::{ControlRequest, ControlResponse, Entry, RestorePhase},
+    control::{ControlRequest, ControlResponse, Entry, RestorePhase, decode_order},
     history::Cursor,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -366,7 +366,7 @@ struct Batch {
 impl Batch {
     /// Returns the earlier entries if this one does not fit beside them. A node takes no order with
     /// more than [`MAX_ORDER_STRUCTURE_BYTES`](tallyport_model::control::MAX_ORDER_STRUCTURE_BYTES),
-    /// and one outcome may need most of that.
+    /// unless it brings only one outcome.
     fn add(&mut self, place: u64, entry: Entry) -> Option<Batch> {
         let bytes = codec::encoded_size(&entry);
         let fits = self.entries.len() < FILL_ENTRIES && self.bytes + bytes <= FILL_BYTES;
@@ -378,10 +378,26 @@ impl Batch {
     }
 }
 
+/// Tests each entry as a node would, and keeps none.
 struct Discard;
 
 impl Sink for Discard {
-    fn add(&mut self, _: u64, _: Entry) -> Result<()> {
+    fn add(&mut self, _: u64, entry: Entry) -> Result<()> {
+        let name = entry.name.clone();
+        let fits_alone = |entry| {
+            let phase = RestorePhase::FillFrom {
+                source: u16::MAX,
+                through: u64::MAX,
+                entries: vec![entry],
+            };
+            let order = (Some(GroupId(u16::MAX)), ControlRequest::Restore(u64::MAX, phase));
+            decode_order(&codec::encode(&order)).is_ok()
+        };
+        ensure!(
+            entry.is_valid() && (codec::encoded_size(&entry) <= FILL_BYTES || fits_alone(entry)),
+            "no node would take what the backup has under \"{:.200}\", since it passes a limit",
+            name.escape_ascii().to_string()
+        );
         Ok(())
     }
 
@@ -399,6 +415,18 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn the_check_passes_the_largest_outcome_and_nothing_that_a_node_refuses() {
+        let is_taken = |content| Discard.add(0, Entry { name: "id".into(), content }).is_ok();
+        for (counts, fits) in [(250_000 + 65_536, true), (500_000, false)] {
+            let mut outputs = vec![Output::Integer(100_000_000); counts];
+            outputs.extend(vec![Output::Integer(i64::MIN); 10_000]);
+            let outcome = Outcome::Committed { outputs, memo: Default::default() };
+            assert_eq!(is_taken(Content::Receipt(Receipt { fingerprint: 0, outcome })), fits);
+        }
+        assert!(!is_taken(Content::String { value: vec![0; 2 << 20][..].into(), expires: None }));
+    }
 
     #[test]
     fn a_node_takes_every_batch_however_large_its_outcomes_are() {
