@@ -448,10 +448,15 @@ impl Backup {
     /// this keeps its own list of shards, each with the shard of the manifest whose terms it has.
     fn renew_leases(&self, ended: mpsc::Receiver<()>) {
         let is_running_after = |pause| ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
-        let mut known = BTreeMap::new();
-        while is_running_after(RENEWAL_INTERVAL) {
+        let (mut known, mut renewed) = (BTreeMap::new(), 0);
+        while is_running_after(if known.len() > renewed {
+            Duration::ZERO
+        } else {
+            RENEWAL_INTERVAL
+        }) {
             known.extend(self.shards().into_iter().map(|shard| (shard, shard)));
             let shards: Vec<_> = known.clone().into_iter().collect();
+            renewed = shards.len();
             let batches = shards.chunks(shards.len().div_ceil(RENEWAL_BATCHES));
             let known = &Mutex::new(&mut known);
             let renew = |(shard, ancestor)| {
