@@ -8,7 +8,7 @@ A supervisor's restart of the old follower made a planned promotion lose trades,
 
 **The cause.** Any backup of the same cluster could take over, and its idle cycles told `promote` that nothing was left.
 
-**The fix.** The first shard remembers when the followed backup began, in the same step as the fence. An older backup is refused, unless it has later changes and the standby has stood still for 15 seconds. A follower whose backup is behind the standby counts no cycles, so `promote` says that there may be more.
+**The fix.** The first shard remembers when the followed backup began, in the same step as the fence. An older backup is refused, unless it has later changes and the standby has stood still for 15 seconds. A follower whose backup is such an older one, or is behind the standby, counts no cycles, so `promote` says that there may be more.
 
 **The test.** The script, `a_new_leader_knows_what_the_latest_follower_noted` and `neither_an_older_backup_nor_a_displaced_follower_changes_a_standby`.
 

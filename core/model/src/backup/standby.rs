@@ -102,7 +102,7 @@ impl RestoreReport {
 /// What a restored cluster's first shard remembers of the backups that the cluster has been given.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provenance {
-    /// The first checkpoint of the latest follower's backup.
+    /// The first checkpoint of the newest backup that has been followed.
     pub backup_began: Timestamp,
     /// The XXH3 hashes of the names of the users that came from a backup.
     pub users: BTreeSet<u64>,
@@ -112,7 +112,7 @@ pub struct Provenance {
 /// [`RestoreReport`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SettingsOrder {
-    /// Raise a standby's epoch to the sender's, and set [`Provenance::backup_began`] in the same step.
+    /// Raise a standby's epoch to the sender's, and [`Provenance::backup_began`] to this in the same step.
     Follow(Timestamp),
     /// Set [`Provenance::users`].
     Users(BTreeSet<u64>),

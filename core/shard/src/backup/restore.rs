@@ -246,7 +246,9 @@ impl Restoration {
             return None;
         }
         match order {
-            SettingsOrder::Follow(began) => self.provenance.backup_began = began,
+            SettingsOrder::Follow(began) => {
+                self.provenance.backup_began = began.max(self.provenance.backup_began)
+            }
             SettingsOrder::Users(users) => self.provenance.users = users,
             SettingsOrder::Retain(period) => return Some(ControlRequest::Retain(Some(period))),
             SettingsOrder::KeepHistory(seconds) => {

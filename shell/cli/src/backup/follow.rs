@@ -118,7 +118,9 @@ impl Follower<'_> {
     fn run(&mut self) -> Result<()> {
         let Standby { cluster, id, epoch } = self.standby;
         let authority = Authority { cluster, id, epoch };
-        authority.note(SettingsOrder::Follow(self.reader.checkpoints[0].at))?;
+        let began = self.reader.checkpoints[0].at;
+        authority.note(SettingsOrder::Follow(began))?;
+        let has_gone_back = began < provenance(cluster)?.backup_began;
         let mut applied = self.standby.take_over()?;
         void_earlier_edits(cluster)?;
         println!("following {} from {}", self.reader.store, format_time(applied.time));
@@ -138,9 +140,9 @@ impl Follower<'_> {
                 self.standby.apply(to)?;
                 applied = to;
             }
-            // A backup that is behind the standby is not the one that has the last changes.
+            // A promotion takes cycles for proof that nothing is left, but another backup may have more.
             let is_behind = to < applied;
-            cycles += u64::from(!is_behind);
+            cycles += u64::from(!is_behind && !has_gone_back);
             self.note_cycles(cycles)?;
             let remark = if is_behind { "; this backup has yet to reach that time" } else { "" };
             progress.show(describe_lag(applied.time) + remark);
