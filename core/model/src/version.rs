@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::{Property, ShardMap};
 
 /// Every gate. "Changing a format" in CONTRIBUTING.md says how to add one.
-pub const GATES: &[Gate] = &[crate::wall_time::KERNELS];
+pub const GATES: &[Gate] = &[crate::wall_time::KERNELS, crate::backup::standby::FENCED_SETTINGS];
 
 /// The gate of a made-up next release, to which the simulator and the process tests upgrade.
 pub const NEXT_RELEASE: Gate = Gate { version: Version(Version::NEWEST.0 + 1), forms: &[] };
