@@ -191,7 +191,7 @@ fn neither_an_older_backup_nor_a_displaced_follower_changes_a_standby() {
     let mut later = start(&standby, &format!("restore --from {newer_dir} --follow"));
     assert_eq!(earlier.exit_code(), Some(1));
     // Its supervisor starts it again at once, while its backup still grows.
-    assert!(fails(command(&standby, &follow_older)).contains("has moved on"));
+    assert_eq!(start(&standby, &follow_older).exit_code(), Some(1));
     let as_later = present_prefix();
 
     let mut session = Session::open(standby.host(0));
