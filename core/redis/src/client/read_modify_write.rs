@@ -6,6 +6,8 @@
 //! again, with [a place in that key's queue](super::contention). All of its requests share the
 //! command's deadline.
 
+use std::sync::Arc;
+
 use tallyport_model::{
     coverage,
     request::{Answer, Request},
@@ -13,16 +15,20 @@ use tallyport_model::{
 };
 
 use crate::{
+    acl::Access,
     api::{Moment, Response},
     client::{
+        checked_read::CheckedRead,
         contention::Contention,
         multi::{Block, Exec},
+        time_order::{Stage, TimeOrder},
     },
-    error::{Error, Result},
+    error::{Error, Result, is_not_final},
     plan::{
         Plan,
         read_phase::ReadPhase,
         scripts::{Purpose, Scripts},
+        seed::Seed,
     },
     reply::{
         ReplyFormat,
@@ -67,10 +73,16 @@ pub struct ReadModifyWrite {
     /// A command's number and its error, while it is checked that what led to it still holds.
     unproven_failure: Option<(usize, Error)>,
     contention: Contention,
+    time_order: TimeOrder,
+    /// Whether it has made a request only so that its pipeline is told the time again.
+    is_awaiting_clock: bool,
+    checked_read: Option<CheckedRead>,
     /// Until the first read phase takes it.
     scripts: Option<Box<Scripts>>,
     /// How it ends, while it gives up its places in queues.
     parting: Option<Compiled>,
+    /// An error that would leave its ID unused, while it is checked that the ID has no outcome.
+    refusal: Option<Error>,
 }
 
 impl ReadModifyWrite {
@@ -84,8 +96,12 @@ impl ReadModifyWrite {
             ending: None,
             unproven_failure: None,
             contention: Contention::default(),
+            time_order: TimeOrder::default(),
+            is_awaiting_clock: false,
+            checked_read: None,
             scripts,
             parting: None,
+            refusal: None,
         }
     }
 
@@ -93,12 +109,42 @@ impl ReadModifyWrite {
         if let Some(compiled) = self.parting.take() {
             return self.conclude(compiled);
         }
+        if let Some(refusal) = self.refusal.take() {
+            return match response {
+                Response::Answer(Answer::NoOutcome) => Err(refusal),
+                // An outcome never changes, so this only fetches it, and compares the fingerprints.
+                Response::Answer(answer) => settled(answer).and_then(|_| self.abort(refusal)),
+                Response::Refused(line) => Err(line.into()),
+                response => panic!("{response:?} does not answer a look at an ID"),
+            };
+        }
         let purpose = self.plan.scripts().ok().and_then(|scripts| scripts.purpose.take());
+        let response = match (response, self.checked_read.take()) {
+            (Response::Answer(answer), Some(read)) => Response::Answer(read.check(answer)),
+            (response, _) => response,
+        };
         match (response, self.ending.take()) {
+            (Response::Answer(Answer::Snapshot { at, .. }), _)
+                if self.time_order.stage == Stage::Reading =>
+            {
+                self.time_order.stage = Stage::AwaitingTime(at);
+                return Ok(Next::AskTime(self));
+            }
+            (Response::Moment(moment), _)
+                if let Stage::AwaitingTime(at) = self.time_order.stage =>
+            {
+                self.time_order.stage = Stage::Dated(at);
+                self.restart(moment);
+                self.plan.scripts().into_iter().for_each(|scripts| scripts.has_time = false);
+            }
             (Response::Moment(moment), _) => {
                 self.contention.note_try(moment);
                 self.restart(moment);
                 self.plan.scripts().into_iter().for_each(Scripts::restart);
+                self.time_order.stage = Stage::Unread;
+                if let Some(read) = self.time_order.begin_read() {
+                    return self.ask(read, None);
+                }
             }
             (Response::Refused(line), _) => return Err(line.into()),
             (Response::Answer(answer), _) if let Some(purpose) = purpose => {
@@ -144,17 +190,42 @@ impl ReadModifyWrite {
     /// As [`ReadModifyWrite::resume`], for a command in the pipeline. Its first response is to the
     /// request with which it was queued, or to one that stood for that.
     pub fn resume_queued(mut self: Box<Self>, response: Response) -> Result<Next> {
-        match (self.plan.scripts().is_ok_and(|scripts| scripts.is_queuing), response) {
+        let was_awaiting_clock = std::mem::take(&mut self.is_awaiting_clock);
+        let next = match (self.plan.scripts().is_ok_and(|scripts| scripts.is_queuing), response) {
+            (_, Response::Answer(Answer::Snapshot { .. })) if was_awaiting_clock => {
+                return Ok(Next::AskTime(self));
+            }
             (true, Response::Answer(Answer::Snapshot { .. })) => {
                 self.resume(Response::Answer(Answer::Outdated))
             }
             (_, response) => self.resume(response),
+        };
+        match next? {
+            Next::AskTime(mut it) if matches!(it.time_order.stage, Stage::AwaitingTime(_)) => {
+                it.is_awaiting_clock = true;
+                Ok(Next::Ask(Request::ScriptTime { work: 0 }, it))
+            }
+            next => Ok(next),
         }
+    }
+
+    pub fn is_awaiting_clock(&self) -> bool {
+        self.is_awaiting_clock
     }
 
     /// If it has scripts, whether they are to run in the session.
     pub fn scripts_run_here(&self) -> Option<bool> {
         Some(self.plan.read_phase.as_ref()?.scripts.as_ref()?.run_here)
+    }
+
+    /// Makes its scripts run with the rights that the user has now.
+    pub fn renew_rights(&mut self, access: &Access) {
+        if let Some(scripts) = self.scripts.as_deref_mut().or(self.plan.scripts().ok())
+            && !Arc::ptr_eq(&scripts.setting.policy, access.policy())
+        {
+            scripts.setting.policy = access.policy().clone();
+            scripts.setting.user = access.restricted_user();
+        }
     }
 
     fn tell_scripts(&mut self, purpose: Purpose, answer: Answer) -> Result {
@@ -171,7 +242,10 @@ impl ReadModifyWrite {
     pub fn memory(&self) -> usize {
         // The last request has taken what was read with it.
         let read_phase = self.plan.read_phase.as_ref().filter(|_| self.ending.is_none());
-        self.block.memory() + self.plan.memory() + read_phase.map_or(0, |it| it.memory())
+        self.block.memory()
+            + self.plan.memory()
+            + self.time_order.memory()
+            + read_phase.map_or(0, |it| it.memory())
     }
 
     /// Whether it would hold more than this while it waits to be told what it has asked. Its last
@@ -189,6 +263,7 @@ impl ReadModifyWrite {
         let compiled = self.compile();
         self.plan.scripts().into_iter().for_each(|scripts| scripts.purpose = None);
         match compiled {
+            Ok(Exec::Ask(Request::Write { .. }, _)) if self.read_phase().has_told_time => None,
             Ok(Exec::Ask(request, reply_formats)) => Some((request, self.ending(reply_formats))),
             _ => None,
         }
@@ -204,8 +279,15 @@ impl ReadModifyWrite {
     }
 
     fn restart(&mut self, moment: Moment) {
+        self.contention.note_moment(moment);
         let draws_first = self.plan.draws_first();
-        let mut read_phase = Box::new(ReadPhase::new(moment, self.block.open, draws_first));
+        let seed = self.plan.read_phase.as_ref().map_or_else(|| Seed::of(moment), |it| it.seed);
+        // Only a lone `TIME` tells this node's own clock.
+        let has_scripts = self.scripts.is_some() || self.plan.scripts().is_ok();
+        let agreed = moment.agreed.filter(|_| self.block.open || has_scripts);
+        let told =
+            Moment { wall: agreed.map_or(moment.wall, |it| moment.wall.corrected(it)), ..moment };
+        let mut read_phase = Box::new(ReadPhase::new(told, seed, self.block.open, draws_first));
         if let Some(earlier) = &mut self.plan.read_phase {
             read_phase.publications.receivers = std::mem::take(&mut earlier.publications.receivers);
             read_phase.publications.stamp = earlier.publications.stamp;
@@ -228,12 +310,40 @@ impl ReadModifyWrite {
             }
             Err((number, error)) => match self.read_phase().take_question() {
                 Some(question) => self.ask(question, None),
-                // This says nothing of the block, so it must not become its ID's outcome.
-                None if error.may_pass() => Err(error),
+                None if error.may_pass() => self.conclude(Err((number, error))),
                 None => self.fail_unless_outdated(number, error),
             },
+            Ok(exec) if self.read_phase().has_told_time => self.conclude_in_time_order(exec),
             compiled => self.conclude(compiled),
         }
+    }
+
+    fn conclude_in_time_order(mut self: Box<Self>, exec: Exec) -> Result<Next> {
+        let (mut steps, reply_formats) = match exec {
+            Exec::Ask(Request::Read(steps) | Request::Write { steps, .. }, formats) => {
+                (steps, formats)
+            }
+            Exec::Trivial(formats) => (Vec::new(), formats),
+            exec => return self.conclude(Ok(exec)),
+        };
+        if let Some(read) = self.order_time(&steps) {
+            return self.ask(read, None);
+        }
+        steps.splice(..0, self.time_order.checks());
+        let exec = self.block.conclude(steps, reply_formats);
+        self.conclude(Ok(exec))
+    }
+
+    /// After a run that was told the time, returns the read that must come first, unless it has.
+    fn order_time(&mut self, steps: &[Step]) -> Option<Request> {
+        let position = self.plan.position;
+        let seen = match self.plan.scripts() {
+            Ok(scripts) if !scripts.setting.is_pinned => scripts.version_checks(position).collect(),
+            Err(_) if steps.iter().any(|step| step.op.writes()) => Vec::new(),
+            _ => return None,
+        };
+        self.time_order.note_run(steps, seen);
+        self.time_order.begin_read()
     }
 
     /// Ends a read-modify-write that has no more questions.
@@ -245,7 +355,10 @@ impl ReadModifyWrite {
             return Ok(Next::Ask(request, self));
         }
         match compiled {
-            Ok(Exec::Ask(request, reply_formats)) => {
+            Ok(Exec::Ask(mut request, reply_formats)) => {
+                if self.plan.scripts().is_ok_and(|scripts| !scripts.setting.is_pinned) {
+                    self.checked_read = CheckedRead::replace(&mut request);
+                }
                 let ending = self.ending(reply_formats);
                 self.ask(request, Some(ending))
             }
@@ -271,6 +384,8 @@ impl ReadModifyWrite {
             (self.copied, self.plan.position) = (command.place, BLOCK_POSITIONS + number as u32);
             let (key_bytes, drew_first) = (self.plan.key_bytes, self.plan.draws_first());
             let ran_here = self.scripts_run_here();
+            let published =
+                self.plan.read_phase.as_ref().map_or(0, |it| it.publications.messages.len());
             match (command.compile)(command.arguments.borrow(), &mut self.plan) {
                 Ok(reply_format) => self.block.reply_formats[number - 1] = reply_format,
                 Err(_)
@@ -285,6 +400,7 @@ impl ReadModifyWrite {
                 Err(error) => {
                     self.plan.steps.truncate(before);
                     self.plan.key_bytes = key_bytes;
+                    self.read_phase().publications.messages.truncate(published);
                     return Err((number, error));
                 }
             }
@@ -317,10 +433,22 @@ impl ReadModifyWrite {
     }
 
     /// A command may have failed only because the earlier commands' steps were worked out from keys
-    /// that have changed since. If so, the block starts again.
+    /// that have changed since. If so, the block starts again. A script's keys too are checked by their
+    /// versions here, since a value may have changed and changed back.
     fn fail_unless_outdated(mut self: Box<Self>, number: usize, error: Error) -> Result<Next> {
+        if self.read_phase().has_told_time {
+            if let Some(read) = self.order_time(&[]) {
+                return self.ask(read, None);
+            }
+            self.plan.steps.extend(self.time_order.checks());
+        }
         let consulted = self.plan.steps.iter().filter(|it| matches!(it.op, Op::Unchanged { .. }));
-        let consulted: Vec<_> = consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
+        let mut consulted: Vec<_> =
+            consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
+        if self.block.open || self.block.txn.is_some() {
+            let position = self.plan.position;
+            consulted.extend(self.plan.scripts().iter().flat_map(|it| it.version_checks(position)));
+        }
         if consulted.is_empty() {
             return self.conclude(Err((number, error)));
         }
@@ -328,17 +456,29 @@ impl ReadModifyWrite {
         self.ask(Request::Read(consulted), None)
     }
 
-    /// A command has refused to go on. Under an ID, that must be made final.
-    fn fail(self: Box<Self>, number: usize, error: Error) -> Result<Next> {
-        let fault = StepError { reason: Reason::Error, position: self.plan.position };
-        match self.block.idempotency_key(&[]) {
-            Some(idempotency_key) => {
-                let ending = self.ending(Vec::new());
-                self.ask(Request::Abort { idempotency_key, fault }, Some(ending))
-            }
-            None if self.block.open => Err(error.aborting(Some(number as u32))),
-            None => Err(error),
+    /// A command has refused to go on.
+    fn fail(mut self: Box<Self>, number: usize, error: Error) -> Result<Next> {
+        if !error.may_pass() {
+            let is_block = self.block.open;
+            return self.abort(if is_block { error.aborting(Some(number as u32)) } else { error });
         }
+        // This says nothing of the block, so it must neither become its ID's outcome nor hide one.
+        let is_final = !matches!(&error, Error::Reply(line) if is_not_final(line));
+        match self.block.idempotency_key(&[]) {
+            Some(idempotency_key) if is_final => {
+                self.refusal = Some(error);
+                Ok(Next::Ask(Request::Peek { id: idempotency_key.id }, self))
+            }
+            _ => Err(error),
+        }
+    }
+
+    /// Fails with this error, or under an ID makes the failure final.
+    fn abort(self: Box<Self>, error: Error) -> Result<Next> {
+        let idempotency_key = self.block.idempotency_key(&[]).ok_or(error)?;
+        let fault = StepError { reason: Reason::Error, position: self.plan.position };
+        let ending = self.ending(Vec::new());
+        self.ask(Request::Abort { idempotency_key, fault }, Some(ending))
     }
 
     fn ask(mut self: Box<Self>, mut request: Request, ending: Option<Ending>) -> Result<Next> {
