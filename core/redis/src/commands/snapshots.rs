@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     ClusterId, codec,
-    control::{ControlRequest, ControlResponse, MAX_ORDER_STRUCTURE_BYTES, Retention},
+    control::{ControlRequest, ControlResponse, Retention, decode_order},
     request::{Answer, Request},
 };
 
@@ -131,7 +131,7 @@ fn archive(client: &mut Client, arguments: Arguments) -> Result {
     let cluster = is_bound.then(|| parse_cluster(&arguments[1])).transpose()?;
     let parts = arguments.skip(if is_bound { 2 } else { 0 });
     let encoded = parts.iter().collect::<Vec<_>>().concat();
-    let (shard, control) = codec::decode_bounded(&encoded, MAX_ORDER_STRUCTURE_BYTES)
+    let (shard, control) = decode_order(&encoded)
         .map_err(|_| "ERR malformed order; use the release that this node runs")?;
     let mut request = Request::Control { shard, control };
     if let Some(cluster) = cluster {
