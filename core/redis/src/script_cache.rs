@@ -48,38 +48,45 @@ pub fn is_for_library(request: &Request) -> bool {
 #[derive(Default)]
 pub struct ScriptCache(Mutex<Tables>);
 
+#[derive(Clone)]
+pub(crate) struct Cached {
+    pub source: Blob,
+    /// Whether the library is known to have it, so that other nodes can find it.
+    pub is_stored: bool,
+}
+
 #[derive(Default)]
 struct Tables {
     /// How many times the cluster's scripts are known to have been flushed.
     generation: u64,
     /// When `recent` is full it replaces `older`, so the scripts that are in use stay.
-    recent: HashMap<Sha, Blob>,
-    older: HashMap<Sha, Blob>,
+    recent: HashMap<Sha, Cached>,
+    older: HashMap<Sha, Cached>,
     recent_bytes: usize,
 }
 
 impl Tables {
-    fn insert(&mut self, sha: Sha, source: Blob) {
+    fn insert(&mut self, sha: Sha, script: Cached) {
         if self.recent_bytes > MAX_BYTES {
             (self.older, self.recent_bytes) = (std::mem::take(&mut self.recent), 0);
         }
-        let bytes = BYTES_PER_SCRIPT + source.len();
-        self.recent_bytes += self.recent.insert(sha, source).map_or(bytes, |_| 0);
+        let bytes = BYTES_PER_SCRIPT + script.source.len();
+        self.recent_bytes += self.recent.insert(sha, script).map_or(bytes, |_| 0);
     }
 }
 
 impl ScriptCache {
-    pub(crate) fn get(&self, sha: &Sha) -> Option<Blob> {
+    pub(crate) fn get(&self, sha: &Sha) -> Option<Cached> {
         let mut tables = self.lock();
         let recent = tables.recent.get(sha).cloned();
         recent.or_else(|| tables.older.remove(sha).inspect(|it| tables.insert(*sha, it.clone())))
     }
 
     /// Keeps a script of this generation, unless that has been flushed meanwhile.
-    pub(crate) fn insert(&self, sha: Sha, source: Blob, generation: u64) {
+    pub(crate) fn insert(&self, sha: Sha, script: Cached, generation: u64) {
         let mut tables = self.lock();
         if tables.generation == generation {
-            tables.insert(sha, source);
+            tables.insert(sha, script);
         }
     }
 

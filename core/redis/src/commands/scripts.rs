@@ -23,7 +23,7 @@ use crate::{
     error::{Error, Limit, NO_SCRIPT, Result},
     limits::MAX_KEY_BYTES,
     plan::{Plan, scripts::Purpose},
-    reply::ReplyFormat,
+    reply::{ReplyFormat, outcome::BLOCK_POSITIONS},
     resp::{Arguments, Replies, integer, is},
     script_cache::{Sha, parse_sha, sha_of},
 };
@@ -91,7 +91,9 @@ impl<'a> Invocation<'a> {
                 compile_in_turn(text, plan)?;
                 library::remember(text, plan).map(|()| text.clone())?
             }
-            Source::Sha(sha) => library::find(&sha.ok_or(NO_SCRIPT)?, plan)?.ok_or(NO_SCRIPT)?,
+            Source::Sha(sha) => {
+                library::find_to_run(&sha.ok_or(NO_SCRIPT)?, plan)?.ok_or(NO_SCRIPT)?
+            }
         };
         let may_write = may_write && !tallyport_lua::forbids_writes(&source);
         let setting = &plan.scripts()?.setting;
@@ -161,6 +163,10 @@ fn script(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
                 reply.integer(found.flatten().is_some().into());
             }
             Ok(ReplyFormat::Script(reply.unsent().into()))
+        }
+        // It is a transaction of its own, which the block could not undo.
+        (b"flush", _) if plan.read_phase.is_none() && plan.position > BLOCK_POSITIONS => {
+            Err("ERR SCRIPT FLUSH inside MULTI is not allowed".into())
         }
         (b"flush", ..=1) if arguments.iter().all(|mode| is(mode, "ASYNC") || is(mode, "SYNC")) => {
             library::flush(plan).map(|()| ReplyFormat::Ok)

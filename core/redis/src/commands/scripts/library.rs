@@ -17,33 +17,35 @@ use crate::{
     error::Result,
     limits::MAX_ID_BYTES,
     plan::{Plan, scripts::Purpose},
-    script_cache::{Sha, sha_of},
+    script_cache::{Cached, Sha, sha_of},
 };
 
 /// The name under which each generation but the first is begun.
 const GENERATIONS: &[u8] = b"scripts";
 
-pub fn find(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
-    if let Some(source) = plan.scripts()?.setting.policy.scripts.get(sha) {
-        return Ok(Some(source));
+/// Finds a script to run. If the latest generation cannot be learnt, one of the latest known will do, so
+/// that no one shard is needed by all scripts.
+pub fn find_to_run(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
+    match (Library { plan, is_optional: true }).find(sha)? {
+        None => find(sha, plan),
+        found => Ok(found),
     }
-    let mut library = Library { plan, is_optional: false };
-    let generation = library.generation()?;
-    let source = library.text(sha, generation, None)?;
-    let cache = &plan.scripts()?.setting.policy.scripts;
-    Ok(source.inspect(|source| cache.insert(*sha, source.clone(), generation)))
+}
+
+pub fn find(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
+    Library { plan, is_optional: false }.find(sha)
 }
 
 pub fn load(source: &Blob, plan: &mut Plan) -> Result {
     Library { plan, is_optional: false }.store(sha_of(source), source)
 }
 
-/// Loads a script that `EVAL` has brought, unless this node knows it or the library cannot be reached.
+/// Loads a script that `EVAL` has brought, unless it is known to be stored or the library cannot be reached.
 pub fn remember(source: &Blob, plan: &mut Plan) -> Result {
     let sha = sha_of(source);
     match plan.scripts()?.setting.policy.scripts.get(&sha) {
-        Some(_) => Ok(()),
-        None => Library { plan, is_optional: true }.store(sha, source),
+        Some(Cached { is_stored: true, .. }) => Ok(()),
+        _ => Library { plan, is_optional: true }.store(sha, source),
     }
 }
 
@@ -70,16 +72,37 @@ struct Library<'a> {
 }
 
 impl Library<'_> {
+    fn find(mut self, sha: &Sha) -> Result<Option<Blob>> {
+        let cache = &self.plan.scripts()?.setting.policy.scripts;
+        if let Some(cached) = cache.get(sha) {
+            return Ok(Some(cached.source));
+        }
+        let known = cache.generation();
+        let is_stored = !self.has_given_up()?;
+        let generation = if is_stored { self.generation()? } else { known };
+        self.is_optional = false;
+        let Some(source) = self.text(sha, generation, None)? else { return Ok(None) };
+        let cache = &self.plan.scripts()?.setting.policy.scripts;
+        cache.insert(*sha, Cached { source: source.clone(), is_stored }, generation);
+        Ok(Some(source))
+    }
+
+    fn has_given_up(&mut self) -> Result<bool> {
+        Ok(self.is_optional && self.plan.scripts()?.is_library_unavailable)
+    }
+
     /// A user who may write nothing must not fill the disks, so its scripts are only cached.
     fn store(mut self, sha: Sha, source: &Blob) -> Result {
         let scripts = self.plan.scripts()?;
         let mut generation = scripts.setting.policy.scripts.generation();
         let may_write = scripts.setting.user.as_deref().is_none_or(|(_, user)| user.may_write);
-        if may_write && !(self.is_optional && scripts.is_library_unavailable) {
+        let is_stored = may_write && !self.has_given_up()?;
+        if is_stored {
             generation = self.generation()?;
             self.text(&sha, generation, Some(source.clone()))?;
         }
-        self.plan.scripts()?.setting.policy.scripts.insert(sha, source.clone(), generation);
+        let script = Cached { source: source.clone(), is_stored };
+        self.plan.scripts()?.setting.policy.scripts.insert(sha, script, generation);
         Ok(())
     }
 
