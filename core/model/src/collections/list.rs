@@ -155,6 +155,9 @@ struct Elements<'a> {
 impl Elements<'_> {
     fn run(&mut self, step: ListStep) -> Result<Output, Reason> {
         let is_missing = self.all.is_empty();
+        if !is_missing && matches!(step, ListStep::Rotate(..) | ListStep::Trim(..)) {
+            self.rows.touch();
+        }
         Ok(match step {
             ListStep::Push { creates: false, .. } | ListStep::Insert { .. } if is_missing => {
                 Output::Integer(0)
@@ -182,6 +185,7 @@ impl Elements<'_> {
             ListStep::Slice(first, last) => listing(&self.read(self.between(first, last))?),
             ListStep::Set(index, element) => {
                 self.rows.set(row(self.position(index).ok_or(Reason::Overflow)?), Some(element))?;
+                self.rows.touch();
                 Output::Nil
             }
             ListStep::Insert { side, pivot, element } => {

@@ -100,6 +100,9 @@ pub trait Rows {
     /// Sets or deletes a row, and returns the value that it had.
     fn set(&mut self, row: FieldKey, value: Option<Blob>) -> Result<Option<Blob>, Reason>;
 
+    /// Makes the step count as a write of the key, as a watch sees it, even if no row changes.
+    fn touch(&mut self);
+
     /// Pays for so many random draws, before they are made. It fails once the request has made too many.
     fn draw(&mut self, count: u64) -> Result<(), Reason>;
 

@@ -184,6 +184,10 @@ impl Rows for OverlaidRows<'_> {
         Ok(was)
     }
 
+    fn touch(&mut self) {
+        self.overlay.written = true;
+    }
+
     fn draw(&mut self, count: u64) -> Result<(), Reason> {
         if self.work.draws + count > MAX_LISTED && !self.work.is_replay {
             return Err(Reason::TooLarge);

@@ -25,7 +25,14 @@ impl Tree<'_> {
         try_each(members.chunk_by(|(a, _), (b, _)| a == b), |same| {
             let row = &same[0].0;
             let old = self.score(row)?;
-            let new = same.iter().try_fold(old, |score, (_, operand)| decide(score, operand))?;
+            let new = same.iter().try_fold(old, |score, (_, operand)| {
+                let next = decide(score, operand)?;
+                // A later operand may put the old score back.
+                if next != score {
+                    self.rows.touch();
+                }
+                Ok(next)
+            })?;
             if new != old {
                 self.rows.set(row.clone(), new.map(|score| Blob::new(&score.to_bytes())))?;
                 edits.extend(old.map(|score| (node::entry(score, &row.name), false)));
