@@ -8,7 +8,7 @@
 //! script that cannot be finished here is refused as outdated, and its session runs it instead.
 
 use tallyport_model::{
-    Clock, Slot, coverage,
+    Clock, HashSet, Slot, coverage,
     protocol::Refusal,
     step::{
         Evaluator, MAX_SCRIPT_WORK, Op, Reason, SHORT_SCRIPT_WORK, ScriptEnd, ScriptOp, Step,
@@ -20,7 +20,10 @@ use super::{Job, Task, advance::Loaded, script_time::ScriptTime};
 use crate::{
     Leader,
     cost::Cost,
-    eval::plan::{Limits, Plan, Trial},
+    eval::{
+        plan::{Limits, Plan, Trial},
+        sample::Draws,
+    },
     keyspace::clocks::Arrived,
     mvcc::cache::BlockedRequest,
     wait::{Halt, Wait},
@@ -148,7 +151,12 @@ impl Leader {
         let (mut steps, mut is_complete, mut is_out_of_work) = (Vec::new(), true, false);
         let (mut is_elsewhere, mut is_costly) = (false, false);
         let work_of = |cost: &Cost| cost.units() as u64 * WORK_OF_COST;
+        // A draw is not checked afterwards, and the trial of a pop may take other members than its run.
+        let mut popped = HashSet::default();
         for step in request {
+            if step.op.writes() && Draws::of_step(&step.op).is_some() {
+                popped.insert(&step.key);
+            }
             let Some(script) = step.script() else {
                 if !matches!(step.script_op(), Some(ScriptOp::Declare { .. })) {
                     // Beyond this cost no script's call is tried, so none can miss this step.
@@ -162,6 +170,7 @@ impl Leader {
             let mut try_step = |step: &Step| {
                 is_elsewhere |= !range.contains(Slot::of(&step.key));
                 is_elsewhere |= matches!(step.op, Op::Keyspace(_));
+                is_elsewhere |= Draws::of_step(&step.op).is_some() && popped.contains(&step.key);
                 is_costly |= work_of(trial.cost()) > most_work;
                 if is_elsewhere || is_costly { None } else { trial.run(step, cache) }
             };
