@@ -8,7 +8,7 @@ use std::cell::Cell;
 use memchr::memmem;
 use mlua::chunk::Compiler;
 
-use crate::{MAX_SOURCE_BYTES, blind_calls, error_text, library, shebang, tokens};
+use crate::{MAX_SOURCE_BYTES, blind_calls, error_text, library, shebang, tokens, varargs};
 
 /// A function may capture 200 variables, which takes as much time and memory as so many bytes of source.
 const WEIGHT_PER_FUNCTION: usize = 256;
@@ -62,7 +62,7 @@ pub fn screen(source: &[u8]) -> Result<&[u8], String> {
 
 /// Compiles without optimising, which could take any time, and would call Luau's own library unpaid.
 pub fn bytecode(code: &[u8]) -> mlua::Result<Vec<u8>> {
-    let mut code = blind_calls::mark(code);
+    let mut code = varargs::declare(blind_calls::mark(code));
     // A comment such as `--!optimize 2` is an order to the compiler only before the first statement.
     if memmem::find(&code, b"--!").is_some() {
         code.splice(..0, *b"do end ");

@@ -11,6 +11,7 @@
 //! | `meter`, `stepping` | counting a run's work and memory, and timing its operators on long strings |
 //! | `library`, `prelude.lua` | what a script can reach: the parts in Rust, and those in Lua |
 //! | `blind_calls`, `tokens` | finding the commands whose replies a script ignores |
+//! | `varargs` | Lua 5.1's table `arg` |
 //! | `shebang` | the flags on a script's first line |
 //! | `reply`, `number` | values to and from RESP, and numbers to and from text |
 
@@ -26,6 +27,7 @@ mod reply;
 mod shebang;
 mod stepping;
 mod tokens;
+mod varargs;
 
 use tallyport_model::Blob;
 

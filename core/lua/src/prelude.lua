@@ -129,7 +129,12 @@ for _, name in { "lower", "reverse", "upper" } do
   end
 end
 
+-- Luau takes any index beyond 32 bits for the lowest there is.
+local MAX_INDEX = 2 ^ 31 - 1
+
 function strings.sub(subject, first, last)
+  first = first and first + 0 > MAX_INDEX and MAX_INDEX or first
+  last = last and last + 0 > MAX_INDEX and MAX_INDEX or last
   local part = string.sub(text(subject), first, last)
   if #part > 256 then
     charge(#part / 16)
@@ -138,6 +143,8 @@ function strings.sub(subject, first, last)
 end
 
 function strings.byte(subject, first, last)
+  first = first and first + 0 > MAX_INDEX and MAX_INDEX or first
+  last = last and last + 0 > MAX_INDEX and MAX_INDEX or last
   if last then
     charge(math.min(length(subject), 8000))
   end
@@ -203,13 +210,23 @@ function strings.gmatch(subject, pattern)
   return string.gmatch(text(subject), pattern)
 end
 
+-- Lua 5.1 lets a replacement escape any character, and Luau only `%` and the digits.
+local NEEDLESSLY_ESCAPED = {}
+for code = 0, 255 do
+  local character = string.char(code)
+  NEEDLESSLY_ESCAPED[character] = string.match(character, "[^%%%d]")
+end
+
 function strings.gsub(subject, pattern, with, most)
   local template = type(with) == "string" and #with or 0
+  if template > 1 and string.find(with, "%", 1, true) then
+    with = string.gsub(with, "%%(.)", NEEDLESSLY_ESCAPED)
+  end
   charge(scanning(length(subject), pattern))
   -- Each match goes through all of the template, even if that adds nothing.
   local affordable = afford(0) // (template + 1) + 1
   local result, count = string.gsub(text(subject), pattern, text(with), math.min(most or affordable, affordable))
-  charge(count * (template + 1) + 1)
+  charge(count * (template + 1) + 1 + template / 32)
   return result, count
 end
 

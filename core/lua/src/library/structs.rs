@@ -145,6 +145,9 @@ fn unpack(lua: &Lua, arguments: &Arguments) -> Result<MultiValue> {
             }
             (Kind::Characters, 0) => match values.pop_back() {
                 Some(Value::Number(size)) => size as u32 as usize,
+                Some(Value::String(text)) if let Some(size) = number::parse(&text.as_bytes())? => {
+                    size as u32 as usize
+                }
                 _ => return Err(Error::runtime("format 'c0' needs a previous size")),
             },
             _ => size,
