@@ -3,6 +3,7 @@
 mod node;
 mod reads;
 mod score;
+mod spelling;
 mod step;
 mod tree;
 mod writes;

@@ -24,12 +24,20 @@ pub fn listing<'a>(
     entries: impl Iterator<Item = &'a Blob>,
     with_scores: bool,
 ) -> Result<Output, Reason> {
+    let pairs = pairs(entries, with_scores)?;
+    Ok(Output::Fields(pairs.iter().map(|(member, score)| (*member, &**score)).collect()))
+}
+
+fn pairs<'a>(
+    entries: impl Iterator<Item = &'a Blob>,
+    with_scores: bool,
+) -> Result<Vec<(&'a [u8], Blob)>, Reason> {
     let mut pairs = Vec::with_capacity(entries.size_hint().0);
     for entry in entries {
         let (score, member) = node::parse_entry(entry)?;
         pairs.push((member, if with_scores { score.text() } else { Blob::default() }));
     }
-    Ok(Output::Fields(pairs.iter().map(|(member, score)| (*member, &**score)).collect()))
+    Ok(pairs)
 }
 
 /// Up to `limit` of some ranks, after `offset` of them have been passed from one end.
@@ -139,11 +147,13 @@ impl Tree<'_> {
         random.shuffle(&mut drawn);
         let ranks: Vec<_> = different.into_iter().map(|rank| rank..rank + 1).collect();
         let entries = self.select(&ranks)?;
-        let chosen = || drawn.iter().map(|&it| &entries[ranks.partition_point(|at| at.start < it)]);
-        if chosen().map(|entry| entry.len()).sum::<usize>() > 4 * MAX_WRITE_REPLY_BYTES {
+        let places = drawn.into_iter().map(|rank| ranks.partition_point(|at| at.start < rank));
+        let places: Vec<_> = places.collect();
+        if places.iter().map(|&at| entries[at].len()).sum::<usize>() > 4 * MAX_WRITE_REPLY_BYTES {
             return Err(Reason::TooLarge);
         }
-        listing(chosen(), true)
+        let pairs = pairs(entries.iter(), true)?;
+        Ok(Output::Fields(places.iter().map(|&at| (pairs[at].0, &*pairs[at].1)).collect()))
     }
 
     /// The entries of a scan's page, and the next cursor. Members that share a place come together.

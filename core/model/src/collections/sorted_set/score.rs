@@ -3,11 +3,10 @@
 use rustc_apfloat::{Float as _, Round, Status, ieee::Double};
 use serde::{Deserialize, Serialize};
 
+use super::spelling::spell;
 use crate::Blob;
 
 const SIGN: u64 = 1 << 63;
-/// Redis prints so many significant digits, which is enough to tell any two scores apart.
-const DIGITS: i32 = 17;
 
 /// A number that is not NaN. Its bits are arranged so that a greater number has greater bits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,28 +78,6 @@ fn parse(text: &[u8]) -> Option<(f64, bool)> {
     let mut significand = unsigned.bytes().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
     let is_extreme = number == 0.0 || number.is_infinite();
     Some((number, !is_extreme || !significand.any(|byte| matches!(byte, b'1'..=b'9'))))
-}
-
-/// A number as C's `%.17g` prints it.
-fn spell(number: f64) -> Blob {
-    let whole = number as i64;
-    if whole as f64 == number && number.abs() < 1e17 {
-        return whole.into();
-    }
-    let scientific = format!("{number:.*e}", DIGITS as usize - 1);
-    let Some((significand, exponent)) = scientific.split_once('e') else {
-        return scientific.as_str().into();
-    };
-    let exponent: i32 = exponent.parse().expect("a printed exponent");
-    if (-4..DIGITS).contains(&exponent) {
-        trim_zeros(&format!("{number:.*}", (DIGITS - 1 - exponent).max(1) as usize)).into()
-    } else {
-        format!("{}e{exponent:+03}", trim_zeros(significand)).as_str().into()
-    }
-}
-
-fn trim_zeros(decimal: &str) -> &str {
-    decimal.trim_end_matches('0').trim_end_matches('.')
 }
 
 #[cfg(test)]
