@@ -6,7 +6,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, HashMap,
+    Blob, HashMap, Instant,
     request::{IdempotencyKey, Request},
 };
 
@@ -51,8 +51,8 @@ pub struct ScriptCache(Mutex<Tables>);
 #[derive(Clone)]
 pub(crate) struct Cached {
     pub source: Blob,
-    /// Whether the library is known to have it, so that other nodes can find it.
-    pub is_stored: bool,
+    /// Unless the library is known to have it, when an `EVAL` should next try to store it.
+    pub store_at: Option<Instant>,
 }
 
 #[derive(Default)]

@@ -11,6 +11,14 @@ use crate::{Effect, router::Router};
 
 /// A run that would wait for longer is refused.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+/// So is one whose command has been under way for longer, which could otherwise ask again for ever.
+const MAX_AGE: Duration = Duration::from_secs(2);
+
+/// The work that a command wants time for.
+pub struct Wanted {
+    work: u64,
+    begun: Option<Instant>,
+}
 
 pub struct ScriptTime {
     pace: ScriptPace,
@@ -27,19 +35,22 @@ impl ScriptTime {
 
     /// The work that a request wants time for, if that is all that it wants.
     #[inline]
-    pub fn wanted_by(request: &Request) -> Option<u64> {
+    pub fn wanted_by(request: &Request) -> Option<Wanted> {
         match request {
-            Request::ScriptTime { work } => Some(*work),
-            Request::Continuation { request, .. } => ScriptTime::wanted_by(request),
+            Request::ScriptTime { work } => Some(Wanted { work: *work, begun: None }),
+            Request::Continuation { begun, request, .. } => {
+                Some(Wanted { begun: Some(*begun), ..ScriptTime::wanted_by(request)? })
+            }
             _ => None,
         }
     }
 
-    pub fn submit(&mut self, ticket: Ticket, work: u64, router: &mut Router) {
+    pub fn submit(&mut self, ticket: Ticket, Wanted { work, begun }: Wanted, router: &mut Router) {
+        let is_late = begun.is_some_and(|begun| begun + MAX_AGE < router.now());
         let pauses = self.waiting.iter().map(|&(_, work)| ScriptPace::pause(work));
         if work == 0 {
             grant(ticket, router);
-        } else if pauses.sum::<Duration>() > MAX_WAIT {
+        } else if is_late || pauses.sum::<Duration>() > MAX_WAIT {
             router.emit(Effect::Answer(ticket, Answer::Overloaded));
         } else {
             self.waiting.push_back((ticket, work));

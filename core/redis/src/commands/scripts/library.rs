@@ -7,8 +7,10 @@
 //! An outcome cannot be deleted. So IDs hold a *generation*, and `SCRIPT FLUSH` begins the next one. A node
 //! looks for that only when it lacks a script, so a script that it knows depends on no further shard.
 
+use std::time::Duration;
+
 use tallyport_model::{
-    Blob,
+    Blob, Instant,
     request::{IdempotencyKey, Request},
     step::{ScriptOp, Step},
 };
@@ -22,6 +24,8 @@ use crate::{
 
 /// The name under which each generation but the first is begun.
 const GENERATIONS: &[u8] = b"scripts";
+/// After a script could not be stored, its `EVAL`s do not wait for the library for so long.
+const STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// Finds a script to run. If the latest generation cannot be learnt, one of the latest known will do, so
 /// that no one shard is needed by all scripts.
@@ -42,9 +46,9 @@ pub fn load(source: &Blob, plan: &mut Plan) -> Result {
 
 /// Loads a script that `EVAL` has brought, unless it is known to be stored or the library cannot be reached.
 pub fn remember(source: &Blob, plan: &mut Plan) -> Result {
-    let sha = sha_of(source);
+    let (sha, now) = (sha_of(source), plan.moment()?.now);
     match plan.scripts()?.setting.policy.scripts.get(&sha) {
-        Some(Cached { is_stored: true, .. }) => Ok(()),
+        Some(cached) if cached.store_at.is_none_or(|due| now < due) => Ok(()),
         _ => Library { plan, is_optional: true }.store(sha, source),
     }
 }
@@ -78,12 +82,12 @@ impl Library<'_> {
             return Ok(Some(cached.source));
         }
         let known = cache.generation();
-        let is_stored = !self.has_given_up()?;
-        let generation = if is_stored { self.generation()? } else { known };
+        let store_at = self.has_given_up()?.then_some(Instant(0));
+        let generation = if store_at.is_none() { self.generation()? } else { known };
         self.is_optional = false;
         let Some(source) = self.text(sha, generation, None)? else { return Ok(None) };
         let cache = &self.plan.scripts()?.setting.policy.scripts;
-        cache.insert(*sha, Cached { source: source.clone(), is_stored }, generation);
+        cache.insert(*sha, Cached { source: source.clone(), store_at }, generation);
         Ok(Some(source))
     }
 
@@ -96,12 +100,16 @@ impl Library<'_> {
         let scripts = self.plan.scripts()?;
         let mut generation = scripts.setting.policy.scripts.generation();
         let may_write = scripts.setting.user.as_deref().is_none_or(|(_, user)| user.may_write);
-        let is_stored = may_write && !self.has_given_up()?;
-        if is_stored {
+        let store_at = if !may_write {
+            Some(Instant(0))
+        } else if self.has_given_up()? {
+            Some(self.plan.moment()?.now + STORE_AGAIN_AFTER)
+        } else {
             generation = self.generation()?;
             self.text(&sha, generation, Some(source.clone()))?;
-        }
-        let script = Cached { source: source.clone(), is_stored };
+            None
+        };
+        let script = Cached { source: source.clone(), store_at };
         self.plan.scripts()?.setting.policy.scripts.insert(sha, script, generation);
         Ok(())
     }
