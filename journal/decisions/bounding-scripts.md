@@ -1,0 +1,20 @@
+# Bounding what Luau cannot interrupt
+
+**Conclusion.** A script is compiled on a stack that fits its source, within a budget for each turn, and a run that holds long strings is timed at each instruction.
+
+**The problem.** Luau interrupts a run only at loops and calls, and its compiler never. One request could end a node by [depth](../bugs/commands/deep-script-overflows-stack.md), by [operators](../bugs/load/long-operators-end-nodes.md) or by [compiling](../bugs/load/txn-of-scripts-ends-node.md).
+Only the chosen options were built. The others were judged from the code.
+
+| problem | option | verdict |
+|---|---|---|
+| depth | Bound it with a scan of the tokens. | A scan that differs from Luau's parser anywhere leaves a crash. |
+| | Give workers large stacks. | Every other thread that compiles would need one too, and touched pages would stay. |
+| | Map a stack in proportion to the source. | Chosen. It refuses nothing. |
+| operators | Charge the source's length times the longest string beforehand. | It refuses an ordinary large script with a large argument. |
+| | Step through every run. | Every loop would pay for it. |
+| | Step once the source's operators times the longest string pass 512 KiB. | Chosen. Forty loops of 30,000 turns with an argument of 70 KB took 0.35 to 0.40 s, and 0.34 s before. The script that took 10 s is refused in 0.1 s. |
+| compiling | Count it as the run's work. | Whether a script is too long would depend on the cache, and that verdict is final under an ID. |
+| | Limit each request's text. | It misses pipelines, crowds, and scripts named by their SHA. It is kept for a `TXN`, which is compiled again from the top after each wait. |
+| | Give each turn a budget. | Chosen. With 8,000 calls of forty scripts that take 80 ms each, the longest stall was 0.2 s. |
+
+**Not sending a script to a second leader** was considered too. A coordinator cannot tell a leader that its request has ended from one that has merely died, so every failover would leave scripts with `UNKNOWN`. The work is bounded instead.
