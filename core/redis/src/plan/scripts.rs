@@ -2,13 +2,13 @@
 
 mod snapshot;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tallyport_model::{
     Blob, SlotMap,
     key_scan::Scope,
     request::{Answer, Outcome},
-    step::{Op, SHORT_SCRIPT_WORK, Step, Writes},
+    step::{Op, Output, Reason, SHORT_SCRIPT_WORK, Step, Writes},
     users::User,
 };
 
@@ -56,6 +56,8 @@ pub struct Scripts {
     /// The most work that they may do together, and whether the worker has just made time for that.
     pub allowance: u64,
     pub has_time: bool,
+    /// How long even an idle worker makes the runs of this try wait.
+    pub paced: Duration,
     pub texts: BTreeMap<TextId, Option<Blob>>,
     /// The library's generation, once it has been looked up.
     pub generation: Option<u64>,
@@ -73,6 +75,7 @@ impl Scripts {
             changed: Vec::new(),
             allowance: SHORT_SCRIPT_WORK,
             has_time: false,
+            paced: Duration::ZERO,
             texts: BTreeMap::new(),
             generation: None,
             is_library_unavailable: false,
@@ -81,7 +84,7 @@ impl Scripts {
 
     /// A new try begins, which must not rest on what earlier ones read.
     pub fn restart(&mut self) {
-        (self.is_queuing, self.has_time) = (false, false);
+        (self.is_queuing, self.has_time, self.paced) = (false, false, Duration::ZERO);
         self.snapshots.values_mut().for_each(Snapshot::expire);
     }
 
@@ -100,6 +103,14 @@ impl Scripts {
         self.has_time = matches!(purpose, Purpose::Time);
         match (purpose, answer) {
             (Purpose::Time, Answer::Snapshot { .. }) => {}
+            // The script may never have asked for the key that is too large, or whose shard is lost.
+            (Purpose::Read(position, _), answer)
+                if is_too_wide(&answer)
+                    && let Some(snapshot) =
+                        self.snapshots.get_mut(&position).filter(|it| it.has_guessed) =>
+            {
+                snapshot.forbids_guesses = true;
+            }
             (Purpose::Read(position, steps), Answer::Snapshot { at, outputs }) => {
                 self.changed =
                     self.snapshots.entry(position).or_default().replace(steps, outputs, at);
@@ -126,5 +137,12 @@ impl Scripts {
             .iter()
             .map(|((id, _), text)| id.len() + text.as_deref().map_or(0, <[u8]>::len));
         texts.chain(self.snapshots.values().map(Snapshot::memory)).sum()
+    }
+}
+
+fn is_too_wide(answer: &Answer) -> bool {
+    match answer {
+        Answer::Snapshot { outputs, .. } => outputs.contains(&Output::Failed(Reason::TooLarge)),
+        _ => *answer == Answer::Unavailable,
     }
 }

@@ -1,5 +1,7 @@
 //! Runs a script, and turns each command that it calls into steps. Leaders and sessions both use this.
 
+mod read_ahead;
+
 use std::collections::BTreeMap;
 
 use tallyport_lua::{Call, Commands, Failure, Halt, Input, MAX_MEMORY_BYTES};
@@ -14,6 +16,7 @@ use tallyport_model::{
     },
 };
 
+use self::read_ahead::ReadAhead;
 use crate::{
     acl::Rights,
     api::Moment,
@@ -55,6 +58,8 @@ pub struct Surroundings<'a> {
     pub written_keys: &'a [Blob],
     /// The channels whose receivers have been counted. A leader has none, and cannot publish.
     pub receivers: Option<&'a BTreeMap<Topic, i64>>,
+    /// Whether it must not [read ahead](read_ahead).
+    pub forbids_guesses: bool,
 }
 
 /// What a run has done besides its steps.
@@ -62,6 +67,7 @@ pub struct Surroundings<'a> {
 pub struct SideEffects {
     pub messages: Vec<PubSubOp>,
     pub has_told_time: bool,
+    pub has_guessed: bool,
 }
 
 /// As [`evaluate_script`], for a leader or a session. A step whose output the script is waiting
@@ -87,6 +93,7 @@ pub fn expand(
         side_effects: SideEffects::default(),
         rights,
         denial: None,
+        read_ahead: ReadAhead::default(),
         steps,
         end,
         count: 0,
@@ -115,7 +122,9 @@ pub fn expand(
         Err(Failure::Halt(Halt::Time)) => ScriptEnd::TooSlow,
         Err(Failure::Halt(Halt::Call)) => calls.end.expect("a call that ends the run says why"),
     };
+    calls.side_effects.has_guessed = calls.read_ahead.has_guessed();
     let end = match (end, calls.denial) {
+        _ if calls.side_effects.has_guessed => ScriptEnd::Waiting,
         // With the right it might have succeeded, even if it has caught the denial.
         (ScriptEnd::Error(_), Some(denial)) if script.is_in_block => forbidden(denial),
         (end, _) => end,
@@ -136,6 +145,7 @@ struct Calls<'a, 'b> {
     rights: Option<Rights>,
     /// The latest error for want of a right.
     denial: Option<Error>,
+    read_ahead: ReadAhead,
     steps: Vec<Step>,
     /// Set by a call that the script cannot go on from.
     end: Option<ScriptEnd>,
@@ -149,8 +159,14 @@ impl Commands for Calls<'_, '_> {
         (self.count, self.work) = (self.count + 1, WORK_PER_CALL);
         let mut replies = Replies::default();
         replies.protocol = if call.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        let name = &call.bytes[call.spans[0].clone()];
         match self.run(&call, &mut replies) {
-            Ok(()) => {}
+            Ok(()) => self.read_ahead.note(self.count, name, replies.unsent()),
+            Err(Error::Deferred)
+                if self.end == Some(ScriptEnd::Waiting) && !self.surroundings.forbids_guesses =>
+            {
+                return Some((self.read_ahead.guess(self.count, name)?, self.work as u64));
+            }
             Err(Error::Deferred) => return None,
             Err(error) if error.is_denial() => replies.error(self.denial.insert(error).clone()),
             Err(error) => replies.error(error),

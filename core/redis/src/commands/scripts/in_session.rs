@@ -3,10 +3,10 @@
 //! Its steps then go as one transaction, each with a check that it still gives what the script saw. So
 //! the script conflicts only with a write that would have changed a reply that it looked at.
 
-use std::cell::LazyCell;
+use std::{cell::LazyCell, time::Duration};
 
 use tallyport_model::{
-    Blob, HashSet, coverage,
+    Blob, HashSet, ScriptPace, coverage,
     request::Request,
     step::{
         Expansion, MAX_SCRIPT_WORK, Op, SHORT_SCRIPT_WORK, Script, ScriptEnd, ScriptOp, Step, weigh,
@@ -16,10 +16,13 @@ use tallyport_model::{
 use super::calls::{self, Surroundings};
 use crate::{
     acl::Rights,
-    error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW},
+    error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN},
     plan::{Plan, read_phase::ReadPhase, scripts::Purpose},
     reply::ReplyFormat,
 };
+
+/// A worker adds half as much again for its shards, so a try that needs more would hardly end in time.
+const MAX_PACED: Duration = Duration::from_millis(950);
 
 pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     // The block will fail, and without the failed script's writes this one might fail for no true reason.
@@ -34,7 +37,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         plan.read_phase.as_deref_mut().ok_or(Error::Deferred)?;
     let scripts = scripts.as_deref_mut().ok_or(Error::Deferred)?;
     if scripts.allowance > SHORT_SCRIPT_WORK && !scripts.has_time {
-        return Err(ask_for_time(scripts.allowance, plan));
+        return ask_for_time(scripts.allowance, plan);
     }
     coverage::reached("a script runs in its session");
     let spent = scripts.snapshots.range(..position).map(|(_, earlier)| earlier.work).sum();
@@ -50,6 +53,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         key_scans: &snapshot.key_scans,
         written_keys: &written_keys,
         receivers: Some(&publications.receivers),
+        forbids_guesses: snapshot.forbids_guesses,
     };
     let (Expansion { mut steps, end }, side_effects) =
         calls::expand(script, position, &mut work_left, try_step, surroundings);
@@ -64,6 +68,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let place_of = |step: &Step| (step.key.clone(), step.op.field().cloned());
     let seen = steps.iter().filter(|step| step.answered || step.validates());
     snapshot.seen = seen.map(place_of).collect();
+    snapshot.has_guessed = side_effects.has_guessed;
     snapshot.work = allowance.saturating_sub(spent) - work_left;
     // Alone or in a snapshot, a script that writes nothing took effect when it read.
     let shares_commit = script.is_in_block && !scripts.setting.is_pinned;
@@ -76,7 +81,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         _ if snapshot.is_stale && !snapshot.seen.is_empty() => read(tried, plan),
         ScriptEnd::OutOfWork(_) | ScriptEnd::TooSlow if allowance < MAX_SCRIPT_WORK => {
             scripts.allowance = MAX_SCRIPT_WORK.min(4 * allowance);
-            Err(ask_for_time(scripts.allowance, plan))
+            ask_for_time(scripts.allowance, plan)
         }
         ScriptEnd::Waiting => read(tried, plan),
         // A call that the script did not wait for may have failed first.
@@ -121,8 +126,13 @@ fn add_steps(mut steps: Vec<Step>, ending: &[u8], plan: &mut Plan) -> Result {
     Ok(())
 }
 
-fn ask_for_time(work: u64, plan: &mut Plan) -> Error {
-    plan.ask_for_script(Request::ScriptTime { work }, Purpose::Time)
+fn ask_for_time(work: u64, plan: &mut Plan) -> Result<ReplyFormat> {
+    let paced = &mut plan.scripts()?.paced;
+    *paced += ScriptPace::pause(work);
+    if *paced > MAX_PACED {
+        return Err(SCRIPT_WAITS_TOO_OFTEN.into());
+    }
+    Err(plan.ask_for_script(Request::ScriptTime { work }, Purpose::Time))
 }
 
 /// Asks for the outputs of these steps, apart from those on keys that the script has not looked at.

@@ -32,6 +32,9 @@ pub struct Snapshot {
     /// The places whose outputs the latest run looked at, and the work that it did.
     pub seen: Vec<Place>,
     pub work: u64,
+    /// Whether that run went on from guesses, and whether a read of what such a run wanted has failed.
+    pub has_guessed: bool,
+    pub forbids_guesses: bool,
 }
 
 struct Reading {
