@@ -3,6 +3,7 @@
 mod edit;
 pub mod float;
 mod keyspace;
+mod priority;
 mod reply;
 mod script;
 

@@ -5,12 +5,15 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Instant,
+    Instant, Timestamp,
     request::Request,
     step::{Claimant, Op, Reservation, Step},
 };
 
-use crate::{api::Moment, plan::scripts::Place};
+use crate::{
+    api::Moment,
+    plan::{scripts::Place, seed::Seed},
+};
 
 /// A command reserves no more keys and fields than this.
 const MAX_PLACES: usize = 32;
@@ -32,12 +35,12 @@ pub struct Contention {
 }
 
 impl Contention {
-    /// The first moment names the command, since a pipeline shares the later ones.
-    pub fn note_moment(&mut self, moment: Moment) {
-        self.claimant.get_or_insert_with(|| Claimant {
-            began: moment.agreed.map_or((moment.wall.0 / 1_000_000) as i64, |[_, latest]| latest),
-            serial: moment.wall.0 ^ moment.serial.rotate_left(32),
-        });
+    /// The command's first read gives it its age, on the clock that orders transactions. An answer for
+    /// which no shard was asked has no timestamp.
+    pub fn note_read(&mut self, at: Timestamp, seed: Seed) {
+        if at > Timestamp(0) {
+            self.claimant.get_or_insert(Claimant::new(at, seed.0));
+        }
     }
 
     /// A try begins. Any earlier one has found a key changed.
@@ -73,6 +76,11 @@ impl Contention {
     /// The request that gives up its places, if it ends without any other that would.
     pub fn leave(&mut self) -> Option<Request> {
         self.is_queued.then(|| Request::Read(self.steps(true)))
+    }
+
+    /// The same after its last request has failed, and so may not have reached every shard.
+    pub fn leave_after_failure(&mut self) -> Option<Request> {
+        Some(self.steps(true)).filter(|steps| !steps.is_empty()).map(Request::Read)
     }
 
     fn steps(&mut self, is_last: bool) -> Vec<Step> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tallyport_model::{
     coverage,
-    request::{Answer, Request},
+    request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, ScriptOp, Step, StepError},
 };
 
@@ -81,6 +81,8 @@ pub struct ReadModifyWrite {
     scripts: Option<Box<Scripts>>,
     /// How it ends, while it gives up its places in queues.
     parting: Option<Compiled>,
+    /// The response that ends it, during the same.
+    failure: Option<Box<Response>>,
     /// An error that would leave its ID unused, while it is checked that the ID has no outcome.
     refusal: Option<Error>,
 }
@@ -101,6 +103,7 @@ impl ReadModifyWrite {
             checked_read: None,
             scripts,
             parting: None,
+            failure: None,
             refusal: None,
         }
     }
@@ -118,6 +121,32 @@ impl ReadModifyWrite {
                 response => panic!("{response:?} does not answer a look at an ID"),
             };
         }
+        if let Some(failure) = self.failure.take() {
+            return self.take_response(*failure);
+        }
+        match &response {
+            Response::Answer(Answer::Snapshot { at, .. }) => {
+                let seed = self.read_phase().seed;
+                self.contention.note_read(*at, seed);
+            }
+            // A shard that cannot be reached cannot be told, so there the leases must end by themselves.
+            Response::Refused(_)
+            | Response::Answer(
+                Answer::Overloaded
+                | Answer::DiskFull
+                | Answer::IdReused
+                | Answer::Expired
+                | Answer::Final(Outcome::Aborted(_) | Outcome::Stopped(_)),
+            ) if let Some(request) = self.contention.leave_after_failure() => {
+                self.failure = Some(Box::new(response));
+                return Ok(Next::Ask(request, self));
+            }
+            _ => {}
+        }
+        self.take_response(response)
+    }
+
+    fn take_response(mut self: Box<Self>, response: Response) -> Result<Next> {
         let purpose = self.plan.scripts().ok().and_then(|scripts| scripts.purpose.take());
         let response = match (response, self.checked_read.take()) {
             (Response::Answer(answer), Some(read)) => Response::Answer(read.check(answer)),
@@ -279,7 +308,6 @@ impl ReadModifyWrite {
     }
 
     fn restart(&mut self, moment: Moment) {
-        self.contention.note_moment(moment);
         let draws_first = self.plan.draws_first();
         let seed = self.plan.read_phase.as_ref().map_or_else(|| Seed::of(moment), |it| it.seed);
         // Only a lone `TIME` tells this node's own clock.

@@ -151,6 +151,12 @@ impl Lock {
         })
     }
 
+    /// The holders that will write, are younger than this, and have not been wounded yet.
+    pub fn younger_writers(&self, priority: Attempt) -> impl Iterator<Item = Attempt> {
+        let modes = self.held_modes().filter(|mode| mode.writes());
+        modes.flat_map(move |held| self.holders_from(HolderStatus::Running, held, priority))
+    }
+
     /// If it has both holders and waiters, sees that they are compared at `earliest`, or as soon
     /// after as the grace of a delegation allows. Returns the time if the timer was changed.
     #[inline]

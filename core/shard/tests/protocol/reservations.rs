@@ -207,3 +207,86 @@ fn a_later_command_that_reads_first_neither_passes_a_reservation_nor_ends_it() {
     assert_eq!(harness.wait(holder), "ok");
     assert_eq!(harness.wait(tickets[1]), "Outdated");
 }
+
+/// Each of these trades has prepared on one key and is held back on the other, whichever is its anchor.
+fn with_held_back_trade(free: &str, reserved: &str) -> (Harness, Timestamp, Ticket) {
+    let mut harness = Harness::new();
+    let read = harness.send(&format!("RESERVE {reserved} 5 600, GET {reserved}"));
+    let at = snapshot_of(&mut harness, read);
+    let trade = harness.send(&format!("SET {free} 1, SET {reserved} 1"));
+    harness.pass(5);
+    assert_eq!(harness.answer(trade), WAITING);
+    (harness, at, trade)
+}
+
+#[test]
+fn a_read_wounds_a_younger_holder_that_its_own_reservation_holds_back() {
+    for (free, reserved) in [("a", "b"), ("b", "a")] {
+        let (mut harness, _, trade) = with_held_back_trade(free, reserved);
+        let read = harness.send("RESERVE a 5 600, RESERVE b 5 600, GET a, GET b");
+        harness.pass(10);
+        assert!(harness.is_answered(read));
+        let at = snapshot_of(&mut harness, read);
+        let steps = "RESERVE a 5 0, RESERVE b 5 0, UNCHANGED a, UNCHANGED b, SET a 2, SET b 2";
+        let write = harness.submit(script::request(steps, at));
+        assert_eq!([write, trade].map(|ticket| harness.wait(ticket)), ["ok", "ok"]);
+    }
+}
+
+#[test]
+fn a_commit_is_as_old_as_its_command_and_wounds_a_holder_that_it_holds_back() {
+    for (free, reserved) in [("a", "b"), ("b", "a")] {
+        let (mut harness, at, trade) = with_held_back_trade(free, reserved);
+        let steps =
+            format!("RESERVE {reserved} 5 0, UNCHANGED {reserved}, SET {free} 2, SET {reserved} 2");
+        let write = harness.submit(script::request(&steps, at));
+        harness.pass(20);
+        assert_eq!([write, trade].map(|ticket| harness.answer(ticket)), ["ok", "ok"]);
+    }
+}
+
+#[test]
+fn a_reservation_holds_back_no_older_writer() {
+    let mut harness = Harness::new();
+    harness.run(&format!("RESERVE b {} 600, GET b", i64::MAX));
+    let writer = harness.send("SET b 1");
+    harness.pass(5);
+    assert_eq!(harness.answer(writer), "ok");
+}
+
+#[test]
+fn a_writer_that_one_queue_lets_go_still_waits_for_a_command_that_has_read_its_other_key() {
+    let mut harness = with_reserved_source();
+    harness.run("RESERVE b2 6 600, GET b2");
+    let writer = harness.send("SET b 1, SET b2 1");
+    harness.pass(5);
+    harness.run("RESERVE b 5 0");
+    harness.pass(5);
+    assert_eq!(harness.answer(writer), WAITING);
+}
+
+#[test]
+fn no_lease_outlasts_its_commands_time() {
+    let mut harness = Harness::new();
+    harness.pass(2000);
+    let begun = Instant(harness.now.0 - Duration::from_millis(1970).as_nanos() as u64);
+    let request = Box::new(script::request("RESERVE b 5 600, GET b", Default::default()));
+    let late = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
+    snapshot_of(&mut harness, late);
+    let next = harness.send("RESERVE b 6 600, GET b");
+    harness.pass(50);
+    assert_eq!(harness.answer(next), "10");
+}
+
+#[test]
+fn a_long_queue_refuses_newcomers_and_gives_no_turn_to_a_command_without_time() {
+    let mut harness = Harness::new();
+    let reads =
+        Vec::from_iter((1..100).map(|it| harness.send(&format!("RESERVE b {it} 50, GET b"))));
+    harness.pass(900);
+    let newcomer = harness.send("RESERVE b 500 50, GET b");
+    harness.pass(5);
+    assert_eq!(harness.answer(newcomer), "Overloaded");
+    harness.pass(720);
+    assert!(reads.iter().all(|&read| harness.is_answered(read)));
+}

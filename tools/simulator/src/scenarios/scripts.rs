@@ -2,6 +2,7 @@
 
 mod answers;
 mod draws;
+mod endings;
 mod readers;
 mod rights;
 mod time;

@@ -3,7 +3,7 @@
 use tallyport_model::{
     Clock, Instant, TimeLeft, Timestamp,
     protocol::{Decide, ToShard, TxnMeta},
-    step::Lifetimes,
+    step::{Claimant, Lifetimes},
 };
 
 use super::{Phase, Write, earlier, lock_order};
@@ -28,9 +28,14 @@ impl Write {
         debug_assert_eq!(self.shard_batches.shards, context.routes.slots.shard_count());
         self.batch.iter_mut().for_each(|batch| batch.begin_attempt(&context.routes.slots));
         let range = context.routes.slots.range(self.shard_batches.batches[anchor].shard);
+        // A command that has read first is as old as its first read.
+        let first_start_ts = *self.first_start_ts.get_or_insert_with(|| {
+            let claimant = self.shard_batches.batches.iter().find_map(|it| Claimant::of(&it.steps));
+            claimant.map_or(attempt.start_ts, |it| it.priority().min(attempt.start_ts))
+        });
         let txn_meta = TxnMeta {
             attempt,
-            first_start_ts: *self.first_start_ts.get_or_insert(attempt.start_ts),
+            first_start_ts,
             // Attempts that name their anchor alike can share a counter that they read back.
             anchor: range.expect("the anchor is a shard").first,
         };

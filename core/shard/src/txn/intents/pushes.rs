@@ -149,7 +149,7 @@ impl Intents {
         }
     }
 
-    fn wound(&mut self, attempt: Attempt, now: Instant, ctx: &mut TxnContext) {
+    pub(in crate::txn) fn wound(&mut self, attempt: Attempt, now: Instant, ctx: &mut TxnContext) {
         CpuCost::EntryVisited.count();
         let intent = self.open.get_mut(&attempt).expect("a lock goes with its intent");
         if intent.holder.status != HolderStatus::Running {

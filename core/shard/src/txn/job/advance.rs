@@ -14,7 +14,7 @@ use crate::{
     eval::plan::{Limits, Plan},
     keyspace::{clocks::Arrived, expiry, gate::Passage, lifetimes, steps},
     mvcc::{cache::BlockedRequest, census::ReadPoint},
-    txn::context::txn_context,
+    txn::{context::txn_context, reservations::Heads},
     wait::{Halt, Wait},
 };
 
@@ -48,7 +48,11 @@ impl Leader {
             Ok(self.lock(&mut job, loaded, clock)?)
         });
         match next {
-            Ok(Next::Evaluate(loaded)) => self.evaluate(job, loaded, clock),
+            Ok(Next::Evaluate(loaded)) => {
+                if let Some(job) = self.pass_reservations(job, Heads::ThatHaveRead, clock) {
+                    self.evaluate(job, loaded, clock);
+                }
+            }
             Ok(Next::Queue(conflict)) => {
                 let ctx = txn_context!(self);
                 if let Some((job, refusal)) =

@@ -13,7 +13,10 @@ use crate::{
     eval::plan::Plan,
     keyspace::{clocks::Arrival, steps::keyspace_ops},
     locks::Owner,
-    txn::records::{EXPIRY_INCARNATION, Record},
+    txn::{
+        records::{EXPIRY_INCARNATION, Record},
+        reservations::Heads,
+    },
     wait::Wait,
 };
 
@@ -123,13 +126,29 @@ impl Leader {
             coverage::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
         }
-        if self.reservations.hold_back(attempt, &job.plan.steps, job.deadline, clock.now()) {
-            coverage::reached("a writer is held back from a reserved key");
-            let message = ToCoordinator::Waiting { request_id: attempt.into(), contended: None };
-            self.outbox.send(Effect::Reply { to: job.from, message });
-            return self.jobs.park(job, Wait::Reservation);
+        if let Some(job) = self.pass_reservations(job, Heads::All, clock) {
+            self.advance(job, clock);
         }
-        self.advance(job, clock);
+    }
+
+    /// Gives the job back, unless it must wait for an older command that has reserved one of its keys.
+    #[inline]
+    pub(super) fn pass_reservations(
+        &mut self,
+        mut job: Box<Job>,
+        heads: Heads,
+        clock: &Clock,
+    ) -> Option<Box<Job>> {
+        let owner = Owner { priority: job.priority, attempt: job.attempt };
+        if !self.reservations.hold_back(owner, &job.plan.steps, heads, job.deadline, clock.now()) {
+            return Some(job);
+        }
+        coverage::reached("a writer is held back from a reserved key");
+        job.leave_queues(&mut self.locks);
+        let message = ToCoordinator::Waiting { request_id: job.attempt.into(), contended: None };
+        self.outbox.send(Effect::Reply { to: job.from, message });
+        self.jobs.park(job, Wait::Reservation);
+        None
     }
 
     /// Planning many steps takes long, so those of a write that [`Leader::begin`] is about to refuse

@@ -1,0 +1,77 @@
+//! A script within the limits ends on an idle cluster, and every ending frees what it held.
+
+use tallyport_model::step::Op;
+
+use super::*;
+
+/// The reply, and how many requests it took.
+fn count_requests(run: &mut Run, command: &str) -> (String, usize) {
+    let mut count = 0;
+    (Caller::new().say_amid(run, command, |_, _| count += 1), count)
+}
+
+#[test]
+fn a_script_that_looks_at_many_keys_reads_them_in_a_few_requests() {
+    let run = &mut cluster(3);
+    say(run, &format!("MSET {}", String::from_iter((1..=900).map(|it| format!("k{it} {it} ")))));
+    let script =
+        "local sum = 0 for i = 1, 900 do sum = sum + redis.call('GET', 'k' .. i) end return sum";
+    let (reply, requests) = count_requests(run, &format!(r#"EVAL "{script}" 0"#));
+    assert!(reply == "405450" && requests < 40, "{reply} after {requests} requests");
+}
+
+#[test]
+fn nothing_that_a_script_does_after_a_wrong_guess_counts() {
+    let run = &mut cluster(3);
+    say(run, &format!("MSET {}", String::from_iter((1..=20).map(|it| format!("{{a}}{it} 1 ")))));
+    let script = "for i = 1, 30 do if not redis.call('GET', '{a}' .. i) then return i end end";
+    for keys in ["1 {a}", "0"] {
+        for wrong in ["redis.call('SET', '{a}wrong', 1)", "error('wrong')", "while true do end"] {
+            assert_eq!(say(run, &format!(r#"EVAL "{script} {wrong}" {keys}"#)), "21");
+        }
+    }
+    assert_eq!(say(run, "EXISTS {a}wrong"), "0");
+}
+
+#[test]
+fn a_wrong_guess_that_would_read_too_much_fails_no_script() {
+    let run = &mut cluster(3);
+    say(run, "SETRANGE {a}large 1000000 x; SET {a}21 1");
+    let script = "for i = 1, 21 do if redis.call('GET', '{a}' .. i) then return i end end
+        for _ = 1, 26 do local _ = redis.call('MGET', '{a}large', '{a}large') end";
+    assert_eq!(say(run, &format!(r#"EVAL "{script}" 0"#)), "21");
+}
+
+#[test]
+fn a_chain_of_reads_that_could_never_end_in_time_gets_an_error_that_names_the_limit() {
+    let run = &mut cluster(3);
+    say(
+        run,
+        &format!("MSET {}", String::from_iter((0..900).map(|it| format!("{it} {} ", it + 1)))),
+    );
+    let chain =
+        r#"EVAL "local at = 0 for _ = 1, ARGV[1] do at = redis.call('GET', at) end return at" 0 1"#;
+    let reply = say(run, &format!("TXN id {chain} 900"));
+    assert!(reply.starts_with("-ERR script waited for too many replies"), "{reply}");
+    assert_eq!(say(run, &format!("TXN id {chain} 150")), "[committed [150]]");
+}
+
+#[test]
+fn a_txn_that_fails_its_guard_gives_up_its_reservations() {
+    let run = &mut cluster(3);
+    let [wallet, stock] = keys_on(run, [0, 1]);
+    say(run, &format!("SET {wallet} 1"));
+    let txn = format!(
+        r#"TXN id EVAL "return redis.call('DECR', ARGV[1])" 0 1 {stock} IF {wallet} EXISTS"#
+    );
+    let (mut meddling, mut last) =
+        (vec![format!("DEL {wallet}"), format!("INCR {stock}")], Vec::new());
+    let reply = Caller::new().say_amid(run, &txn, |run, request| {
+        if let Some(command) = meddling.pop_if(|_| commits(request, &stock)) {
+            say(run, &command);
+        }
+        last = steps_of(request).to_vec();
+    });
+    assert_eq!(reply, "[aborted guard 2]");
+    assert!(matches!(&last[..], [Step { op: Op::Reserve(it), .. }] if it.lease_millis == 0));
+}
