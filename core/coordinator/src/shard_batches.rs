@@ -20,6 +20,8 @@ pub struct ShardBatch {
     pub outputs: Option<Vec<Output>>,
     /// Whether the shard has said that this message is waiting for a lock.
     pub is_waiting: bool,
+    /// Whether it has said so twice, as it does of a wait for a reservation.
+    pub is_held_back: bool,
     /// Whether it has also said that the wait is nearly over.
     pub is_next_in_line: bool,
     /// Whether it is among those of a write that take their locks one after another.
@@ -118,6 +120,7 @@ impl ShardBatches {
                 sent: None,
                 outputs: None,
                 is_waiting: false,
+                is_held_back: false,
                 is_next_in_line: false,
                 is_ordered: false,
                 rank: LockRank::default(),
@@ -153,7 +156,7 @@ impl ShardBatches {
     pub fn reset(&mut self) {
         for batch in &mut self.batches {
             (batch.sent, batch.outputs) = (None, None);
-            (batch.is_waiting, batch.is_next_in_line) = (false, false);
+            (batch.is_waiting, batch.is_held_back, batch.is_next_in_line) = (false, false, false);
         }
     }
 

@@ -48,6 +48,16 @@ fn gives_way_doing(
     took: Duration,
     contended: Option<Contention>,
 ) -> Option<u64> {
+    gives_way_told(op, hot, took, vec![contended])
+}
+
+/// The same, if it gets each of these notices that it is waiting.
+fn gives_way_told(
+    op: Op,
+    hot: &[u16],
+    took: Duration,
+    notices: Vec<Option<Contention>>,
+) -> Option<u64> {
     let clock = &mut Clock::new(Instant(0), Timestamp(0));
     let coordinator = &mut Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(TwoShards));
@@ -82,8 +92,10 @@ fn gives_way_doing(
         clock,
     );
     hear(coordinator, 1, ToCoordinator::LeaderPong, clock);
-    let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended };
-    hear(coordinator, 1, waiting, clock);
+    for contended in notices {
+        let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended };
+        hear(coordinator, 1, waiting, clock);
+    }
     hear(coordinator, 0, ToCoordinator::Wound { attempt }, clock);
     (0..100).step_by(10).find(|&millis| {
         clock.advance(Instant(0) + took + Duration::from_millis(millis));
@@ -111,6 +123,12 @@ fn slow_queues_give_no_grace_to_the_holder_of_a_counter_that_is_read_back() {
     let crowd = Contention { key: KEYS[1].into(), waiting: 9, has_stalled_writer: false };
     let (add, took) = (Op::Add { field: None, amount: 1 }, Duration::from_millis(20));
     assert_eq!(gives_way_doing(add, &[0, 1], took, Some(crowd)), Some(0));
+}
+
+#[test]
+fn an_attempt_that_a_reservation_holds_back_gives_way_at_once() {
+    let set = Op::Set { field: None, value: "mine".into() };
+    assert_eq!(gives_way_told(set, &[0, 1], Duration::ZERO, vec![None, None]), Some(0));
 }
 
 #[test]

@@ -83,9 +83,11 @@ impl Write {
             true => grace_in_queue(context, now),
             false => Duration::ZERO,
         };
-        // Reservations and cold keys are taken in no order, so a wait for one of those gets no grace.
-        let has_grace = self.meets_only_hot_keys && !waits_unordered;
-        if self.gives_way_at.is_some_and(|at| now >= at + extra || !has_grace) {
+        // Reservations are taken in no order of shards, so a wait for one gets no grace.
+        let is_held_back =
+            self.shard_batches.batches.iter().any(|it| it.is_waiting && it.is_held_back);
+        if self.gives_way_at.is_some_and(|at| now >= at + extra || waits_unordered || is_held_back)
+        {
             coverage::reached("a wounded attempt gives way");
         } else if waits_unordered && self.has_asked_for_hot_key() {
             coverage::reached("an attempt that waits for a cold key gives way on its hot keys");

@@ -41,6 +41,8 @@ impl Write {
             context.hot_keys.renew(steps, clock.now());
         }
         let batch = &mut self.shard_batches.batches[index];
+        batch.is_held_back |=
+            batch.is_waiting && matches!(reply, ToCoordinator::Waiting { contended: None, .. });
         let is_unanswered = batch.sent.is_some() && batch.outputs.is_none();
         let refusal = match (reply, &mut self.phase) {
             // The answer to a check of its guards.
