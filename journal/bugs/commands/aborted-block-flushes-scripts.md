@@ -8,7 +8,7 @@
 
 **The cause.** The flush is a transaction of its own, which ran while the block was compiled.
 
-**The fix.** A block refuses it as it is queued.
+**The fix.** It fails any block that holds it, and has no effect.
 
 **The test.** `tools/defects/aborted_block_flushes_scripts.py`.
 

@@ -55,8 +55,15 @@ pub fn restore(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     plan.moment()?;
     let lifetime = (ttl > 0).then(|| unit.lifetime("restore", ttl, plan)).transpose()?;
     let (value, bytes) = payload::decode(body)?;
+    let rows = match &value {
+        Value::String(_) => 1,
+        Value::List(items) | Value::Set(items) => items.len(),
+        Value::Hash(fields) => fields.len(),
+        Value::SortedSet(members) => members.len(),
+    };
     let ops = ops_to_make(value);
-    plan.afford(ops.len() + 2, ops.len() * key.len() + bytes)?;
+    // A list or a sorted set is one step, but each of its rows repeats the key.
+    plan.afford(ops.len() + 2, rows * key.len() + bytes)?;
     plan.apply(
         key,
         if replaces {

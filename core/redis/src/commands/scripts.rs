@@ -23,7 +23,7 @@ use crate::{
     error::{Error, Limit, NO_SCRIPT, Result},
     limits::MAX_KEY_BYTES,
     plan::{Plan, scripts::Purpose},
-    reply::{ReplyFormat, outcome::BLOCK_POSITIONS},
+    reply::ReplyFormat,
     resp::{Arguments, Replies, integer, is},
     script_cache::{Sha, parse_sha, sha_of},
 };
@@ -165,7 +165,7 @@ fn script(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
             Ok(ReplyFormat::Script(reply.unsent().into()))
         }
         // It is a transaction of its own, which the block could not undo.
-        (b"flush", _) if plan.read_phase.is_none() && plan.position > BLOCK_POSITIONS => {
+        (b"flush", _) if plan.is_in_block() => {
             Err("ERR SCRIPT FLUSH inside MULTI is not allowed".into())
         }
         (b"flush", ..=1) if arguments.iter().all(|mode| is(mode, "ASYNC") || is(mode, "SYNC")) => {
