@@ -7,8 +7,10 @@
 //! An outcome cannot be deleted. So IDs hold a *generation*, and `SCRIPT FLUSH` begins the next one. A node
 //! looks for that only when it lacks a script, so a script that it knows depends on no further shard.
 
+use std::time::Duration;
+
 use tallyport_model::{
-    Blob,
+    Blob, Instant,
     request::{IdempotencyKey, Request},
     step::{ScriptOp, Step},
 };
@@ -17,33 +19,37 @@ use crate::{
     error::Result,
     limits::MAX_ID_BYTES,
     plan::{Plan, scripts::Purpose},
-    script_cache::{Sha, sha_of},
+    script_cache::{Cached, Sha, sha_of},
 };
 
 /// The name under which each generation but the first is begun.
 const GENERATIONS: &[u8] = b"scripts";
+/// After a script could not be stored, its `EVAL`s do not wait for the library for so long.
+const STORE_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// Finds a script to run. If the latest generation cannot be learnt, one of the latest known will do, so
+/// that no one shard is needed by all scripts.
+pub fn find_to_run(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
+    match (Library { plan, is_optional: true }).find(sha)? {
+        None => find(sha, plan),
+        found => Ok(found),
+    }
+}
 
 pub fn find(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
-    if let Some(source) = plan.scripts()?.setting.policy.scripts.get(sha) {
-        return Ok(Some(source));
-    }
-    let mut library = Library { plan, is_optional: false };
-    let generation = library.generation()?;
-    let source = library.text(sha, generation, None)?;
-    let cache = &plan.scripts()?.setting.policy.scripts;
-    Ok(source.inspect(|source| cache.insert(*sha, source.clone(), generation)))
+    Library { plan, is_optional: false }.find(sha)
 }
 
 pub fn load(source: &Blob, plan: &mut Plan) -> Result {
     Library { plan, is_optional: false }.store(sha_of(source), source)
 }
 
-/// Loads a script that `EVAL` has brought, unless this node knows it or the library cannot be reached.
+/// Loads a script that `EVAL` has brought, unless it is known to be stored or the library cannot be reached.
 pub fn remember(source: &Blob, plan: &mut Plan) -> Result {
-    let sha = sha_of(source);
+    let (sha, now) = (sha_of(source), plan.moment()?.now);
     match plan.scripts()?.setting.policy.scripts.get(&sha) {
-        Some(_) => Ok(()),
-        None => Library { plan, is_optional: true }.store(sha, source),
+        Some(cached) if cached.store_at.is_none_or(|due| now < due) => Ok(()),
+        _ => Library { plan, is_optional: true }.store(sha, source),
     }
 }
 
@@ -70,16 +76,41 @@ struct Library<'a> {
 }
 
 impl Library<'_> {
+    fn find(mut self, sha: &Sha) -> Result<Option<Blob>> {
+        let cache = &self.plan.scripts()?.setting.policy.scripts;
+        if let Some(cached) = cache.get(sha) {
+            return Ok(Some(cached.source));
+        }
+        let known = cache.generation();
+        let store_at = self.has_given_up()?.then_some(Instant(0));
+        let generation = if store_at.is_none() { self.generation()? } else { known };
+        self.is_optional = false;
+        let Some(source) = self.text(sha, generation, None)? else { return Ok(None) };
+        let cache = &self.plan.scripts()?.setting.policy.scripts;
+        cache.insert(*sha, Cached { source: source.clone(), store_at }, generation);
+        Ok(Some(source))
+    }
+
+    fn has_given_up(&mut self) -> Result<bool> {
+        Ok(self.is_optional && self.plan.scripts()?.is_library_unavailable)
+    }
+
     /// A user who may write nothing must not fill the disks, so its scripts are only cached.
     fn store(mut self, sha: Sha, source: &Blob) -> Result {
         let scripts = self.plan.scripts()?;
         let mut generation = scripts.setting.policy.scripts.generation();
         let may_write = scripts.setting.user.as_deref().is_none_or(|(_, user)| user.may_write);
-        if may_write && !(self.is_optional && scripts.is_library_unavailable) {
+        let store_at = if !may_write {
+            Some(Instant(0))
+        } else if self.has_given_up()? {
+            Some(self.plan.moment()?.now + STORE_AGAIN_AFTER)
+        } else {
             generation = self.generation()?;
             self.text(&sha, generation, Some(source.clone()))?;
-        }
-        self.plan.scripts()?.setting.policy.scripts.insert(sha, source.clone(), generation);
+            None
+        };
+        let script = Cached { source: source.clone(), store_at };
+        self.plan.scripts()?.setting.policy.scripts.insert(sha, script, generation);
         Ok(())
     }
 
