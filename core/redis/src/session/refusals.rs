@@ -92,6 +92,7 @@ impl Session {
             && !self.is_output_full()
             && let Some(number) = self.refusals.pop()
         {
+            self.client.replies.end_withholding();
             match number {
                 Some(number) => async_requests::refuse(&mut self.client, number, UNREAD.into()),
                 None => self.client.replies.fixed_error(UNREAD),
