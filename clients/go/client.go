@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,14 +21,20 @@ const (
 	defaultPoolSize = 256
 	// A node answers within 3 seconds, so one that is silent for this long is frozen or cut off.
 	silence = 5 * time.Second
+	// A node that is cut off may not know a new password, so up to this many are asked.
+	maxLogins = 5
+	// A longer wait for the change feed could make a healthy node look frozen.
+	maxBlockMs = 2000
 )
 
 var (
-	notFinal  = regexp.MustCompile(`^(UNAVAILABLE|OVERLOADED|UNKNOWN|ERR max number of clients)\b`)
-	lockedOut = regexp.MustCompile(`^(NOAUTH|WRONGPASS|NOPERM)\b`)
-	// These would change a pooled connection for its later callers.
+	notFinal = regexp.MustCompile(`^(UNAVAILABLE|OVERLOADED|UNKNOWN|ERR max number of clients)\b`)
+	badLogin = regexp.MustCompile(`^(NOAUTH|WRONGPASS)\b`)
+	// Like a refused login, these say nothing of a copy that went out before, which may yet commit.
+	ofOneCopy = regexp.MustCompile(`^(NOPERM|NOSCRIPT|ERR script used too much CPU time)\b`)
+	// These would change a pooled connection for its later callers, or leave them a reply.
 	unshareable = regexp.MustCompile(
-		`(?i)^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH|[PS]?SUBSCRIBE)$`)
+		`(?i)^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH|[PS]?(UN)?SUBSCRIBE)$`)
 )
 
 // ErrClosed is returned by calls that begin after Close.
@@ -89,13 +97,17 @@ func NewClient(hosts []string, options Options) (*Client, error) {
 	if options.RetryBudget == nil {
 		options.RetryBudget = &RetryBudget{}
 	}
-	return &Client{options: options, nodes: newNodes(hosts, redis.Options{
+	connections := redis.Options{
 		Username: options.Username, Password: options.Password, TLSConfig: options.TLS,
 		PoolSize: options.PoolSize, Protocol: 2, DisableIdentity: true,
 		DialTimeout: silence, ReadTimeout: silence, ContextTimeoutEnabled: true,
-		// Every resend must be paid for from the budget.
+		// go-redis would resend to the same node, and past the budget.
 		MaxRetries: -1,
-	})}, nil
+	}
+	if options.Routed || len(hosts) > 1 {
+		connections.OnConnect = new(identity).check
+	}
+	return &Client{options: options, nodes: newNodes(hosts, connections)}, nil
 }
 
 // Host is the node in use, to which first copies go unless they are routed.
@@ -134,7 +146,20 @@ func (c *Client) Insist(ctx context.Context, name string, arguments ...any) (any
 			return nil, fmt.Errorf("tallyport: an argument is a %T, and not a string, bytes or a number", argument)
 		}
 	}
-	return c.call(ctx, append([]any{name}, arguments...))
+	command := append([]any{name}, arguments...)
+	if strings.EqualFold(name, "CHANGES") {
+		shortenWait(command)
+	}
+	return c.call(ctx, command)
+}
+
+func shortenWait(command []any) {
+	for at := 1; at < len(command); at++ {
+		wait, err := strconv.ParseUint(text(command[at]), 10, 64)
+		if err == nil && strings.EqualFold(text(command[at-1]), "BLOCK") && (wait == 0 || wait > maxBlockMs) {
+			command[at] = maxBlockMs
+		}
+	}
 }
 
 // Close takes no further calls, waits for those that are under way, and closes the connections.
@@ -172,31 +197,48 @@ func (c *Client) call(ctx context.Context, command []any) (any, error) {
 	defer cancel()
 	var firstFailedAt time.Time
 	pauses := backoff{leastBackoff}
+	mayHaveRun, hasToken, refusedLogins := false, false, 0
 	for server := c.nodes.first(routingKey(command)); ; {
-		wasResent := !firstFailedAt.IsZero()
+		sentAt, wasLate := time.Now(), hasEnded(ctx)
 		reply, err := server.redis.Do(ctx, command...).Result()
-		var refusal redis.Error
-		switch {
-		case err == nil || err == redis.Nil:
+		if err == nil || err == redis.Nil {
 			c.nodes.noteServed(server, firstFailedAt)
-			c.options.RetryBudget.deposit(wasResent)
+			c.options.RetryBudget.deposit(hasToken)
 			c.refreshLeaders(server)
 			return reply, nil
-		case !errors.As(err, &refusal):
-		case wasResent && lockedOut.MatchString(refusal.Error()):
-			// Being locked out says nothing of a copy that went out before.
+		}
+		var refusal redis.Error
+		isUnreachable, isLogin := false, false
+		switch {
+		case errors.As(err, &refusal):
+			c.nodes.noteRefused(server)
+			if isLogin = badLogin.MatchString(refusal.Error()); isLogin {
+				refusedLogins++
+			}
+		case hasEnded(ctx):
+			// One caller's short deadline is not the node's fault, but a silence that outlasts many is.
+			isUnreachable = !wasLate && c.nodes.noteUnanswered(server, sentAt) >= silence
+		default:
+			isUnreachable = !errors.Is(err, redis.ErrPoolTimeout)
+		}
+		switch {
+		case refusal == nil || notFinal.MatchString(refusal.Error()):
+			mayHaveRun = true
+		case isLogin && refusedLogins < maxLogins && refusedLogins < c.nodes.count():
+		case mayHaveRun && (isLogin || ofOneCopy.MatchString(refusal.Error())):
 			return nil, &UnsettledError{refusal}
-		case !notFinal.MatchString(refusal.Error()):
-			c.options.RetryBudget.deposit(wasResent)
+		default:
+			c.options.RetryBudget.deposit(hasToken)
 			return nil, refusal
 		}
-		if !wasResent {
+		if firstFailedAt.IsZero() {
 			firstFailedAt = time.Now()
 		}
-		// Neither a caller's short deadline nor a full pool is the node's fault.
-		isUnreachable := refusal == nil && !hasEnded(ctx) && !errors.Is(err, redis.ErrPoolTimeout)
-		server = c.nodes.noteFailed(server, isUnreachable)
-		if !pauses.wait(ctx, c.options.RetryBudget) {
+		var hasJustFailed bool
+		server, hasJustFailed = c.nodes.noteFailed(server, isUnreachable)
+		// A move from a failed node to a working one adds no load, so it need not queue for a token.
+		hasToken = !isLogin && (!isUnreachable || hasJustFailed)
+		if !isLogin && !pauses.wait(ctx, c.options.RetryBudget, hasToken) {
 			return nil, &UnsettledError{err}
 		}
 	}
@@ -227,8 +269,12 @@ func routingKey(command []any) string {
 	if len(command) < 2 {
 		return ""
 	}
-	if key, ok := command[1].([]byte); ok {
-		return string(key)
+	return text(command[1])
+}
+
+func text(argument any) string {
+	if bytes, ok := argument.([]byte); ok {
+		return string(bytes)
 	}
-	return fmt.Sprint(command[1])
+	return fmt.Sprint(argument)
 }

@@ -96,6 +96,8 @@ func TestBadInputIsRefusedAtOnce(t *testing.T) {
 	client := connect(t, "HOSTS", Options{})
 	_, err = client.Insist(background, "multi")
 	fails(t, err, "a connection of its own")
+	_, err = client.Insist(background, "UNSUBSCRIBE", "a", "b")
+	fails(t, err, "a connection of its own")
 	_, err = client.Insist(background, "GET", struct{}{})
 	fails(t, err, "struct {}")
 	_, err = client.Run(background, Near("k").Clause("NONSENSE"))
@@ -164,4 +166,12 @@ func TestTheBudgetAllowsABurstAndThenTenASecond(t *testing.T) {
 	equal(t, drain(), 10)
 	budget.deposit(true)
 	equal(t, drain(), 1)
+}
+
+func TestAWaitForTheFeedEndsBeforeANodeLooksFrozen(t *testing.T) {
+	for asked, sent := range map[any]any{0: maxBlockMs, "10000": maxBlockMs, 50: 50} {
+		command := []any{"CHANGES", "NOW", "block", asked}
+		shortenWait(command)
+		equal(t, command[3], sent)
+	}
 }

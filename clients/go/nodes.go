@@ -25,6 +25,9 @@ type node struct {
 	host                string
 	redis               *redis.Client
 	servedAt, skipUntil time.Time
+	// silentSince is when a call was sent that got no reply. It counts only if it is after heardAt.
+	silentSince time.Time
+	heardAt     time.Time
 }
 
 // nodes chooses where each request goes, for all the callers of a client.
@@ -79,8 +82,33 @@ func (n *nodes) first(key string) *node {
 	return n.preferred
 }
 
-// noteFailed returns the node to try next.
-func (n *nodes) noteFailed(failed *node, isUnreachable bool) *node {
+func (n *nodes) count() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.all)
+}
+
+func (n *nodes) noteRefused(server *node) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	server.heardAt = time.Now()
+}
+
+// noteUnanswered notes a call that has given up, and returns for how long its node has owed a reply.
+func (n *nodes) noteUnanswered(server *node, sentAt time.Time) time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if server.heardAt.After(sentAt) {
+		return 0
+	}
+	if !server.silentSince.After(server.heardAt) {
+		server.silentSince = sentAt
+	}
+	return time.Since(server.silentSince)
+}
+
+// noteFailed returns the node to try next, and whether that has just failed too.
+func (n *nodes) noteFailed(failed *node, isUnreachable bool) (*node, bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.isStale = true
@@ -98,7 +126,7 @@ func (n *nodes) noteFailed(failed *node, isUnreachable bool) *node {
 	if isUnreachable && failed == n.preferred {
 		n.preferred = next
 	}
-	return next
+	return next, !now.After(next.skipUntil)
 }
 
 // noteServed takes the time at which the request first failed, which is zero if it never did.
@@ -106,6 +134,7 @@ func (n *nodes) noteServed(server *node, firstFailedAt time.Time) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	server.servedAt = time.Now()
+	server.heardAt = server.servedAt
 	if n.preferred.servedAt.Before(firstFailedAt) {
 		n.preferred = server
 	}

@@ -57,7 +57,7 @@ func (b *RetryBudget) deposit(wasResent bool) {
 type backoff struct{ limit time.Duration }
 
 // wait pauses until the budget allows a resend, and says whether that was before ctx ended.
-func (b *backoff) wait(ctx context.Context, budget *RetryBudget) bool {
+func (b *backoff) wait(ctx context.Context, budget *RetryBudget, needsToken bool) bool {
 	for {
 		timer := time.NewTimer((b.limit + time.Duration(rand.Int63n(int64(b.limit)))) / 2)
 		if b.limit *= 2; b.limit > mostBackoff {
@@ -68,7 +68,7 @@ func (b *backoff) wait(ctx context.Context, budget *RetryBudget) bool {
 			timer.Stop()
 			return false
 		case now := <-timer.C:
-			if budget.withdraw(now) {
+			if !needsToken || budget.withdraw(now) {
 				return true
 			}
 		}

@@ -52,3 +52,11 @@ def test_callers_of_a_lost_shard_wait_for_it_and_the_others_stay_on_their_node()
         for node in pair:
             cluster.restart(node)
         traders.await_trades()
+
+
+def test_callers_pass_over_an_address_at_which_another_cluster_answers(own_cluster):
+    first, *others = own_cluster.hosts
+    with Cluster(nodes=1) as stranger, Traders(own_cluster, hosts=[first, *stranger.hosts, *others]) as traders:
+        traders.await_trades()
+        own_cluster.kill(0)
+        traders.await_trades()

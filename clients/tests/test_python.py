@@ -384,3 +384,26 @@ def test_the_example_shop_takes_only_a_positive_whole_price(cluster, price):
     ):
         with pytest.raises(ValueError, match="price"):
             action()
+
+
+def test_a_command_with_several_replies_is_refused(cluster):
+    for name in ("UNSUBSCRIBE", "punsubscribe", "SUNSUBSCRIBE"):
+        with pytest.raises(ValueError, match="of its own"):
+            Client(cluster.hosts, protocol=2).insist(name, "a", "b")
+
+
+def test_a_value_that_cannot_be_decoded_does_not_hide_a_commit(cluster):
+    packed = Transaction.near("packed").set("packed", b"\xc8").get("packed").set("packed", "é").get("packed")
+    with Client(cluster.hosts, decode_responses=True) as client:
+        assert client.run(packed) == client.outcome(packed.id) == Outcome(True, (b"\xc8", "é"))
+
+
+def test_a_missing_script_is_no_refusal_once_a_copy_has_gone_out(cluster):
+    with Proxy(cluster.ports[0], "TXN") as proxy, pytest.raises(Unsettled, match="script"):
+        Client([f"127.0.0.1:{proxy.port}"]).insist("TXN", "no-script", "EVALSHA", "0" * 40, 0, 0)
+
+
+def test_a_long_wait_for_the_feed_is_not_taken_for_a_frozen_node(own_cluster):
+    with Client(own_cluster.hosts) as client:
+        client.insist("HISTORY", "ENABLE", 3600)
+        assert client.insist("CHANGES", "NOW", "BLOCK", 0)[1] == []

@@ -4,22 +4,28 @@ from __future__ import annotations
 
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import pairwise
 
 import redis
 from redis.backoff import NoBackoff
+from redis.client import NEVER_DECODE
 from redis.retry import Retry
 
 from .failover import NodeSelector
+from .identity import ClusterIdentity
 from .retry import RetryBudget, pauses
-from .shared import SharedRedis
+from .shared import SharedRedis, first_word
 from .slot_map import SlotMap
 from .transaction import Outcome, Transaction, Value
 
 NOT_FINAL = ("UNAVAILABLE", "OVERLOADED", "UNKNOWN")
 UNREACHABLE = (redis.ConnectionError, redis.TimeoutError)
-LOCKED_OUT = (redis.AuthenticationError, redis.exceptions.NoPermissionError)
+# A node that is cut off may not know a new password, so up to this many are asked.
+MAX_LOGINS = 5
+# A longer wait for the change feed could make a healthy node look frozen.
+MAX_BLOCK_MS = 2000
 DEFAULTS = {
     "socket_connect_timeout": 1,
     # A node that is running answers within 3 seconds.
@@ -60,6 +66,8 @@ class Client:
         if not addresses or not all(host and port.isdigit() for host, _, port in addresses):
             raise ValueError('hosts is a list of at least one "HOST:PORT"')
         self._options = DEFAULTS | options
+        if routed or len(hosts) > 1:
+            self._options["redis_connect_func"] = checking_cluster(options.get("redis_connect_func"))
         self._hosts: list[str] = []
         self._nodes: list[redis.Redis] = []
         self._numbers: dict[str, int] = {}
@@ -87,45 +95,77 @@ class Client:
 
     def run(self, transaction: Transaction) -> Outcome:
         """Runs a transaction exactly once, however often it has to be sent."""
-        return Outcome.from_reply(self.insist(*transaction.command()))
+        return Outcome.from_reply(self._ask_outcome(*transaction.command()))
 
     def outcome(self, id: str) -> Outcome:
         """The final outcome of an ID. One that has none yet is fenced, and can then never commit."""
-        return Outcome.from_reply(self.insist("OUTCOME", id))
+        return Outcome.from_reply(self._ask_outcome("OUTCOME", id))
 
     def peek(self, id: str) -> Outcome | None:
         """The outcome of an ID if it has one. It fences nothing, so after None it may yet commit."""
-        reply = self.insist("PEEK", id)
+        reply = self._ask_outcome("PEEK", id)
         return reply and Outcome.from_reply(reply)
 
     def insist(self, *command: Value):
         """Sends a command that is harmless to repeat, such as a read, until its answer is final."""
+        return self._send_until_final(self._shorten_wait(command))
+
+    def _shorten_wait(self, command: Sequence[Value]) -> Sequence[Value]:
+        if first_word(command[0]) != "CHANGES":
+            return command
+        words = [bytes(self._encoder.encode(word)) for word in command]
+        for at, (word, wait) in enumerate(pairwise(words), 1):
+            if word.upper() == b"BLOCK" and wait.isdigit() and not 0 < int(wait) <= MAX_BLOCK_MS:
+                command = (*command[:at], MAX_BLOCK_MS, *command[at + 1 :])
+        return command
+
+    def _ask_outcome(self, *command: Value):
+        """A value that cannot be decoded must not hide a commit, so it stays as bytes."""
+
+        def decode(reply):
+            if isinstance(reply, list):
+                return list(map(decode, reply))
+            if isinstance(reply, dict):
+                return {decode(name): decode(value) for name, value in reply.items()}
+            with suppress(UnicodeDecodeError):
+                return self._encoder.decode(reply)
+            return reply
+
+        return decode(self._send_until_final(command, **{NEVER_DECODE: True}))
+
+    def _send_until_final(self, command: Sequence[Value], **options):
         deadline, backoff = time.monotonic() + self._patience, pauses()
         node, first_failed_at = self._first_node(command), None
+        may_have_run, has_token, refused_logins = False, False, 0
         while True:
-            resent = first_failed_at is not None
             try:
-                reply = self._nodes[node].execute_command(*command)
+                reply = self._nodes[node].execute_command(*command, **options)
                 self._selector.note_served(node, first_failed_at)
-                self._retry_budget.deposit(resent)
+                self._retry_budget.deposit(has_token)
                 self._refresh_slot_map(node)
                 return reply
             except redis.RedisError as error:
-                # Being locked out says nothing of a copy that went out before.
-                if resent and isinstance(error, LOCKED_OUT):
-                    raise Unsettled(f"no final answer to {command[0]}: {error}") from error
-                if is_final(error):
-                    self._retry_budget.deposit(resent)
+                # redis-py counts a wrong password as a connection error.
+                is_login = isinstance(error, redis.AuthenticationError)
+                is_unreachable = isinstance(error, UNREACHABLE) and not is_login
+                refused_logins += is_login
+                if is_unreachable or str(error).startswith(NOT_FINAL):
+                    may_have_run = True
+                elif not is_login or refused_logins >= min(MAX_LOGINS, len(self._nodes)):
+                    if may_have_run and concerns_one_copy(error):
+                        raise Unsettled(f"no final answer to {command[0]}: {error}") from error
+                    self._retry_budget.deposit(has_token)
                     raise
-                if not resent:
-                    first_failed_at = time.monotonic()
+                first_failed_at = first_failed_at or time.monotonic()
                 if self._slot_map:
                     self._slot_map.is_stale = True
-                if isinstance(error, UNREACHABLE):
+                if is_unreachable:
                     self._selector.note_unreachable(node)
-                if not self._wait_to_resend(backoff, deadline):
-                    raise Unsettled(f"no final answer to {command[0]}: {error}") from error
                 node = self._selector.after(node)
+                # A move from a failed node to a working one adds no load, so it need not queue for a token.
+                has_token = not is_login and (not is_unreachable or self._selector.has_just_failed(node))
+                if not is_login and not self._wait_to_resend(backoff, deadline, has_token):
+                    raise Unsettled(f"no final answer to {command[0]}: {error}") from error
 
     def _first_node(self, command: tuple[Value, ...]) -> int:
         is_routed = self._slot_map and len(command) > 1
@@ -152,11 +192,11 @@ class Client:
                 self._numbers[address] = self._selector.add()
             return self._numbers[address]
 
-    def _wait_to_resend(self, backoff: Iterator[float], deadline: float) -> bool:
+    def _wait_to_resend(self, backoff: Iterator[float], deadline: float, needs_token: bool) -> bool:
         """Backs off until the budget allows a resend. Says whether that was before the deadline."""
         while time.monotonic() + (pause := next(backoff)) <= deadline:
             time.sleep(pause)
-            if self._retry_budget.withdraw():
+            if not needs_token or self._retry_budget.withdraw():
                 return True
         return False
 
@@ -171,8 +211,19 @@ class Client:
         self.close()
 
 
-def is_final(error: redis.RedisError) -> bool:
-    # redis-py counts a wrong password as a connection error.
-    if isinstance(error, redis.AuthenticationError):
-        return True
-    return not isinstance(error, UNREACHABLE) and not str(error).startswith(NOT_FINAL)
+def checking_cluster(log_in):
+    """A handshake for redis-py that lets all of its connections lead to only one cluster."""
+    identity = ClusterIdentity()
+
+    def shake_hands(connection: redis.Connection) -> None:
+        (log_in or redis.Connection.on_connect)(connection)
+        connection.send_command("INFO", "server")
+        identity.check(f"{connection.host}:{connection.port}", connection.read_response(disable_decoding=True))
+
+    return shake_hands
+
+
+def concerns_one_copy(error: redis.RedisError) -> bool:
+    """Whether a refusal says nothing of a copy that went out before, which may yet commit."""
+    kinds = (redis.AuthenticationError, redis.exceptions.NoPermissionError, redis.exceptions.NoScriptError)
+    return isinstance(error, kinds) or str(error).startswith("script used too much CPU time")

@@ -30,9 +30,12 @@ class NodeSelector:
             self._skip_until.append(float("-inf"))
             return len(self._skip_until) - 1
 
+    def has_just_failed(self, node: int) -> bool:
+        return self._skip_until[node] > time.monotonic()
+
     def first(self, leader: int | None) -> int:
         """The node for a first copy: its slot's leader, unless that is unknown or has just failed."""
-        return self.preferred if leader is None or self._skip_until[leader] > time.monotonic() else leader
+        return self.preferred if leader is None or self.has_just_failed(leader) else leader
 
     def after(self, node: int) -> int:
         """The node to try when this one has failed a request."""

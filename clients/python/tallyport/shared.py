@@ -6,7 +6,9 @@ import redis
 
 # These change a connection for good. A pipeline holds its connection until its block has ended,
 # so it may send the others.
-LASTING = {"ASYNC", "AUTH", "CLIENT", "HELLO", "QUIT", "RESET", "SNAPSHOT", "SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE"}
+LASTING = {"ASYNC", "AUTH", "CLIENT", "HELLO", "QUIT", "RESET", "SNAPSHOT"}
+# These do not get one reply each, so a later caller could be given the wrong one.
+LASTING |= {kind + verb for kind in ("", "P", "S") for verb in ("SUBSCRIBE", "UNSUBSCRIBE")}
 OF_BLOCKS = {"DISCARD", "EXEC", "MULTI", "TXID", "UNWATCH", "WATCH"}
 LOST_WATCH = "the connection that held the WATCH was lost, so the block was not sent"
 

@@ -7,6 +7,7 @@ import { ErrorReply } from "@redis/client";
 import { Connection, ConnectionError, isLockedOut } from "./connection.js";
 import type { Address, ConnectionOptions } from "./connection.js";
 import { NodeSelector } from "./failover.js";
+import { ClusterIdentity } from "./identity.js";
 import { pausesMs, RetryBudget } from "./retry.js";
 import { SlotMap, type SlotRange } from "./slot-map.js";
 import { toArgument, toOutcome } from "./transaction.js";
@@ -15,7 +16,12 @@ import type { Key, Outcome, Transaction, Value } from "./transaction.js";
 const NOT_FINAL = /^(UNAVAILABLE|OVERLOADED|UNKNOWN)\b/;
 /** These would change the connection for all its callers, or give one caller another's reply. */
 const UNSHAREABLE =
-  /^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH|[PS]?SUBSCRIBE)$/i;
+  /^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH|[PS]?(UN)?SUBSCRIBE)$/i;
+const BLOCKING_POP = /^(B[LR]POP|B[LZ]MPOP|BLMOVE|BRPOPLPUSH|BZPOP(MIN|MAX))$/i;
+/** A node that is cut off may not know a new password, so up to this many are asked. */
+const MAX_LOGINS = 5;
+/** A longer wait for the change feed could make a healthy node look frozen. */
+const MAX_BLOCK_MS = 2000;
 
 export interface ClientOptions extends ConnectionOptions {
   /** How long to go on resending a request. The default is 30,000. */
@@ -50,8 +56,11 @@ export class Client {
   readonly #addresses: Address[] = [];
   readonly #numbers = new Map<string, number>();
   readonly #slotMap: SlotMap | undefined;
+  readonly #identity: ClusterIdentity | undefined;
   readonly #options: ClientOptions;
   readonly #connections: (Connection | undefined)[] = [];
+  /** A wait for the change feed holds up the replies behind it, so those have connections apart. */
+  readonly #feedConnections: (Connection | undefined)[] = [];
   readonly #selector = new NodeSelector();
   readonly #retryBudget: RetryBudget;
   readonly #calls = new Set<Promise<unknown>>();
@@ -63,6 +72,7 @@ export class Client {
     hosts.forEach((host) => this.#numberOf(host));
     this.#options = options;
     this.#slotMap = options.routed ? new SlotMap() : undefined;
+    this.#identity = options.routed || hosts.length > 1 ? new ClusterIdentity() : undefined;
     this.#retryBudget = options.retryBudget ?? new RetryBudget();
   }
 
@@ -72,32 +82,37 @@ export class Client {
   }
 
   /** Runs a transaction exactly once, however often it has to be sent. An abort is not an error. */
-  async run(transaction: Transaction): Promise<Outcome> {
+  async run<Read extends Key = string>(transaction: Transaction): Promise<Outcome<Read>> {
     return toOutcome(await this.#call(transaction.command()));
   }
 
   /** The final outcome of an ID. One that has none yet is fenced, and can then never commit. */
-  async outcome(id: string): Promise<Outcome> {
+  async outcome<Read extends Key = string>(id: string): Promise<Outcome<Read>> {
     return toOutcome(await this.insist("OUTCOME", id));
   }
 
   /** The outcome of an ID if it has one. It fences nothing, so after `null` it may yet commit. */
-  async peek(id: string): Promise<Outcome | null> {
+  async peek<Read extends Key = string>(id: string): Promise<Outcome<Read> | null> {
     const reply = await this.insist("PEEK", id);
     return reply === null ? null : toOutcome(reply);
   }
 
   /** Sends a command that is harmless to repeat, such as a read, until its answer is final. */
   async insist<Reply = unknown>(name: string, ...args: Value[]): Promise<Reply> {
-    if (UNSHAREABLE.test(name)) throw new TypeError(`${name} needs a connection of its own`);
-    return (await this.#call([name, ...args].map(toArgument))) as Reply;
+    if (UNSHAREABLE.test(name) || BLOCKING_POP.test(name)) throw new TypeError(`${name} needs a connection of its own`);
+    const command = [name, ...args].map(toArgument);
+    const wait = placeOfWait(command);
+    if (wait > 0) command[wait] = `${Math.min(Number(`${command[wait]}`) || Infinity, MAX_BLOCK_MS)}`;
+    return (await this.#call(command)) as Reply;
   }
 
   /** Takes no further calls, waits for those that are under way, and closes the connections. */
   async close(): Promise<void> {
     this.#isClosed = true;
     await Promise.allSettled(this.#calls);
-    this.#connections.forEach((connection) => connection?.close("the client was closed"));
+    for (const connection of [...this.#connections, ...this.#feedConnections]) {
+      connection?.close("the client was closed");
+    }
   }
 
   async #call(command: Key[]): Promise<unknown> {
@@ -116,27 +131,37 @@ export class Client {
     const backoff = pausesMs();
     let firstFailedAt: number | undefined;
     const leader = command.length > 1 ? this.#slotMap?.leader(command[1]) : undefined;
-    for (let node = this.#selector.first(leader); ; node = this.#selector.after(node)) {
-      const wasResent = firstFailedAt !== undefined;
+    let node = this.#selector.first(leader);
+    let [mayHaveRun, hasToken, refusedLogins] = [false, false, 0];
+    const connections = placeOfWait(command) > 0 ? this.#feedConnections : this.#connections;
+    for (;;) {
+      const connection = this.#connectionTo(node, connections);
       try {
-        const reply = await this.#connectionTo(node).send(command);
+        const reply = await connection.send(command);
         this.#selector.noteServed(node, firstFailedAt);
-        this.#retryBudget.deposit(wasResent);
+        this.#retryBudget.deposit(hasToken);
         this.#refreshSlotMap(node);
         return reply;
       } catch (thrown) {
         const error = thrown as Error;
-        // Being locked out says nothing of a copy that went out before.
-        if (wasResent && isLockedOut(error)) throw new UnsettledError(command[0], error);
-        if (error instanceof ConnectionError) {
-          this.#selector.noteUnreachable(node);
-        } else if (!(error instanceof ErrorReply && NOT_FINAL.test(error.message))) {
-          this.#retryBudget.deposit(wasResent);
+        const isLogin = isLockedOut(error) && connection.isClosed;
+        const isUnreachable = error instanceof ConnectionError;
+        if (isNotFinal(error) || isUnreachable) {
+          mayHaveRun = true;
+        } else if (!isLogin || ++refusedLogins >= Math.min(MAX_LOGINS, this.#hosts.length)) {
+          if (mayHaveRun && concernsOneCopy(error)) throw new UnsettledError(command[0], error);
+          this.#retryBudget.deposit(hasToken);
           throw error;
         }
         firstFailedAt ??= performance.now();
         if (this.#slotMap) this.#slotMap.isStale = true;
-        if (!(await this.#waitToResend(backoff, deadline))) throw new UnsettledError(command[0], error);
+        if (isUnreachable) this.#selector.noteUnreachable(node);
+        node = this.#selector.after(node);
+        // A move from a failed node to a working one adds no load, so it need not queue for a token.
+        hasToken = !isLogin && (!isUnreachable || this.#selector.hasJustFailed(node));
+        if (!isLogin && !(await this.#waitToResend(backoff, deadline, hasToken))) {
+          throw new UnsettledError(command[0], error);
+        }
       }
     }
   }
@@ -162,20 +187,35 @@ export class Client {
   }
 
   /** Backs off until the budget allows a resend. Says whether that was before the deadline. */
-  async #waitToResend(backoff: Iterator<number, never>, deadline: number): Promise<boolean> {
+  async #waitToResend(backoff: Iterator<number, never>, deadline: number, needsToken: boolean): Promise<boolean> {
     do {
       const pause = backoff.next().value;
       if (performance.now() + pause > deadline) return false;
       await sleep(pause);
-    } while (!this.#retryBudget.withdraw());
+    } while (needsToken && !this.#retryBudget.withdraw());
     return true;
   }
 
-  #connectionTo(node: number): Connection {
-    const known = this.#connections[node];
+  #connectionTo(node: number, connections = this.#connections): Connection {
+    const known = connections[node];
     if (known && !known.isClosed) return known;
-    return (this.#connections[node] = new Connection(this.#addresses[node], this.#options));
+    return (connections[node] = new Connection(this.#addresses[node], this.#options, this.#identity));
   }
+}
+
+/** The place of the number of milliseconds for which a command waits for the change feed, or -1. */
+function placeOfWait(command: Key[]): number {
+  if (!/^CHANGES$/i.test(`${command[0]}`)) return -1;
+  return command.findIndex((word, at) => /^\d+$/.test(`${word}`) && /^BLOCK$/i.test(`${command[at - 1]}`));
+}
+
+function isNotFinal(error: Error): boolean {
+  return error instanceof ErrorReply && NOT_FINAL.test(error.message);
+}
+
+/** Whether a refusal says nothing of a copy that went out before, which may yet commit. */
+function concernsOneCopy(error: Error): boolean {
+  return isLockedOut(error) || /^(NOSCRIPT|ERR script used too much CPU time)\b/.test(error.message);
 }
 
 function parseAddress(address: string): Address {

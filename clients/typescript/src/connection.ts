@@ -1,9 +1,12 @@
-// One node-redis connection, which all callers share. It never reconnects and never resends.
+// One node-redis connection, which all callers share. It never reconnects.
+// Each command must be harmless to repeat, since one whose reply has binary names is sent twice.
 
 import type { ConnectionOptions as TlsOptions } from "node:tls";
 
-import { createClient, ErrorReply, RESP_TYPES } from "@redis/client";
+import { createClient, ErrorReply } from "@redis/client";
 
+import type { ClusterIdentity } from "./identity.js";
+import { decode, decodeFlatMap, FLAT_FORMS, FORMS, mayHaveLostNames } from "./replies.js";
 import type { Key } from "./transaction.js";
 
 export interface ConnectionOptions {
@@ -34,26 +37,6 @@ export function isLockedOut(error: unknown): boolean {
   return error instanceof ErrorReply && /^(NOAUTH|WRONGPASS|NOPERM)\b/.test(error.message);
 }
 
-/**
- * Left to itself, node-redis drops a field that is named `__proto__`, and rounds a large integer. So it
- * is asked for these forms, in which only an integer is a string, and `decode` does the rest.
- */
-const LOSSLESS = {
-  [RESP_TYPES.MAP]: Map,
-  [RESP_TYPES.NUMBER]: String,
-  [RESP_TYPES.SIMPLE_STRING]: Buffer,
-  [RESP_TYPES.BLOB_STRING]: Buffer,
-  [RESP_TYPES.VERBATIM_STRING]: Buffer,
-};
-
-function decode(reply: unknown): unknown {
-  if (Buffer.isBuffer(reply)) return reply.toString();
-  if (typeof reply === "string") return Number.isSafeInteger(Number(reply)) ? Number(reply) : BigInt(reply);
-  if (Array.isArray(reply)) return reply.map(decode);
-  if (!(reply instanceof Map)) return reply;
-  return Object.fromEntries(Array.from(reply, ([name, value]) => [name, decode(value)]));
-}
-
 export class Connection {
   readonly #redis;
   readonly #address: Address;
@@ -65,7 +48,7 @@ export class Connection {
   /** Why the connection ended, once it has. */
   #failure: Error | undefined;
 
-  constructor(address: Address, options: ConnectionOptions) {
+  constructor(address: Address, options: ConnectionOptions, identity: ClusterIdentity | undefined) {
     const { username, password, tls, connectTimeoutMs = 2000, replyTimeoutMs = 5000 } = options;
     const socket = { ...address, connectTimeout: connectTimeoutMs, reconnectStrategy: false as const };
     this.#redis = createClient({
@@ -74,13 +57,13 @@ export class Connection {
       password,
       maintNotifications: "disabled",
       // A limit for each command would count its time behind the other callers' commands.
-      commandOptions: { timeout: undefined, typeMapping: LOSSLESS },
+      commandOptions: { timeout: undefined, typeMapping: FORMS },
     });
     this.#redis.on("error", (error) => this.close(error));
     this.#address = address;
     this.#replyTimeoutMs = replyTimeoutMs;
     this.#timer = this.#startTimer(connectTimeoutMs);
-    this.#ready = this.#connect().catch((error) => this.close(error));
+    this.#ready = this.#connect(identity).catch((error) => this.close(error));
   }
 
   get isClosed(): boolean {
@@ -89,11 +72,21 @@ export class Connection {
 
   /** Rejects with the node's `ErrorReply`, or with a `ConnectionError`. */
   async send(command: readonly Key[]): Promise<unknown> {
+    const reply = await this.#exchange(command);
+    if (!mayHaveLostNames(reply)) return decode(reply);
+    // The first copy has had its effect, so no refusal of the second may pass for a final one.
+    const flat = await this.#exchange(command, { typeMapping: FLAT_FORMS }).catch((cause: Error) => {
+      throw cause instanceof ErrorReply ? new ErrorReply(`UNKNOWN on reading the reply again: ${cause.message}`) : cause;
+    });
+    return reply instanceof Map && Array.isArray(flat) ? decodeFlatMap(flat) : decode(flat);
+  }
+
+  async #exchange(command: readonly Key[], options?: { typeMapping: typeof FLAT_FORMS }): Promise<unknown> {
     await this.#ready;
     if (this.#failure) throw this.#failure;
     if (this.#unanswered++ === 0) this.#timer = this.#startTimer(this.#replyTimeoutMs);
     try {
-      return decode(await this.#redis.sendCommand(command));
+      return await this.#redis.sendCommand(command, options);
     } catch (error) {
       if (error instanceof ErrorReply) throw error;
       this.close(error);
@@ -114,8 +107,9 @@ export class Connection {
     this.#redis.destroy();
   }
 
-  async #connect(): Promise<void> {
+  async #connect(identity: ClusterIdentity | undefined): Promise<void> {
     await this.#redis.connect();
+    if (identity) identity.check(String(await this.#redis.sendCommand(["INFO", "server"])));
     // Each caller waits for its own reply, so none needs the node to keep it in order with others.
     await this.#redis.sendCommand(["CLIENT", "UNORDERED", "ON"]);
     clearTimeout(this.#timer);

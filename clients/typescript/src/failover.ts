@@ -21,9 +21,13 @@ export class NodeSelector {
     return this.#skipUntil.push(-Infinity) - 1;
   }
 
+  hasJustFailed(node: number): boolean {
+    return this.#skipUntil[node] > performance.now();
+  }
+
   /** The node for a first copy: its slot's leader, unless that is unknown or has just failed. */
   first(leader: number | undefined): number {
-    return leader === undefined || this.#skipUntil[leader] > performance.now() ? this.preferred : leader;
+    return leader === undefined || this.hasJustFailed(leader) ? this.preferred : leader;
   }
 
   /** The node to try when this one has failed a request. */

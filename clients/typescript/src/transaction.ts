@@ -2,6 +2,8 @@
 
 import { v7 as uuidv7 } from "uuid";
 
+import { unescapeName } from "./replies.js";
+
 const MAX_ID_BYTES = 128;
 const COMPARISONS = { "==": "EQ", "!=": "NE", "<": "LT", "<=": "LE", ">": "GT", ">=": "GE" };
 
@@ -26,11 +28,13 @@ export type AbortReason =
 /**
  * How a transaction ended. It is durable, and the same for ever from any node.
  *
- * If it committed, `values` has one for each read clause, decoded as UTF-8. If not, none of it
- * happened or ever will: `clause` counts from 1 to a clause at fault, or is 0.
+ * If it committed, `values` has one for each read clause. If not, none of it happened or ever will:
+ * `clause` counts from 1 to a clause at fault, or is 0.
+ *
+ * A value that is not UTF-8 is a buffer, so give `Key` for `Read` if you store any such.
  */
-export type Outcome =
-  | { committed: true; values: (string | null)[] }
+export type Outcome<Read extends Key = string> =
+  | { committed: true; values: (Read | null)[] }
   | { committed: false; reason: AbortReason; clause: number };
 
 /**
@@ -112,13 +116,13 @@ export class Transaction {
 
 /** Refuses a number that may have been rounded, and copies a buffer so that a resend is the same. */
 export function toArgument(value: Value): Key {
-  if (typeof value === "string") return value;
+  if (typeof value === "string") return unescapeName(value);
   if (Buffer.isBuffer(value)) return Buffer.from(value);
   if (typeof value === "bigint" || Number.isSafeInteger(value)) return value.toString();
   throw new TypeError(`${value} is not a string, a Buffer, a bigint or a safe integer`);
 }
 
-export function toOutcome(reply: unknown): Outcome {
+export function toOutcome<Read extends Key>(reply: unknown): Outcome<Read> {
   const [ending, detail, clause] = Array.isArray(reply) ? reply : [];
   if (ending === "committed") return { committed: true, values: detail };
   if (ending === "aborted") return { committed: false, reason: detail, clause };

@@ -88,6 +88,15 @@ test("a hash is listed whole, whatever its fields are called", async (context) =
   assert.deepEqual(Object.entries(listing), [["__proto__", "+1"], ["sword", "+3"]]);
 });
 
+test("bytes that are not text can be read and given back", async (context) => {
+  const [client, h] = [open(context, HOSTS), "ts:packed"];
+  const names = [Buffer.from([1, 200]), Buffer.from([1, 201]), "\x01\ufffd", "\u{1f4b0}"];
+  await client.run(names.reduce((gift, name) => gift.hset(h, name, name), Transaction.near(h)));
+  const listing = Object.entries(await client.insist<object>("HGETALL", h));
+  assert.deepEqual(new Set(listing.map(([, value]) => value)), new Set(names));
+  for (const [name, value] of listing) assert.deepEqual(await client.insist("HGET", h, name), value);
+});
+
 test("an integer reply is exact, however large", async (context) => {
   const client = open(context, HOSTS);
   for (const amount of [0, -7, Number.MAX_SAFE_INTEGER, 2n ** 60n + 1n, -(2n ** 63n)]) {

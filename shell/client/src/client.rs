@@ -25,20 +25,30 @@ const REFUSALS_PER_HOST: u32 = 4;
 const SKIP_DURATION: Duration = Duration::from_secs(5);
 /// The prefixes of temporary errors, which describe one node at one moment and not the request.
 const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
-/// The commands that change what later ones on their connection do.
-const STATEFUL: [&str; 12] = [
+/// These refusals say nothing of a copy that went out before, which may yet commit. Nor does a lockout.
+const OF_ONE_COPY: [&str; 2] = ["NOSCRIPT", "ERR script used too much CPU time"];
+/// A node that is cut off may not know a new password, so up to this many are asked.
+const MAX_LOGINS: usize = 5;
+/// The commands that change what later ones on their connection do, or that do not get one reply each.
+const STATEFUL: [&str; 18] = [
     "ASYNC",
     "AUTH",
     "CLIENT",
+    "DISCARD",
+    "EXEC",
     "HELLO",
     "MULTI",
     "QUIT",
     "RESET",
     "SNAPSHOT",
+    "TXID",
     "WATCH",
     "SUBSCRIBE",
     "PSUBSCRIBE",
     "SSUBSCRIBE",
+    "UNSUBSCRIBE",
+    "PUNSUBSCRIBE",
+    "SUNSUBSCRIBE",
 ];
 
 /// Sends something on a connection, and takes every reply to it.
@@ -53,6 +63,8 @@ pub struct Client {
     slot_map: Option<SlotMap>,
     /// Only if it follows the cluster's members, from which `hosts` is then taken.
     members: Option<Members>,
+    /// The cluster of the first node that answered, if the client has a choice of nodes.
+    cluster: Option<String>,
     reply_timeout: Duration,
     timeout: Duration,
     retry_budget: RetryBudget,
@@ -70,6 +82,10 @@ struct Host {
 impl Host {
     fn new(address: impl Into<String>) -> Host {
         Host { address: address.into(), connection: None, failed_at: None }
+    }
+
+    fn has_just_failed(&self) -> bool {
+        self.failed_at.is_some_and(|at| at.elapsed() < SKIP_DURATION)
     }
 }
 
@@ -106,6 +122,11 @@ impl Error {
         let codes = ["NOAUTH", "WRONGPASS", "NOPERM"];
         matches!(self, Error::Refused(line) if codes.iter().any(|code| line.starts_with(code)))
     }
+
+    fn concerns_one_copy(&self) -> bool {
+        let is_listed = |line: &str| OF_ONE_COPY.iter().any(|start| line.starts_with(start));
+        self.is_lockout() || matches!(self, Error::Refused(line) if is_listed(line))
+    }
 }
 
 /// Where a key lives. Nodes are named by their client addresses.
@@ -130,6 +151,7 @@ impl Client {
             current: 0,
             slot_map: None,
             members: None,
+            cluster: None,
             reply_timeout: REPLY_TIMEOUT,
             timeout: TIMEOUT,
             retry_budget: RetryBudget::default(),
@@ -203,7 +225,7 @@ impl Client {
     /// Like [`Client::insist`], it refuses a command that would change its connection, such as `WATCH`.
     pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
         refuse_if_stateful(command)?;
-        self.send(&|connection| command.query(connection))
+        self.send(&|connection| ask(connection, command))
     }
 
     fn send<T: FromRedisValue>(&mut self, request: Request) -> Result<T, Error> {
@@ -229,7 +251,7 @@ impl Client {
     pub fn insist<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
         refuse_if_stateful(command)?;
         self.route(command);
-        self.send_until_final(&|connection| command.query(connection))
+        self.send_until_final(&|connection| ask(connection, command))
     }
 
     pub(crate) fn send_until_final<T: FromRedisValue>(
@@ -238,7 +260,7 @@ impl Client {
     ) -> Result<T, Error> {
         let deadline = Instant::now() + self.timeout;
         let mut backoff = Backoff::new();
-        let (mut unsettled, mut was_resent) = (None, false);
+        let (mut unsettled, mut has_token) = (None, false);
         loop {
             let unreachable = match self.send(request) {
                 Err(error @ Error::Unreachable { .. }) => Some(error),
@@ -246,21 +268,23 @@ impl Client {
                     unsettled = Some(error);
                     None
                 }
-                // Being locked out says nothing of a copy that went out before.
-                Err(error) if error.is_lockout() && unsettled.is_some() => {
+                Err(error) if error.concerns_one_copy() && unsettled.is_some() => {
                     return Err(unsettled.expect("just checked"));
                 }
                 settled => {
-                    self.retry_budget.deposit(was_resent);
+                    self.retry_budget.deposit(has_token);
                     self.refresh_slot_map();
                     return settled;
                 }
             };
-            if !self.wait_to_resend(&mut backoff, deadline) {
+            // A move from a failed node to a working one adds no load, so it need not queue for a token.
+            let was_lost = matches!(&unsettled, Some(Error::Unsettled { cause, .. }) if cause.code().is_none());
+            has_token =
+                !was_lost || unreachable.is_some() || self.hosts[self.current].has_just_failed();
+            if !self.wait_to_resend(&mut backoff, deadline, has_token) {
                 // Once a copy has gone out, "nothing was sent" would be untrue.
                 return Err(unsettled.or(unreachable).expect("the last try failed"));
             }
-            was_resent = true;
         }
     }
 
@@ -269,7 +293,7 @@ impl Client {
         if let Some(slot_map) = &self.slot_map
             && let Some(Arg::Simple(key)) = command.args_iter().nth(1)
             && let Some(leader) = slot_map.leader(key)
-            && self.hosts[leader].failed_at.is_none_or(|at| at.elapsed() >= SKIP_DURATION)
+            && !self.hosts[leader].has_just_failed()
         {
             self.current = leader;
         }
@@ -298,14 +322,14 @@ impl Client {
     }
 
     /// Backs off until the budget allows a resend. Says whether that was before the deadline.
-    fn wait_to_resend(&self, backoff: &mut Backoff, deadline: Instant) -> bool {
+    fn wait_to_resend(&self, backoff: &mut Backoff, deadline: Instant, needs_token: bool) -> bool {
         loop {
             let pause = backoff.next_pause();
             if Instant::now() + pause > deadline {
                 return false;
             }
             std::thread::sleep(pause);
-            if self.retry_budget.withdraw(Instant::now()) {
+            if !needs_token || self.retry_budget.withdraw(Instant::now()) {
                 return true;
             }
         }
@@ -316,7 +340,7 @@ impl Client {
             return Ok(());
         }
         self.adopt_members();
-        let (mut hosts_left, mut refused) = (self.hosts.len(), None);
+        let (mut hosts_left, mut refusals) = (self.hosts.len(), Vec::new());
         loop {
             let cause = match self.open().and_then(|it| self.check_cluster(it)) {
                 Ok(connection) => {
@@ -325,13 +349,15 @@ impl Client {
                 }
                 Err(cause) => cause,
             };
-            // A stranger may have taken a member's address, so its refusal counts only if no member answers.
-            refused = refused.or(refusal(&cause));
-            refused.take_if(|_| self.members.is_none()).map_or(Ok(()), Err)?;
+            // The node may be a stranger, or cut off, so its refusal counts only if no other accepts.
+            refusals.extend(refusal(&cause));
             let host = self.leave_host(&cause);
             hosts_left -= 1;
-            if hosts_left == 0 {
-                return Err(refused.unwrap_or(Error::Unreachable { host, cause }));
+            if hosts_left == 0 || self.members.is_none() && refusals.len() == MAX_LOGINS {
+                return Err(refusals
+                    .into_iter()
+                    .next()
+                    .unwrap_or(Error::Unreachable { host, cause }));
             }
         }
     }
@@ -345,20 +371,24 @@ impl Client {
         self.hosts = latest.into_iter().map(Host::new).collect();
     }
 
-    fn check_cluster(&self, mut connection: Connection) -> RedisResult<Connection> {
-        let Some(expected) = self.members.as_ref().and_then(Members::cluster) else {
+    /// Another cluster may come to answer at one of several addresses. A lone address is taken at its word.
+    fn check_cluster(&mut self, mut connection: Connection) -> RedisResult<Connection> {
+        let followed = self.members.as_ref().and_then(Members::cluster);
+        if followed.is_none() && self.slot_map.is_none() && self.hosts.len() == 1 {
             return Ok(connection);
-        };
-        match members::cluster_in(&members::cluster_query().query(&mut connection)?) {
-            Some(cluster) if cluster == expected => Ok(connection),
-            Some(_) => {
-                let host = &self.hosts[self.current].address;
-                let detail =
-                    format!("another cluster, or a copy of this one, now answers at {host}");
-                Err(redis::make_extension_error("ERR".into(), Some(detail)))
-            }
-            None => Err((ErrorKind::Client, "it is in no cluster").into()),
         }
+        let cluster = members::cluster_in(&members::cluster_query().query(&mut connection)?);
+        let cluster = cluster.ok_or((ErrorKind::Client, "it is in no cluster"))?;
+        if cluster == followed.unwrap_or_else(|| self.cluster.get_or_insert(cluster.clone())) {
+            return Ok(connection);
+        }
+        let host = &self.hosts[self.current].address;
+        let detail = format!("another cluster, or a copy of this one, now answers at {host}");
+        Err(match followed {
+            Some(_) => redis::make_extension_error("ERR".into(), Some(detail)),
+            // A refusal would read as the outcome of a transaction that its own cluster may have run.
+            None => (ErrorKind::Client, "it is no member", detail).into(),
+        })
     }
 
     fn open(&self) -> RedisResult<Connection> {
@@ -386,6 +416,16 @@ impl Client {
         self.slot_map.iter_mut().for_each(SlotMap::mark_stale);
         self.current = (self.current + 1) % self.hosts.len();
         left
+    }
+}
+
+/// Unlike [`Cmd::query`], this leaves an error inside a reply where it is. A script that has committed
+/// may return one.
+fn ask(connection: &mut Connection, command: &Cmd) -> RedisResult<Value> {
+    connection.send_packed_command(&command.get_packed_command())?;
+    match connection.recv_response()? {
+        Value::ServerError(error) => Err(error.into()),
+        reply => Ok(reply),
     }
 }
 

@@ -1,9 +1,8 @@
 //! What the client makes of nodes that will not serve it. The nodes here only say one thing each.
 
-use std::{
-    io::{Read, Write},
-    net::TcpListener,
-};
+mod pretend;
+
+use std::{io::Write, net::TcpListener};
 
 use tallyport_client::{Client, Error, Transaction};
 
@@ -19,7 +18,7 @@ fn client_of<const N: usize>(replies: [&'static str; N]) -> Client {
         let address = listener.local_addr().unwrap().to_string();
         std::thread::spawn(move || {
             for mut stream in listener.incoming().flatten() {
-                _ = stream.read(&mut [0; 1024]).and_then(|_| stream.write(reply.as_bytes()));
+                _ = pretend::next_request(&stream).and_then(|_| stream.write(reply.as_bytes()));
             }
         });
         address
@@ -39,4 +38,10 @@ fn a_node_with_no_room_for_another_client_is_passed_over() {
 fn being_locked_out_is_a_refusal_only_if_no_copy_went_before() {
     assert!(matches!(client_of([LOCKED]).run(&payment()), Err(Error::Refused(_))));
     assert!(matches!(client_of([HANGS_UP, LOCKED]).run(&payment()), Err(Error::Unsettled { .. })));
+}
+
+#[test]
+fn nor_is_a_missing_script_a_refusal_once_a_copy_has_gone_out() {
+    let ending = client_of([HANGS_UP, "-NOSCRIPT No matching script.\r\n"]).run(&payment());
+    assert!(matches!(ending, Err(Error::Unsettled { .. })), "{ending:?}");
 }

@@ -52,6 +52,7 @@ impl World {
         let cluster = clusters.get(me)?;
         Some(match &*command[0] {
             "INFO" => bulk(&format!("cluster_id:{cluster}\r\n")),
+            "AUTH" if *cluster == "locked" => "-WRONGPASS invalid password\r\n".into(),
             "LOCATE" => {
                 let names: String = holders.iter().map(|it| bulk(it)).collect();
                 format!("*3\r\n:0\r\n$-1\r\n*{}\r\n{names}", holders.len())
@@ -113,4 +114,27 @@ fn an_address_that_leads_to_another_cluster_is_never_used() {
     world.set(&member, None);
     let error = who_answers(&mut members.client()).unwrap_err();
     assert!(error.to_string().contains("another cluster"), "{error}");
+}
+
+#[test]
+fn a_client_with_a_plain_list_of_hosts_stays_with_its_cluster_too() {
+    let world = World::default();
+    let [first, stranger, member] = ["red", "blue", "red"].map(|cluster| world.start(cluster));
+    let mut client = Client::new([&first, &stranger, &member]);
+    assert_eq!(who_answers(&mut client).unwrap(), first);
+    world.set(&first, None);
+    assert_eq!(who_answers(&mut client).unwrap(), member);
+    world.set(&member, None);
+    let ending = who_answers(&mut client.with_timeout(Duration::from_millis(200)));
+    assert!(matches!(ending, Err(Error::Unsettled { .. })), "{ending:?}");
+}
+
+#[test]
+fn a_node_that_refuses_a_login_is_passed_over() {
+    let world = World::default();
+    let [locked, member] = ["locked", "red"].map(|cluster| world.start(cluster));
+    let credentials =
+        Credentials { login: Some(("game".into(), "new".into())), ..Default::default() };
+    let mut client = Client::new([&locked, &member]).with_credentials(credentials);
+    assert_eq!(who_answers(&mut client).unwrap(), member);
 }

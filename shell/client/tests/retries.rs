@@ -1,7 +1,9 @@
 //! How much the client asks of a node that is overloaded.
 
+mod pretend;
+
 use std::{
-    io::{Read, Write},
+    io::Write,
     net::TcpListener,
     sync::{
         Arc,
@@ -28,7 +30,7 @@ fn start_node(refusals: usize) -> (Arc<Node>, String) {
             node.connections.fetch_add(1, SeqCst);
             let node = node.clone();
             thread::spawn(move || {
-                while let Ok(1..) = stream.read(&mut [0; 1024]) {
+                while let Ok(1..) = pretend::next_request(&stream) {
                     _ = stream.write(match node.requests.fetch_add(1, SeqCst) < refusals {
                         true => b"-OVERLOADED try later\r\n",
                         false => b"*2\r\n$9\r\ncommitted\r\n*0\r\n",

@@ -1,10 +1,8 @@
 //! A command that changes its connection cannot be sent to whichever node answers.
 
-use std::{
-    io::{Read, Write},
-    net::TcpListener,
-    time::Duration,
-};
+mod pretend;
+
+use std::{io::Write, net::TcpListener, time::Duration};
 
 use tallyport_client::{Client, Error, redis::cmd};
 
@@ -22,9 +20,9 @@ fn node_that_answers(requests: usize) -> String {
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             for _ in 0..requests {
-                _ = stream.read(&mut [0; 1024]).and_then(|_| stream.write(b"+OK\r\n"));
+                _ = pretend::next_request(&stream).and_then(|_| stream.write(b"+OK\r\n"));
             }
-            _ = stream.read(&mut [0; 1024]);
+            _ = pretend::next_request(&stream);
         }
     });
     address
@@ -43,4 +41,13 @@ fn a_block_does_not_commit_on_a_connection_that_lacks_its_watch() {
     };
     let ending = pay();
     assert!(matches!(&ending, Err(Error::Refused(it)) if it.contains("of its own")), "{ending:?}");
+}
+
+#[test]
+fn a_command_that_would_leave_a_reply_behind_or_end_a_block_early_is_refused() {
+    let mut client = Client::new([node_that_answers(9)]).with_timeout(Duration::ZERO);
+    for name in ["unsubscribe", "PUNSUBSCRIBE", "SUNSUBSCRIBE", "TXID", "EXEC", "DISCARD"] {
+        let ending = client.insist::<()>(cmd(name).arg("a").arg("b"));
+        assert!(matches!(&ending, Err(Error::Refused(it)) if it.contains("of its own")), "{name}");
+    }
 }

@@ -68,3 +68,16 @@ fn each_payment_happens_once_though_the_node_in_use_is_killed() {
         auditor.insist(redis::cmd("MGET").arg("{ann}").arg("{bob}")).unwrap();
     assert_eq!(balances, (-paid.load(Relaxed), paid.load(Relaxed)));
 }
+
+#[test]
+fn a_commit_whose_script_returns_an_error_is_a_commit() {
+    let cluster = Cluster::start(1);
+    let mut client = Client::new(cluster.hosts());
+    let script = "return {redis.pcall('HGET', KEYS[1], 'field')}";
+    let mut payment = tallyport_client::redis::cmd("TXN");
+    payment.arg(&["paid", "ADD", "n", "1", "EVAL", script, "1", "n", "0"]);
+    for outcome in [client.insist(&payment), client.outcome("paid")] {
+        let Ok(Outcome::Committed(values)) = &outcome else { panic!("{outcome:?}") };
+        assert!(matches!(values[0].as_sequence(), Some([Value::ServerError(_)])), "{values:?}");
+    }
+}
