@@ -152,3 +152,17 @@ def test_a_claim_does_not_overwrite_an_item(economy):
     terminal.run("db TXN {hat}stock HADD drop:{hat} left 1; loot p1 hat-p1 enchanted")
     assert race(terminal, ["claim hat-1 p1 hat 10"]) == 0
     assert redis.hget("inv:{p1}", "hat-p1") == "enchanted"
+
+
+def test_an_auctions_number_is_not_used_again(economy):
+    _, terminal = economy
+    terminal.run("loot bob lute-1 +1; open_auction 70 bob lute-1 +1")
+    assert race(terminal, ["close_auction 70 bob lute-1 +1 bob 0"]) == 1
+    assert race(terminal, ["open_auction 70 bob lute-1 +1"]) == 0
+
+
+def test_a_name_cannot_add_clauses(economy):
+    redis, terminal = economy
+    name = "a} 0 ADD wallet:{mal"
+    terminal.run(f"reward odd-welcome odd 5; pay odd-gift odd '{name}' 5")
+    assert redis.mget("wallet:{mal}", f"wallet:{{{name}}}") == [None, "5"]

@@ -80,18 +80,24 @@ def marker_of(original):
     return MARKER + original["cursor"][:32]
 
 
-def changes_since(client, key, original):
-    """The transactions that have changed a key since the original did, newest first."""
+def history(client, key):
+    """The transactions that have changed a key, newest first."""
     before = []
     while True:
         cursor, lines = client.insist("HISTORY", "KEY", decode(key), *before, "COUNT", 200)
-        for transaction in map(json.loads, lines):
-            if marker_of(transaction) <= marker_of(original):
-                return
-            yield transaction
+        yield from map(json.loads, lines)
         if cursor is None:
-            raise Irreversible("the history of one of its keys no longer reaches back to it")
+            return
         before = ["BEFORE", cursor]
+
+
+def changes_since(client, key, original):
+    """The transactions that have changed a key since the original did, newest first."""
+    for transaction in history(client, key):
+        if marker_of(transaction) <= marker_of(original):
+            return
+        yield transaction
+    raise Irreversible("the history of one of its keys no longer reaches back to it")
 
 
 def check_expiries(client, original):
@@ -124,13 +130,33 @@ def check_serials(original):
             raise Irreversible(f"it may have given out a serial number from {change['key']}, which is not in BALANCES or INVENTORIES")
 
 
-def reversal(original):
+def existed_before(client, change, original):
+    """Whether the history of a change's key shows that its value was there before the original."""
+    for transaction in history(client, change["key"]):
+        if marker_of(transaction) < marker_of(original):
+            for earlier in reversed(transaction["changes"]):
+                if earlier["key"] == change["key"] and earlier.get("field") in (None, change.get("field")):
+                    return "add" in earlier or earlier["after"] is not None
+    return False
+
+
+def explicit(client, change, original):
+    """An add that made an item's count is reversed by a deletion, since a count of 0 would still exist."""
+    if "add" not in change or "type" in change or not matches(change["key"], INVENTORIES):
+        return change
+    (place, prefix), count = place_of(change), str(amount(change))
+    if client.insist(f"{prefix}GET", *place) != count.encode() or existed_before(client, change, original):
+        return change
+    return {name: change[name] for name in change if name != "add"} | {"before": None, "after": count}
+
+
+def reversal(client, original):
     if "expiries" in original or original.get("redacted"):
         raise Irreversible("it changed an expiry time, or keys that are not shown")
     marker = marker_of(original)
     clauses = [("IF", marker, "ABSENT"), ("SET", marker, json.dumps(original["id"]))]
     for change in reversed(original["changes"]):
-        clauses += reversed_clauses(change)
+        clauses += reversed_clauses(explicit(client, change, original))
     if len(clauses) > MAX_CLAUSES:
         raise Irreversible("it has too many changes for one TXN")
     return Transaction(Transaction.near(marker).id, tuple(clauses))
@@ -141,12 +167,12 @@ def undo(client, original):
     if client.insist("EXISTS", marker_of(original)):
         return True, "was already reversed"
     try:
-        transaction = reversal(original)
+        transaction = reversal(client, original)
         check_expiries(client, original)
         check_serials(original)
+        outcome = client.run(transaction)
     except (Irreversible, redis.ResponseError) as reason:
         return False, str(reason)
-    outcome = client.run(transaction)
     if outcome.committed:
         return True, "reversed"
     clause = transaction.clauses[outcome.clause - 1] if outcome.clause else ()

@@ -75,6 +75,6 @@ console.log(`${crowd.length} players race for 5 crowns: serial numbers ${serials
 
 // One MGET is one snapshot, so the total is right even while trades go on.
 const balances = await client.insist<(string | null)[]>("MGET", treasury, ...everyone.map(wallet));
-console.log(`the players and the treasury hold ${balances.reduce((sum, it) => sum + Number(it), 0)} coins`);
+console.log(`the players and the treasury hold ${balances.reduce((sum, it) => sum + BigInt(it ?? 0), 0n)} coins`);
 
 await client.close();

@@ -76,7 +76,9 @@ enum Errand {
     Buy(i64),
     List,
     Collect,
-    Bid(i64),
+    /// Reads the auction's number for a bid of so many coins, which follows.
+    View(i64),
+    Bid,
     Auction,
 }
 
@@ -128,10 +130,14 @@ impl Economy for Market {
             0..80 => Errand::Buy(lane.rng.random_range(1..=5)),
             80..90 => Errand::List,
             90..94 => Errand::Collect,
-            94..99 => Errand::Bid(lane.rng.random_range(1..=LOT_UNITS * MAX_PRICE)),
+            94..99 => Errand::View(lane.rng.random_range(1..=LOT_UNITS * MAX_PRICE)),
             _ => Errand::Auction,
         };
         let visit @ Visit { trader, market, .. } = self.visit(lane, errand);
+        if let Errand::View(_) = errand {
+            let command = Command::new(&[b"HGET", &market.key("auction"), b"number"]);
+            return Call::read(market, command, visit);
+        }
         let (mut call, name) = (Call::transaction(lane, trader, visit), number(trader.number));
         let [auction, credit, goods] = ["auction", "credit", "goods"].map(|kind| market.key(kind));
         match errand {
@@ -150,17 +156,15 @@ impl Economy for Market {
                 let keys = [market.wallet(), credit, goods, trader.wallet(), trader.key("ore")];
                 self.run(&mut call, Script::Collect, &keys, &[name]);
             }
-            Errand::Bid(coins) => {
-                pay_in(&mut call, coins);
-                self.run(&mut call, Script::Bid, &[auction, credit], &[name, number(coins)]);
-            }
             Errand::Auction => {
                 take_lot(&mut call);
                 call.clause(&[b"HADD", &goods, &name, &number(LOT_UNITS)]);
                 let arguments = [name, number(LOT_UNITS), number(2)];
                 self.run(&mut call, Script::Auction, &[auction, credit, goods], &arguments);
             }
-            Errand::Browse => unreachable!("that is a read"),
+            Errand::Browse | Errand::View(_) | Errand::Bid => {
+                unreachable!("that is a read, or follows one")
+            }
         }
         call
     }
@@ -176,7 +180,20 @@ impl Economy for Market {
     }
 
     fn judge(&self, visit: Visit, mut reply: Reply, lane: &mut Lane) -> Result<Verdict<Visit>> {
-        let Visit { market, errand, .. } = visit;
+        let Visit { trader, market, errand } = visit;
+        if let Errand::View(coins) = errand {
+            let auction: i64 = reply.optional()?.map_or(Ok(0), parse)?;
+            let mut call = Call::transaction(lane, trader, Visit { errand: Errand::Bid, ..visit });
+            pay_in(&mut call, coins);
+            let keys = ["auction", "credit"].map(|kind| market.key(kind));
+            self.run(
+                &mut call,
+                Script::Bid,
+                &keys,
+                &[number(trader.number), number(coins), number(auction)],
+            );
+            return Ok(Verdict::Continue { call, conflict: false });
+        }
         if let Errand::Browse = errand {
             return check_page(reply).map(|()| Verdict::Read);
         }

@@ -1,6 +1,7 @@
 -- Buys up to `wanted` units, cheapest first, with the buyer's credit. Returns how many.
 local asks, lots, credit, goods, volume = unpack(KEYS)
 local buyer, wanted, limit = ARGV[1], tonumber(ARGV[2]), ARGV[3]
+assert(wanted * limit <= 1e15, 'an order may cost at most 10^15 coins')
 local funds = tonumber(redis.call('HGET', credit, buyer) or 0)
 local bought, spent = 0, 0
 while bought < wanted do

@@ -11,4 +11,6 @@ if units then
   redis.call('HDEL', goods, ARGV[1])
   redis.call('INCRBY', ore, units)
 end
-return tonumber(units or 0)
+-- A count that a Lua number might round is returned as a string.
+local count = tonumber(units or 0)
+return count < 2 ^ 53 and count or units
