@@ -123,6 +123,7 @@ impl Node {
                 format!("outcome {:?}", self.asked_about.insert(id))
             }
             Call::Request(Request::KeyScan(scope)) => format!("key_scan {scope:?}"),
+            Call::Request(Request::KeyScanPinned(_, scope)) => format!("pinned key_scan {scope:?}"),
             Call::Request(Request::ReadPinned(_, steps)) => {
                 format!("pinned read {}", show_steps(&steps))
             }
