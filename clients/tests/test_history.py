@@ -295,3 +295,11 @@ def test_the_sqlite_example_keeps_huge_amounts_exactly(own_cluster, tmp_path):
     subprocess.run([sys.executable, EXAMPLES / "feed_to_sqlite.py", tmp_path / "ledger.db", *own_cluster.hosts], check=True)
     with closing(sqlite3.connect(tmp_path / "ledger.db")) as database:
         assert database.execute("SELECT amount FROM changes ORDER BY cursor").fetchall() == [(-most,), (str(2 * most),)]
+
+
+def test_undo_keeps_a_count_of_zero_only_if_it_was_there_before(own_cluster):
+    client = with_history(own_cluster)
+    client.run(Transaction("spent").hset("inv:mal", "potion", 0))
+    client.run(Transaction("exploit").hadd("inv:mal", "potion", 2).hadd("inv:mal", "crown", 1))
+    assert undo(own_cluster, "exploit") == "exploit: reversed\n"
+    assert client.insist("HGETALL", "inv:mal") == {"potion": "0"}

@@ -37,8 +37,8 @@ def test_no_recipe_rounds_an_amount_or_overwrites_a_lot(market):
     redis, terminal = market
     huge = 10**16 + 1
     terminal.run(f"db TXN rich HSET goods:{{m}} eve {huge + 1} HSET credit:{{m}} mal {huge} HSET lots:{{m}} ann:9 5")
-    assert "at most" in terminal.run(f"auction open-2 eve {huge} 600")
+    assert "aborted" in terminal.run(f"auction open-2 eve {huge} 600")
     assert "(integer) 1" in terminal.run("auction open-3 eve 1 600")
-    assert "at most" in terminal.run(f'db TXN bid-2 EVALSHA "$BID" 2 {{auction,credit}}:{{m}} 3 mal {huge} 2')
+    assert "aborted" in terminal.run(f'db TXN bid-2 EVALSHA "$BID" 2 {{auction,credit}}:{{m}} 3 mal {huge} 2')
     assert str(huge) in terminal.run("collect collect-2 eve")
     assert "guard" in terminal.run("list 9 ann 1 1") and redis.hget("lots:{m}", "ann:9") == "5"

@@ -18,7 +18,7 @@ source, go-redis, ioredis and Lettuce resend too. A server cannot tell a resend 
 |---|---|
 | The server issues an ID | *argued*: it is lost with the reply that carries it |
 | A command sets the ID on the connection beforehand | *argued*: a client that reconnects does not replay it |
-| `TXID` inside `MULTI` | built, for code that already uses blocks; Lettuce may replay only a block's tail, which this cannot catch |
+| `TXID` inside `MULTI` | built, for code that already uses blocks; Lettuce may replay only a block's tail, which [takes more to catch](block-tails.md) |
 | `TXN id clause...`, one command | built and recommended: whatever is resent, the ID is in it |
 
 The errors that are not final have new prefixes for the same reason. go-redis resends a whole pipeline, its

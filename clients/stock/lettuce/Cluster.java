@@ -5,7 +5,6 @@ import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.sync.RedisAdvancedClusterCommands;
 import io.lettuce.core.codec.StringCodec;
-import io.lettuce.core.output.ArrayOutput;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.ProtocolKeyword;
 import java.time.Duration;
@@ -40,7 +39,7 @@ public class Cluster {
       // Lettuce routes by the first argument that is marked as a key.
       var words = new CommandArgs<>(StringCodec.UTF8).addKey("{p%d}lettuce:%d".formatted(caller, count));
       words.add("ADD").add(payer).add(-1).add("ADD").add(payee).add(1);
-      var ending = insist(() -> redis.dispatch(TXN, new ArrayOutput<>(StringCodec.UTF8), words)).get(0);
+      var ending = insist(() -> redis.dispatch(TXN, new OutcomeOutput<>(StringCodec.UTF8), words)).get(0);
       boolean isSeen = Integer.toString(count).equals(insist(() -> redis.get(payee)));
       try {
         redis.append(payer + ":log", count + ",");
