@@ -2,9 +2,10 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import redis
-from tallyport import Client, Unsettled
+from tallyport import Client, RetryBudget, Unsettled
 
 CALLERS = 200
 
@@ -47,3 +48,12 @@ def test_a_node_that_serves_nobody_is_left_for_one_that_does(monkeypatch):
     refuse_until(client, monkeypatch, float("inf"))
     monkeypatch.setattr(client._nodes[1], "execute_command", lambda *_: b"served")
     assert client.insist("GET", "key") == b"served" and client.host == "127.0.0.1:2"
+
+
+def test_a_caller_leaves_a_dead_node_although_the_budget_is_spent(monkeypatch):
+    budget = RetryBudget()
+    client = Client(["127.0.0.1:1", "127.0.0.1:2"], retry_budget=budget)
+    monkeypatch.setattr(budget, "withdraw", lambda: False)
+    monkeypatch.setattr(client._nodes[0], "execute_command", Mock(side_effect=redis.ConnectionError))
+    monkeypatch.setattr(client._nodes[1], "execute_command", lambda *_: b"served")
+    assert client.insist("GET", "key") == b"served"

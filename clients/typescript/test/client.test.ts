@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 
-import { Client, type ClientOptions, Transaction, UnsettledError } from "tallyport";
+import { Client, type ClientOptions, RetryBudget, Transaction, UnsettledError } from "tallyport";
 
 const HOSTS = process.env.HOSTS!.split(",");
 
@@ -136,6 +136,26 @@ test("callers resend no more than the budget allows", async (context) => {
   const client = open(context, [overloaded.host], { patienceMs: 2000 });
   await Promise.all(Array.from({ length: 200 }, () => assert.rejects(client.run(increment("k")), UnsettledError)));
   assert(overloaded.copies >= 200 && overloaded.copies <= 300 + (performance.now() - began) / 100);
+});
+
+test("a caller leaves a broken node although the budget is spent", async (context) => {
+  const retryBudget = Object.assign(new RetryBudget(), { withdraw: () => false });
+  const [broken, working] = [await proxy(context, (_, it) => it.destroy()), await refusing(context, "ERR final")];
+  const client = open(context, [broken, working.host], { retryBudget, patienceMs: 30_000 });
+  await assert.rejects(client.run(increment("k")), { message: "ERR final" });
+});
+
+test("a wait for the feed is short, and does not share the connection of trades", async (context) => {
+  const sent = new Map<Socket, string>();
+  const host = await proxy(context, (chunk, socket) => {
+    sent.set(socket, chunk.toString());
+    socket.write("-ERR final\r\n");
+  });
+  const client = open(context, [host]);
+  await assert.rejects(client.insist("CHANGES", "NOW", "MATCH", "TXN", "BLOCK", 0));
+  await assert.rejects(client.run(increment("k")));
+  assert.equal(sent.size, 2);
+  assert([...sent.values()][0].endsWith("\r\n2000\r\n"));
 });
 
 test("closing waits for the calls that are under way, and takes no more", async (context) => {

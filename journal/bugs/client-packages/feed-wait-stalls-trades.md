@@ -10,7 +10,7 @@ The TypeScript package sent `CHANGES ... BLOCK` down the connection that all its
 
 **The fix.** TypeScript has a second connection for such waits, and refuses blocking pops. All three shorten `BLOCK` to 2 seconds, which a consumer cannot tell from any other empty page.
 
-**The test.** `feed_wait_stalls_trades`, `test_a_long_wait_for_the_feed_is_not_taken_for_a_frozen_node` and `TestAWaitForTheFeedEndsBeforeANodeLooksFrozen`.
+**The test.** `feed_wait_stalls_trades`, TypeScript's "a wait for the feed is short", `test_a_long_wait_for_the_feed_is_not_taken_for_a_frozen_node` and `TestAWaitForTheFeedEndsBeforeANodeLooksFrozen`.
 
 **Wrong guesses.** Refusing long waits would have broken consumers of a busy feed, which never wait long.
 

@@ -10,7 +10,7 @@ When the node in use froze, calls on healthy shards waited for a retry budget th
 
 **The fix.** In all four packages, a resend needs no token if its connection failed and the next node has not failed in the last 5 seconds. Each such failure marks a node, so the budget applies again once all have failed.
 
-**The test.** `lost_shard_starves_resends`.
+**The test.** `lost_shard_starves_resends`, and tests in Python and TypeScript in which a caller leaves a dead node although the budget is spent.
 
 **Wrong guesses.** Making only the first resend free would not do, since the next node in the list may be dead too.
 
