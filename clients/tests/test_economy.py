@@ -149,9 +149,9 @@ def test_an_auction_can_be_closed_again_after_its_close_is_undone(economy):
 
 def test_a_claim_does_not_overwrite_an_item(economy):
     redis, terminal = economy
-    terminal.run("db TXN {hat}stock HADD drop:{hat} left 1; loot p1 hat-p1 enchanted")
+    terminal.run("db TXN {hat}stock HADD drop:{hat} left 1; loot p1 hat:p1 enchanted")
     assert race(terminal, ["claim hat-1 p1 hat 10"]) == 0
-    assert redis.hget("inv:{p1}", "hat-p1") == "enchanted"
+    assert redis.hget("inv:{p1}", "hat:p1") == "enchanted"
 
 
 def test_an_auctions_number_is_not_used_again(economy):
@@ -166,3 +166,10 @@ def test_a_name_cannot_add_clauses(economy):
     name = "a} 0 ADD wallet:{mal"
     terminal.run(f"reward odd-welcome odd 5; pay odd-gift odd '{name}' 5")
     assert redis.mget("wallet:{mal}", f"wallet:{{{name}}}") == [None, "5"]
+
+
+def test_a_players_name_cannot_give_a_claimed_item_the_id_of_a_looted_one(economy):
+    redis, terminal = economy
+    terminal.run("db TXN {mace}stock HADD drop:{mace} left 1; loot bob mace-1 +1; reward one-welcome 1 10")
+    assert race(terminal, ["claim mace-claim 1 mace 10"]) == 1
+    assert owners(redis, "mace-1") == ["inv:{bob}"]

@@ -4,6 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
+import pytest
 import redis
 from tallyport import Client, RetryBudget, Unsettled
 
@@ -57,3 +58,10 @@ def test_a_caller_leaves_a_dead_node_although_the_budget_is_spent(monkeypatch):
     monkeypatch.setattr(client._nodes[0], "execute_command", Mock(side_effect=redis.ConnectionError))
     monkeypatch.setattr(client._nodes[1], "execute_command", lambda *_: b"served")
     assert client.insist("GET", "key") == b"served"
+
+
+def test_a_scripts_error_that_only_begins_like_a_temporary_one_is_final(monkeypatch):
+    client = Client(["127.0.0.1:1"], patience=0)
+    monkeypatch.setattr(client.redis, "execute_command", Mock(side_effect=redis.ResponseError("UNKNOWN_ITEM sword")))
+    with pytest.raises(redis.ResponseError):
+        client.insist("GET", "key")

@@ -20,7 +20,7 @@ from .shared import SharedRedis, first_word
 from .slot_map import SlotMap
 from .transaction import Outcome, Transaction, Value
 
-NOT_FINAL = ("UNAVAILABLE", "OVERLOADED", "UNKNOWN")
+NOT_FINAL = ("UNAVAILABLE ", "OVERLOADED ", "UNKNOWN ")
 UNREACHABLE = (redis.ConnectionError, redis.TimeoutError)
 # A node that is cut off may not know a new password, so up to this many are asked.
 MAX_LOGINS = 5

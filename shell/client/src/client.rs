@@ -24,9 +24,11 @@ const REFUSALS_PER_HOST: u32 = 4;
 /// A leader that has failed to answer is sent no first copies for this long.
 const SKIP_DURATION: Duration = Duration::from_secs(5);
 /// The prefixes of temporary errors, which describe one node at one moment and not the request.
-const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
+const NOT_FINAL: [&str; 4] =
+    ["UNAVAILABLE ", "OVERLOADED ", "UNKNOWN ", "ERR max number of clients"];
 /// These refusals say nothing of a copy that went out before, which may yet commit. Nor does a lockout.
 const OF_ONE_COPY: [&str; 2] = ["NOSCRIPT", "ERR script used too much CPU time"];
+const STRANGER: &str = "another cluster, or a copy of this one, now answers at";
 /// A node that is cut off may not know a new password, so up to this many are asked.
 const MAX_LOGINS: usize = 5;
 /// The commands that change what later ones on their connection do, or that do not get one reply each.
@@ -271,6 +273,13 @@ impl Client {
                 Err(error) if error.concerns_one_copy() && unsettled.is_some() => {
                     return Err(unsettled.expect("just checked"));
                 }
+                Err(Error::Refused(line))
+                    if line.contains(STRANGER)
+                        && let Some(Error::Unsettled { host, .. }) = &unsettled =>
+                {
+                    let cause = (ErrorKind::Client, "no member answers", line).into();
+                    return Err(Error::Unsettled { host: host.clone(), cause });
+                }
                 settled => {
                     self.retry_budget.deposit(has_token);
                     self.refresh_slot_map();
@@ -365,7 +374,12 @@ impl Client {
     /// Takes the latest list of members. The turn stays with the same host, if that is still listed.
     fn adopt_members(&mut self) {
         let Some(members) = &self.members else { return };
-        let latest = members.addresses();
+        let mut latest = members.addresses();
+        // A slot map knows the hosts by their places, so none may move.
+        if self.slot_map.is_some() {
+            latest.retain(|address| self.hosts.iter().all(|host| host.address != *address));
+            return self.hosts.extend(latest.into_iter().map(Host::new));
+        }
         let next = &self.hosts[self.current].address;
         self.current = latest.iter().position(|it| it == next).unwrap_or(0);
         self.hosts = latest.into_iter().map(Host::new).collect();
@@ -383,7 +397,7 @@ impl Client {
             return Ok(connection);
         }
         let host = &self.hosts[self.current].address;
-        let detail = format!("another cluster, or a copy of this one, now answers at {host}");
+        let detail = format!("{STRANGER} {host}");
         Err(match followed {
             Some(_) => redis::make_extension_error("ERR".into(), Some(detail)),
             // A refusal would read as the outcome of a transaction that its own cluster may have run.

@@ -9,8 +9,29 @@ use crate::{
 
 /// Sends a pipeline's commands, and returns the reply or the error of each. Unlike
 /// [`Pipeline::query`], it gives up at the first timeout, after which the connection must be dropped.
+///
+/// A pipeline that is [atomic](Pipeline::atomic) is sent as one block, which fails as a whole.
 pub fn exchange(connection: &mut Connection, commands: &Pipeline) -> RedisResult<Vec<Value>> {
-    exchange_packed(connection, &packed(commands.cmd_iter()), commands.len())
+    let exchange = if commands.is_transaction() { exchange_block } else { exchange_packed };
+    exchange(connection, &commands.get_packed_pipeline(), commands.len())
+}
+
+/// Sends a block that has so many commands between `MULTI` and `EXEC`, and returns their replies.
+fn exchange_block(
+    connection: &mut Connection,
+    bytes: &[u8],
+    count: usize,
+) -> RedisResult<Vec<Value>> {
+    let mut replies = exchange_packed(connection, bytes, count + 2)?;
+    // If a command was refused as it was queued, `EXEC` does not say why.
+    errors(&replies).next().map_or(Ok(()), Err)?;
+    match replies.pop() {
+        Some(Value::Array(values)) => Ok(values),
+        _ => {
+            let why = "a watched key had been written, so the block had no effect";
+            Err(redis::make_extension_error("EXECABORT".into(), Some(why.into())))
+        }
+    }
 }
 
 fn exchange_packed(
@@ -32,7 +53,8 @@ fn packed<'a>(commands: impl Iterator<Item = &'a redis::Cmd>) -> Vec<u8> {
 
 impl Client {
     /// Sends commands that are harmless to repeat, until every answer is final. A command's own
-    /// error takes its place among the replies, unless the user or its rights are at fault.
+    /// error takes its place among the replies, unless the user or its rights are at fault, or the
+    /// pipeline is atomic.
     pub fn insist_on_all(&mut self, commands: &Pipeline) -> Result<Vec<Value>, Error> {
         commands.cmd_iter().try_for_each(refuse_if_stateful)?;
         self.send_until_final(&|connection| {
@@ -49,10 +71,7 @@ impl Client {
         txid.arg(id);
         let bytes = packed([&multi, &txid].into_iter().chain(commands.cmd_iter()).chain([&exec]));
         let replies: Vec<Value> = self.send_until_final(&|connection| {
-            let mut replies = exchange_packed(connection, &bytes, commands.len() + 3)?;
-            // If a command was refused as it was queued, `EXEC` does not say why.
-            let failure = errors(&replies).next();
-            failure.map_or_else(|| Ok(replies.pop().expect("EXEC has a reply")), Err)
+            exchange_block(connection, &bytes, commands.len() + 1).map(Value::Array)
         })?;
         Ok(replies.into_iter().skip(1).collect())
     }

@@ -45,3 +45,9 @@ fn nor_is_a_missing_script_a_refusal_once_a_copy_has_gone_out() {
     let ending = client_of([HANGS_UP, "-NOSCRIPT No matching script.\r\n"]).run(&payment());
     assert!(matches!(ending, Err(Error::Unsettled { .. })), "{ending:?}");
 }
+
+#[test]
+fn a_scripts_error_that_only_begins_like_a_temporary_one_is_final() {
+    let ending = client_of(["-UNKNOWN_ITEM sword\r\n", COMMITS]).run(&payment());
+    assert!(matches!(ending, Err(Error::Refused(_))), "{ending:?}");
+}

@@ -19,6 +19,7 @@ struct World(Arc<Mutex<State>>);
 struct State {
     clusters: HashMap<String, &'static str>,
     holders: Vec<String>,
+    leader: Option<String>,
 }
 
 fn bulk(text: &str) -> String {
@@ -48,11 +49,16 @@ impl World {
     }
 
     fn reply(&self, me: &str, command: Vec<String>) -> Option<String> {
-        let State { clusters, holders } = &*self.0.lock().unwrap();
+        let State { clusters, holders, leader } = &*self.0.lock().unwrap();
         let cluster = clusters.get(me)?;
         Some(match &*command[0] {
             "INFO" => bulk(&format!("cluster_id:{cluster}\r\n")),
             "AUTH" if *cluster == "locked" => "-WRONGPASS invalid password\r\n".into(),
+            "CLUSTER" => {
+                let (host, port) = leader.as_ref()?.split_once(':')?;
+                let node = format!("*4\r\n{}:{port}\r\n$0\r\n\r\n*0\r\n", bulk(host));
+                format!("*1\r\n*3\r\n:0\r\n:16383\r\n{node}")
+            }
             "LOCATE" => {
                 let names: String = holders.iter().map(|it| bulk(it)).collect();
                 format!("*3\r\n:0\r\n$-1\r\n*{}\r\n{names}", holders.len())
@@ -137,4 +143,29 @@ fn a_node_that_refuses_a_login_is_passed_over() {
         Credentials { login: Some(("game".into(), "new".into())), ..Default::default() };
     let mut client = Client::new([&locked, &member]).with_credentials(credentials);
     assert_eq!(who_answers(&mut client).unwrap(), member);
+}
+
+#[test]
+fn a_client_that_follows_the_members_can_route_to_a_leader_that_they_do_not_list() {
+    let world = World::default();
+    let [seed, leader] = ["red"; 2].map(|cluster| world.start(cluster));
+    world.0.lock().unwrap().leader = Some(leader.clone());
+    let members = Members::follow(vec![seed.clone()], Credentials::default());
+    let mut client = members.client().with_routing();
+    for expected in [&seed, &leader, &leader] {
+        assert_eq!(&client.insist::<String>(redis::cmd("WHO").arg("key")).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_stranger_settles_nothing_that_was_sent_to_a_member() {
+    let world = World::default();
+    let [member, stranger] = ["red", "blue"].map(|cluster| world.start(cluster));
+    let members = Members::follow(vec![member.clone(), stranger], Credentials::default());
+    let mut client = members.client();
+    assert_eq!(who_answers(&mut client).unwrap(), member);
+    world.set(&member, None);
+    let error = who_answers(&mut client).unwrap_err();
+    assert!(matches!(error, Error::Unsettled { .. }), "{error}");
+    assert!(error.to_string().contains("another cluster"), "{error}");
 }
