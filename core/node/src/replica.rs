@@ -308,6 +308,11 @@ impl Replica {
         // Run the leader's timers, and then serve what has waited for the election.
         if let Some(leader) = self.leader_state.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
+            leader.note_reserve(match self.raft.has_spare_reserve() {
+                Some(true) => shard::Reserve::Spare,
+                Some(false) => shard::Reserve::Short,
+                None => shard::Reserve::Unknown,
+            });
             if leader.deadline().is_some_and(|due| due <= now) {
                 leader.set_grace(ctx.router.grace());
                 leader.tick(&mut ctx.router.clock);

@@ -34,7 +34,10 @@ use crate::{
     ids::{BatchId, LoadId, RoundId},
     keyspace::{clocks, expiry::Expirer, gate::Gate, polled::Polled, scan::Scans},
     limits::{
-        entry_size::EntrySize, full_disk::Allowance, large_edits::LargeEdits, log_queue::LogQueue,
+        entry_size::EntrySize,
+        full_disk::{Allowance, Reserve},
+        large_edits::LargeEdits,
+        log_queue::LogQueue,
         turn_budget::TurnBudget,
     },
     locks::LockTable,
@@ -491,6 +494,11 @@ impl Leader {
     /// While the disk is full, writes that add data are refused. Deletes, reads and resolves go on.
     pub fn refuse_writes(&mut self, disk_is_full: bool) {
         self.disk_is_full = disk_is_full;
+    }
+
+    /// Says how much room those disks have left for deletes and lifetimes.
+    pub fn note_reserve(&mut self, reserve: Reserve) {
+        self.full_disk_allowance.reserve = reserve;
     }
 
     /// Tells the leader that its shard was rebuilt from one replica in this term, which interrupts

@@ -244,6 +244,11 @@ impl Group {
         self.disk_space.is_full = full;
     }
 
+    /// If this replica's own disk is full, whether most of its reserve is unused.
+    pub fn has_spare_reserve(&self) -> Option<bool> {
+        self.disk_space.is_full.then_some(self.disk_space.has_spare_reserve)
+    }
+
     /// Says whether most of a full disk's reserve is unused.
     pub fn set_spare_reserve(&mut self, spare: bool) {
         self.disk_space.has_spare_reserve = spare;

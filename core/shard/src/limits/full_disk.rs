@@ -1,10 +1,11 @@
 //! What a shard still writes while its disks are full.
 //!
 //! Deletes and lifetimes are how a full disk is cured, so they pass, with an ID too. But they leave
-//! things behind: a receipt, a record in history, or a row in the index of expiries. An application
+//! things behind: a receipt, a record in history, or the rows that hold a lifetime. An application
 //! that went on sending them would use up the disk's reserve. So what they leave draws on token
 //! buckets, which are large enough for a cure and refill very slowly. A transaction that frees more
-//! than it leaves needs no token, so the application cannot starve the cure.
+//! than it leaves needs no token, so the application cannot starve the cure. Nor does
+//! anything but a receipt, while the leader can see that most of the reserve is left.
 
 use std::time::Duration;
 
@@ -12,8 +13,7 @@ use tallyport_model::Instant;
 
 use crate::{
     eval::plan::{Evaluation, Plan},
-    mvcc::{cache::Cache, key::Key, overlay::Overlay},
-    row_keys,
+    mvcc::{cache::Cache, header::Value, key::Key, overlay::Overlay},
 };
 
 /// Generously more than a receipt takes on disk, apart from the reply that it holds.
@@ -22,12 +22,23 @@ const RECEIPT_BYTES: usize = 1024;
 const BYTES_A_SECOND: u32 = RECEIPT_BYTES as u32;
 /// It holds what it gains in this long: 10,000 receipts, each of which can be for a thousand deletes.
 const BURST: Duration = Duration::from_secs(10_000);
-/// A row of the index of expiries is weighed as generously as a record of history is.
-const EXPIRY_ROW_WEIGHT: usize = 5;
+
+/// How much of their reserve the shard's full disks have left. Its number is what a byte then costs.
+#[derive(Default, Clone, Copy)]
+pub enum Reserve {
+    /// The leader's own disk is full, and has most of it.
+    Spare = 0,
+    /// Only followers' disks are full.
+    #[default]
+    Unknown = 1,
+    /// The leader's own disk has used most of it.
+    Short = 8,
+}
 
 /// Each has its own bucket, so that renewing lifetimes leaves room for the receipts of a cure.
 #[derive(Default)]
 pub struct Allowance {
+    pub reserve: Reserve,
     receipts: Bucket,
     rows: Bucket,
 }
@@ -50,20 +61,21 @@ impl Allowance {
         }
         let is_receipt_free = plan.receipt.is_none() || freed > RECEIPT_BYTES + reply;
         let receipt = if is_receipt_free { 0 } else { RECEIPT_BYTES.max(reply) };
-        let charged =
-            self.receipts.less(receipt, now).zip(self.rows.less(rows.saturating_sub(freed), now));
+        let rows = rows.saturating_sub(freed) * self.reserve as usize;
+        let charged = self.receipts.less(receipt, now).zip(self.rows.less(rows, now));
         if let Some((receipts, rows)) = charged {
-            *self = Allowance { receipts, rows };
+            (self.receipts, self.rows) = (receipts, rows);
         }
         charged.is_some()
     }
 }
 
-/// Generously more than a write adds outside its key.
+/// Generously more than a write adds. A lifetime has a row in an index, and is also kept with any short
+/// value, which is written again beside its old copy.
 fn left_behind(key: &Key, new: &Overlay, is_recorded: bool) -> usize {
-    let gains_lifetime = key.meta.expires.is_none() && new.meta.expires.is_some();
-    let expiry = EXPIRY_ROW_WEIGHT * row_keys::row_overhead(&key.name);
-    usize::from(gains_lifetime) * expiry + usize::from(is_recorded) * new.recorded_bytes(key)
+    let sets_lifetime = key.meta.expires != new.meta.expires && new.value != Value::Missing;
+    usize::from(sets_lifetime) * new.logged_bytes(key)
+        + usize::from(is_recorded) * new.recorded_bytes(key)
 }
 
 #[derive(Default, Clone, Copy)]

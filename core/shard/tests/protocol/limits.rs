@@ -1,5 +1,7 @@
 //! Every queue has a cap. What is turned away hears so promptly, and settling is never turned away.
 
+use tallyport_shard::Reserve;
+
 use crate::{
     cache::fill,
     harness::{Harness, Kind::*, TRANSFER, WAITING},
@@ -103,9 +105,11 @@ fn full_disks_ration_new_lifetimes_and_large_receipts_by_their_size() {
     assert!((190..220).contains(&taken), "{taken}");
 
     let later = harness.shard('a').clock.wall() + 2_000;
-    let is_taken = |batch: &usize| harness.run(&on_batch(*batch, "EXPIRE", later)) == "ok";
-    let taken = (0..25).take_while(is_taken).count();
-    assert!((15..25).contains(&taken), "{taken}");
+    let taken = [Reserve::Short, Reserve::Spare].map(|reserve| {
+        harness.shard('a').leader.note_reserve(reserve);
+        (0..25).take_while(|&batch| harness.run(&on_batch(batch, "EXPIRE", later)) == "ok").count()
+    });
+    assert!(matches!(taken, [4..8, 25]), "{taken:?}");
 }
 
 #[test]

@@ -597,10 +597,25 @@ fn two_nodes_on_one_machine_give_its_clock_one_vote() {
 }
 
 #[test]
+#[should_panic(expected = "to have come")]
+fn containers_without_zones_share_a_vote_before_they_have_heard_another_machine() {
+    let mut drill = Drill::on_two_machines();
+    drill.run.cluster.crash(2);
+    for machine in [0, 1] {
+        drill.run.cluster.crash(machine);
+        drill.run.cluster.start(machine);
+        drill.pass(seconds(5));
+    }
+    drill.set_shared_clock(YEAR);
+    drill.pass(seconds(5));
+}
+
+#[test]
 fn a_majority_on_one_machine_commits_with_no_second_clock() {
     let mut drill = Drill::on_two_machines();
     drill.run.cluster.crash(2);
     drill.pass(seconds(5));
+    drill.trade(3);
     for machine in [0, 1] {
         drill.run.cluster.crash(machine);
         drill.run.cluster.start(machine);
