@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck shell=bash
 # Sourced after install.sh, by the scripts that run programs in Go, JavaScript and Java. They set `target` first.
 
 PATH=${target:?}/clients/node/node_modules/.bin:$PATH
