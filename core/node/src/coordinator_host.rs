@@ -153,6 +153,7 @@ impl CoordinatorHost {
     pub fn receive_pubsub(&mut self, from: Address, message: pubsub::Message, router: &mut Router) {
         match message {
             pubsub::Message::Round { id, ops, unconfirmed } => {
+                self.receiver.note_clocks(router.clock.reading(), router.now());
                 if let Some(reply) = self.receiver.serve(id, &ops, unconfirmed, router.now()) {
                     router.send(self.endpoint, from, Message::PubSub(Box::new(reply)));
                 }
@@ -236,6 +237,7 @@ impl CoordinatorHost {
     pub fn tick(&mut self, router: &mut Router) {
         self.script_time.tick(router);
         self.publisher.tick(router);
+        self.receiver.note_clocks(router.clock.reading(), router.now());
         self.coordinator.set_grace(router.grace());
         let queueing = router.lateness_meter.queueing(router.now());
         self.congestion.advance(queueing, self.coordinator.running(), router.now());

@@ -32,6 +32,10 @@ const LONGEST_RESEND: Duration = Duration::from_millis(80);
 const SILENCE: Duration = Duration::from_millis(400);
 /// Such a node is sent an empty round this often, from which it learns what it has missed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Each link keeps a copy of what it is sent. So a round is not sent again to a node that has left this
+/// much unanswered, and a silent node is sent nothing but probes beyond the second.
+const MAX_RESENT_BYTES: usize = 512 << 10;
+const MAX_BYTES_FOR_SILENT: usize = 64 << 10;
 /// A request waits for its rounds for this long, and at most until the second has passed since it began.
 const PATIENCE: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
@@ -55,6 +59,8 @@ pub(crate) struct Publisher {
 #[derive(Default)]
 struct Peer {
     is_silent: bool,
+    /// The size of the rounds that have been due to it since it last spoke.
+    unanswered_bytes: usize,
     /// The latest round that it has served.
     answered: u64,
     /// As `last_published`, of those that this node has not answered.
@@ -226,10 +232,14 @@ impl Publisher {
             return;
         };
         round.resend_at = now + (now - round.began).clamp(FIRST_RESEND, LONGEST_RESEND);
+        let bytes = size(&round.ops);
         for (&node, _) in round.unanswered.iter().filter(|(_, until)| **until >= now) {
-            let unconfirmed = self.peers.get(&node).and_then(|peer| peer.unconfirmed);
+            let Some(peer) = self.peers.get_mut(&node) else { continue };
+            if !peer.takes(bytes) {
+                continue;
+            }
             let unconfirmed =
-                unconfirmed.map(|(number, at)| (number, (now - at).as_millis() as u32));
+                peer.unconfirmed.map(|(number, at)| (number, (now - at).as_millis() as u32));
             let message =
                 Box::new(Message::Round { id: self.id, ops: round.ops.clone(), unconfirmed });
             router.send(
@@ -240,9 +250,14 @@ impl Publisher {
         }
     }
 
+    fn leaves_any_out(&self) -> bool {
+        self.peers.values().any(Peer::is_left_out)
+    }
+
     fn begin_round(&mut self, now: Instant) {
         let (mut ops, mut outputs, mut bytes) = (Vec::new(), Vec::new(), 0);
-        while ops.len() < ROUND_OPS.get()
+        let is_probe = self.probe_at.is_some_and(|at| at <= now) && self.leaves_any_out();
+        while !is_probe && ops.len() < ROUND_OPS.get()
             && bytes < ROUND_BYTES
             // A listing goes through all of a node's names.
             && !matches!(ops.last(), Some(PubSubOp::Names(_)))
@@ -273,8 +288,10 @@ impl Publisher {
                 peer.unconfirmed = self.last_published;
             }
         }
-        self.probe_at =
-            self.peers.values().any(Peer::needs_probe).then(|| router.now() + PROBE_INTERVAL);
+        // A round stands in for a probe only if it has gone to every node.
+        let still_due = self.probe_at.filter(|_| !round.ops.is_empty() && self.leaves_any_out());
+        let next = still_due.unwrap_or(router.now() + PROBE_INTERVAL);
+        self.probe_at = self.peers.values().any(Peer::needs_probe).then_some(next);
         // A node that answered until now may only be slow to list its names.
         let lacks_a_node = round.unanswered.values().any(|&until| until > round.began);
         for (id, tally) in round.outputs {
@@ -302,7 +319,7 @@ impl Publisher {
         let Some(peer) = self.peers.get_mut(&from).filter(|_| id.sender == self.id.sender) else {
             return;
         };
-        peer.is_silent = false;
+        (peer.is_silent, peer.unanswered_bytes) = (false, 0);
         let round =
             self.round.as_mut().filter(|it| id == self.id && it.unanswered.contains_key(&from));
         let Some(outputs) = outputs else {
@@ -333,6 +350,17 @@ impl Round {
 }
 
 impl Peer {
+    /// Whether to send it a round of this size.
+    fn takes(&mut self, bytes: usize) -> bool {
+        let has_room = self.unanswered_bytes < MAX_RESENT_BYTES;
+        self.unanswered_bytes = self.unanswered_bytes.saturating_add(bytes);
+        bytes == 0 || has_room && !self.is_left_out()
+    }
+
+    fn is_left_out(&self) -> bool {
+        self.is_silent && self.unanswered_bytes > MAX_BYTES_FOR_SILENT
+    }
+
     fn needs_probe(&self) -> bool {
         self.is_silent || self.unconfirmed.is_some()
     }

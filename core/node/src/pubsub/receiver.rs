@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
-    HashMap, Instant, coverage,
+    HashMap, Instant, Timestamp, coverage,
     pubsub::{Message, PubSubOp, RoundId},
     step::Output,
 };
@@ -13,6 +13,8 @@ const SENDER_LIFETIME: Duration = Duration::from_secs(3600);
 /// A missed round's age is measured by its sender's clock and counted back on ours. Each may be a tenth off,
 /// so the age is cut by this fraction, or the gap could seem to precede a subscription that it followed.
 const DRIFT_DIVISOR: u64 = 5;
+/// Timestamps that gain this much on our clock at once may show that the clock has stood still.
+const LEAP: Duration = Duration::from_millis(200);
 
 /// The subscribers of a whole node, which all of its workers share.
 pub trait Subscribers: Send + Sync {
@@ -35,9 +37,21 @@ pub(crate) struct Receiver {
     pub subscribers: Option<Arc<dyn Subscribers>>,
     /// The latest round of each sender.
     served: HashMap<u64, Served>,
+    /// The worker's two clocks when it last read them.
+    clocks: (Timestamp, Instant),
+    /// When they last showed that the machine may have been suspended. No age can be counted back past that.
+    woke_at: Instant,
 }
 
 impl Receiver {
+    #[inline]
+    pub fn note_clocks(&mut self, reading: Timestamp, now: Instant) {
+        let (before, then) = std::mem::replace(&mut self.clocks, (reading, now));
+        if reading > before + (now - then) + LEAP {
+            self.woke_at = now;
+        }
+    }
+
     pub fn serve(
         &mut self,
         id: RoundId,
@@ -56,7 +70,8 @@ impl Receiver {
             if let Some((_, millis)) = unconfirmed.filter(|&(number, _)| number > latest.number) {
                 coverage::reached("a node has missed a published message");
                 let age = u64::from(millis) * 1_000_000;
-                subscribers.note_gap(Instant(now.0.saturating_sub(age - age / DRIFT_DIVISOR)));
+                let missed_at = Instant(now.0.saturating_sub(age - age / DRIFT_DIVISOR));
+                subscribers.note_gap(missed_at.max(self.woke_at));
             }
             let Some(outputs) = subscribers.serve(ops) else { return Some(Message::Busy(id)) };
             *latest = Served { number: id.number, outputs, at: now };
@@ -106,5 +121,19 @@ mod tests {
         receiver.serve(id, &[], Some((1, 11_000)), missed_at + Duration::from_secs(9));
         let gap = log.0.lock().unwrap()[0].strip_prefix("gap at ").unwrap().parse().unwrap();
         assert!(Instant(gap) >= missed_at);
+    }
+
+    #[test]
+    fn a_gap_is_not_counted_back_across_a_suspension() {
+        const SECOND: u64 = 1_000_000_000;
+        for (slept, expected) in [(0, 22 * SECOND), (25, 30 * SECOND)] {
+            let log = Arc::new(Log::default());
+            let mut receiver = Receiver { subscribers: Some(log.clone()), ..Receiver::default() };
+            receiver.note_clocks(Timestamp(1000 * SECOND), Instant(SECOND));
+            receiver.note_clocks(Timestamp((1029 + slept) * SECOND), Instant(30 * SECOND));
+            let id = RoundId { sender: 7, number: 2 };
+            receiver.serve(id, &[], Some((1, 10_000)), Instant(30 * SECOND));
+            assert_eq!(log.0.lock().unwrap()[0], format!("gap at {expected}"));
+        }
     }
 }

@@ -97,3 +97,25 @@ fn a_listing_for_which_a_node_is_late_is_refused() {
     harness.pass(50, 10);
     assert_eq!(harness.result(), Some(Answer::Unavailable));
 }
+
+#[test]
+fn a_silent_node_is_sent_little_but_probes_however_much_is_published() {
+    let (mut harness, mut bytes, mut probes) = (Harness::new(), 0, 0);
+    for _ in 0..500 {
+        while harness.publisher.queue.len() < 5 {
+            harness.ask(|topic| PubSubOp::Publish(topic, Blob::new(&[0; 100_000])));
+        }
+        harness.answer(1..NODES, |_| Output::Integer(0));
+        harness.pass(1, 10);
+        for effect in harness.router.effects() {
+            if let Effect::Send(envelope) = effect
+                && envelope.to.node == NodeId(0)
+                && let tallyport_model::Message::PubSub(message) = envelope.message
+                && let Message::Round { ops, .. } = *message
+            {
+                (bytes, probes) = (bytes + size(&ops), probes + usize::from(ops.is_empty()));
+            }
+        }
+    }
+    assert!(bytes < 1 << 20 && probes >= 15, "{bytes} bytes and {probes} probes");
+}
