@@ -11,8 +11,8 @@ use tallyport_redis::{ClientsCall, ClientsFound};
 use crate::subscriptions::Delivery;
 
 pub(crate) enum Notice {
-    /// The blocking pop of the connection with this key has come to the head of a queue.
-    FirstInLine(usize),
+    /// The blocking pop of the connection with this key has come to the head of a queue, or is to check its shards.
+    Standing(usize),
     /// It goes round the workers, and ends at the one whose client has asked.
     Survey(Ticket, Box<ClientsCall>, ClientsFound),
     Deliver(Delivery),

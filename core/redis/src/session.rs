@@ -70,6 +70,7 @@ pub struct Session {
     is_time_fresh: bool,
     /// Set if that command is a blocking pop.
     blocked: Option<Box<blocked::Blocked>>,
+    has_pop_lacked_shard: bool,
     arrivals: Arrivals,
     overload: Overload,
     refusals: Refusals,
@@ -108,6 +109,7 @@ impl Session {
             is_current_alone: false,
             is_time_fresh: false,
             blocked: None,
+            has_pop_lacked_shard: false,
             arrivals: Arrivals::default(),
             overload: Overload::default(),
             refusals: Refusals::default(),

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tallyport_model::{
     Instant, Timestamp,
-    collections::{List, OrderedKind},
+    collections::{List, OrderedKind, SortedSet},
     request::{Answer, Outcome, Request},
-    step::Output,
+    step::{Output, Step},
 };
 use tallyport_redis::{Call, Moment, Response, Session, Standing};
 
@@ -104,4 +104,74 @@ fn nothing_is_popped_for_a_client_that_has_hung_up() {
     let mut waiter = Waiter::new("BLPOP jobs 0\r\n", TEN_SECONDS);
     assert!(waiter.finish(1, waiter.filled_at).starts_with("-UNAVAILABLE"));
     assert_eq!(waiter.writes, 1);
+}
+
+/// A pop that has found nothing, on a node whose keys then have these type codes, by their first letters.
+/// Returns the keys of each look and each write that it makes at `seconds`.
+fn keys_used(command: &str, kinds: [i64; 2], standing: &Standing, seconds: u64) -> Vec<String> {
+    let (mut session, mut used) = (Session::new(1), Vec::new());
+    session.receive(format!("{command}\r\n").as_bytes(), Instant(0));
+    for (now, kinds) in [(Instant(0), [0; 2]), (Instant(0) + Duration::from_secs(seconds), kinds)] {
+        used.clear();
+        session.review_blocked(false, standing, now);
+        while let Some((id, call)) = session.poll(now) {
+            let Call::Request(mut request) = call else {
+                let moment = Moment { now, wall: Timestamp(0), agreed: None, serial: 0 };
+                session.respond(id, Response::Moment(moment));
+                continue;
+            };
+            if let Request::Continuation { request: inner, .. } = request {
+                request = *inner;
+            }
+            let (Request::Read(steps) | Request::Write { steps, .. }) = &request else { panic!() };
+            let mut keys = Vec::from_iter(steps.iter().map(|step| char::from(step.key[0])));
+            keys.dedup();
+            let keys = String::from_iter(keys);
+            if steps.iter().any(|step| step.op.writes()) {
+                used.push(format!("write {keys}"));
+                if now > Instant(0) {
+                    return used;
+                }
+                let outcome = Outcome::Committed { outputs: vec![Output::Nil], memo: "".into() };
+                session.respond(id, Response::Answer(Answer::Final(outcome)));
+                continue;
+            }
+            used.push(format!("look {keys}"));
+            let answered = steps.iter().filter(|step| step.answered);
+            let kind = |step: &Step| Output::Integer(kinds[usize::from(step.key[0] - b'a')]);
+            let outputs = answered.map(kind).collect();
+            session.respond(id, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
+        }
+        session.review_blocked(false, standing, now);
+    }
+    used
+}
+
+#[test]
+fn a_pop_tries_only_a_key_of_its_kind_for_which_it_is_first() {
+    let behind = Standing { is_behind: vec![true, false], ..Standing::default() };
+    for (command, kind) in [
+        ("BLPOP a b 5", List::KIND),
+        ("BLMPOP 5 2 a b LEFT COUNT 2", List::KIND),
+        ("BZPOPMIN a b 5", SortedSet::KIND),
+        ("BZMPOP 5 2 a b MAX", SortedSet::KIND),
+    ] {
+        let code = kind.type_code();
+        // Its time is up at the second of these.
+        for seconds in [1, 5] {
+            for (kinds, standing) in [([code, code], &behind), ([1, code], &Standing::default())] {
+                let used = keys_used(command, kinds, standing, seconds);
+                assert_eq!(used.last().unwrap(), "write b", "{command}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_pop_behind_others_looks_once_when_one_has_lacked_a_shard_and_takes_nothing() {
+    let kinds = [List::KIND.type_code(); 2];
+    let behind = Standing { is_behind: vec![true; 2], ..Standing::default() };
+    assert!(keys_used("BLPOP a b 0", kinds, &behind, 1).is_empty());
+    let warned = Standing { failed_at: Some(Instant(1)), ..behind };
+    assert_eq!(keys_used("BLPOP a b 0", kinds, &warned, 1), ["look ab"]);
 }

@@ -310,7 +310,11 @@ impl<S: Stream> Connection<S> {
         now: Instant,
     ) -> Option<Instant> {
         let command = self.session.blocked_command();
-        if self.place.as_ref().is_some_and(|place| Some(place.command) != command) {
+        if let Some(place) = self.place.as_ref().filter(|place| Some(place.command) != command) {
+            if self.session.has_pop_lacked_shard() {
+                let warned = lock(&load.waiters).note_failure(place, now);
+                wake_waiters(warned, load);
+            }
             self.stop_waiting(load);
         }
         let (command, mut waiters) = (command?, lock(&load.waiters));
@@ -327,9 +331,7 @@ impl<S: Stream> Connection<S> {
         let Some(place) = self.place.take() else { return };
         load.blocked.fetch_sub(1, Relaxed);
         let promoted = lock(&load.waiters).leave(*place);
-        promoted
-            .into_iter()
-            .for_each(|(worker, key)| load.notify(worker, Notice::FirstInLine(key)));
+        wake_waiters(promoted, load);
     }
 
     /// Keeps a count of the connections that are pipelining true for this one.
@@ -338,4 +340,8 @@ impl<S: Stream> Connection<S> {
         let was = std::mem::replace(&mut self.is_pipelining, is_pipelining);
         *pipelining = *pipelining + usize::from(self.is_pipelining) - usize::from(was);
     }
+}
+
+fn wake_waiters(seats: Vec<(u16, usize)>, load: &ClientLoad) {
+    seats.into_iter().for_each(|(worker, key)| load.notify(worker, Notice::Standing(key)));
 }

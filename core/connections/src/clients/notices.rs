@@ -22,10 +22,8 @@ impl<S: Stream> Clients<S> {
         }
         for notice in self.load.inboxes[usize::from(self.worker)].take() {
             match notice {
-                Notice::FirstInLine(key) if self.connections.contains(key) => {
-                    self.schedule_flush(key)
-                }
-                Notice::FirstInLine(_) => {}
+                Notice::Standing(key) if self.connections.contains(key) => self.schedule_flush(key),
+                Notice::Standing(_) => {}
                 Notice::Deliver(delivery) => self.deliveries.push_back(Owed::Message(delivery)),
                 Notice::Gap(at) => self.close_subscribers(at),
                 Notice::Survey(ticket, call, found) => self.survey(ticket, call, found, now),

@@ -3,6 +3,8 @@
 //! No node knows of every write, so none could tell a client when a key that it has cached changes. Instead
 //! each key is invalidated straight after the reply that shows it, as Redis does when its own table is full.
 
+use std::collections::BTreeMap;
+
 use tallyport_model::{Blob, request::Request};
 
 use super::Client;
@@ -29,11 +31,31 @@ pub struct Modes {
     /// Whether a command has begun in one of these modes, and has yet to be seen to end.
     pub has_begun: bool,
     read_keys: Vec<Blob>,
+    /// By the places of the `ASYNC` commands that began in one of these modes.
+    deferred: BTreeMap<usize, Deferred>,
+}
+
+/// What is left to be done when an `ASYNC` command is answered.
+struct Deferred {
+    is_skipped: bool,
+    push: Vec<u8>,
 }
 
 impl Modes {
     pub fn tracks_next(&self) -> bool {
         self.tracking.is_some_and(|it| it != Tracking::OptIn || self.has_opted_in)
+    }
+
+    fn track(&mut self, request: &Request) {
+        let request = if let Request::Publishing(_, inner) = request { inner } else { request };
+        if self.tracks_next()
+            && let Request::Read(steps) | Request::Write { steps, .. } = request
+        {
+            self.read_keys
+                .extend(steps.iter().filter(|step| !step.op.writes()).map(|step| step.key.clone()));
+            self.read_keys.sort_unstable();
+            self.read_keys.dedup();
+        }
     }
 
     #[inline]
@@ -45,26 +67,42 @@ impl Modes {
 impl Client {
     /// Notes what the current command's uncollected call reads.
     pub fn track_reads(&mut self) {
-        let (modes, Some(Call::Request(request))) = (&mut self.modes, &self.call) else { return };
-        let request = if let Request::Publishing(_, inner) = request { inner } else { request };
-        if modes.tracks_next()
-            && let Request::Read(steps) | Request::Write { steps, .. } = request
-        {
-            modes
-                .read_keys
-                .extend(steps.iter().filter(|step| !step.op.writes()).map(|step| step.key.clone()));
-            modes.read_keys.sort_unstable();
-            modes.read_keys.dedup();
+        if let Some(Call::Request(request)) = &self.call {
+            self.modes.track(request);
         }
+    }
+
+    /// An `ASYNC` command ends at once, but what the modes do to its reply must wait for that.
+    pub fn defer_modes(&mut self, place: usize, request: &Request) {
+        self.modes.track(request);
+        let (is_skipped, push) = (self.modes.muted_commands == 1, self.take_invalidation());
+        self.modes.deferred.insert(place, Deferred { is_skipped, push });
+    }
+
+    /// That command's reply has just been written, after so many bytes.
+    #[inline]
+    pub fn end_async_command(&mut self, place: usize, unsent: usize) {
+        let Some(Deferred { is_skipped, push }) = self.modes.deferred.remove(&place) else {
+            return;
+        };
+        if is_skipped {
+            self.replies.take_back(unsent);
+        }
+        self.replies.append(&push);
     }
 
     /// Takes note that the current command is answered or queued, and returns what must follow its reply.
     pub fn end_command(&mut self) -> Vec<u8> {
-        let (modes, mut push) = (&mut self.modes, Replies::default());
+        let modes = &mut self.modes;
         if modes.muted_commands == 1 {
             self.replies.unmute();
         }
         (modes.muted_commands, modes.has_begun) = (modes.muted_commands.saturating_sub(1), false);
+        self.take_invalidation()
+    }
+
+    fn take_invalidation(&mut self) -> Vec<u8> {
+        let (modes, mut push) = (&mut self.modes, Replies::default());
         let keys = std::mem::take(&mut modes.read_keys);
         if !keys.is_empty() && self.replies.protocol == Protocol::Resp3 {
             (modes.has_opted_in, push.protocol) = (false, Protocol::Resp3);

@@ -29,6 +29,9 @@ pub fn begin(table: &CommandTable, client: &mut Client, arguments: Arguments) ->
     match compile(table, client, arguments.skip(1)) {
         Ok((request, awaited)) => {
             let place = client.async_requests.unanswered.insert((number, awaited));
+            if client.modes.are_in_use() {
+                client.defer_modes(place, &request);
+            }
             client.async_requests.uncollected = Some((place, request));
         }
         Err(Error::Deferred) => refuse(client, number, UNFIT.into()),
@@ -79,12 +82,14 @@ pub fn would_be_refused(
 
 pub fn finish(client: &mut Client, place: usize, response: Response) {
     let (number, awaited) = client.async_requests.unanswered.remove(place);
+    let unsent = client.replies.unsent().len();
     head_reply(client, number);
     let before = client.replies.unsent().len();
     match client.resume(awaited, response) {
         Ok(()) => client.async_requests.note_reply(client.replies.unsent().len() - before),
         Err(error) => client.replies.error(error),
     }
+    client.end_async_command(place, unsent);
 }
 
 fn compile(

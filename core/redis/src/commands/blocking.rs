@@ -15,7 +15,11 @@ use super::{
     command::{Command, Keys, Run::Write, counted},
     lists, sorted_sets,
 };
-use crate::{error::Result, plan::Compile, resp::Arguments};
+use crate::{
+    error::Result,
+    plan::Compile,
+    resp::{Arguments, KeptArguments},
+};
 
 const KEYS: &str = "key... timeout";
 
@@ -84,6 +88,24 @@ pub fn keys_and_timeout<'a>(
         Keys::AllButLast => (arguments.first(last), timeout(&arguments[last])?),
         _ => (arguments.first(1), timeout(&arguments[last])?),
     })
+}
+
+/// The same command's arguments if it waited only for one of those keys.
+pub fn narrowed_to(index: usize, command: &Command, arguments: Arguments) -> KeptArguments {
+    let words: Vec<&[u8]> = match command.keys {
+        Keys::CountedBySecond => {
+            let (keys, rest) = counted(arguments.skip(1)).expect("it has compiled");
+            let head = [arguments.get(0), Some(&b"1"[..]), keys.get(index)];
+            head.into_iter().flatten().chain(rest.iter()).collect()
+        }
+        Keys::AllButLast => vec![&arguments[index], &arguments[arguments.len() - 1]],
+        _ => return arguments.keep(),
+    };
+    let spans = words.iter().scan(0, |end, word| {
+        let start = std::mem::replace(end, *end + word.len());
+        Some(start..*end)
+    });
+    Arguments::new(&words.concat(), &Vec::from_iter(spans)).keep()
 }
 
 fn timeout(text: &[u8]) -> Result<Duration> {

@@ -1,7 +1,7 @@
 //! A [blocking pop](crate::commands::blocking) that has found nothing.
 //!
 //! It holds nothing in any shard. It *looks* at the keys for which it is first in line with an ordinary read,
-//! ever less often, and tries the pop again once one of them exists.
+//! ever less often, and then tries to pop from the first of them that exists, and from no other.
 //! So no election, move or split can make it miss an element.
 //! Each look and each try has the time of a new command, but the pop gains no more than its timeout that way.
 //!
@@ -16,7 +16,7 @@ use tallyport_model::{
     step::{Op, Output, ReadOp},
 };
 
-use super::Session;
+use super::{Session, pipeline::lacks_shard};
 use crate::{
     api::Response,
     client::{Awaited, multi::Block},
@@ -52,6 +52,8 @@ pub type AwaitedKey = (Blob, i64);
 pub struct Standing {
     /// For each of its [keys](Session::awaited_keys), whether another pop has waited for that longer.
     pub is_behind: Vec<bool>,
+    /// When a pop in one of its lines last failed for want of a shard.
+    pub failed_at: Option<Instant>,
     /// About how many keys this worker polls.
     pub polled_keys: usize,
     /// How many consumers of the feed wait on this node.
@@ -67,6 +69,10 @@ pub struct Blocked {
     /// When it came to be first in line for some key.
     first_since: Option<Instant>,
     state: State,
+    /// The keys that its last look was for, each as its index if it may pop from that.
+    looked_for: Vec<Option<usize>>,
+    /// When it last made sure that the shards of all its keys serve, if it has since its first try.
+    checked_at: Option<Instant>,
     /// Whether its connection is ending, so that nobody may be left to take what it pops.
     is_abandoned: bool,
     /// After `CLIENT UNBLOCK`, whether it is to be answered with an error.
@@ -101,6 +107,8 @@ impl Blocked {
             since: None,
             first_since: None,
             state,
+            looked_for: Vec::new(),
+            checked_at: None,
             is_abandoned: false,
             unblocked: None,
         }))
@@ -108,7 +116,10 @@ impl Blocked {
 
     pub fn memory(&self) -> usize {
         let size = self.arguments.borrow().size();
-        size_of::<Blocked>() + size.bytes + size.arguments * size_of::<[usize; 2]>()
+        size_of::<Blocked>()
+            + size.bytes
+            + size.arguments * size_of::<[usize; 2]>()
+            + size_of_val(&self.looked_for[..])
     }
 
     fn keys_and_timeout(&self) -> (Arguments<'_>, Duration) {
@@ -142,7 +153,12 @@ impl Session {
         self.blocked.is_some() && self.pipeline.is_empty()
     }
 
-    /// Makes that command give up, and says whether there was one.
+    /// Whether its last blocking pop failed for want of a shard.
+    pub fn has_pop_lacked_shard(&self) -> bool {
+        self.has_pop_lacked_shard
+    }
+
+    /// Makes a blocking command give up, and says whether there was one.
     pub fn unblock(&mut self, with_error: bool) -> bool {
         if let Some(Awaited::Changes(consumer)) = &mut self.client.awaited {
             return consumer.unblock(with_error);
@@ -187,29 +203,37 @@ impl Session {
         let (keys, timeout) = blocked.keys_and_timeout();
         let left =
             blocked.unblocked.map_or(timeout.saturating_sub(now - since), |_| Duration::ZERO);
-        let may_look = |index| left.is_zero() || standing.is_behind.get(index) != Some(&true);
-        if !blocked.is_abandoned && !(0..keys.len()).any(may_look) {
+        if matches!(blocked.state, State::Trying | State::Looking { .. }) {
+            return None;
+        }
+        let is_first = |index| standing.is_behind.get(index) != Some(&true);
+        // Pops that need a lost shard would otherwise find that out one after another, and hold up their lines.
+        let must_check = keys.len() > 1 && standing.failed_at > blocked.checked_at.or(Some(since));
+        let is_due = blocked.is_abandoned || left.is_zero() || must_check;
+        if !is_due && !(0..keys.len()).any(is_first) {
             blocked.state = State::InLine;
             return Some(now + left.min(LONGEST_SLEEP));
         }
         let polled = now - *blocked.first_since.get_or_insert(now);
         let pause = (polled / PAUSE_DIVISOR).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         let until = match blocked.state {
-            State::Trying | State::Looking { .. } => return None,
-            State::InLine => now,
             State::Idle => now + pause.max(PAUSE_PER_KEY * standing.polled_keys as u32).min(left),
             State::Asleep { until } => until,
+            _ => now,
         };
-        if now < until && !blocked.is_abandoned && !left.is_zero() {
+        if now < until && !is_due {
             blocked.state = State::Asleep { until };
             return Some(until);
         }
         blocked.state = State::Looking { is_last: left.is_zero() };
         let mut plan = Plan::default();
-        let keys = blocked.keys_and_timeout().0.iter().enumerate();
-        let asked = keys
-            .filter(|&(index, _)| may_look(index))
-            .try_for_each(|(_, key)| plan.ask(key, Op::ReadOp(ReadOp::Kind)));
+        let keys = blocked.keys_and_timeout().0;
+        let chosen = (0..keys.len()).filter(|&index| is_due || is_first(index));
+        let asked =
+            chosen.clone().try_for_each(|index| plan.ask(&keys[index], Op::ReadOp(ReadOp::Kind)));
+        blocked.looked_for = chosen.map(|index| is_first(index).then_some(index)).collect();
+        blocked.checked_at =
+            if is_due { standing.failed_at.max(Some(now)) } else { blocked.checked_at };
         let asked = if blocked.is_abandoned { Err(ENDED.into()) } else { asked };
         self.arrivals.renew(begun + timeout.min(now - begun));
         (self.client.awaited, self.needs_poll) = (None, true);
@@ -229,6 +253,7 @@ impl Session {
         let Some(mut blocked) = self.blocked.take() else {
             return client.resume(awaited, response);
         };
+        self.has_pop_lacked_shard = lacks_shard(&response);
         let has_found_nothing = match (blocked.state, response, blocked.command.run) {
             (State::Looking { .. }, ..) if blocked.is_abandoned => return Err(ENDED.into()),
             (State::Looking { .. }, ..) if let Some(with_error) = blocked.unblocked => {
@@ -244,20 +269,21 @@ impl Session {
                 Response::Answer(Answer::Snapshot { outputs, .. }),
                 Run::Write(compile),
             ) => {
-                let exists = outputs.contains(&Output::Integer(blocked.kind.type_code()));
-                if exists {
+                let wanted = Output::Integer(blocked.kind.type_code());
+                let mut seen = blocked.looked_for.iter().zip(&outputs);
+                let found = seen.find_map(|(index, kind)| index.filter(|_| *kind == wanted));
+                if let Some(index) = found {
                     blocked.state = State::Trying;
-                    client.start_read_modify_write(Block::of_one(
-                        compile,
-                        blocked.arguments.borrow(),
-                    ))?;
+                    let arguments =
+                        blocking::narrowed_to(index, blocked.command, blocked.arguments.borrow());
+                    client.start_read_modify_write(Block::of_one(compile, arguments.borrow()))?;
                 } else if is_last {
                     client.replies.nil_array();
                 }
                 if is_last {
                     return Ok(());
                 }
-                !exists
+                found.is_none()
             }
             (State::Looking { .. }, refusal, _) => {
                 return client.resume(Awaited::Single(ReplyFormat::Nil), refusal);

@@ -12,6 +12,7 @@
 
 mod batch;
 mod key_order;
+mod message_order;
 mod scripts;
 mod span_width;
 mod verify;
@@ -91,10 +92,11 @@ struct Entry {
     later_replies: Vec<u8>,
     is_plain: bool,
     must_go_alone: bool,
+    has_scripts: bool,
     /// Whether its [scripts] have begun to run in the session.
     is_in_session: bool,
     has_failed: bool,
-    /// How many unanswered commands it waits for because of a key, and which wait for it.
+    /// How many unanswered commands it waits for because of a key or its messages, and which wait for it.
     blockers: u32,
     dependents: Vec<Sequence>,
     /// Its part of [`Pipeline::request_bytes`].
@@ -172,6 +174,7 @@ impl Pipeline {
     pub fn attach_read_modify_write(&mut self, read_modify_write: Box<ReadModifyWrite>) {
         let entry = self.entries.back_mut().expect("a command has just been queued");
         entry.must_go_alone |= read_modify_write.scripts_run_here() == Some(true);
+        entry.has_scripts = read_modify_write.scripts_run_here().is_some();
         let bytes = size_of::<ReadModifyWrite>() + read_modify_write.memory();
         (entry.read_modify_write, entry.bytes) = (Some(read_modify_write), entry.bytes + bytes);
         self.request_bytes += bytes;
@@ -192,6 +195,11 @@ impl Pipeline {
 
     /// The request of the next command that is not plain, if one may start. The oldest always may.
     pub fn start_single(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
+        while let Some(&Reverse(sequence)) = self.ready.peek()
+            && self.holds_messages(sequence, client)
+        {
+            self.ready.pop();
+        }
         let &Reverse(sequence) = self.ready.peek()?;
         let has_room = self.in_flight < PIPELINE_WIDTH.get()
             && client.async_requests.has_room_for_replies(self.in_flight);

@@ -111,6 +111,8 @@ impl Session {
         let client = &self.client;
         let is_busy =
             client.awaited.is_some() || !self.pipeline.is_empty() || !self.refusals.is_empty();
+        // Only the ordinary way to a refusal counts off a reply that is to be skipped.
+        let is_busy = is_busy || client.modes.muted_commands > 0;
         if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
             return 0;
         }

@@ -213,7 +213,10 @@ impl Pipeline {
     /// The request for the next plain commands, if they may start.
     pub fn start_batch(&mut self, client: &mut Client) -> Option<Request> {
         let first = *self.plain.front().filter(|_| self.batching.in_flight == 0)?;
-        if self.entry(first).blockers > 0 || !self.may_start(first) {
+        if self.entry(first).blockers > 0
+            || !self.may_start(first)
+            || self.holds_messages(first, client)
+        {
             return None;
         }
         if let Some(Retry::FindOutages { count, .. }) = self.batching.retry {
