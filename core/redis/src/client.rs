@@ -1,11 +1,14 @@
 //! What commands can see and change of their connection.
 
+mod checked_read;
 mod contention;
 pub mod listing;
 pub mod modes;
 pub mod multi;
 pub mod read_modify_write;
 mod subscriptions;
+mod tail;
+pub mod time_order;
 
 use std::net::SocketAddr;
 
@@ -58,6 +61,7 @@ pub struct Client {
     pub failed_logins: u8,
     pub replies: Replies,
     pub block: Block,
+    pub tail: tail::Tail,
     /// The most memory that the block may take, if the node has said.
     pub block_allowance: Option<usize>,
     /// Between `SNAPSHOT BEGIN` and `END`.
@@ -112,6 +116,8 @@ pub enum Awaited {
     LogIn(Box<Login>),
     SetUser,
     DeleteUsers,
+    /// Whether the restore with this ID and epoch still commands every shard, in order to make this edit.
+    RestoreFence(u64, u64, Box<crate::UserEdit>),
     Pin,
     Unpin,
     Archive,
@@ -250,9 +256,16 @@ impl Client {
         }
     }
 
-    /// The call as this connection's user and snapshot allow it, if they do.
-    pub fn authorize(&self, call: Call) -> Result<Call> {
+    /// The call as this connection's user and snapshot allow it, if they do. A script may have waited
+    /// since it was compiled, so it is given the rights that the user has now.
+    pub fn authorize(&mut self, mut call: Call) -> Result<Call> {
         self.access.permit(&call)?;
+        if let Call::Request(request) = &mut call {
+            self.access.lend_rights(request);
+        }
+        if let Some(Awaited::ReadModifyWrite(read_modify_write)) = &mut self.awaited {
+            read_modify_write.renew_rights(&self.access);
+        }
         match (self.pin, call) {
             (Some(pin), Call::Request(request)) => confine(request, pin).map(Call::Request),
             (_, call) => Ok(call),

@@ -1,7 +1,7 @@
 //! The questions that a command may put to its [read phase](super::read_phase).
 
 use tallyport_model::{
-    Blob, HashSet,
+    Blob, HashSet, Timestamp,
     key_scan::{KeyScan, Scope},
     request::{Answer, Request},
     step::{Op, Output, Reason, Step, UnixMillis, WriteOp},
@@ -38,11 +38,23 @@ impl Plan {
         Ok(self.moment()?.agreed.ok_or(NO_AGREED_TIME)?)
     }
 
+    /// What `TIME` answers. A block or a script may act on it, so there it must be the agreed time, and
+    /// is [kept in order](crate::client::time_order).
+    pub fn tell_time(&mut self) -> Result<Timestamp> {
+        if self.is_in_block() {
+            self.now()?;
+            // A leader would tell the block's scripts another time.
+            if self.scripts().is_ok() {
+                self.run_scripts_here()?;
+            }
+            self.read_phase.iter_mut().for_each(|it| it.has_told_time = true);
+        }
+        Ok(self.moment()?.wall)
+    }
+
     /// The same on every run of one command. It is not fit for secrets.
     pub fn seed(&self) -> Result<u64> {
-        let Moment { now, wall, serial, .. } = self.moment()?;
-        let words = [now.0, wall.0, serial, self.position.into()].map(u64::to_le_bytes);
-        Ok(xxhash_rust::xxh3::xxh3_64(words.as_flattened()))
+        Ok(self.read_phase.as_ref().ok_or(Error::Deferred)?.seed.nth(self.position.into()).0)
     }
 
     /// Reads keys as the steps so far would leave them, and makes the whole request depend on their
@@ -85,10 +97,13 @@ impl Plan {
         let flush = earlier.iter().rposition(|it| it.op.writes() && is_on_all_keys(it));
         let delete = |read: &Step| Step { op: Op::Delete { field: None }, ..read.clone() };
         let flushed = reads.iter().filter(|_| flush.is_some()).map(delete);
-        let earlier = earlier[flush.map_or(0, |last| last + 1)..].iter();
+        let (through_flush, earlier) = earlier.split_at(flush.map_or(0, |last| last + 1));
         let sees_all = reads.iter().any(is_on_all_keys);
-        let earlier =
-            earlier.filter(|step| step.op.writes() && (sees_all || keys.contains(&step.key)));
+        let is_seen_deletion = |step: &&Step| sees_all && step.op == Op::Delete { field: None };
+        let flushed = flushed.chain(through_flush.iter().filter(is_seen_deletion).cloned());
+        let earlier = earlier
+            .iter()
+            .filter(|step| step.op.writes() && (sees_all || keys.contains(&step.key)));
         let replayed = flushed.chain(earlier.cloned()).map(|it| Step { answered: false, ..it });
         Ok(Request::Read(replayed.chain(reads.iter().cloned()).collect()))
     }
@@ -120,6 +135,7 @@ impl Plan {
     pub fn written_keys(&self) -> Vec<Blob> {
         let writes = self.steps.iter().filter(|step| step.op.writes() && !is_on_all_keys(step));
         let mut keys: Vec<_> = writes.map(|step| step.key.clone()).collect();
+        keys.extend(self.read_phase.iter().flat_map(|it| &it.written_earlier).cloned());
         keys.sort_unstable();
         keys.dedup();
         keys
