@@ -197,6 +197,7 @@ impl CoordinatorHost {
     /// Stops the requests that were let in under rights which may be gone.
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
         self.lifetime_check.revoke(&is_revoked);
+        self.publisher.revoke(&is_revoked, router);
         for ticket in self.congestion.withdraw(&is_revoked) {
             self.refuse(ticket, router);
         }

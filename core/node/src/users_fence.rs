@@ -5,11 +5,16 @@
 //! is behind is sent the map by whomever it speaks to, and until then its requests are dropped. When it
 //! has caught up, it [revokes](tallyport_coordinator::Coordinator::revoke) those that it should not
 //! have let in, and the others are sent again as any lost message is.
+//!
+//! Nor does a node that is behind take published messages. They are sent again, or else count as missed.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Endpoint, Envelope, Instant, Message, placement, replication::Body, users::EDITION_GRACE,
+    Endpoint, Envelope, Instant, Message, placement,
+    pubsub::{self, PubSubOp},
+    replication::Body,
+    users::EDITION_GRACE,
 };
 
 use crate::{router::Router, worker_message::WorkerReport};
@@ -44,7 +49,9 @@ impl UsersFence {
     #[inline]
     pub fn rejects(&mut self, envelope: &Envelope, router: &mut Router) -> bool {
         if envelope.users_edition >= router.users_edition {
-            return false;
+            // This worker's subscribers may have lost their rights without its having heard.
+            return envelope.users_edition > router.users_edition
+                && ops_of_round(envelope).is_some();
         }
         let now = router.now();
         self.end_grace(now);
@@ -69,7 +76,7 @@ impl UsersFence {
             ),
             // As a leader it would serve its own clients.
             Message::Replication(message) => matches!(message.body, Body::RequestVote { .. }),
-            _ => false,
+            _ => ops_of_round(envelope).is_some_and(|ops| !ops.is_empty()),
         }
     }
 
@@ -79,4 +86,9 @@ impl UsersFence {
             self.coming.pop_front();
         }
     }
+}
+
+fn ops_of_round(envelope: &Envelope) -> Option<&[PubSubOp]> {
+    let Message::PubSub(message) = &envelope.message else { return None };
+    if let pubsub::Message::Round { ops, .. } = &**message { Some(ops) } else { None }
 }

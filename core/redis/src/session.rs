@@ -341,7 +341,7 @@ impl Session {
         self.client.closing
     }
 
-    /// Whether it is closing because it has been killed, or has lost its user or its channels.
+    /// Whether it is closing because it has been killed, has lost its user or its channels, or is owed too many refusals.
     pub fn is_dismissed(&self) -> bool {
         self.is_dismissed
     }

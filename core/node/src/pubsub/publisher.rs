@@ -204,6 +204,28 @@ impl Publisher {
         self.queue.extend(ops.into_iter().map(|op| (id, op)));
     }
 
+    /// Sends no more of these requests' ops. The messages of a transaction that has committed still go out.
+    pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
+        let revoked = self.jobs.extract_if(.., |id, job| job.answer.is_none() && is_revoked(id.1));
+        let revoked = BTreeMap::from_iter(revoked);
+        self.queue.retain(|(id, op)| {
+            let is_kept = !revoked.contains_key(id);
+            self.waiting_bytes -= if is_kept { 0 } else { op.size() };
+            is_kept
+        });
+        if let Some(round) = self.round.as_mut().filter(|_| !revoked.is_empty()) {
+            for (op, (id, _)) in Arc::make_mut(&mut round.ops).iter_mut().zip(&round.outputs) {
+                // Some nodes may have served the round, so each op keeps its place.
+                if let PubSubOp::Publish(topic, _) = op
+                    && revoked.contains_key(id)
+                {
+                    *op = PubSubOp::Receivers(topic.clone());
+                }
+            }
+        }
+        revoked.keys().for_each(|id| router.emit(Effect::Answer(id.1, Answer::Unknown)));
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         let next = match &self.round {
             Some(round) => Some(round.resend_at),

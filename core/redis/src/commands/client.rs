@@ -152,7 +152,7 @@ pub fn reply_with_found(client: &mut Client, reply: ClientsReply, found: Clients
     Ok(())
 }
 
-fn reply(client: &mut Client, mode: &[u8]) -> Result {
+pub fn reply(client: &mut Client, mode: &[u8]) -> Result {
     let is_off = client.replies.is_muted() && client.modes.muted_commands == 0;
     client.modes.muted_commands = match &mode.to_ascii_lowercase()[..] {
         b"skip" if !is_off => 2,

@@ -15,7 +15,7 @@ use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
-    error::{STALE, is_not_final},
+    error::{Error, Limit, STALE, is_not_final},
     limits::{
         BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN,
     },
@@ -267,6 +267,13 @@ impl Session {
     ) -> Option<Box<ReadModifyWrite>> {
         let client = &mut self.client;
         if let Some((request, ending)) = read_modify_write.compile_at(moment) {
+            // A command such as `RESTORE` may compile to far more than was sent.
+            if client.block_allowance.is_some_and(|most| read_modify_write.memory() > most) {
+                client.awaited = Some(ending.into());
+                let refusal = Error::from(Limit::Memory).into_text().into_owned();
+                self.finish_current(Response::Refused(refusal));
+                return None;
+            }
             let call = Call::Request(request);
             self.arrivals.has_write_without_id |= must_be_fresh(&call);
             (client.call, client.awaited) = (Some(call), Some(ending.into()));

@@ -119,3 +119,18 @@ fn a_silent_node_is_sent_little_but_probes_however_much_is_published() {
     }
     assert!(bytes < 1 << 20 && probes >= 15, "{bytes} bytes and {probes} probes");
 }
+
+#[test]
+fn a_revoked_message_is_neither_sent_nor_sent_again() {
+    let mut harness = Harness::new();
+    for _ in 0..2 {
+        harness.ask(|topic| PubSubOp::Publish(topic, "forged".into()));
+        harness.pass(1, 1);
+    }
+    assert_eq!(harness.result(), None);
+    harness.publisher.revoke(|_| true, &mut harness.router);
+    assert_eq!(harness.result(), Some(Answer::Unknown));
+    harness.pass(100, 10);
+    assert!(harness.router.effects().all(|effect| !format!("{effect:?}").contains("forged")));
+    assert_eq!(harness.publisher.waiting_bytes, 0);
+}
