@@ -71,6 +71,7 @@ impl UsersFence {
                 placement::Message::Decommission { .. }
                     | placement::Message::Split { .. }
                     | placement::Message::Configure { .. }
+                    | placement::Message::Finalize { .. }
                     | placement::Message::Inspect { .. }
                     | placement::Message::Recover(_)
             ),
