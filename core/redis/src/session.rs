@@ -70,6 +70,7 @@ pub struct Session {
     is_time_fresh: bool,
     /// Set if that command is a blocking pop.
     blocked: Option<Box<blocked::Blocked>>,
+    has_pop_lacked_shard: bool,
     arrivals: Arrivals,
     overload: Overload,
     refusals: Refusals,
@@ -108,6 +109,7 @@ impl Session {
             is_current_alone: false,
             is_time_fresh: false,
             blocked: None,
+            has_pop_lacked_shard: false,
             arrivals: Arrivals::default(),
             overload: Overload::default(),
             refusals: Refusals::default(),
@@ -339,7 +341,7 @@ impl Session {
         self.client.closing
     }
 
-    /// Whether it is closing because it has been killed, or has lost its user or its channels.
+    /// Whether it is closing because it has been killed, has lost its user or its channels, or is owed too many refusals.
     pub fn is_dismissed(&self) -> bool {
         self.is_dismissed
     }
