@@ -8,7 +8,6 @@ The node neither stops reading nor hangs up." Nothing says that ASYNC's numbers 
 Cause: `refuse_input` (core/redis/src/session/refusals.rs) keeps one run for each gap in the numbers, and stops at
 65,536 runs."""
 
-import os
 import subprocess
 
 from rig import CONTROL, Cluster, encode, judge, require, unshare, unsure

@@ -10,7 +10,6 @@ core/node/src/wall_clocks/machines.rs), and zones are not looked at once hosts d
 for witnesses. With two of those a node asks nobody else (`tick` in wall_clocks.rs), so it never learns of another kernel.
 In the control that machine is up last."""
 
-import os
 import subprocess
 import time
 import uuid

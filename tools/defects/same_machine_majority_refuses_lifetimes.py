@@ -34,7 +34,7 @@ def check():
 
         def refusals():
             replies = at_once(lambda it: cluster.client()(*it), commands)
-            return ", ".join(f"{it[0]} gets {brief(reply)}" for it, reply in zip(commands, replies) if failed(reply))
+            return ", ".join(f"{it[0]} gets {brief(reply)}" for it, reply in zip(commands, replies, strict=False) if failed(reply))
 
         eventually(20, refusals, f"beside '{cluster.status().get('verdict')}'")
 
