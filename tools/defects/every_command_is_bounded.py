@@ -38,7 +38,18 @@ LPUSH list a; RPUSH list a; LPUSHX list a; RPUSHX list a; LPOP list 3; RPOP list
 LMPOP 1 list LEFT; BLMPOP 1 1 list LEFT; LINDEX list 999; LRANGE list 0 -1; LSET list 999 a; LINSERT list BEFORE 15000 a
 LREM list 0 none; LPOS list none; LTRIM list 1 -2; LMOVE list @ LEFT RIGHT; BLMOVE list @ LEFT RIGHT 1; RPOPLPUSH list @
 BRPOPLPUSH list @ 1"""
-ELSEWHERE = {"EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO", "TXN", "WATCH", "LOCATE", "SPUBLISH", "SSUBSCRIBE", "SUNSUBSCRIBE"}
+ELSEWHERE = {
+    "EVAL",
+    "EVALSHA",
+    "EVAL_RO",
+    "EVALSHA_RO",
+    "TXN",
+    "WATCH",
+    "LOCATE",
+    "SPUBLISH",
+    "SSUBSCRIBE",
+    "SUNSUBSCRIBE",
+}
 MEMBERS = range(30_000)
 FILLS: dict[str, tuple[object, ...]] = {
     "missing": ("DEL",),
@@ -72,7 +83,9 @@ def check() -> None:
     kinds = [next(word for word in words if word in FILLS) for words in commands]
     with Cluster(size=1, shards=2) as cluster:
         client = cluster.client(timeout=30)
-        keyed = {name.decode().upper() for name, _, flags, first, *_ in client("COMMAND") if first or "movablekeys" in flags}
+        keyed = {
+            name.decode().upper() for name, _, flags, first, *_ in client("COMMAND") if first or "movablekeys" in flags
+        }
         if untried := keyed - ELSEWHERE - {words[0] for words in commands}:
             raise SetUpFailed(f"this script lacks {sorted(untried)}")
         for number, kind in enumerate(kinds):
@@ -80,10 +93,14 @@ def check() -> None:
         client.close()
         cluster.restart()
         cluster.settle()
-        for number, (words, kind) in enumerate(zip(commands, kinds)):
-            key = f"{{t}}{number}"
+        for number, words in enumerate(commands):
+            key, kind = f"{{t}}{number}", kinds[number]
             block = [[key if word in (kind, "@") else word for word in words]] * REPEATS
-            for last in (["LLEN", key], ["EVAL", "return redis.call('TYPE', KEYS[1])", "1", key], ["COPY", key, "{t}copy"]):
+            for last in (
+                ["LLEN", key],
+                ["EVAL", "return redis.call('TYPE', KEYS[1])", "1", key],
+                ["COPY", key, "{t}copy"],
+            ):
                 stall, reply = longest_stall(cluster, client, [*block, last])
                 seen = f"a block of {words[0]} and then {last[0]}"
                 require(cluster.processes[0].poll() is None, f"{seen} ended the node")

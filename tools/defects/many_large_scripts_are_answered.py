@@ -10,7 +10,9 @@ from txn_of_scripts_ends_node import SCRIPT
 def check() -> None:
     with Cluster(size=1, shards=2) as cluster:
         client = cluster.client(timeout=30)
-        shas = [client.insist("SCRIPT", "LOAD", f"if false then {SCRIPT} end --{n}") for n in range(1 if CONTROL else 40)]
+        shas = [
+            client.insist("SCRIPT", "LOAD", f"if false then {SCRIPT} end --{n}") for n in range(1 if CONTROL else 40)
+        ]
         block = client.block([("EVALSHA", sha, 1, "jobs") for sha in shas * 200])
         txn = client("TXN", "order-1", *[word for sha in shas * 20 for word in ("EVALSHA", sha, 1, "jobs", 0)])
         require(cluster.processes[0].poll() is None, "the node ended")
