@@ -12,24 +12,25 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use tallyport_model::{
-    Slot, SlotMap,
+    GroupId, Slot, SlotMap,
     backup::standby::{Origin, RestoreReport},
     codec,
-    control::{ControlRequest, ControlResponse, Entry, RestorePhase},
+    control::{ControlRequest, ControlResponse, Entry, RestorePhase, decode_order},
     history::Cursor,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     ClusterArgs,
+    authority::{Authority, void_earlier_edits},
     cluster::Cluster,
-    follow::follow,
+    follow::{end_if_promoted, follow},
     format_time,
     jobs::Stage,
     moment::{self, Moment, Until},
     patience::Patience,
     replay::{Reader, Sink, Totals},
-    standby,
+    standby::{self, Fenced},
     store::Store,
 };
 use crate::admin::Admin;
@@ -150,8 +151,12 @@ fn restore_into(
         println!("... going on with the restore as of {}", format_time(mark.time));
         reader.rewind(mark);
     }
-    let slots = restore_moment(args, cluster, admin, &reader, &check(args, &reader)?)?;
-    if args.follow { follow(cluster, slots, reader, !args.data_only) } else { Ok(()) }
+    match restore_moment(args, cluster, admin, &reader, &check(args, &reader)?) {
+        Ok(slots) if args.follow => {
+            end_if_promoted(follow(cluster, slots, reader, !args.data_only))
+        }
+        result => end_if_promoted(result.map(drop)),
+    }
 }
 
 /// Returns how the cluster is divided.
@@ -181,13 +186,20 @@ fn restore_moment(
         keys[usize::from(target.slots.owner(slot).0)] += count.load(Relaxed);
     }
     if let Some(settings) = reader.settings()?.filter(|_| !args.data_only && !is_filled) {
-        settings.give_to(cluster, args.follow).with_context(unfinished)?;
+        match settings.give_to(Authority { cluster, id, epoch: 0 }, args.follow) {
+            // Another run has filled every shard, and has given its own settings.
+            Err(error) if error.is::<Fenced>() => ensure!(!args.follow, error),
+            result => result.with_context(unfinished)?,
+        }
     }
     let retention_cutoff = moment.retention_cutoff;
     let finish = |it| target.send(it, RestorePhase::Finish { keys: keys[it], retention_cutoff });
     let stage = Stage::new("opened", args.cluster.jobs, None);
     stage.run(shards.into(), "shards", finish).with_context(unfinished)?;
     drop(stage);
+    if !args.follow {
+        void_earlier_edits(cluster)?;
+    }
     println!("restored {} into {shards} shards", describe(reader, moment, &totals));
     moment.edges.iter().for_each(|edges| println!("{edges}"));
     Ok(target.slots)
@@ -354,7 +366,7 @@ struct Batch {
 impl Batch {
     /// Returns the earlier entries if this one does not fit beside them. A node takes no order with
     /// more than [`MAX_ORDER_STRUCTURE_BYTES`](tallyport_model::control::MAX_ORDER_STRUCTURE_BYTES),
-    /// and one outcome may need most of that.
+    /// unless it brings only one outcome.
     fn add(&mut self, place: u64, entry: Entry) -> Option<Batch> {
         let bytes = codec::encoded_size(&entry);
         let fits = self.entries.len() < FILL_ENTRIES && self.bytes + bytes <= FILL_BYTES;
@@ -366,10 +378,26 @@ impl Batch {
     }
 }
 
+/// Tests each entry as a node would, and keeps none.
 struct Discard;
 
 impl Sink for Discard {
-    fn add(&mut self, _: u64, _: Entry) -> Result<()> {
+    fn add(&mut self, _: u64, entry: Entry) -> Result<()> {
+        let name = entry.name.clone();
+        let fits_alone = |entry| {
+            let phase = RestorePhase::FillFrom {
+                source: u16::MAX,
+                through: u64::MAX,
+                entries: vec![entry],
+            };
+            let order = (Some(GroupId(u16::MAX)), ControlRequest::Restore(u64::MAX, phase));
+            decode_order(&codec::encode(&order)).is_ok()
+        };
+        ensure!(
+            entry.is_valid() && (codec::encoded_size(&entry) <= FILL_BYTES || fits_alone(entry)),
+            "no node would take what the backup has under \"{:.200}\", since it passes a limit",
+            name.escape_ascii().to_string()
+        );
         Ok(())
     }
 
@@ -387,6 +415,18 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn the_check_passes_the_largest_outcome_and_nothing_that_a_node_refuses() {
+        let is_taken = |content| Discard.add(0, Entry { name: "id".into(), content }).is_ok();
+        for (counts, fits) in [(250_000 + 65_536, true), (500_000, false)] {
+            let mut outputs = vec![Output::Integer(100_000_000); counts];
+            outputs.extend(vec![Output::Integer(i64::MIN); 10_000]);
+            let outcome = Outcome::Committed { outputs, memo: Default::default() };
+            assert_eq!(is_taken(Content::Receipt(Receipt { fingerprint: 0, outcome })), fits);
+        }
+        assert!(!is_taken(Content::String { value: vec![0; 2 << 20][..].into(), expires: None }));
+    }
 
     #[test]
     fn a_node_takes_every_batch_however_large_its_outcomes_are() {
