@@ -36,6 +36,10 @@ use crate::{
     },
 };
 
+/// After so many questions, a command looks at its ID. A resend must get its first reply, even if it
+/// could never be worked out in time from today's data.
+const QUESTIONS_BEFORE_LOOK: u32 = 16;
+
 /// How the answer to the last request becomes a reply.
 pub enum Ending {
     /// One command, outside any block.
@@ -85,6 +89,9 @@ pub struct ReadModifyWrite {
     failure: Option<Box<Response>>,
     /// An error that would leave its ID unused, while it is checked that the ID has no outcome.
     refusal: Option<Error>,
+    questions: u32,
+    /// A command's number and its question, during the same check.
+    postponed: Option<Box<(usize, Request)>>,
 }
 
 impl ReadModifyWrite {
@@ -105,6 +112,8 @@ impl ReadModifyWrite {
             parting: None,
             failure: None,
             refusal: None,
+            questions: 0,
+            postponed: None,
         }
     }
 
@@ -120,6 +129,13 @@ impl ReadModifyWrite {
                 Response::Refused(line) => Err(line.into()),
                 response => panic!("{response:?} does not answer a look at an ID"),
             };
+        }
+        if let Some((number, question)) = self.postponed.take().map(|it| *it) {
+            if !matches!(response, Response::Answer(Answer::Final(_))) {
+                return self.ask(question, None);
+            }
+            self.plan.scripts().into_iter().for_each(|scripts| scripts.purpose = None);
+            return self.conclude(Err((number, Error::Deferred)));
         }
         if let Some(failure) = self.failure.take() {
             return self.take_response(*failure);
@@ -337,13 +353,24 @@ impl ReadModifyWrite {
                 Ok(Next::Ask(self.read_phase().publications.question(), self))
             }
             Err((number, error)) => match self.read_phase().take_question() {
-                Some(question) => self.ask(question, None),
+                Some(question) => self.ask_unless_settled(number, question),
                 None if error.may_pass() => self.conclude(Err((number, error))),
                 None => self.fail_unless_outdated(number, error),
             },
             Ok(exec) if self.read_phase().has_told_time => self.conclude_in_time_order(exec),
             compiled => self.conclude(compiled),
         }
+    }
+
+    fn ask_unless_settled(mut self: Box<Self>, number: usize, question: Request) -> Result<Next> {
+        self.questions += 1;
+        if self.questions == QUESTIONS_BEFORE_LOOK
+            && let Some(idempotency_key) = self.block.idempotency_key(&[])
+        {
+            self.postponed = Some(Box::new((number, question)));
+            return Ok(Next::Ask(Request::Peek { id: idempotency_key.id }, self));
+        }
+        self.ask(question, None)
     }
 
     fn conclude_in_time_order(mut self: Box<Self>, exec: Exec) -> Result<Next> {
