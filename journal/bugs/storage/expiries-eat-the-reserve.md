@@ -13,8 +13,8 @@ An expiry is never refused, since a key must not outlive its time. It removes tw
 
 **The tests** are the script, `full_disks_ration_the_history_of_writes_that_free_nothing` and `full_disks_ration_new_lifetimes_and_large_receipts_by_their_size`.
 
-**Wrong guesses.** None.
+**Wrong guesses.** A bucket of a fixed size [refused a cure's deletes](full-disks-refuse-deletes.md), and [missed the values that are written again](lifetimes-rewrite-values.md).
 
-**What is left.** The buckets are each leader's own, and are not sized by the reserve. A tiny disk with very many shards, or many elections, can still give out more than it has.
+**What is left.** The buckets are each leader's own. A tiny disk with very many shards, or many elections, can still give out more than it has.
 
-**The cost.** While history is on or a backup runs, a full shard takes some tens of thousands of small deletes and then a few a second. The same holds for first lifetimes, with or without history.
+**The cost.** Once half of the reserve has gone, a shard takes a few thousand lifetimes, or small deletes while history is on, and then very few.
