@@ -9,6 +9,10 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -44,6 +48,7 @@ pub struct DataFiles {
     run_dir: PathBuf,
     workers: u16,
     scrub_period: Duration,
+    damage_count: Arc<AtomicU64>,
     condition: DiskCondition,
     /// The files have been proved old, which every replica must know when it starts again.
     is_old: bool,
@@ -60,6 +65,7 @@ impl DataFiles {
             run_dir: config.run_dir.clone().unwrap_or_else(storage::default_run_dir),
             workers: config.threads,
             scrub_period: config.scrub_period,
+            damage_count: Arc::default(),
             condition,
             is_old: false,
             is_separating: false,
@@ -80,6 +86,7 @@ impl DataFiles {
         let mut config = storage::Config::new(dir, memory, self.workers);
         config.run_dir = (!is_unusable).then(|| self.run_dir.clone());
         config.scrub_period = self.scrub_period;
+        config.damage_count = self.damage_count.clone();
         config.is_damaged = self.condition == DiskCondition::Damaged;
         config.describe = tallyport_node::describe_entry;
         // If this fails, so does the opening that needs it.
@@ -87,6 +94,7 @@ impl DataFiles {
         let open = || Disk::open(&config, deliver());
         match retry_while_held(open, |error| matches!(error, OpenError::Locked)) {
             Err(OpenError::Damaged(reason)) if !is_unusable => {
+                self.damage_count.fetch_add(1, Relaxed);
                 self.mark_bad("damaged", &reason)?;
                 self.open(memory, deliver)
             }
@@ -163,7 +171,7 @@ impl DataFiles {
                 self.set_aside(cluster)?;
             }
             Stop::Diverged(group) => bail!(
-                "DIVERGED: this node has been replaced, but {dir} holds acknowledged writes that \
+                "DIVERGED: this node cannot rejoin, and {dir} holds acknowledged writes that \
                  {group:?} has lost; it is untouched; see \"Diverged\" in the runbook"
             ),
             Stop::Foreign(what) => {
@@ -294,6 +302,7 @@ mod tests {
             run_dir: root.join("run"),
             workers: 1,
             scrub_period: Duration::ZERO,
+            damage_count: Arc::default(),
             condition: DiskCondition::Sound,
             is_old: false,
             is_separating: false,

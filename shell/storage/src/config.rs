@@ -1,6 +1,11 @@
 //! How much memory and space a disk may use.
 
-use std::{fmt::Arguments, path::PathBuf, time::Duration};
+use std::{
+    fmt::Arguments,
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 pub(crate) const MIB: u64 = 1 << 20;
 
@@ -49,6 +54,9 @@ pub struct Config {
     pub is_damaged: bool,
     /// About how long the scrub takes to read every row once. Zero turns it off.
     pub scrub_period: Duration,
+    /// Counts each finding of damage, and each read that fails the scrub. It is the caller's, since
+    /// damage may close the disk.
+    pub damage_count: Arc<AtomicU64>,
     /// Gives the lines of text that stand for an entry's body when it is [set aside](crate::set_aside).
     pub describe: fn(&[u8], Lines),
 }
@@ -67,6 +75,7 @@ impl Config {
             reserve: None,
             is_damaged: false,
             scrub_period: Duration::ZERO,
+            damage_count: Arc::default(),
             describe: |body, line| line(format_args!("{}", body.escape_ascii())),
         }
     }

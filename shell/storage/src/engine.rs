@@ -14,6 +14,7 @@ mod options;
 mod read;
 mod receipt_bound;
 pub(crate) mod reclaim;
+mod reopen;
 mod run;
 pub(crate) mod scrub;
 mod stage;
@@ -132,11 +133,7 @@ impl Engine {
 
     /// The number of the ledger's newest table. It rises with every flush, and never falls.
     pub fn newest_table(&self) -> Result<u64, DiskError> {
-        let tables = self.db.live_files()?;
-        let ledger = tables.iter().filter(|it| it.column_family_name == Family::Ledger.name());
-        let numbers =
-            ledger.filter_map(|it| Path::new(&it.name).file_stem()?.to_str()?.parse().ok());
-        Ok(numbers.max().unwrap_or(0))
+        Ok(newest_ledger_table(&self.db.live_files()?))
     }
 
     /// Each group's state as a crash would leave it.
@@ -279,6 +276,12 @@ impl Engine {
             }
         }
     }
+}
+
+fn newest_ledger_table(tables: &[rocksdb::LiveFile]) -> u64 {
+    let ledger = tables.iter().filter(|it| it.column_family_name == Family::Ledger.name());
+    let numbers = ledger.filter_map(|it| Path::new(&it.name).file_stem()?.to_str()?.parse().ok());
+    numbers.max().unwrap_or(0)
 }
 
 /// A sync that finds no space is a failed sync like any other. RocksDB tells us only in words.

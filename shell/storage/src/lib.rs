@@ -134,7 +134,7 @@ pub struct Usage {
     pub scrubbed_bytes: u64,
     /// How often it has come to the last row.
     pub scrub_passes: u64,
-    /// How often it could not read some rows.
+    /// The value of [`Config::damage_count`].
     pub scrub_errors: u64,
     /// How many files and directories are [set aside](set_aside::list) for an operator.
     pub set_aside_files: u64,
@@ -403,7 +403,7 @@ impl Disk {
             syncs: directory.sync_seq(),
             scrubbed_bytes: engine.scrubbed.bytes.load(Relaxed),
             scrub_passes: engine.scrubbed.passes.load(Relaxed),
-            scrub_errors: engine.scrubbed.errors.load(Relaxed),
+            scrub_errors: self.shared.config.damage_count.load(Relaxed),
             set_aside_files: self.shared.set_aside_files.load(Relaxed) as u64,
         }
     }

@@ -1,6 +1,9 @@
 //! Delivers the disk's events to their workers in batches, and remembers the error that stopped the disk.
 
-use std::sync::OnceLock;
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use tallyport_model::{Endpoint, GroupId, disk::DiskEvent};
 
@@ -12,17 +15,26 @@ pub(crate) struct Notifier {
     deliver: Deliver,
     workers: u16,
     stopped: OnceLock<DiskError>,
+    damage_count: Arc<AtomicU64>,
 }
 
 impl Notifier {
     pub fn new(config: &Config, deliver: Deliver) -> Notifier {
         assert!(config.workers > 0);
-        Notifier { deliver, workers: config.workers, stopped: OnceLock::new() }
+        Notifier {
+            deliver,
+            workers: config.workers,
+            stopped: OnceLock::new(),
+            damage_count: config.damage_count.clone(),
+        }
     }
 
     pub fn notify(&self, events: impl IntoIterator<Item = DiskEvent>) {
         let mut batches = vec![Vec::new(); self.workers.into()];
         for event in events {
+            if matches!(event, DiskEvent::Damaged { .. }) {
+                self.damage_count.fetch_add(1, Relaxed);
+            }
             let endpoint = match event {
                 DiskEvent::Replica { group, .. }
                 | DiskEvent::Damaged { group: Some(group), .. } => Endpoint::Group(group),

@@ -23,7 +23,7 @@ const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
 /// Outcomes and history are compressed in blocks of this size. Larger ones gain nothing more.
 const COMPRESSED_BLOCK_BYTES: usize = 16 << 10;
 /// Blob files are not compressed, so ordinary pages of history are kept out of them.
-const COMPRESSED_BLOB_BYTES: u64 = 32 << 10;
+pub const COMPRESSED_BLOB_BYTES: u64 = 32 << 10;
 /// Higher levels are slower, and make these rows no smaller.
 const ZSTD_LEVEL: i32 = 1;
 /// A newer RocksDB would otherwise write its own default, which the release before could not read.

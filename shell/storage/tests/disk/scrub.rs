@@ -153,3 +153,85 @@ fn damage_that_a_compaction_has_met_first_stops_the_whole_disk() {
     }
     assert!(result.is_err_and(|detail| detail.contains("checksum")));
 }
+
+/// Spoils, in each way in turn, what an open engine never reads again.
+fn after_damage_to_open_files(voters: u64, check: impl Fn(&mut Harness)) {
+    let zero = |path: &Path, place: fn(u64) -> u64| {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_at(&[0; 40], place(file.metadata().unwrap().len())).unwrap();
+    };
+    for way in 0..4 {
+        let dir = scratch();
+        fill(dir.path(), voters);
+        let mut harness = open(dir.path(), Duration::from_millis(1));
+        assert_eq!(await_usage(&harness, |it| it.scrub_passes > 0).scrub_errors, 0);
+        let row = value(300, 1, 551);
+        let holds_row = |path: &std::path::PathBuf| {
+            fs::read(path).is_ok_and(|it| memchr::memmem::find(&it, row.as_bytes()).is_some())
+        };
+        let table = files(dir.path(), "sst").into_iter().find(holds_row).unwrap();
+        let manifest = fs::read_to_string(table.with_file_name("CURRENT")).unwrap();
+        match way {
+            0 => zero(&table, |length| length - 40),
+            1 => zero(&table, |length| length - 500),
+            2 => zero(&table.with_file_name(manifest.trim()), |length| length / 2),
+            _ => fs::rename(&table, table.with_extension("gone")).unwrap(),
+        }
+        let passes = harness.disk.usage().scrub_passes;
+        assert!(await_usage(&harness, |it| it.scrub_passes > passes + 1).scrub_errors > 0, "{way}");
+        check(&mut harness);
+    }
+}
+
+#[test]
+fn damage_that_only_a_start_would_meet_stops_the_whole_disk() {
+    after_damage_to_open_files(3, |harness| {
+        while !matches!(harness.next_event(), DiskEvent::Damaged { group: None, .. }) {}
+    });
+}
+
+#[test]
+fn files_that_nothing_could_rebuild_are_counted_and_left_open() {
+    after_damage_to_open_files(2, |harness| assert_eq!(damaged_groups(harness), []));
+}
+
+#[test]
+fn files_that_come_and_go_during_a_pass_are_not_taken_for_damage() {
+    let dir = scratch();
+    fill(dir.path(), 3);
+    let mut harness = open(dir.path(), Duration::from_millis(1));
+    let mut index = 2;
+    while harness.disk.usage().scrub_passes < 5 {
+        harness.checkpoint(0, index, vec![body([Change::Put { row: FAMILIES[0], value: b"" }])]);
+        harness.ask(0, DiskOp::Install { applied: applied(index + 1) });
+        index += 2;
+    }
+    assert_eq!(harness.disk.usage().scrub_errors, 0);
+}
+
+#[test]
+fn the_count_of_damage_outlasts_the_disk() {
+    let dir = scratch();
+    fill(dir.path(), 3);
+    flip(dir.path(), &value(300, 1, 551));
+    let config = config(dir.path());
+    let scrubbed = Config { scrub_period: Duration::from_millis(1), ..config.clone() };
+    await_usage(&Harness::try_open(&scrubbed).unwrap(), |it| it.scrub_errors > 0);
+    assert!(Harness::try_open(&config).unwrap().disk.usage().scrub_errors > 0);
+}
+
+#[test]
+fn what_names_share_is_not_charged_to_the_pace() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    let name = |number: u32| [FAMILIES[0], &[b'k'; 1000], &number.to_be_bytes()].concat();
+    let names: Vec<_> = (0..4000).map(name).collect();
+    let bodies = vec![body(names.iter().map(|row| Change::Put { row, value: b"" }))];
+    harness.append(0, Discard::Nothing, Vec::new());
+    harness.ask(0, DiskOp::Checkpoint { bodies, applied: applied(1) });
+    drop(harness);
+    // These names are over ten times the size of their table.
+    let (period, began) = (Duration::from_secs(10), Instant::now());
+    await_usage(&open(dir.path(), period), |it| it.scrub_passes > 0);
+    assert!(began.elapsed() < 6 * period);
+}

@@ -30,7 +30,7 @@ pub fn help(name: &str) -> &'static str {
         "sync_duration_seconds" => "The time to write a batch to the Raft log, and to sync it.",
         "scrubbed_bytes" => "The bytes of rows that the scrub has read.",
         "scrub_passes" => "How often the scrub has come to the last row.",
-        "scrub_errors" => "How often the scrub could not read some rows.",
+        "scrub_errors" => "How often damage was found, or the scrub could not read something.",
         "log_entries" => "The log entries that this node has proposed.",
         "log_entry_bytes" => "The size of the log entries that this node has proposed.",
         "quick_loads" => "Cache misses that were answered without I/O.",
