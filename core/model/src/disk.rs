@@ -171,6 +171,8 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// Leaves out all of a shard that the map has lost, with the split that made it.
+    pub const NO_SHARD: Cut = Cut { term: u64::MAX, last: Position { term: 0, index: 0 } };
     /// The bit that is set in the term of a rebuild that [rests on a copy](Cut::rests_on_copy).
     pub const TRUSTED_COPY: u64 = 2;
     /// The bit that is set in the term of a rebuild that [discards a tail](Cut::discards_tail). The random
@@ -336,7 +338,7 @@ pub enum DiskOp {
     Drop,
 }
 
-/// The cuts of every shard that has any.
+/// The cuts of every shard that has any. If there are some, the first unused number has [`Cut::NO_SHARD`].
 pub type ShardCuts = BTreeMap<GroupId, Vec<Cut>>;
 
 /// One atomic, synced write to a replica's log. Its parts apply in the order of the fields.
@@ -548,6 +550,15 @@ pub struct Recovered {
     pub sync_clock: SyncClock,
     /// A run has stopped as [`Stop::Staggered`], and no operator has accepted the files since.
     pub is_staggered: bool,
+    /// The sync clock's counts at the last start without evidence, unless the check of those has ended.
+    pub unchecked_counts: Option<BTreeMap<NodeId, u64>>,
+}
+
+impl Recovered {
+    /// Whether the machine remembers that every replica's files are current.
+    pub fn has_evidence(&self) -> bool {
+        self.replicas.iter().all(|it| it.record.verification.evidence == Some(self.evidence.id))
+    }
 }
 
 impl Recovered {

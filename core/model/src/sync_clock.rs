@@ -15,6 +15,10 @@ const KEPT_GAPS: usize = 32;
 /// A run's counts begin at least this far above the last run's, even if the wall clock has gone back.
 const MIN_GAP: u64 = 1 << 28;
 
+/// What `status` says on a node that refuses such disks, and so names neither its cluster nor itself.
+pub const STAGGERED: &str = "the nodes' files may be COPIES FROM DIFFERENT MOMENTS, which would hold \
+    parts of transactions";
+
 /// The vector clock as a disk holds it.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct SyncClock {

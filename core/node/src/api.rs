@@ -165,6 +165,8 @@ pub enum Effect {
     DeleteQuarantined(ClusterId, ShardCuts),
     /// From worker 0: those files must stay for now, but any that may hold such writes are to be reported.
     CompareQuarantined(ClusterId, ShardCuts),
+    /// Erase the disk's [unchecked counts](tallyport_model::disk::Recovered::unchecked_counts).
+    SyncCheckEnded,
     /// A copy of an envelope that never left this worker, for an observer.
     Delivered(Envelope),
     /// Drop this, on another thread if there is one: freeing a whole cache takes a long time.

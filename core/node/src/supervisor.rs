@@ -15,6 +15,7 @@ use tallyport_model::{
     health,
     link::{self, RelayPath},
     placement::AdminAnswer,
+    sync_clock,
 };
 use tallyport_placement::{
     self as placement, Agent,
@@ -39,7 +40,7 @@ pub(crate) struct Supervisor {
     detector: SlowNodeDetector,
     samples: WorkerSamples,
     pub wall_clocks: WallClocks,
-    pub sync_check: SyncCheck,
+    sync_check: SyncCheck,
     /// The agent's newest view and its messages, while that check holds the node back.
     held_view: Option<placement::PlacementView>,
     held_messages: Vec<placement::Effect>,
@@ -175,6 +176,13 @@ impl Supervisor {
 
     pub fn receive_health(&mut self, from: NodeId, message: health::Message, now: Instant) {
         self.detector.receive(from, message, self.samples.total(now), now);
+    }
+
+    pub fn receive_sync_check(&mut self, from: NodeId, message: sync_clock::Message, now: Instant) {
+        if message == sync_clock::Message::Refusing {
+            self.agent.note_holding_back(from, now);
+        }
+        self.sync_check.receive(from, message, now);
     }
 
     /// Begins a graceful shutdown, which ends when no worker leads or after `limit`.
@@ -322,6 +330,7 @@ impl Supervisor {
                     );
                 }
                 sync_check::Effect::Event(event) => router.record(event),
+                sync_check::Effect::Ended => router.emit(Effect::SyncCheckEnded),
                 sync_check::Effect::Stop => router.emit(Effect::Stop(Stop::Staggered)),
             }
         }

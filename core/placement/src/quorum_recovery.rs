@@ -69,12 +69,16 @@ const APPLY_ROUNDS: u32 = 150;
 const ELECTION_ROUNDS: u32 = 15;
 /// The other survivors vote again within this many rounds, unless they need a snapshot.
 const CATCH_UP_ROUNDS: u32 = 25;
+/// A node that has said that it holds back counts as running for this long.
+const HOLDING_BACK_TTL: Duration = Duration::from_secs(2);
 const CHANGED: &str = "the cluster changed while the recovery was being planned; run it again";
 
 pub(crate) struct Recoveries {
     /// The newest last.
     runs: Vec<Run>,
     pub trust: Trust,
+    /// When each node last said that its [sync check](crate::sync_check) keeps it from answering polls.
+    pub holding_back: BTreeMap<NodeId, Instant>,
 }
 
 struct Run {
@@ -115,7 +119,20 @@ enum Phase {
 
 impl Recoveries {
     pub fn new(trust: Trust) -> Recoveries {
-        Recoveries { runs: Vec::new(), trust }
+        Recoveries { runs: Vec::new(), trust, holding_back: BTreeMap::new() }
+    }
+
+    /// The refusal of every command while a member holds back. Its silence would pass for its loss, and
+    /// it has writes that the others lack.
+    pub fn obstacle(&self, map: &ShardMap, now: Instant) -> Option<AdminAnswer> {
+        let running = self.holding_back.iter().filter(|&(_, &at)| now - at < HOLDING_BACK_TTL);
+        let mut members = running.filter_map(|(node, _)| map.members.get(node));
+        let name = &members.find(|member| !member.role.is_gone())?.profile.client;
+        Some(AdminAnswer::Refused(format!(
+            "{name} is alive, and holds back because it has heard of writes that other nodes' files \
+             no longer have; put their latest disks back or, if those are gone, start {name} with \
+             --accept-partial-transactions, and run `tallyport recover --host {name}`"
+        )))
     }
 
     /// Takes the request's run one round on, if one is due, and says where it stands.
@@ -246,7 +263,7 @@ impl Run {
             Err(answer) => return answer,
         };
         match &self.phase {
-            Phase::Summarizing => self.plan(lost, map, out),
+            Phase::Summarizing => self.plan(lost, &request.user, map, out),
             Phase::Auditing(_, audit) => self.audit(audit.clone(), map, out),
             Phase::Planned(plan, _) if request.accept_data_loss => self.accept(plan.clone(), map),
             Phase::Planned(_, report) => AdminAnswer::RecoveryReport(report.clone()),
@@ -295,13 +312,22 @@ impl Run {
         Ok(groups)
     }
 
-    fn plan(&mut self, lost: Vec<NodeId>, map: &ShardMap, out: &mut Outbox) -> AdminAnswer {
+    fn plan(
+        &mut self,
+        lost: Vec<NodeId>,
+        user: &str,
+        map: &ShardMap,
+        out: &mut Outbox,
+    ) -> AdminAnswer {
         let groups = match self.summarize(map, |_| false, out) {
             Ok(groups) => groups,
             Err(answer) => return answer,
         };
         let mut plan =
             plan::choose(map, lost, &groups, &self.survivors, &self.poll, false, self.id);
+        if !plan.lost.is_empty() {
+            plan::suspend_doubtful_users(&mut plan, user, map, &self.poll);
+        }
         let rebuilt = plan::rebuilds(&plan).filter(|(group, _)| *group != GroupId::MAP);
         let rebuilt: Vec<_> = rebuilt.map(|(group, rebuild)| (group, rebuild.source)).collect();
         if !rebuilt.is_empty() && self.round < FIRST_AUDIT_ROUND {

@@ -634,7 +634,8 @@ impl<'a> Written<'a> {
 
     /// In words, as a write of the commit whose timestamp it has.
     fn describe(&self) -> String {
-        format!("{}WRITE {}", if self.is_disputed { "perhaps " } else { "" }, show(self.key))
+        let is_unsure = self.is_disputed || self.version.is_none();
+        format!("{}WRITE {}", if is_unsure { "perhaps " } else { "" }, show(self.key))
     }
 }
 

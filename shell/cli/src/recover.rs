@@ -13,6 +13,7 @@ use tallyport_client::Client;
 use tallyport_model::{
     placement::{AdminAnswer, RecoverRequest},
     quorum_recovery::{AffectedTxn, LostNode, PartState, RecoveryReport, ShardLoss, TxnOutcome},
+    sync_clock::STAGGERED,
 };
 
 use crate::{
@@ -47,8 +48,12 @@ pub fn run(Args { lost, accept_data_loss, json, host, key }: Args) -> Result<()>
     let key = key.load()?;
     let lost: Vec<_> = lost.into_iter().filter(|it| !it.is_empty()).collect();
     let mut admin = Admin::with_retries(host.client()?);
-    let mut request =
-        RecoverRequest { run: RandomState::new().hash_one(&lost), lost, accept_data_loss: false };
+    let mut request = RecoverRequest {
+        run: RandomState::new().hash_one(&lost),
+        lost,
+        accept_data_loss: false,
+        user: String::new(),
+    };
     let AdminAnswer::RecoveryReport(report) =
         await_answer(&mut admin, &request, key.as_deref(), json)?
     else {
@@ -117,7 +122,9 @@ fn ensure_unreachable(lost: &[LostNode], cluster: &Option<String>, host: &Host) 
         let client = Client::new([&node.addr]).with_credentials(credentials.clone());
         let status = Admin::without_retries(client.with_reply_timeout(PROBE_TIMEOUT)).status();
         status.is_ok_and(|status| {
-            status.cluster == *cluster && status.nodes.iter().any(|it| it.up && it.id == node.id)
+            status.verdict.contains(STAGGERED)
+                || status.cluster == *cluster
+                    && status.nodes.iter().any(|it| it.up && it.id == node.id)
         })
     };
     thread::scope(|scope| {
@@ -144,6 +151,14 @@ fn describe(report: &RecoveryReport, out: &mut impl Write) -> io::Result<()> {
             out,
             "The shard map's group has lost its majority. It restarts from the newest copy on a \
              surviving node,\nso a change of users made just before the loss may be undone."
+        )?;
+    }
+    if report.suspends_users {
+        writeln!(
+            out,
+            "No survivor can say which users have been deleted, so EVERY OTHER USER IS SWITCHED OFF by \
+             the recovery.\nAfterwards review `ACL LIST`, and run `ACL SETUSER NAME on` for each that \
+             should stay."
         )?;
     }
     for shard in &report.shards {

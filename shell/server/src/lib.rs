@@ -22,6 +22,7 @@
 
 #![warn(missing_docs)]
 
+mod acceptance;
 mod acceptor;
 mod auth;
 mod clients;
@@ -39,12 +40,13 @@ mod system;
 mod web;
 mod worker;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tallyport_redis::Hasher;
 
 use crate::{acceptor::Acceptor, data_files::DataFiles};
 
 pub use crate::{
+    acceptance::renew_acceptance,
     auth::new_password,
     config::{Config, FIRST_ADMIN, Security},
     data_files::salvage,
@@ -62,6 +64,10 @@ pub fn run(config: &Config) -> Result<()> {
     );
     worker::watchdog::log_panics();
     tallyport_redis::set_cpu_clock(system::thread_cpu_time);
+    let accepts_partial_transactions =
+        acceptance::is_in_force(&config.dir, config.accepts_partial_transactions)
+            .with_context(|| format!("cannot use --dir {}", config.dir.display()))?;
+    let config = &Config { accepts_partial_transactions, ..config.clone() };
     let mut acceptor = Acceptor::open(config)?;
     let mut files = DataFiles::new(config);
     while let Some(stop) = lifecycle::run_once(config, &mut files, &mut acceptor)?

@@ -22,6 +22,7 @@ use tallyport_placement::Identity;
 use tallyport_storage::Disk;
 
 use crate::{
+    acceptance,
     acceptor::{Acceptor, tls_handshaker},
     auth::{Authenticator, RecoveryKey},
     clients::{console_requests::ConsoleRequests, spooler},
@@ -64,7 +65,7 @@ pub fn run_once(
 
     // Open the disk, and build what the threads will share.
     let deliver = || deliver_to(mailboxes.clone(), shares.high_watermark, config.release_memory);
-    let (disk, recovered) = files.open(shares.storage, deliver)?;
+    let (disk, mut recovered) = files.open(shares.storage, deliver)?;
     let required = tallyport_placement::required_version(recovered.node.as_deref());
     if required > SPEAKS {
         return Ok(Some(Stop::OldRelease(required)));
@@ -73,9 +74,11 @@ pub fn run_once(
         tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
     let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
     let run = begin_run(&disk, &recovered, has_moved);
-    if recovered.is_staggered && config.accepts_partial_transactions {
-        disk.set_staggered(false).context("cannot write to --dir")?;
+    match config.accepts_partial_transactions {
+        true => disk.accept_partial_transactions().and_then(|()| acceptance::use_up(&config.dir)),
+        false => disk.begin_sync_check(&mut recovered),
     }
+    .context("cannot write to --dir")?;
     let tls_handshaker = MailboxReceiver::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let (clients, spool_jobs) = ClientLoad::new(config.threads, shares.clients);
@@ -266,6 +269,8 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 let is_fatal = matches!(stop, Stop::Failed(_) | Stop::Foreign(_));
                 return if draining && !is_fatal { None } else { Some(stop) };
             }
+            // If this fails, the next start only asks again.
+            Some(Notice::SyncCheckEnded) => _ = shared.disk.end_sync_check(),
             Some(Notice::CompareQuarantined(cluster, cuts)) => {
                 data_files::compare_quarantined(&shared.config.dir, cluster, cuts);
             }

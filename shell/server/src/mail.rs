@@ -88,6 +88,7 @@ pub enum Notice {
     DeleteQuarantined(ClusterId, ShardCuts),
     /// Those files must stay for now, but any that may hold such writes are to be reported.
     CompareQuarantined(ClusterId, ShardCuts),
+    SyncCheckEnded,
     /// The core says that the node must stop, and why.
     Stop(Stop),
     /// A worker has closed all of its connections after [`Mail::CloseClients`].

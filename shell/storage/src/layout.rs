@@ -9,6 +9,8 @@
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
 //! STAGGERED                 present if the files depend on writes that others have lost: see `sync_clock.rs`
+//! UNCHECKED                 the counts that other nodes have yet to confirm: see `sync_clock.rs`
+//! ACCEPTED                  present if the last start was given `--accept-partial-transactions`
 //! RECOVERY_KEY              a secret that the server writes at each start, for `tallyport recover`
 //! migration-*/              a converted log and engine, while an older format is opened: see `migration.rs`
 //! quarantine/               earlier nodes' files: see `quarantine.rs`

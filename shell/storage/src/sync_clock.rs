@@ -1,5 +1,5 @@
-//! The running node's [`SyncClock`], which its links and its log's thread share, and the file that
-//! records a verdict against it.
+//! The running node's [`SyncClock`], which its links and its log's thread share, and the files that
+//! record an open question about it, or a verdict against it.
 
 use std::{
     collections::BTreeSet,
@@ -13,14 +13,15 @@ use std::{
 
 #[cfg(doc)]
 use tallyport_model::sync_clock::SyncClock;
-use tallyport_model::{NodeId, placement::ShardMap};
+use tallyport_model::{NodeId, codec, disk::Recovered, placement::ShardMap};
 
 use crate::{
     Disk,
-    fs_util::{if_found, read_if_found, sync_directory, write_durably},
+    fs_util::{checksummed, if_found, read_if_found, sync_directory, verified, write_durably},
 };
 
 const STAGGERED: &str = "STAGGERED";
+const UNCHECKED: &str = "UNCHECKED";
 /// Each count costs a little in every packet and every write. So in a larger cluster than this, a node
 /// keeps only those of the nodes with which it shares a group.
 const MAX_FULL_CLOCK: usize = 64;
@@ -109,7 +110,36 @@ impl Disk {
         &self.shared.sync_counts
     }
 
-    /// Sets [`Recovered::is_staggered`](tallyport_model::disk::Recovered::is_staggered) for later starts.
+    /// Fills in [`Recovered::unchecked_counts`]. A start without evidence stores its own, before any
+    /// replica can gain evidence. So if a crash tears the file, the next start writes it again.
+    pub fn begin_sync_check(&self, recovered: &mut Recovered) -> io::Result<()> {
+        let dir = &self.shared.config.dir;
+        if !recovered.has_evidence() {
+            let body = codec::encode(&(self.node(), &recovered.sync_clock.counts));
+            write_durably(&dir.join(UNCHECKED), &checksummed(&body))?;
+            sync_directory(dir)?;
+        }
+        recovered.unchecked_counts = read_if_found(&dir.join(UNCHECKED))?.map(|bytes| {
+            let stored = verified(&bytes).and_then(|body| codec::decode::<(NodeId, _)>(body).ok());
+            // The present counts stand in for a damaged file's, or an earlier node's.
+            let own = stored.filter(|(node, _)| *node == self.node());
+            own.map_or_else(|| recovered.sync_clock.counts.clone(), |(_, counts)| counts)
+        });
+        Ok(())
+    }
+
+    /// Erases [`Recovered::unchecked_counts`] for later starts.
+    pub fn end_sync_check(&self) -> io::Result<()> {
+        if_found(std::fs::remove_file(self.shared.config.dir.join(UNCHECKED))).map(drop)
+    }
+
+    /// Erases both the open question and the verdict, on an operator's word.
+    pub fn accept_partial_transactions(&self) -> io::Result<()> {
+        self.end_sync_check()?;
+        self.set_staggered(false)
+    }
+
+    /// Sets [`Recovered::is_staggered`] for later starts.
     pub fn set_staggered(&self, is_staggered: bool) -> io::Result<()> {
         let dir = &self.shared.config.dir;
         match is_staggered {

@@ -281,7 +281,12 @@ impl Disaster<'_> {
 
     fn new_command(&mut self) -> (usize, RecoverRequest) {
         let lost = self.lost.iter().copied().map(client_address).collect();
-        let request = RecoverRequest { run: self.run.rng.bits(), lost, accept_data_loss: false };
+        let request = RecoverRequest {
+            run: self.run.rng.bits(),
+            lost,
+            accept_data_loss: false,
+            user: "default".into(),
+        };
         (self.run.rng.pick(&self.run.cluster.running()), request)
     }
 

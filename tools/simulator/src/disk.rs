@@ -71,6 +71,7 @@ pub struct Contents {
     /// A check fails when the files are opened.
     pub unreadable: bool,
     pub is_staggered: bool,
+    pub unchecked_counts: Option<BTreeMap<NodeId, u64>>,
     /// The clusters from which files have been set aside.
     pub quarantined: Vec<ClusterId>,
     pub last_run: Option<LastRun>,

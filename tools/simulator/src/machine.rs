@@ -190,6 +190,10 @@ impl Machine {
         let mut recovered = Recovered { condition: self.condition, ..self.disk.recover(self.node) };
         recovered.sync_clock = self.disk.begin_run(self.node, wall);
         recovered.is_staggered = self.disk.contents.is_staggered;
+        if !recovered.has_evidence() {
+            self.disk.contents.unchecked_counts = Some(recovered.sync_clock.counts.clone());
+        }
+        recovered.unchecked_counts.clone_from(&self.disk.contents.unchecked_counts);
         recovered.evidence.is_rolled_back |=
             self.is_proved_old && self.condition != DiskCondition::Sound;
         if tallyport_placement::has_moved(recovered.node.as_deref(), &peer_address(self.address)) {

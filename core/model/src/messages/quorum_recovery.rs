@@ -319,6 +319,9 @@ pub struct RecoveryReport {
     /// wall time on the node that was asked. It is negative if it is behind.
     #[serde(default)]
     pub clock_lead_ms: i64,
+    /// Every user is switched off but the one who asks, since a deleted one could otherwise return.
+    #[serde(default)]
+    pub suspends_users: bool,
 }
 
 /// A node that is gone for good.

@@ -144,7 +144,7 @@ impl Worker {
             }
             (Endpoint::Agent, Endpoint::Agent, Message::SyncCheck(message)) => {
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.sync_check.receive(from.node, *message, router.now());
+                supervisor.receive_sync_check(from.node, *message, router.now());
             }
             (Endpoint::Agent, Endpoint::Agent, Message::Health(message)) => {
                 let (supervisor, router) = ctx.supervisor();

@@ -103,9 +103,18 @@ impl Agent {
         let (me, record) = (self.out.me.id, self.local_map_store.record());
         match &record.map {
             Some(held) if held.cluster != map.cluster || held.version >= map.version => {}
-            Some(held) if !map.has_groups_of(held) => {}
             Some(held) if !map.lineage.includes(held.lineage.current()) => {}
             _ if !map.is_sound() => {}
+            Some(held) if !map.has_groups_of(held) => {
+                // A node that the map counts as gone is told so by a message of its own.
+                let is_member = map.members.get(&me).is_some_and(|it| !it.role.is_gone());
+                if is_member
+                    && map.lineage.current() != held.lineage.current()
+                    && let Some((&newest, _)) = held.groups.range(..GroupId::MAP).next_back()
+                {
+                    self.stop(Stop::Diverged(newest));
+                }
+            }
             Some(_) => self.adopt(map, now),
             None if !map.members.contains_key(&me) => {}
             None if record.claimed_by() == Some(map.cluster) => self.adopt(map, now),

@@ -10,6 +10,11 @@ use super::Agent;
 use crate::{heartbeater::AWAITING_PLANNER, layout::Shape, status};
 
 impl Agent {
+    /// Takes a node's word that it runs, but serves nothing, since others have lost writes that it has.
+    pub fn note_holding_back(&mut self, node: tallyport_model::NodeId, now: Instant) {
+        self.recoveries.holding_back.insert(node, now);
+    }
+
     /// Takes an operator's request. Its ticket gets exactly one [answer](crate::Effect::Answer).
     pub fn admin(&mut self, ticket: Ticket, request: AdminRequest, now: Instant) {
         if let Some(reason) = self.reason_to_wait() {
@@ -67,6 +72,12 @@ impl Agent {
                     None => AdminAnswer::Refused(status::unformed().status.verdict),
                 };
                 self.out.answer(ticket, answer);
+            }
+            AdminRequest::Recover(_) | AdminRequest::TrustDisk { .. }
+                if let Some(map) = self.local_map_store.published()
+                    && let Some(refusal) = self.recoveries.obstacle(map, now) =>
+            {
+                self.out.answer(ticket, refusal);
             }
             AdminRequest::Recover(request) => {
                 let answer = match self.local_map_store.published() {

@@ -242,6 +242,22 @@ pub(super) fn map_founder(plan: &RecoveryPlan) -> Option<NodeId> {
     Some(plan.groups.get(&GroupId::MAP)?.rebuild.as_ref()?.source.node())
 }
 
+/// Switches off everyone but `user`, if the map restarts from copies that may have missed a deletion.
+pub(super) fn suspend_doubtful_users(
+    plan: &mut RecoveryPlan,
+    user: &str,
+    map: &ShardMap,
+    poll: &Poll,
+) {
+    let is_not_old = |node| {
+        let replicas = poll.report(node).map(|report| &report.replicas);
+        replicas.is_some_and(|all| all.iter().all(|it| it.doubt != Some(DiskDoubt::RolledBack)))
+    };
+    if map_founder(plan).is_some() && !map.has_witness_of_users(is_not_old) {
+        plan.users = map.users.without_all_but(user).map(Arc::new);
+    }
+}
+
 pub(super) fn is_applied(plan: &RecoveryPlan, map: &ShardMap) -> bool {
     let is_gone = |node| map.members.get(node).is_none_or(|member| member.role == Role::Lost);
     plan.lost.iter().all(is_gone)

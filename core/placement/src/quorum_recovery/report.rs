@@ -45,6 +45,7 @@ pub(super) fn write(
     });
     let planned = plan::rebuilds(plan).flat_map(|(_, it)| &it.commits).map(|(attempt, _)| *attempt);
     RecoveryReport {
+        suspends_users: plan.users.is_some(),
         lost: plan.lost.iter().filter_map(lost_node).collect(),
         rebuilds_map: plan::map_founder(plan).is_some(),
         slots: map.slots_with(u16::MAX),

@@ -108,7 +108,7 @@ impl Script {
     /// Asks for up to ten seconds.
     fn ask(&mut self, lost: &[u64], accept_data_loss: bool) -> AdminAnswer {
         let lost = lost.iter().map(|&node| profile(node).client).collect();
-        let request = RecoverRequest { run: 1, lost, accept_data_loss };
+        let request = RecoverRequest { run: 1, lost, accept_data_loss, user: "default".into() };
         let mut answer = waiting("");
         for _ in 0..50 {
             self.now = self.now + ROUND_INTERVAL;
@@ -516,4 +516,19 @@ fn a_log_that_passed_a_forgotten_cut_is_not_excused_by_a_later_discarded_tail() 
         last = Position { term, index: last.index + 5 };
     }
     assert!(cuts.len() < 40);
+}
+
+#[test]
+fn other_users_are_switched_off_only_if_no_survivor_can_vouch_for_them() {
+    for (lost, is_suspended) in [(&[3, 4, 5][..], true), (&[4, 5], false)] {
+        let mut script = Script::without(lost);
+        let users = Arc::make_mut(&mut Arc::make_mut(&mut script.map).users);
+        let user = Arc::new(tallyport_model::users::User { enabled: true, ..Default::default() });
+        users.by_name.extend(["default", "leaver"].map(|name| (name.into(), user.clone())));
+        assert_eq!(script.listing(lost).suspends_users, is_suspended);
+        script.ask(lost, true);
+        let users = script.proposed.and_then(|plan| plan.users.clone());
+        let enabled = users.map(|it| ["default", "leaver"].map(|name| it.by_name[name].enabled));
+        assert_eq!(enabled, is_suspended.then_some([true, false]));
+    }
 }

@@ -261,17 +261,10 @@ impl Attempt {
         if plan::rebuilds(&plan).any(|(group, _)| !must_hold(group)) {
             return Err(AdminAnswer::Refused(super::CHANGED.into()));
         }
-        let is_not_old = |node| {
-            let replicas = run.poll.report(node).map(|report| &report.replicas);
-            replicas.is_some_and(|all| all.iter().all(|it| it.doubt != Some(DiskDoubt::RolledBack)))
-        };
         let has_absentees = self.fencing.as_ref().is_some_and(|it| !it.nodes.is_empty());
-        if plan::map_founder(&plan).is_some()
-            && has_absentees
-            && !map.has_witness_of_users(is_not_old)
-        {
-            let suspended = self.user.as_ref().and_then(|user| map.users.without_all_but(user));
-            (self.has_suspended_users, plan.users) = (suspended.is_some(), suspended.map(Arc::new));
+        if let Some(user) = self.user.as_ref().filter(|_| has_absentees) {
+            plan::suspend_doubtful_users(&mut plan, user, map, &run.poll);
+            self.has_suspended_users = plan.users.is_some();
         }
         Err(run.accept(Arc::new(plan), map))
     }

@@ -10,10 +10,9 @@ use tallyport_model::{
     NodeId,
     disk::Recovered,
     last_run::{LastRun, Provenance},
+    sync_clock::STAGGERED,
 };
 
-const STAGGERED: &str = "the nodes' files may be COPIES FROM DIFFERENT MOMENTS, which would hold \
-    parts of transactions";
 const REMEDY: &str = "restore a backup, or stop every node of the original before you copy any; if \
     these are the nodes' own latest files, or you accept that coins may have been made or lost, start \
     each node with --accept-partial-transactions";

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     ClusterId, GroupId, Instant, NodeId,
-    disk::{DiskCondition, Recovered, ShardCuts},
+    disk::{Cut, DiskCondition, Recovered, ShardCuts},
     placement::{Message, Redundancy, Role, ShardMap},
 };
 
@@ -112,7 +112,11 @@ impl RedundancyCheck {
             && let Some(map) = map
         {
             let shards = map.groups.range(..GroupId::MAP).filter(|(_, it)| !it.cuts.is_empty());
-            let cuts: ShardCuts = shards.map(|(&group, it)| (group, it.cuts.clone())).collect();
+            let mut cuts: ShardCuts = shards.map(|(&group, it)| (group, it.cuts.clone())).collect();
+            if !cuts.is_empty() {
+                let unused = GroupId(map.groups.range(..GroupId::MAP).count() as u16);
+                cuts.insert(unused, vec![Cut::NO_SHARD]);
+            }
             if redundancy >= enough {
                 self.quarantined.retain(|&other| other != cluster);
                 out.effects.push(Effect::DeleteQuarantined(cluster, cuts));

@@ -7,7 +7,8 @@
 //! nothing if most nodes of some group have lost theirs. The nodes that remain form a consistent cut.
 //!
 //! A group whose nodes do not answer must not stop the others. So the node waits only briefly, goes on
-//! asking, and stops if a later answer turns out to be against it.
+//! asking, and stops if a later answer turns out to be against it. Its replicas gain evidence meanwhile, so
+//! the disk keeps the counts until the check has ended, and a restart asks about them again.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration, vec::Drain};
 
@@ -37,6 +38,8 @@ pub enum Effect {
     Send(NodeId, Message),
     /// Log this.
     Event(Event),
+    /// Erase [`Recovered::unchecked_counts`].
+    Ended,
     /// Stop as [`Staggered`](crate::Stop::Staggered).
     Stop,
 }
@@ -65,6 +68,8 @@ pub struct SyncCheck {
     is_staggered: bool,
     /// The nodes that are present will be trusted, so one that has lost writes is one too many.
     is_separating: bool,
+    /// The map with which the node started.
+    first_map: Option<Arc<ShardMap>>,
     map: Option<Arc<ShardMap>>,
     answers: BTreeMap<NodeId, Loss>,
     stage: Stage,
@@ -86,10 +91,13 @@ impl SyncCheck {
         now: Instant,
     ) -> SyncCheck {
         let records = || disk.replicas.iter().map(|replica| &replica.record.verification);
-        let has_evidence = records().all(|it| it.evidence == Some(disk.evidence.id));
+        let has_evidence = disk.has_evidence();
         let is_known_old = disk.evidence.is_rolled_back || records().any(|it| it.is_rolled_back);
-        let must_ask =
+        let must_wait =
             !identity.accepts_partial_transactions && (!has_evidence || disk.is_staggered);
+        let unchecked = disk.unchecked_counts.as_ref();
+        let must_ask = must_wait || unchecked.is_some() && !identity.accepts_partial_transactions;
+        let counts = unchecked.unwrap_or(&disk.sync_clock.counts).clone();
         let logs = disk.replicas.iter().filter_map(|replica| {
             let applied = replica.applied.as_ref().map(|rows| rows.position.index);
             let commit = replica.record.commit.max(applied.unwrap_or(0));
@@ -99,15 +107,16 @@ impl SyncCheck {
         SyncCheck {
             node,
             nonce,
-            clock: disk.sync_clock.clone(),
+            clock: SyncClock { counts, gaps: disk.sync_clock.gaps.clone() },
             logs: logs.collect(),
             has_evidence,
             is_known_old,
             is_staggered: disk.is_staggered,
             is_separating: tuning.is_separating,
+            first_map: None,
             map: None,
             answers: BTreeMap::from([(node, Loss::default())]),
-            stage: if must_ask { Stage::Waiting(now + WAIT) } else { Stage::Open },
+            stage: if must_wait { Stage::Waiting(now + WAIT) } else { Stage::Open },
             next_round: must_ask.then_some(now),
             notice: None,
             effects: Vec::new(),
@@ -126,6 +135,7 @@ impl SyncCheck {
 
     /// Takes the node's newest map. A node that has none takes no part.
     pub fn set_map(&mut self, map: Arc<ShardMap>, now: Instant) {
+        self.first_map.get_or_insert_with(|| map.clone());
         self.map = Some(map);
         self.judge(now);
     }
@@ -241,6 +251,7 @@ impl SyncCheck {
             self.refuse();
         } else if !self.has_any_group_lost(true) {
             (self.stage, self.next_round) = (Stage::Open, None);
+            self.effects.push(Effect::Ended);
         } else if matches!(self.stage, Stage::Waiting(until) if now >= until) {
             self.stage = Stage::Open;
         }
@@ -248,17 +259,30 @@ impl SyncCheck {
 
     /// Whether a commit may be gone, if the nodes that have not answered have lost writes or have not.
     fn has_any_group_lost(&self, have_silent_lost: bool) -> bool {
+        let Some((first, map)) = self.first_map.as_ref().zip(self.map.as_ref()) else {
+            return false;
+        };
         let has_lost = |(group, assignment): (&GroupId, &Arc<Assignment>)| {
-            let answers = || assignment.replicas().map(|replica| self.answers.get(&replica.node()));
+            // The commits on which the disk depends were made by a group as it was before any rebuild.
+            let is_rebuilt = |before: &&Arc<Assignment>| match *group {
+                GroupId::MAP => first.lineage.current() != map.lineage.current(),
+                _ => before.cuts != assignment.cuts,
+            };
+            let committers = first.groups.get(group).filter(is_rebuilt).unwrap_or(assignment);
+            let answers = || {
+                let nodes = assignment.replicas().map(|replica| replica.node());
+                let nodes = nodes.filter(|&node| committers.replica_on(node).is_some());
+                nodes.map(|node| self.answers.get(&node))
+            };
             let has_lost_write =
                 |loss: Option<&Loss>| loss.map_or(have_silent_lost, |it| it.has_lost_write);
             let lacks = |&loss: &Option<&Loss>| {
                 has_lost_write(loss) || loss.is_some_and(|it| it.behind_in.contains(group))
             };
-            2 * answers().filter(lacks).count() > assignment.target.len()
+            2 * answers().filter(lacks).count() > committers.target.len()
                 || self.is_separating && answers().any(has_lost_write)
         };
-        self.map.as_ref().is_some_and(|map| map.groups.iter().any(has_lost))
+        map.groups.iter().any(has_lost)
     }
 
     /// The next start could not repeat the finding if replicas have since overwritten the clock, or if it

@@ -110,6 +110,11 @@ fn rebuild_first_shard(harness: &mut Harness) -> Cut {
     cut
 }
 
+fn end_of_shards(harness: &Harness) -> (GroupId, Vec<Cut>) {
+    let last = harness.groups.keys().filter(|&&group| group != GroupId::MAP).max().unwrap();
+    (GroupId(last.0 + 1), vec![Cut::NO_SHARD])
+}
+
 #[test]
 fn files_in_quarantine_are_judged_by_a_cut_that_the_map_has_yet_to_show() {
     let (mut harness, group) = (Harness::formed(3), GroupId(0));
@@ -123,7 +128,10 @@ fn files_in_quarantine_are_judged_by_a_cut_that_the_map_has_yet_to_show() {
     harness.run(seconds(10));
     harness.is_map_held = false;
     harness.run(seconds(10));
-    assert_eq!(harness.nodes[holder].disk.judged_by, [(group, vec![cut])].into());
+    assert_eq!(
+        harness.nodes[holder].disk.judged_by,
+        [(group, vec![cut]), end_of_shards(&harness)].into()
+    );
 }
 
 #[test]
@@ -136,7 +144,10 @@ fn files_in_quarantine_are_compared_with_each_cut_while_the_cluster_is_still_deg
     harness.run(seconds(10));
     let cut = rebuild_first_shard(&mut harness);
     harness.run(seconds(20));
-    assert_eq!(harness.comparisons, [[].into(), [(group, vec![cut])].into()]);
+    assert_eq!(
+        harness.comparisons,
+        [[].into(), [(group, vec![cut]), end_of_shards(&harness)].into()]
+    );
     assert_eq!(harness.nodes[1].disk.quarantined.len(), 1, "none is deleted yet");
 }
 

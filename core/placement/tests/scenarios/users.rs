@@ -151,7 +151,12 @@ fn a_node_that_cannot_confirm_the_users_begins_a_recovery_only_with_its_key() {
     for (running, has_key, is_let_in) in [(2, false, true), (1, false, false), (1, true, true)] {
         let mut harness = Harness::formed(3);
         (running..3).for_each(|node| harness.kill(node));
-        let recover = RecoverRequest { run: 1, lost: Vec::new(), accept_data_loss: false };
+        let recover = RecoverRequest {
+            run: 1,
+            lost: Vec::new(),
+            accept_data_loss: false,
+            user: "default".into(),
+        };
         let request = AdminRequest::Recover(recover).into();
         let ticket = harness
             .submit(0, AdminRequest::UnderUsers { edition: 0, needs_majority: !has_key, request });

@@ -167,6 +167,7 @@ impl LogScan {
                 by_version.entry(it.version).or_default().push(place);
             }
         }
+        let deleted = by_version.remove(&None).unwrap_or_default();
         for (attempt, record) in decode_page(page)? {
             let Some(record @ Record { result: Ok(done), keeper: None, .. }) = &record else {
                 continue;
@@ -223,7 +224,10 @@ impl LogScan {
                     own.filter(move |it| it.space == space && !it.is_intents)
                 };
                 let id = own(Space::Receipts).find(|it| !it.is_disputed).map(|it| show(it.key));
-                let writes = abridge(own(Space::Data).map(Written::describe));
+                // A deletion has no version, so any commit in this entry may have made it.
+                let deletions = deleted.iter().map(|&place| &written[place]);
+                let deletions = deletions.filter(|it| it.space == Space::Data && !it.is_intents);
+                let writes = abridge(own(Space::Data).chain(deletions).map(Written::describe));
                 let finding = bare_finding(attempt, rebuilt, PartState::Applied);
                 let is_unsure = is_revived || is_dropped && fate != Some(TxnOutcome::HalfApplied);
                 let fate = if is_unsure { Some(TxnOutcome::InDoubt) } else { fate };

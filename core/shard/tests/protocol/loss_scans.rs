@@ -981,3 +981,13 @@ fn a_write_is_not_called_applied_if_a_split_gave_its_key_to_a_child_that_may_lac
         assert_eq!(listed(Slot(slot.0 + 1), Some(0)), applied);
     }
 }
+
+#[test]
+fn the_keys_that_an_anchor_has_deleted_are_listed() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b1 1, SET b3 1"), "ok");
+    let survivor = Replica::of(&mut harness, 'c');
+    harness.run("DEL b1, SET b3 2, SET c1 1");
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(audit.findings[0].writes, ["WRITE {50}b3", "perhaps WRITE {50}b1"]);
+}

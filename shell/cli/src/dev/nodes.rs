@@ -31,6 +31,7 @@ impl Node {
         let log = topology.log(index);
         let output = File::options().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("choose another --dir: {}", log.display()))?;
+        tallyport_server::renew_acceptance(&topology.node_dir(index))?;
         let child = Command::new(&program)
             .args(&arguments)
             .env(STARTED_BY_DEV, "1")

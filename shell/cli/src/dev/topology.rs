@@ -167,8 +167,12 @@ impl Topology {
         format!("{}:{port}", Ipv4Addr::LOCALHOST)
     }
 
+    pub fn node_dir(&self, index: u16) -> PathBuf {
+        self.args.dir.join(format!("node{}", index + 1))
+    }
+
     pub fn arguments(&self, index: u16) -> Vec<OsString> {
-        let Args { dir, threads, memory, zones, dead_after, .. } = &self.args;
+        let Args { threads, memory, zones, dead_after, .. } = &self.args;
         let share = threads_for(cores() / usize::from(self.nodes)).min(MAX_DEFAULT_THREADS);
         let memory = memory.unwrap_or_else(|| {
             ByteSize(TOTAL_MEMORY.0 / u64::from(self.nodes)).clamp(MIN_MEMORY, DEFAULT_MEMORY)
@@ -187,8 +191,7 @@ impl Topology {
             ("--zone", zones.map(|zones| format!("zone{}", index % zones + 1))),
             ("--dead-after", dead_after.map(|after| format!("{}ms", after.as_millis()))),
         ];
-        let dir = dir.join(format!("node{}", index + 1));
-        let mut arguments = vec!["node".into(), "--dir".into(), dir.into()];
+        let mut arguments = vec!["node".into(), "--dir".into(), self.node_dir(index).into()];
         for (option, value) in options {
             arguments.extend(value.into_iter().flat_map(|value| [option.into(), value.into()]));
         }

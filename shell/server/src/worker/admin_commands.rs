@@ -83,6 +83,7 @@ pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRe
                 run: run.parse().map_err(|_| "use `tallyport recover`")?,
                 lost: lost.to_vec(),
                 accept_data_loss: mode != "report",
+                user: sender.user.into(),
             }))
         }
         _ => return Err(USAGE.to_owned()),

@@ -523,6 +523,7 @@ impl Dispatcher {
             Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
+            Effect::SyncCheckEnded => self.node.acceptor.send(Notice::SyncCheckEnded),
             Effect::CompareQuarantined(id, cuts) => {
                 self.node.acceptor.send(Notice::CompareQuarantined(id, cuts))
             }

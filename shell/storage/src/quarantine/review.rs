@@ -77,6 +77,12 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
     let space = Arc::new(Space::new(config, notifier.clone()));
     let files = log::Files::new(config, space.clone(), notifier, Access::ReadOnly);
     let (log, writer, _) = log::recover(config, &directory, files)?;
+    let mut cuts = cuts.clone();
+    if let Some((&unused, _)) = cuts.last_key_value().filter(|(_, it)| **it == [Cut::NO_SHARD]) {
+        let unknown = writer.headers().range(unused..GroupId::MAP);
+        cuts.extend(unknown.map(|(&group, _)| (group, vec![Cut::NO_SHARD])));
+    }
+    let cuts = &cuts;
     // Nothing else can read this log if the engine does not open. The files are kept if this fails.
     let cuts_of_writes = write_out(config, &log, cuts)?;
     // Entries were probably acknowledged if they are known to be committed, or the source to be old.

@@ -308,3 +308,38 @@ fn a_disk_stores_the_counts_that_it_has_heard_and_knows_which_of_its_own_it_lack
     assert_eq!([kept, lost, later].map(|count| sync_clock.has_lost(count)), [false, true, false]);
     assert!(is_staggered);
 }
+
+#[test]
+fn unchecked_counts_outlast_starts_with_evidence_until_the_check_ends() {
+    let dir = scratch();
+    Harness::open(dir.path()).append(1, Discard::Nothing, vec![entry(1, 1, 5)]);
+    let harness = Harness::open(dir.path());
+    let start = |count, has_evidence: bool| {
+        let mut found = harness.recovered.clone();
+        found.sync_clock.counts = [(harness.disk.node(), count)].into();
+        found.replicas[0].record.verification.evidence = has_evidence.then_some(found.evidence.id);
+        harness.disk.begin_sync_check(&mut found).unwrap();
+        found.unchecked_counts.map(|counts| counts[&harness.disk.node()])
+    };
+    assert_eq!([start(1, false), start(2, true), start(3, false)], [Some(1), Some(1), Some(3)]);
+    harness.disk.end_sync_check().unwrap();
+    assert_eq!(start(4, true), None);
+}
+
+#[test]
+fn every_write_of_the_shards_that_the_map_lacks_is_listed() {
+    let (dir, cluster) = (scratch(), ClusterId(7));
+    let mut harness = Harness::open(dir.path());
+    for group in [0, 1, 3, GroupId::MAP.0] {
+        harness.append(group, Discard::Nothing, vec![entry(1, 1, 5)]);
+    }
+    drop(harness);
+    quarantine::set_aside(dir.path(), cluster).unwrap();
+    let mut config = Config::new(dir.path(), 64 << 20, 1);
+    config.describe = |_, add| add(format_args!("a write"));
+    let cuts = [(GroupId(1), vec![Cut::NO_SHARD])].into();
+    quarantine::review::delete(&config, cluster, &cuts).unwrap();
+    let kept = set_aside::list(dir.path()).unwrap();
+    let text = std::fs::read_to_string(kept[0].join("lost-writes.txt")).unwrap();
+    assert_eq!(text, "# entry 1 of shard 1\na write\n# entry 1 of shard 3\na write\n");
+}

@@ -197,6 +197,7 @@ impl Cluster {
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
+            Effect::SyncCheckEnded => machine.disk.contents.unchecked_counts = None,
             Effect::CompareQuarantined(_, cuts) => machine.disk.contents.compare_quarantined(&cuts),
             Effect::DeleteQuarantined(cluster, cuts) => {
                 machine.disk.contents.delete_quarantined(cluster, &cuts);

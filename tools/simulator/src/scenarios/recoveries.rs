@@ -30,7 +30,7 @@ pub(super) fn recover_from_the_loss(run: &mut Run) {
     run.cluster.history.elections_before_disaster = Some(run.cluster.history.elections.len());
     LOST.into_iter().for_each(|machine| run.cluster.crash(machine));
     let lost = LOST.map(client_address).into();
-    let request = RecoverRequest { run: 1, lost, accept_data_loss: true };
+    let request = RecoverRequest { run: 1, lost, accept_data_loss: true, user: "default".into() };
     for _ in 0..600 {
         match run.ask(SURVIVOR, AdminRequest::Recover(request.clone())).unwrap() {
             Some(AdminAnswer::Recovered) => return,
@@ -85,7 +85,12 @@ impl Command {
         let lost = lost.iter().copied().map(client_address).collect();
         Command {
             asked,
-            request: RecoverRequest { run: run.rng.bits(), lost, accept_data_loss: false },
+            request: RecoverRequest {
+                run: run.rng.bits(),
+                lost,
+                accept_data_loss: false,
+                user: "default".into(),
+            },
         }
     }
 

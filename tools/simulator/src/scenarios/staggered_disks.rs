@@ -2,11 +2,14 @@
 
 use tallyport_model::{
     GroupId,
-    placement::{AdminAnswer, AdminRequest},
+    placement::{AdminAnswer, AdminRequest, RecoverRequest},
     request::{Answer, Outcome},
 };
 
-use super::{SHARDS, cluster};
+use super::{
+    SHARDS, cluster,
+    recoveries::{Command, lose},
+};
 use crate::{
     disk::Contents,
     faults::single::{read, write},
@@ -167,4 +170,60 @@ fn copies_that_will_be_trusted_are_refused_for_one_early_disk() {
     run.cluster.setup.tuning.placement.is_separating = true;
     run.start_all([0, 1]);
     run.check_refused();
+}
+
+#[test]
+fn a_node_that_holds_back_is_taken_neither_for_lost_nor_for_absent() {
+    let mut run = cluster(3);
+    let disks = run.around_a_transaction();
+    run.restore(&disks, &[1, 2]);
+    run.start_all(0..3);
+    let map = run.cluster.map.clone().unwrap();
+    let lost = vec![map.profile(run.cluster.machines[0].node).unwrap().client.clone()];
+    let user = String::from("default");
+    let recover = RecoverRequest { run: 1, lost, accept_data_loss: true, user: user.clone() };
+    for request in [AdminRequest::Recover(recover), AdminRequest::TrustDisk { user }] {
+        let answer = run.ask(1, request).unwrap();
+        let Some(AdminAnswer::Refused(why)) = answer else { panic!("{answer:?}") };
+        assert!(why.contains("is alive, and holds back"), "{why}");
+    }
+}
+
+#[test]
+fn a_recovery_does_not_stop_its_source_whichever_survivor_is_old() {
+    for old in [0, 1] {
+        let mut run = cluster(3);
+        let disks = run.around_a_transaction();
+        run.restore(&disks, &[old]);
+        lose(&mut run, &[]);
+        run.start_all([0, 1]);
+        let mut command = Command::new(&mut run, old, &[2]);
+        command.list(&mut run);
+        command.finish(&mut run);
+        run.pass(seconds(2)).unwrap();
+        assert!(run.cluster.machines.iter().all(|it| !it.disk.contents.is_staggered));
+    }
+}
+
+#[test]
+fn a_question_that_is_open_at_a_restart_is_asked_again() {
+    let mut run = cluster(3);
+    let disks = run.around_a_transaction();
+    run.restore(&disks, &[]);
+    run.start_all([0]);
+    let unchecked = run.cluster.machines[0].disk.contents.unchecked_counts.clone();
+    run.start_all([1, 2]);
+    run.commit_on_every_shard().unwrap();
+    assert_eq!(run.cluster.machines[0].disk.contents.unchecked_counts, None);
+
+    // Among three nodes none gains evidence while its question is open, so the question is put back.
+    (0..3).for_each(|machine| run.cluster.crash(machine));
+    run.cluster.machines[0].disk.contents.unchecked_counts = unchecked;
+    for index in [1, 2] {
+        let machine = &mut run.cluster.machines[index];
+        (machine.disk.contents, machine.disk_spoiled) = (disks[0][index].clone(), true);
+        machine.disk.last_marks.clear();
+    }
+    run.start_all(0..3);
+    assert!(run.cluster.machines[0].disk.contents.is_staggered);
 }

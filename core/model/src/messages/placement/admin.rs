@@ -89,6 +89,8 @@ pub struct RecoverRequest {
     pub lost: Vec<String>,
     /// Without this, the run only reports.
     pub accept_data_loss: bool,
+    /// Who asks. The node takes this from the connection.
+    pub user: String,
 }
 
 /// The answer to an [`AdminRequest`].
