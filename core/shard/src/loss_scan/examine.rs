@@ -226,7 +226,7 @@ impl LogScan {
                 let id = own(Space::Receipts).find(|it| !it.is_disputed).map(|it| show(it.key));
                 // A deletion has no version, so any commit in this entry may have made it.
                 let deletions = deleted.iter().map(|&place| &written[place]);
-                let deletions = deletions.filter(|it| it.space == Space::Data && !it.is_intents);
+                let deletions = deletions.filter(|it| !it.is_intents && it.space == Space::Data);
                 let writes = abridge(own(Space::Data).chain(deletions).map(Written::describe));
                 let finding = bare_finding(attempt, rebuilt, PartState::Applied);
                 let is_unsure = is_revived || is_dropped && fate != Some(TxnOutcome::HalfApplied);
