@@ -149,6 +149,10 @@ fn the_last_node_of_three_keeps_its_users_and_is_joined_by_new_nodes_at_the_old_
     cluster.await_calm();
     cluster.kill(&[0]);
     Session::admin(&cluster, 1).expect("ACL SETUSER other", "OK");
+    // The one survivor could not tell whether this user had been deleted.
+    assert_eq!(report["suspends_users"], true);
+    assert!(Session::admin(&cluster, 1).try_send("ACL LIST").unwrap().contains("user game off"));
+    Session::admin(&cluster, 1).expect("ACL SETUSER game on", "OK");
     Session::log_in(&cluster, 2, "game s3cret-enough-for-this").expect("GET gold", "7");
 }
 
