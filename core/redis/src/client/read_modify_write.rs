@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tallyport_model::{
     coverage,
-    request::{Answer, Request},
+    request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, ScriptOp, Step, StepError},
 };
 
@@ -35,6 +35,10 @@ use crate::{
         outcome::{BLOCK_POSITIONS, settled},
     },
 };
+
+/// After so many questions, a command looks at its ID. A resend must get its first reply, even if it
+/// could never be worked out in time from today's data.
+const QUESTIONS_BEFORE_LOOK: u32 = 16;
 
 /// How the answer to the last request becomes a reply.
 pub enum Ending {
@@ -81,8 +85,13 @@ pub struct ReadModifyWrite {
     scripts: Option<Box<Scripts>>,
     /// How it ends, while it gives up its places in queues.
     parting: Option<Compiled>,
+    /// The response that ends it, during the same.
+    failure: Option<Box<Response>>,
     /// An error that would leave its ID unused, while it is checked that the ID has no outcome.
     refusal: Option<Error>,
+    questions: u32,
+    /// A command's number and its question, during the same check.
+    postponed: Option<Box<(usize, Request)>>,
 }
 
 impl ReadModifyWrite {
@@ -101,7 +110,10 @@ impl ReadModifyWrite {
             checked_read: None,
             scripts,
             parting: None,
+            failure: None,
             refusal: None,
+            questions: 0,
+            postponed: None,
         }
     }
 
@@ -118,6 +130,39 @@ impl ReadModifyWrite {
                 response => panic!("{response:?} does not answer a look at an ID"),
             };
         }
+        if let Some((number, question)) = self.postponed.take().map(|it| *it) {
+            if !matches!(response, Response::Answer(Answer::Final(_))) {
+                return self.ask(question, None);
+            }
+            self.plan.scripts().into_iter().for_each(|scripts| scripts.purpose = None);
+            return self.conclude(Err((number, Error::Deferred)));
+        }
+        if let Some(failure) = self.failure.take() {
+            return self.take_response(*failure);
+        }
+        match &response {
+            Response::Answer(Answer::Snapshot { at, .. }) => {
+                let seed = self.read_phase().seed;
+                self.contention.note_read(*at, seed);
+            }
+            // A shard that cannot be reached cannot be told, so there the leases must end by themselves.
+            Response::Refused(_)
+            | Response::Answer(
+                Answer::Overloaded
+                | Answer::DiskFull
+                | Answer::IdReused
+                | Answer::Expired
+                | Answer::Final(Outcome::Aborted(_) | Outcome::Stopped(_)),
+            ) if let Some(request) = self.contention.leave_after_failure() => {
+                self.failure = Some(Box::new(response));
+                return Ok(Next::Ask(request, self));
+            }
+            _ => {}
+        }
+        self.take_response(response)
+    }
+
+    fn take_response(mut self: Box<Self>, response: Response) -> Result<Next> {
         let purpose = self.plan.scripts().ok().and_then(|scripts| scripts.purpose.take());
         let response = match (response, self.checked_read.take()) {
             (Response::Answer(answer), Some(read)) => Response::Answer(read.check(answer)),
@@ -279,7 +324,6 @@ impl ReadModifyWrite {
     }
 
     fn restart(&mut self, moment: Moment) {
-        self.contention.note_moment(moment);
         let draws_first = self.plan.draws_first();
         let seed = self.plan.read_phase.as_ref().map_or_else(|| Seed::of(moment), |it| it.seed);
         // Only a lone `TIME` tells this node's own clock.
@@ -309,13 +353,24 @@ impl ReadModifyWrite {
                 Ok(Next::Ask(self.read_phase().publications.question(), self))
             }
             Err((number, error)) => match self.read_phase().take_question() {
-                Some(question) => self.ask(question, None),
+                Some(question) => self.ask_unless_settled(number, question),
                 None if error.may_pass() => self.conclude(Err((number, error))),
                 None => self.fail_unless_outdated(number, error),
             },
             Ok(exec) if self.read_phase().has_told_time => self.conclude_in_time_order(exec),
             compiled => self.conclude(compiled),
         }
+    }
+
+    fn ask_unless_settled(mut self: Box<Self>, number: usize, question: Request) -> Result<Next> {
+        self.questions += 1;
+        if self.questions == QUESTIONS_BEFORE_LOOK
+            && let Some(idempotency_key) = self.block.idempotency_key(&[])
+        {
+            self.postponed = Some(Box::new((number, question)));
+            return Ok(Next::Ask(Request::Peek { id: idempotency_key.id }, self));
+        }
+        self.ask(question, None)
     }
 
     fn conclude_in_time_order(mut self: Box<Self>, exec: Exec) -> Result<Next> {
