@@ -188,7 +188,10 @@ impl DataFiles {
             ),
             Stop::Relocated | Stop::Separated | Stop::Staggered => {}
             Stop::OldDisk(Some(group)) => {
-                self.mark_bad("old", &format!("{group:?} has lost writes that it had synced"))?;
+                self.mark_bad(
+                    "old",
+                    &format!("{group:?} has lost writes that it had synced; {KNOWN_TO_BE_OLD}"),
+                )?;
             }
             Stop::OldDisk(None) => self.mark_bad("old", KNOWN_TO_BE_OLD)?,
             Stop::Damaged(reason) => self.mark_bad("damaged", &reason)?,
