@@ -56,6 +56,9 @@ impl Stream for Script {
     fn undelivered(&self) -> u64 {
         0
     }
+    fn has_unsent_output(&self) -> bool {
+        false
+    }
     fn has_hung_up(&self) -> bool {
         false
     }

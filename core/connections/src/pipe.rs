@@ -100,6 +100,10 @@ impl Stream for Pipe {
         state.window.map_or(0, |window| state.output.len().saturating_sub(window)) as u64
     }
 
+    fn has_unsent_output(&self) -> bool {
+        self.undelivered() > 0
+    }
+
     /// The end of the stream comes behind whatever the window holds back.
     fn has_hung_up(&self) -> bool {
         let state = self.state.borrow();

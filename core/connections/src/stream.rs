@@ -31,6 +31,9 @@ pub trait Stream {
     /// How many written bytes have yet to reach the other end, and would be lost by a reset.
     fn undelivered(&self) -> u64;
 
+    /// Whether some of those have not even set out, as when the other end has no room for them.
+    fn has_unsent_output(&self) -> bool;
+
     /// Whether the other end is known to have finished sending, even if some of that is unread.
     fn has_hung_up(&self) -> bool;
 

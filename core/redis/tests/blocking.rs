@@ -6,7 +6,7 @@ use tallyport_model::{
     Instant, Timestamp,
     collections::{List, OrderedKind, SortedSet},
     request::{Answer, Outcome, Request},
-    step::{Output, Step},
+    step::{Op, Output, Step},
 };
 use tallyport_redis::{Call, Moment, Response, Session, Standing};
 
@@ -107,7 +107,7 @@ fn nothing_is_popped_for_a_client_that_has_hung_up() {
 }
 
 /// A pop that has found nothing, on a node whose keys then have these type codes, by their first letters.
-/// Returns the keys of each look and each write that it makes at `seconds`.
+/// Returns the keys of each look and each write that it makes at `seconds`. Capitals only have to be unchanged.
 fn keys_used(command: &str, kinds: [i64; 2], standing: &Standing, seconds: u64) -> Vec<String> {
     let (mut session, mut used) = (Session::new(1), Vec::new());
     session.receive(format!("{command}\r\n").as_bytes(), Instant(0));
@@ -124,7 +124,10 @@ fn keys_used(command: &str, kinds: [i64; 2], standing: &Standing, seconds: u64) 
                 request = *inner;
             }
             let (Request::Read(steps) | Request::Write { steps, .. }) = &request else { panic!() };
-            let mut keys = Vec::from_iter(steps.iter().map(|step| char::from(step.key[0])));
+            let mut keys = Vec::from_iter(steps.iter().map(|step| match step.op {
+                Op::Unchanged { .. } => char::from(step.key[0].to_ascii_uppercase()),
+                _ => char::from(step.key[0]),
+            }));
             keys.dedup();
             let keys = String::from_iter(keys);
             if steps.iter().any(|step| step.op.writes()) {
@@ -159,10 +162,12 @@ fn a_pop_tries_only_a_key_of_its_kind_for_which_it_is_first() {
         let code = kind.type_code();
         // Its time is up at the second of these.
         for seconds in [1, 5] {
-            for (kinds, standing) in [([code, code], &behind), ([1, code], &Standing::default())] {
+            for (kinds, standing) in [([0, code], &behind), ([1, code], &Standing::default())] {
                 let used = keys_used(command, kinds, standing, seconds);
-                assert_eq!(used.last().unwrap(), "write b", "{command}");
+                assert_eq!(used.last().unwrap(), "write Ab", "{command}");
             }
+            // Its first key comes first, and for that it must wait for its turn.
+            assert_eq!(keys_used(command, [code; 2], &behind, seconds), ["look ab"], "{command}");
         }
     }
 }

@@ -12,7 +12,7 @@ A backlog expired nine seconds after a pause, so abandoned writes that took long
 A client that is sending one long pipeline [would repeat it](resent-after-hang-up.md), so the node first wants one of four signs that it is not.
 
 - The input has paused eight times for a quarter of a second between whole commands.
-- It mostly arrives as small, whole commands.
+- It mostly arrives as small, whole commands. This sign was later [replaced](resent-short-lines.md).
 - The client has taken 64 MiB of replies, and so reads while it sends.
 - It has sent over 1 GiB, which is the limit for a pipeline whose replies are unread.
 

@@ -34,9 +34,10 @@ const PATIENT_LOOKS: u8 = 36;
 /// One pipeline does not stop for so long between two commands, so many times.
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSES_OF_CALLERS: u8 = 8;
-/// Nor does it mostly arrive as whole commands of so few bytes, which outnumber other arrivals by so many.
-const SMALL_ARRIVAL_BYTES: u64 = 4 << 10;
-const SMALL_ARRIVALS_OF_CALLERS: u8 = 32;
+/// Nor does it *stop* every few commands, which is to leave the socket empty at the end of one. Each stop earns
+/// a credit of so many commands, each command spends one, and callers are those who have saved enough.
+const COMMANDS_PER_STOP: u64 = 32;
+const CREDIT_OF_CALLERS: u64 = 16 * COMMANDS_PER_STOP;
 /// No kernels hold so many replies, so a client that has taken them reads while it sends.
 const UNREAD_REPLY_BYTES: u64 = 64 << 20;
 /// No pipeline that is sent before any of its replies is read may be longer than this.
@@ -55,9 +56,11 @@ pub(super) struct Backlog {
     was_whole: bool,
     /// The signs that its client is not sending one long pipeline.
     pauses: u8,
-    small_arrivals: u8,
+    credit: u64,
     bytes_in: u64,
     bytes_out: u64,
+    /// Whether the last look found replies that its client had no room for, as when it reads none until it has sent all.
+    has_untaken_replies: bool,
 }
 
 impl Backlog {
@@ -67,7 +70,8 @@ impl Backlog {
     }
 
     /// Takes a look at the socket, which has received so many bytes in all.
-    pub fn note_look(&mut self, received: u64, has_input: bool) {
+    pub fn note_look(&mut self, received: u64, has_input: bool, has_untaken_replies: bool) {
+        self.has_untaken_replies = has_untaken_replies;
         self.looks = self.looks.saturating_add(1);
         let is_quiet = received == self.received && !has_input;
         self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
@@ -99,26 +103,28 @@ impl Backlog {
         self.pauses = self.pauses.saturating_add(is_pause.into());
     }
 
+    pub fn note_commands(&mut self, count: u64) {
+        self.credit = self.credit.saturating_sub(count);
+    }
+
     pub fn note_written(&mut self, bytes: usize) {
         self.bytes_out += bytes as u64;
     }
 
     /// Whether its client is being refused, has had its time to fall quiet, and is not sending one long pipeline.
     pub fn is_endless(&self, session: &Session) -> bool {
+        let is_fitful = self.pauses >= PAUSES_OF_CALLERS || self.credit >= CREDIT_OF_CALLERS;
         self.looks >= PATIENT_LOOKS
             && session.has_refused_stale_input()
-            && (self.pauses >= PAUSES_OF_CALLERS
-                || self.small_arrivals >= SMALL_ARRIVALS_OF_CALLERS
+            && (is_fitful && !self.has_untaken_replies
                 || self.bytes_out > UNREAD_REPLY_BYTES
                 || self.bytes_in > PIPELINE_BYTES)
     }
 
     fn note_arrival(&mut self, bytes: u64, is_whole: bool) {
         (self.quiet_looks, self.bytes_in) = (0, self.bytes_in + bytes);
-        let was_whole = std::mem::replace(&mut self.was_whole, is_whole);
-        let is_small = was_whole && is_whole && bytes <= SMALL_ARRIVAL_BYTES;
-        self.small_arrivals =
-            self.small_arrivals.saturating_add_signed(if is_small { 1 } else { -1 });
+        self.was_whole = is_whole;
+        self.credit += if is_whole { COMMANDS_PER_STOP } else { 0 };
     }
 
     /// Says whether the backlog has ended. The socket is empty, and has received so many bytes in all.
@@ -126,12 +132,12 @@ impl Backlog {
         &mut self,
         received: u64,
         session: &Session,
-        inflow: impl FnOnce() -> Inflow,
+        mut inflow: impl FnMut() -> Inflow,
     ) -> bool {
         let bytes = received - std::mem::replace(&mut self.received, received);
         let is_first = std::mem::take(&mut self.is_first);
         if bytes > 0 {
-            self.note_arrival(bytes, session.is_between_commands());
+            self.note_arrival(bytes, session.is_between_commands() && !inflow().is_within_record);
         }
         if is_first {
             // A sender may stop short of the window's end, and may take half a window for its segment.
@@ -206,9 +212,25 @@ mod tests {
         let (mut backlog, session) = (Backlog::new(0, false), Session::new(1));
         let inflow = || Inflow { is_within_record: true, ..INFLOW };
         assert!(!(1..=100).any(|arrivals| backlog.has_ended(arrivals * 1000, &session, inflow)));
-        (0..100).for_each(|_| backlog.note_look(100_000, false));
+        (0..100).for_each(|_| backlog.note_look(100_000, false, false));
         assert!(!backlog.has_ended(100_000, &session, inflow));
         assert!(backlog.has_ended(100_000, &session, || INFLOW));
+    }
+
+    #[test]
+    fn nor_is_it_a_sign_of_many_callers() {
+        for is_within_record in [true, false] {
+            let (mut backlog, mut session) = (Backlog::new(0, false), Session::new(1));
+            session.receive(&commands(100, 1), Instant(0));
+            session.mark_input_stale(Instant(0));
+            assert_eq!(session.poll(Instant(0)), None);
+            for received in (1..=100).map(|segments| segments * 1400) {
+                backlog.note_look(received, true, false);
+                backlog.note_silence(PAUSE, &session);
+                backlog.has_ended(received, &session, || Inflow { is_within_record, ..INFLOW });
+            }
+            assert_eq!(backlog.is_endless(&session), !is_within_record);
+        }
     }
 
     #[test]
@@ -217,7 +239,7 @@ mod tests {
             let (mut backlog, mut session) = (Backlog::new(0, false), Session::new(1));
             session.receive(input.as_bytes(), Instant(0));
             session.poll(Instant(0));
-            (0..100).for_each(|_| backlog.note_look(0, false));
+            (0..100).for_each(|_| backlog.note_look(0, false, false));
             assert_eq!(backlog.has_ended(0, &session, || INFLOW), is_over);
         }
     }

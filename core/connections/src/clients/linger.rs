@@ -5,9 +5,11 @@
 //! run no more of a connection's input, it discards whatever arrives. It sends the end of its output behind the
 //! last reply, and closes the socket only when that can do no harm, or the client has stopped taking its replies.
 
-/// A client that has been sent the end may take nothing for so many looks, which is two seconds.
+/// A client that has received everything, and may still send, has so many looks to read it, which is two seconds.
 const DRAINING_LOOKS: u8 = 8;
-/// One that has yet to be sent all of its replies may for so many, which is three seconds.
+/// One whose last replies are in the node's socket may take nothing for so many, which is a minute.
+const ABANDONED_LOOKS: u8 = 240;
+/// One that must go, and whose replies do not fit in that socket, may for so many, which is three seconds.
 const STALLED_LOOKS: u8 = 12;
 /// A client that must go has so many in all, which is ten seconds, however steadily it reads.
 const LAST_LOOKS: u8 = 40;
@@ -50,7 +52,11 @@ impl Linger {
 
     /// Whether a socket whose output has ended may be closed.
     pub fn may_close(&self, undelivered: u64) -> bool {
-        undelivered == 0 && !self.is_sending || self.idle_looks >= DRAINING_LOOKS
+        let idle_looks = if undelivered == self.undelivered { self.idle_looks } else { 0 };
+        match undelivered {
+            0 => !self.is_sending || idle_looks >= DRAINING_LOOKS,
+            _ => idle_looks >= ABANDONED_LOOKS,
+        }
     }
 
     /// Whether to give up on a client that must go. `is_backed_up` says that its socket is full.

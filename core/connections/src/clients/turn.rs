@@ -325,6 +325,7 @@ impl<S: Stream> Clients<S> {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let commands = connection.session.take_command_count();
         self.commands += commands;
+        connection.backlog.iter_mut().for_each(|backlog| backlog.note_commands(commands));
         self.period.count(key, &mut connection.recent_commands, commands);
         match connection.wire.send_spooled(unit) {
             Ok(bytes) => connection.note_written(bytes, now),

@@ -5,10 +5,13 @@
 
 use std::time::Duration;
 
-use tallyport_model::collections::{
-    CollectionKind, List, OrderedKind, SortedSet,
-    list::Side,
-    sorted_set::{End, Score},
+use tallyport_model::{
+    collections::{
+        CollectionKind, List, OrderedKind, SortedSet,
+        list::Side,
+        sorted_set::{End, Score},
+    },
+    step::{Op, Output, ReadOp},
 };
 
 use super::{
@@ -16,8 +19,10 @@ use super::{
     lists, sorted_sets,
 };
 use crate::{
+    client::multi::Block,
     error::Result,
-    plan::Compile,
+    plan::{Compile, Plan},
+    reply::ReplyFormat,
     resp::{Arguments, KeptArguments},
 };
 
@@ -90,8 +95,34 @@ pub fn keys_and_timeout<'a>(
     })
 }
 
-/// The same command's arguments if it waited only for one of those keys.
-pub fn narrowed_to(index: usize, command: &Command, arguments: Arguments) -> KeptArguments {
+/// The try of a command that has waited. It pops only from the key with this index, and only if no earlier key
+/// has anything for it.
+pub fn retry_at(index: usize, command: &Command, arguments: Arguments) -> Block {
+    let index = index.to_le_bytes();
+    let words = [command.name.as_bytes(), &index].into_iter().chain(arguments.iter());
+    Block::of_one(compile_retry, joined(&Vec::from_iter(words)).borrow())
+}
+
+fn compile_retry(words: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    let command = ON_LISTS.iter().chain(ON_SORTED_SETS).find(|it| *it.name.as_bytes() == words[0]);
+    let Some(command @ Command { run: Write(compile), .. }) = command else {
+        unreachable!("only a blocking pop is retried")
+    };
+    let index = usize::from_le_bytes(words[1].try_into().expect("it was made from one"));
+    let arguments = words.skip(2);
+    if index > 0 {
+        let earlier = keys_and_timeout(command, arguments)?.0.first(index);
+        let reads = earlier.iter().map(|key| (key, Op::ReadOp(ReadOp::Kind)));
+        let kind = awaited_kind(command).expect("it is a blocking pop");
+        if plan.consult(reads.collect())?.contains(&Output::Integer(kind.type_code())) {
+            return Ok(ReplyFormat::Nil);
+        }
+    }
+    compile(narrowed_to(index, command, arguments).borrow(), plan)
+}
+
+/// The same command's arguments if it waited only for one of its keys.
+fn narrowed_to(index: usize, command: &Command, arguments: Arguments) -> KeptArguments {
     let words: Vec<&[u8]> = match command.keys {
         Keys::CountedBySecond => {
             let (keys, rest) = counted(arguments.skip(1)).expect("it has compiled");
@@ -101,6 +132,10 @@ pub fn narrowed_to(index: usize, command: &Command, arguments: Arguments) -> Kep
         Keys::AllButLast => vec![&arguments[index], &arguments[arguments.len() - 1]],
         _ => return arguments.keep(),
     };
+    joined(&words)
+}
+
+fn joined(words: &[&[u8]]) -> KeptArguments {
     let spans = words.iter().scan(0, |end, word| {
         let start = std::mem::replace(end, *end + word.len());
         Some(start..*end)

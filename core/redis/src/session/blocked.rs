@@ -1,7 +1,7 @@
 //! A [blocking pop](crate::commands::blocking) that has found nothing.
 //!
-//! It holds nothing in any shard. It *looks* at the keys for which it is first in line with an ordinary read,
-//! ever less often, and then tries to pop from the first of them that exists, and from no other.
+//! It holds nothing in any shard. It *looks* at its keys with an ordinary read, ever less often, as far as the last
+//! for which it is first in line. It tries to pop from the first of them that exists, if it is first in that line.
 //! So no election, move or split can make it miss an element.
 //! Each look and each try has the time of a new command, but the pop gains no more than its timeout that way.
 //!
@@ -19,12 +19,8 @@ use tallyport_model::{
 use super::{Session, pipeline::lacks_shard};
 use crate::{
     api::Response,
-    client::{Awaited, multi::Block},
-    commands::{
-        blocking,
-        command::{Command, Run},
-        history::feed::Consumer,
-    },
+    client::Awaited,
+    commands::{blocking, command::Command, history::feed::Consumer},
     error::Result,
     plan::Plan,
     reply::ReplyFormat,
@@ -81,7 +77,9 @@ pub struct Blocked {
 
 #[derive(Clone, Copy)]
 enum State {
-    Trying,
+    Trying {
+        is_last: bool,
+    },
     /// It has found nothing, and has yet to be told the time.
     Idle,
     /// Others are before it for all of its keys.
@@ -99,7 +97,7 @@ impl Blocked {
     #[inline]
     pub fn of(command: &'static Command, arguments: Arguments) -> Option<Box<Blocked>> {
         let kind = blocking::awaited_kind(command)?;
-        let (arguments, state) = (arguments.keep(), State::Trying);
+        let (arguments, state) = (arguments.keep(), State::Trying { is_last: false });
         Some(Box::new(Blocked {
             command,
             kind,
@@ -144,7 +142,7 @@ impl Session {
             return consumer.has_found_nothing().then_some(self.current.end);
         }
         let blocked = self.blocked.as_ref()?;
-        (blocked.since.is_some() || !matches!(blocked.state, State::Trying))
+        (blocked.since.is_some() || !matches!(blocked.state, State::Trying { .. }))
             .then_some(self.current.end)
     }
 
@@ -203,7 +201,7 @@ impl Session {
         let (keys, timeout) = blocked.keys_and_timeout();
         let left =
             blocked.unblocked.map_or(timeout.saturating_sub(now - since), |_| Duration::ZERO);
-        if matches!(blocked.state, State::Trying | State::Looking { .. }) {
+        if matches!(blocked.state, State::Trying { .. } | State::Looking { .. }) {
             return None;
         }
         let is_first = |index| standing.is_behind.get(index) != Some(&true);
@@ -228,7 +226,8 @@ impl Session {
         blocked.state = State::Looking { is_last: left.is_zero() };
         let mut plan = Plan::default();
         let keys = blocked.keys_and_timeout().0;
-        let chosen = (0..keys.len()).filter(|&index| is_due || is_first(index));
+        let last = (0..keys.len()).rfind(|&index| is_due || is_first(index));
+        let chosen = 0..=last.expect("it is due, or first in some line");
         let asked =
             chosen.clone().try_for_each(|index| plan.ask(&keys[index], Op::ReadOp(ReadOp::Kind)));
         blocked.looked_for = chosen.map(|index| is_first(index).then_some(index)).collect();
@@ -254,7 +253,7 @@ impl Session {
             return client.resume(awaited, response);
         };
         self.has_pop_lacked_shard = lacks_shard(&response);
-        let has_found_nothing = match (blocked.state, response, blocked.command.run) {
+        let has_found_nothing = match (blocked.state, response) {
             (State::Looking { .. }, ..) if blocked.is_abandoned => return Err(ENDED.into()),
             (State::Looking { .. }, ..) if let Some(with_error) = blocked.unblocked => {
                 return if with_error {
@@ -264,34 +263,33 @@ impl Session {
                     Ok(())
                 };
             }
-            (
-                State::Looking { is_last },
-                Response::Answer(Answer::Snapshot { outputs, .. }),
-                Run::Write(compile),
-            ) => {
+            (State::Looking { is_last }, Response::Answer(Answer::Snapshot { outputs, .. })) => {
                 let wanted = Output::Integer(blocked.kind.type_code());
                 let mut seen = blocked.looked_for.iter().zip(&outputs);
-                let found = seen.find_map(|(index, kind)| index.filter(|_| *kind == wanted));
+                let found = seen.find(|(_, kind)| **kind == wanted).and_then(|(index, _)| *index);
                 if let Some(index) = found {
-                    blocked.state = State::Trying;
-                    let arguments =
-                        blocking::narrowed_to(index, blocked.command, blocked.arguments.borrow());
-                    client.start_read_modify_write(Block::of_one(compile, arguments.borrow()))?;
+                    blocked.state = State::Trying { is_last };
+                    let retry =
+                        blocking::retry_at(index, blocked.command, blocked.arguments.borrow());
+                    client.start_read_modify_write(retry)?;
                 } else if is_last {
                     client.replies.nil_array();
-                }
-                if is_last {
                     return Ok(());
                 }
                 found.is_none()
             }
-            (State::Looking { .. }, refusal, _) => {
+            (State::Looking { .. }, refusal) => {
                 return client.resume(Awaited::Single(ReplyFormat::Nil), refusal);
             }
-            (_, response, _) => {
+            (state, response) => {
                 let unsent = client.replies.unsent().len();
                 client.resume(awaited, response)?;
-                client.replies.take_back_nil(unsent)
+                let is_nil = client.replies.take_back_nil(unsent);
+                if is_nil && matches!(state, State::Trying { is_last: true }) {
+                    client.replies.nil_array();
+                    return Ok(());
+                }
+                is_nil
             }
         };
         if has_found_nothing {

@@ -233,6 +233,14 @@ impl Stream for Socket {
         0
     }
 
+    fn has_unsent_output(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        if let Some(info) = self.tcp_info() {
+            return info.tcpi_notsent_bytes > 0;
+        }
+        false
+    }
+
     fn has_hung_up(&self) -> bool {
         self.hung_up || self.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_peer_closed())
     }

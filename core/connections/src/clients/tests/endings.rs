@@ -39,6 +39,22 @@ fn a_socket_stays_open_and_is_read_for_as_long_as_its_client_is_taking_its_last_
 }
 
 #[test]
+fn a_socket_that_holds_the_last_replies_outlasts_a_stall_of_its_client_but_not_for_ever() {
+    for (last, looks) in [("", 36), ("QUIT\r\n", 236)] {
+        let (node, now) = (&mut Node::new(usize::MAX), &mut Instant(0));
+        let client = node.connect();
+        client.peer.limit_window(0);
+        client.peer.send("PING\r\n".repeat(100) + last);
+        pass(node, now, 1);
+        assert!(!(last.is_empty() && node.clients.close_gracefully()));
+        pass(node, now, looks);
+        assert!(!client.peer.is_closed(), "{last}");
+        pass(node, now, 8);
+        assert!(client.peer.is_closed(), "{last}");
+    }
+}
+
+#[test]
 fn a_client_that_takes_no_replies_holds_up_neither_a_stop_nor_its_users_deletion() {
     for is_stop in [true, false] {
         let (node, now) = (&mut Node::new(usize::MAX), &mut Instant(0));

@@ -171,7 +171,8 @@ fn a_connection_is_not_closed_for_what_is_withheld_from_it() {
 
 #[test]
 fn callers_that_never_fall_quiet_are_refused_until_their_connection_is_ended() {
-    for (bytes, millis) in [(3, 50), (3, 500), (2000, 50), (20_000, 500)] {
+    for (bytes, millis) in [(3, 50), (3, 500), (2000, 50), (5000, 50), (20_000, 50), (20_000, 500)]
+    {
         let mut resumed = Resumed::with_backlog();
         let (write, mut sent) = (format!("SET owner {}\r\n", "a".repeat(bytes)), 0);
         let earlier = resumed.sent / 1012;
@@ -209,6 +210,34 @@ fn one_long_pipeline_is_refused_to_its_end_and_never_hung_up_on() {
         }
         assert!(!resumed.client.is_finished());
     }
+}
+
+#[test]
+fn nor_is_one_that_is_written_as_it_is_made() {
+    for (at_once, is_window_full) in [(50, false), (50, true), (1, true)] {
+        let mut resumed = Resumed::with_backlog();
+        match is_window_full {
+            true => resumed.client.peer.limit_window(0),
+            false => resumed.client.reads.set(Reads::Always),
+        }
+        for _ in 0..60 {
+            resumed.wait(4, 50);
+            assert!(!resumed.runs(&"INCR coins\r\n".repeat(at_once)));
+            assert!(!resumed.node.clients.connections[0].ended, "{at_once}");
+        }
+    }
+}
+
+#[test]
+fn callers_whose_writes_take_many_segments_have_their_connection_ended_too() {
+    let mut resumed = Resumed::with_backlog();
+    for _ in 0..200 {
+        for bytes in format!("SET owner {}\r\n", "a".repeat(20_000)).as_bytes().chunks(1400) {
+            assert!(!resumed.runs(str::from_utf8(bytes).unwrap()));
+        }
+        resumed.wait(1, 50);
+    }
+    assert!(resumed.client.is_finished());
 }
 
 #[test]
