@@ -236,7 +236,7 @@ impl<'a> Replay<'a> {
                 op => matches!(op, Op::Delete { .. }),
             };
             let idle = match before {
-                Some(before) => before == version.value,
+                Some(before) => before == version.value && !before.is_touched_by(&step.op),
                 None if matches!(&output, Output::Fields(popped) if popped.is_empty()) => may_idle,
                 None => may_idle && output == Output::Integer(0),
             };

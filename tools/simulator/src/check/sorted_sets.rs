@@ -6,10 +6,11 @@ use tallyport_model::{
     Blob,
     collections::{
         List, OrderedKind, SortedSet,
+        list::ListStep,
         sorted_set::{Cut, End, Only, Score, ScoreTest, SortedSetStep, Span},
     },
     control::{Content, Entry},
-    step::{self, Output, Reason},
+    step::{self, Op, Output, Reason},
 };
 
 use super::sequential::Value;
@@ -20,6 +21,22 @@ pub type Scores = BTreeMap<Blob, i64>;
 const MEMBER_PLACES: u32 = 1 << 31;
 
 impl Value {
+    /// Whether Redis counts a step as a write, though it leaves the value equal.
+    pub(super) fn is_touched_by(&self, op: &Op) -> bool {
+        if let Some(SortedSetStep::Add { members, only, counts_changes }) = SortedSet::step(op) {
+            return members.into_iter().any(|member| {
+                let alone = SortedSetStep::Add { members: vec![member], only, counts_changes };
+                let mut after = self.clone();
+                after.apply(&SortedSet::op(&alone)).is_ok() && after != *self
+            });
+        }
+        let rewrites = matches!(
+            List::step(op),
+            Some(ListStep::Set(..) | ListStep::Trim(..) | ListStep::Rotate(..))
+        );
+        rewrites && *self != Value::Missing
+    }
+
     /// Runs a step on a value that has been parted from its expiry.
     pub(super) fn apply_to_scores(&mut self, step: SortedSetStep) -> Result<Output, Reason> {
         let reads_sets = matches!(step, SortedSetStep::Operand { .. } | SortedSetStep::OperandSize);
