@@ -216,7 +216,7 @@ impl Leader {
             }
         }
         let (evaluation, now) = (job.plan.evaluate(&self.cache), clock.now());
-        // A key must go when its time has come, and its two rows make room for its record.
+        // An expiry is never refused, since a request may be waiting for its key to go.
         if self.disk_is_full
             && !matches!(job.task, Task::Expire)
             && !self.full_disk_allowance.admit(
