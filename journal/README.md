@@ -78,6 +78,11 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [listing-in-cluster-mode](decisions/listing-in-cluster-mode.md) | Why masters cannot share out `SCAN`, `KEYS` and `DBSIZE`, and the client name that makes them exact. |
 | [lua-interpreter](decisions/lua-interpreter.md) | Luau with a meter, and the interpreter of our own that lost to it. |
 | [where-scripts-run](decisions/where-scripts-run.md) | At a leader or in the session, what is stored, and the fair queue. |
+| [reservations-in-wound-wait](decisions/reservations-in-wound-wait.md) | One order of priority for scripts and transactions. |
+| [reading-ahead-in-scripts](decisions/reading-ahead-in-scripts.md) | Guessed replies, so that a long script's reads go together. |
+| [time-in-scripts](decisions/time-in-scripts.md) | Keeping `TIME` in the order of commits. |
+| [bounding-scripts](decisions/bounding-scripts.md) | Charging for compiling, operators and draws before they are done. |
+| [block-tails](decisions/block-tails.md) | Knowing the resent tail of a block. |
 | [market](decisions/market.md) | The `market` workload, beside Redis. |
 | [commands-that-read-first](decisions/commands-that-read-first.md) | `RENAME` and its kind, across shards. |
 | [expiry](decisions/expiry.md) | Keys that expire and never come back, whatever the clocks do. |
@@ -130,6 +135,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [fencing](decisions/fencing.md) | Why `trust-disk` fences the absent nodes first, and why two histories have names and never merge. |
 | [five replicas](decisions/five-replicas.md) | Settings in a map whose format is fixed, what five replicas cost, and zones. |
 | [import](decisions/import.md) | Following a Redis as a caching client does, and not as a replica. |
+| [import-evidence](decisions/import-evidence.md) | What shows that an import has seen every write. |
+| [fenced-settings](decisions/fenced-settings.md) | Fencing the users and settings that a restore gives. |
 | [maintenance](decisions/maintenance.md) | What `can-stop` must know before it says yes, and a mode that ends without a wall clock. |
 | [cells](decisions/cells.md) | Sharing a dead node's work among six peers, what that costs, and quicker repair. |
 | [balance by load](decisions/load-balance.md) | Spreading hot shards over the whole cluster, and making that settle. |
@@ -181,6 +188,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [commands](bugs/commands/README.md) | Scans, sets and colliding names. |
 | [connections](bugs/connections/README.md) | Pipelines, redirects and writes that arrive late. |
 | [history](bugs/history/README.md) | History and the change feed. |
+| [import](bugs/import/README.md) | Moving in from Redis. |
 | [load](bugs/load/README.md) | Overload, hot keys and large requests. |
 | [memory](bugs/memory/README.md) | Staying within `--memory`. |
 | [old-disks](bugs/old-disks/README.md) | Restarts, and old or copied disks. |

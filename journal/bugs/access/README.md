@@ -9,13 +9,19 @@
 | [deleted-admin-trusts](deleted-admin-trusts.md) | A node that had not yet heard of an admin's deletion carried out that admin's `trust-disk` at once, even beside nodes that knew. |
 | [first-password-returns](first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
 | [flood-of-checks](flood-of-checks.md) | In a long surge of races among 240 coordinators, checks of queued guards took all of a worker's time, so that hardly anything committed and a reply missed the 3 seconds. |
+| [forbidden-script-uses-id](forbidden-script-uses-id.md) | A script that lacked a right aborted its ID for good, with a reply that named no right. |
 | [idle-users](idle-users.md) | Only the limit on open files bounded a user's idle connections, and `--memory` now limits their number too. |
 | [lost-users-return](lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
 | [new-authority](new-authority.md) | Until some user had been edited, each node took the admin's password from its own `admin.hash`, so new certificates changed it one node at a time. |
 | [overflow-oracle](overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
+| [private-key-in-log](private-key-in-log.md) | The PEM parser's error quoted the line that it could not read, and its errors are now replaced by fixed sentences. |
+| [queued-script-keeps-rights](queued-script-keeps-rights.md) | A user could hold a script back for as long as it liked, and then run it with rights that it had lost. |
 | [readable-data-files](readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
+| [recover-revives-user](recover-revives-user.md) | A recovery restarted the shard map from a survivor that had missed a deletion, and only warned of it. |
+| [renewal-for-servers-only](renewal-for-servers-only.md) | A node checked its certificate only as a server's, and it now checks it as a client's too. |
 | [revoked-between-workers](revoked-between-workers.md) | A request that one worker passed to another went on under the newer users, and it is now refused unless both go by the same edition. |
 | [revoked-on-stalled-disk](revoked-on-stalled-disk.md) | A node enforced new users only once it had saved them, and went on coordinating meanwhile. |
+| [revoked-script-runs](revoked-script-runs.md) | A script that waited in a pipeline kept the rights that its user had when it was compiled. |
 | [revoked-without-seeds](revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
 | [stranger-files](stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |

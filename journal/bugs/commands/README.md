@@ -2,17 +2,34 @@
 
 | bug | |
 |---|---|
+| [aborted-block-flushes-scripts](aborted-block-flushes-scripts.md) | `SCRIPT FLUSH` took effect although its block got `EXECABORT`. |
+| [bit-differs-from-redis](bit-differs-from-redis.md) | Fractions, and numbers from 2^51 up, were turned into other bits than in Redis. |
+| [cached-script-never-stored](cached-script-never-stored.md) | A script that a node first met during an outage, or from a reader, stayed in that node's memory alone. |
 | [cluster-scan-counts-twice](cluster-scan-counts-twice.md) | A cluster-mode client that asked every master for its keys got each key from each. |
 | [colliding-fields](colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
 | [colliding-keys](colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
 | [colliding-names](colliding-names.md) | Every hash table had the same public seed, so one command with 200,000 colliding names kept a worker busy until the watchdog ended the node. |
 | [crowded-cursor](crowded-cursor.md) | This bug is open: a writer can crowd one cursor so that `SCAN`, `HSCAN` or `SSCAN` gets an error there. |
 | [crowded-scans](crowded-scans.md) | A scan now returns no more keys from one cursor than it has taken room for. |
+| [deep-script-overflows-stack](deep-script-overflows-stack.md) | Compiling 54 KB of bracketed chains overflowed a worker's stack. |
 | [draws-come-in-clumps](draws-come-in-clumps.md) | A draw from a large set took neighbours, so the same members won together. |
+| [failed-rename-succeeds](failed-rename-succeeds.md) | A lone script across shards that wrote nothing was answered without a check of the calls that it had not waited for. |
 | [float-changes-whole-numbers](float-changes-whole-numbers.md) | `INCRBYFLOAT` added in double precision, and so rounded a whole balance above 2^53. |
+| [flush-then-count-refused](flush-then-count-refused.md) | A block with `FLUSHALL` and then a script that called `DBSIZE` always got `OVERLOADED`. |
 | [half-in-keyspace](half-in-keyspace.md) | With no fault, `DBSIZE`, `KEYS`, `FLUSHALL` and keys that expire together each showed half of a transaction. |
+| [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
+| [lost-shard-stops-loaded-scripts](lost-shard-stops-loaded-scripts.md) | Every search for a script needed the shard that counts flushes. |
+| [pipelined-scripts-draw-alike](pipelined-scripts-draw-alike.md) | Scripts across shards that started in one turn of one connection had one seed. |
 | [popped-member-stays](popped-member-stays.md) | A member that was popped from a large sorted set kept its score, if the cache shed its row while the request waited for a lock. |
+| [restore-former-field-expiry](restore-former-field-expiry.md) | `RESTORE` refused Redis's layouts with expiries by their type, and it now refuses only a field that has an expiry. |
+| [retries-reroll-draws](retries-reroll-draws.md) | Each try of a script had a new seed, so the draws that led to a busy key came up too seldom. |
 | [scan-emptied-hash](scan-emptied-hash.md) | A scan could miss a hash that existed throughout, if its shard removed the last field before it heard of the commit that had added another. |
+| [script-calls-script](script-calls-script.md) | A script that called `EVAL` or `EVALSHA` panicked its leader, and then the next leader. |
+| [script-dialect-refused](script-dialect-refused.md) | An escaped sign in a replacement, the table `arg`, and `c0` after a string all failed. |
+| [script-draws-popped-member](script-draws-popped-member.md) | A leader's trial of `SPOP` could take other members than its run, and a script then drew from the wrong set. |
+| [script-ends-at-zero-byte](script-ends-at-zero-byte.md) | A zero byte in a comment cut a script short, so a debit committed without its credit. |
+| [script-misses-blocks-keys](script-misses-blocks-keys.md) | `KEYS`, `SCAN` and `RANDOMKEY` in a script missed the keys that earlier commands of its block had made. |
 | [snapshot-writes](snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [spop-then-copy](spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
 | [steps-after-failed-script](steps-after-failed-script.md) | A block whose script had failed could blame a later command, for an error that it would never have met. |
+| [txn-publishes-again](txn-publishes-again.md) | A script's messages were kept once for each time that its `TXN` was compiled. |

@@ -4,11 +4,20 @@
 |---|---|
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
 | [deadlocked-trades](deadlocked-trades.md) | Trades that read back counters locked them in two orders, and some waited until their deadlines, which the audit saw near a SIGTERM. |
+| [draws-end-nodes](draws-end-nodes.md) | A block of `ZRANDMEMBER key -1000000` held each leader in turn until its watchdog ended it, because draws were made before anything counted them. |
+| [due-jobs-never-move](due-jobs-never-move.md) | A script of 1,200 commands that published got `OVERLOADED` on every try, from an idle cluster. |
+| [fetch-waits-for-purge](fetch-waits-for-purge.md) | No entry could be read back during a purge, which can take seconds, so bulk loads got `UNKNOWN` with no fault, and reads now go on beside it. |
 | [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
 | [hot-key-stalls](hot-key-stalls.md) | Transactions on several hot keys stalled, by deadlocks through cold keys, ranks that coordinators disagreed on, and a `Resolve` lost in a transfer. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
 | [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
+| [long-operators-end-nodes](long-operators-end-nodes.md) | A script with no loop and no call ended two nodes by adding a string of a million digits to itself. |
+| [market-large-order-overloaded](market-large-order-overloaded.md) | A script that was too costly for its leader, and too slow in its session, got `OVERLOADED` for ever. |
 | [overload-never-ends](overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
+| [scores-spelled-slowly](scores-spelled-slowly.md) | A block of `ZRANGE WITHSCORES` spent seconds on printing scores before its reply was found too large. |
+| [script-deadlocks-with-trades](script-deadlocks-with-trades.md) | A script's reservation held back a trade on one shard, while the script waited for that trade's intent on another. |
+| [script-lifts-blocks-limits](script-lifts-blocks-limits.md) | The trials that find rows or run scripts went through every step of a request, however much those returned. |
+| [scripted-drop-livelocks](scripted-drop-livelocks.md) | Under a crowd, each turn of a hot key went to a script that had no time left to use it. |
 | [shared-overload](shared-overload.md) | While a shard was lost, reads for healthy shards could get `OVERLOADED` because they shared a batch with a read that had queued for the lost one. |
 | [slow-command-starves](slow-command-starves.md) | This bug is open: a command that needs over half a second from its read to its commit gets `OVERLOADED` from a healthy shard, if its source is written all the time. |
 | [starved-by-movers](starved-by-movers.md) | A command that reads first got `OVERLOADED` from a healthy shard, if the writers of its source also read first. |
@@ -17,6 +26,7 @@
 | [starved-rename](starved-rename.md) | A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip. |
 | [throttled-by-one-wait](throttled-by-one-wait.md) | On a node that was called slow, one write that waited for a lock got the next write of that key refused. It takes four waiters now, in the simulator as on a server. |
 | [throttled-key](throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
+| [txn-of-scripts-ends-node](txn-of-scripts-ends-node.md) | A request could have any number of large scripts compiled in one turn, several times over. |
 | [unanswered-racers](unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
 | [unavailable-beside-giants](unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |
 | [unbounded-turn](unbounded-turn.md) | A turn took every message that had arrived, so links that cleared after congestion could make a reply miss the 3 seconds. |

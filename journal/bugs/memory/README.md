@@ -5,6 +5,8 @@
 | [absent-members](absent-members.md) | Each scan passed over the cache's entries for fields that were known to be absent, and those are now kept apart. |
 | [async-beyond-room](async-beyond-room.md) | A connection could have more `ASYNC` commands in flight than its worker had room for, and the rest now wait their turn. |
 | [block-memory](block-memory.md) | The steps of a command now share its key, and a block that outgrows the clients' memory is refused. |
+| [block-of-evalsha-memory](block-of-evalsha-memory.md) | Each call of a script carried its whole source to the leader, and no limit counted that. |
+| [compiled-scripts-memory](compiled-scripts-memory.md) | The cache of compiled scripts was bounded by their sources, so nested closures took a node far past its memory. |
 | [copies-in-blocks](copies-in-blocks.md) | A block that reads before it writes was charged for the number of its steps, and is now charged for what it has read too. |
 | [copies-of-wide-txn](copies-of-wide-txn.md) | Any number of copies of a large request could join the first, and each was given its own outputs, so now only eight may. |
 | [free-memory-kept](free-memory-kept.md) | Both allocators keep large blocks that are freed until another thread gives them back, so a small node passed its bound while that thread did not run, and the threads that load large rows now do it too. |
@@ -18,6 +20,7 @@
 | [patterns-for-each](patterns-for-each.md) | Each connection kept its own compiled copy of its user's key patterns, which nothing counted, and they now share one. |
 | [removed-members](removed-members.md) | Each listing passed over all the members that its request had removed, which counted for nothing, and they now count as its effort. |
 | [replies-to-copies](replies-to-copies.md) | The clients' memory was checked only when a turn ended, and it is now also checked as large replies are written. |
+| [restored-lists-memory](restored-lists-memory.md) | `RESTORE` of a list or a sorted set escaped the limit that counts the key once for each row. |
 | [small-requests-wait](small-requests-wait.md) | Each worker could keep 16,384 small requests waiting however little memory it had, and that number now follows its memory. |
 | [unweighed-requests](unweighed-requests.md) | A coordinator counted only the bytes that a request would write, and now counts its guards, the members that it looks up and its memo too. |
 | [waiting-blocks](waiting-blocks.md) | A block was charged only until its `EXEC`, and is now charged for what its session holds until the reply. |

@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [checks-that-weakened](checks-that-weakened.md) | Several checks asked less than at `fd0a86f8`, although no line of some of them had changed. |
+| [first-seeds](first-seeds.md) | This is the list of bugs that have been fixed, oldest first. Each has its symptom, its cause, its fix and the test that guards against it. Known bugs lists those that are open. |
 | [frozen-test-too-early](frozen-test-too-early.md) | The test of the packages beside a frozen node could count trades from before the freeze, and so expect the callers to have left before they had any reason to. |
 | [open-seeds](open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
 | [operator-asks-newcomers](operator-asks-newcomers.md) | This fault of the simulator is fixed: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |

@@ -5,6 +5,7 @@
 | [acked-far-anchor](acked-far-anchor.md) | An acknowledged trade blocked its keys on healthy shards, even on its ID's, if its coordinator died together with the majority of an anchor that was another shard. |
 | [acked-hostage](acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |
 | [applied-by-unknown-child](applied-by-unknown-child.md) | This bug is open: a batch can get `UNKNOWN` with no fault, if a split carries off its intent just as it commits. |
+| [false-guard-never-final](false-guard-never-final.md) | A `TXN` with a false guard and a script that made two `LMOVE`s always got `OVERLOADED`. |
 | [forgotten-commit](forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |
 | [gate-hostage](gate-hostage.md) | A block that counts the keys blocks every write on a healthy shard if it loses its coordinator and its anchor together, and this is open. |
 | [long-hostage](long-hostage.md) | A long or backlogged pipeline of plain writes shared transactions across shards, so a lost shard could block its keys on healthy ones. |
@@ -12,6 +13,10 @@
 | [loose-receipt](loose-receipt.md) | A participant that dropped its loose keys could keep a lock on a receipt that it no longer held in memory, and it now drops that lock too. |
 | [patience-restarts](patience-restarts.md) | Each new leader gave a batch's silent anchor its full time again, so a planned transfer soon after a change of leader got a loose key `OVERLOADED` on a healthy shard. |
 | [read-hostage](read-hostage.md) | Reads between pipelined writes joined their transaction, so the loss of its anchor left read locks on healthy shards. |
+| [resend-runs-script-again](resend-runs-script-again.md) | A committed script's resend got `OVERLOADED` every time, if the script could not finish on the data of the day. |
+| [resend-told-no-effect](resend-told-no-effect.md) | A committed script's resend could get the error for too much CPU time, which says that the ID is unused. |
+| [script-readers-wait-for-dead](script-readers-wait-for-dead.md) | A script on one shard took read locks, and so waited until an orphaned intent was settled. |
+| [second-script-sees-half](second-script-sees-half.md) | A script that failed in its session was blamed without any check of what it had read, so an ID could be aborted for a state that never existed. |
 | [shared-hostage](shared-hostage.md) | Pipelined writes without IDs shared one transaction across shards, so the loss of its anchor blocked keys on healthy shards that had each been written alone. |
 | [shared-outage](shared-outage.md) | A shared connection whose callers kept resending for a lost shard was taken to be overloaded, and then refused the commands for healthy shards too. |
 | [stored-abort-refused](stored-abort-refused.md) | If the reply to a stored fence or abort was lost and the shard was then busy, the request got `OVERLOADED` or `UNAVAILABLE`, although it had settled its ID for good. |
@@ -19,3 +24,4 @@
 | [unknown-at-a-transfer](unknown-at-a-transfer.md) | A request could be answered `UNKNOWN` with no fault, if the shard of its ID changed leaders just as its 2 seconds ran out. |
 | [unsent-withdrawal](unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
 | [parent-speaks-for-child](parent-speaks-for-child.md) | After a split, a shard that was not the anchor could tell a participant that a committed attempt had aborted. |
+| [watch-misses-list-write](watch-misses-list-write.md) | `LSET`, `LTRIM`, `LMOVE` and `ZADD` did not fail a watch if they left every row as it was. |
