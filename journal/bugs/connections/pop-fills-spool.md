@@ -8,7 +8,7 @@ A client that reads its replies, but sends more behind a waiting pop than the no
 
 **The cause.** The node reads all the input behind a pop, since [a hang-up comes behind it](pop-after-hang-up.md), and refuses what it cannot keep.
 
-**The fix.** There is none. The reference states the limit.
+**The fix.** There is none.
 
 **The test.** The script is expected to fail.
 
