@@ -411,7 +411,9 @@ impl Login {
                 Err(self.lacks("access all keys"))
             }
             // It only orders a write, and no client is told its output.
-            Op::Unchanged { .. } if self.may(Right::Write, &step.key).is_ok() => Ok(()),
+            Op::Unchanged { .. } | Op::Reserve(_) if self.may(Right::Write, &step.key).is_ok() => {
+                Ok(())
+            }
             _ => self.may(right, &step.key),
         }
     }

@@ -320,16 +320,7 @@ impl<'a> Replay<'a> {
             let output = outputs.get(expected.len()).unwrap_or(&Output::Nil);
             let right = match op {
                 Op::Keyspace(_) => Ok(output.clone()),
-                // It must notice a write that the snapshot has, and may notice a later one.
-                Op::Unchanged { since }
-                    if *output == Output::Failed(Reason::Outdated)
-                        || self.keys[key]
-                            .later_than(*since)
-                            .first()
-                            .is_some_and(|it| it.at <= at.at) =>
-                {
-                    Err(Reason::Outdated)
-                }
+                Op::Unchanged { since } => self.expected_check(number, key, *since, at.at, output),
                 _ => value.expected(op, output, expected.last().unwrap_or(&Output::Nil)),
             };
             expected.extend(answered.then_some(right.unwrap_or_else(Output::Failed)));
@@ -344,6 +335,34 @@ impl<'a> Replay<'a> {
             );
         }
         Ok(())
+    }
+
+    /// A read's check of a version must notice a write that the snapshot has. Otherwise it may fail only
+    /// where a `WATCH` may.
+    fn expected_check(
+        &self,
+        number: usize,
+        key: &Blob,
+        since: Timestamp,
+        at: Timestamp,
+        output: &Output,
+    ) -> Result<Output, Reason> {
+        let must_fail = self.keys[key].later_than(since).first().is_some_and(|it| it.at <= at);
+        let heard = self.calls[number].heard.as_ref().map_or(Time::NEVER, |(heard, _)| *heard);
+        let may_fail = self.may_seem_written(key, since, heard);
+        if must_fail || may_fail && *output != Output::Nil {
+            Err(Reason::Outdated)
+        } else {
+            Ok(Output::Nil)
+        }
+    }
+
+    fn may_seem_written(&self, key: &Blob, since: Timestamp, heard: Time) -> bool {
+        let timeline = &self.keys[key];
+        let changed = timeline.later_than(since).iter().any(|version| version.sent <= heard);
+        changed
+            || *timeline.value_at(since) == Value::Missing
+                && self.may_have_lost_track(key, since, heard)
     }
 
     /// Every key that existed throughout must be named.
@@ -517,10 +536,8 @@ impl<'a> Replay<'a> {
         let (before, blamed) = (&call.steps()[..place], &call.steps()[place]);
         let timeline = &self.keys[&blamed.key];
         if let Op::Watch { since } = blamed.op {
-            let changed = timeline.later_than(since).iter().any(|version| version.sent <= heard);
-            let unknowable = *timeline.value_at(since) == Value::Missing
-                && self.may_have_lost_track(&blamed.key, since, heard);
-            return fault.reason == Reason::Watch && (changed || unknowable);
+            return fault.reason == Reason::Watch
+                && self.may_seem_written(&blamed.key, since, heard);
         }
         let earlier = |step: &&Step| step.key == blamed.key || is_flush(step);
         timeline.seen_between(blamed.op.field(), call.sent, heard).any(|value| {

@@ -180,7 +180,7 @@ impl ReadModifyWrite {
             {
                 self.time_order.stage = Stage::Dated(at);
                 self.restart(moment);
-                self.plan.scripts().into_iter().for_each(|scripts| scripts.has_time = false);
+                self.plan.scripts().into_iter().for_each(Scripts::note_later_time);
             }
             (Response::Moment(moment), _) => {
                 self.contention.note_try(moment);
@@ -411,7 +411,10 @@ impl ReadModifyWrite {
         }
         match compiled {
             Ok(Exec::Ask(mut request, reply_formats)) => {
-                if self.plan.scripts().is_ok_and(|scripts| !scripts.setting.is_pinned) {
+                // Messages go out as soon as a read is answered, before it could be checked here.
+                if self.plan.scripts().is_ok_and(|scripts| !scripts.setting.is_pinned)
+                    && self.read_phase().publications.messages.is_empty()
+                {
                     self.checked_read = CheckedRead::replace(&mut request);
                 }
                 let ending = self.ending(reply_formats);

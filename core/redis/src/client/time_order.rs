@@ -7,8 +7,9 @@
 
 use tallyport_model::{
     Blob, Timestamp,
+    collections::{List, OrderedKind},
     request::Request,
-    step::{Op, Step},
+    step::{Op, Step, WriteOp},
 };
 
 #[derive(Default)]
@@ -31,16 +32,7 @@ pub enum Stage {
 
 impl TimeOrder {
     /// Takes the steps of a run that was told the time, and the version checks of what its scripts saw.
-    /// Adds that nobody looks at commute, so they have no order to keep.
-    pub fn note_run(&mut self, steps: &[Step], mut seen: Vec<Step>) {
-        if let Stage::Dated(at) = self.stage {
-            seen.retain(|step| matches!(step.op, Op::Unchanged { since } if since >= at));
-        }
-        let has_order = |step: &&Step| {
-            !step.commutes()
-                && !matches!(step.op, Op::Keyspace(_))
-                && (step.script_op().is_none() || step.validates())
-        };
+    pub fn note_run(&mut self, steps: &[Step], seen: Vec<Step>) {
         self.keys =
             steps.iter().filter(has_order).chain(&seen).map(|step| step.key.clone()).collect();
         self.keys.sort_unstable();
@@ -69,5 +61,23 @@ impl TimeOrder {
 
     pub fn memory(&self) -> usize {
         size_of_val(&*self.keys)
+    }
+}
+
+/// Whether a step must follow every earlier commit on its key. Writes to different fields or members
+/// commute if nobody looks at their outputs, as adds do, and many scripts must be able to make them at once.
+fn has_order(step: &&Step) -> bool {
+    match &step.op {
+        Op::Keyspace(_) => false,
+        Op::Script(_) => step.validates(),
+        _ if step.commutes() => false,
+        op if step.answered || !op.writes() => true,
+        Op::Collection(op) => op.kind() == List::KIND,
+        Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Insert(_) | WriteOp::Remove(_)) => {
+            false
+        }
+        // Such a write often comes with a new lifetime for its key.
+        Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Expire { .. }) => false,
+        op => op.field().is_none(),
     }
 }

@@ -88,6 +88,12 @@ impl Scripts {
         self.snapshots.values_mut().for_each(Snapshot::expire);
     }
 
+    /// The try goes on at a later time, of which its earlier reads say nothing.
+    pub fn note_later_time(&mut self) {
+        self.has_time = false;
+        self.snapshots.values_mut().for_each(|snapshot| snapshot.is_stale = true);
+    }
+
     /// Steps that fail if a key that a script up to this position has looked at has been written since.
     pub fn version_checks(&self, last: u32) -> impl Iterator<Item = Step> {
         self.snapshots.range(..=last).flat_map(|(&position, snapshot)| {

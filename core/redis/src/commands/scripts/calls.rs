@@ -39,14 +39,20 @@ const WORK_PER_STEP: usize = 60;
 const BYTES_PER_UNIT: usize = 16;
 const READ_ONLY: &str = "ERR Write commands are not allowed from read-only scripts.";
 
-/// The [`Evaluator`](tallyport_model::step::Evaluator) for a shard's leader.
+/// The [`Evaluator`](tallyport_model::step::Evaluator) for a shard's leader. One that cannot tell the time
+/// gives a time of zero.
 pub fn evaluate_script(
     script: &Script,
     position: u32,
     work: &mut u64,
     try_step: &mut TryStep,
 ) -> Expansion {
-    expand(script, position, work, try_step, Surroundings::default()).0
+    let (mut expansion, side_effects) =
+        expand(script, position, work, try_step, Surroundings::default());
+    if side_effects.has_told_time && script.wall == Timestamp(0) {
+        expansion.end = ScriptEnd::NeedsTime;
+    }
+    expansion
 }
 
 /// What a session can tell a script, and a leader cannot.

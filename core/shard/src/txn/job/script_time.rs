@@ -8,6 +8,7 @@ use tallyport_model::{
     step::{Op, ScriptOp, Step},
 };
 
+use super::Task;
 use crate::{eval::plan::Plan, mvcc::cache::Cache};
 
 /// What the hybrid clock read when a job's scripts were last told the time.
@@ -17,19 +18,30 @@ pub struct ScriptTime(Option<Timestamp>);
 impl ScriptTime {
     /// Gives the scripts among these steps the present time, unless the time that they have is later
     /// than every commit on the plan's keys. Returns whether it has.
-    pub fn renew(&mut self, steps: &mut [Step], plan: &Plan, cache: &Cache, clock: &Clock) -> bool {
+    pub(super) fn renew(
+        &mut self,
+        steps: &mut [Step],
+        task: &Task,
+        plan: &Plan,
+        cache: &Cache,
+        clock: &Clock,
+    ) -> bool {
         let newest = plan.keys().map(|key| cache[key].version).max().unwrap_or_default();
         if self.0 >= Some(newest) {
             return false;
         }
         self.0 = Some(clock.reading().max(newest));
+        // Only a session can order one time on several shards, and zero leaves `TIME` to it.
+        let is_alone = matches!(task, Task::Decide(decide) if decide.participants.is_empty());
+        let time = clock.script_time().filter(|_| is_alone).unwrap_or_default();
         for step in steps {
             if let Op::Script(op) = &mut step.op
                 && let ScriptOp::Run(script) = &mut **op
             {
-                match clock.script_time() {
-                    Some(time) => script.wall = time,
-                    None => script.agreed = None,
+                script.wall = time;
+                // A lifetime counts from no earlier than the time that the script is told.
+                if let Some([_, latest]) = &mut script.agreed {
+                    *latest = (*latest).max((time.0 / 1_000_000) as i64);
                 }
             }
         }

@@ -67,3 +67,43 @@ fn a_script_that_names_a_key_by_the_time_ends() {
         assert_eq!(say(run, &command), "1");
     }
 }
+
+#[test]
+fn a_script_that_writes_nothing_sees_every_commit_before_its_time() {
+    let run = &mut cluster(3);
+    let ([list, other], mut reads_so_far) = (keys_on(run, [0, 1]), 0);
+    let command =
+        format!(r#"EVAL "{NOW_IN_MICROS} return redis.call('LLEN', KEYS[1])" 2 {list} {other}"#);
+    let reply = Caller::new().say_amid(run, &command, |run, request| {
+        reads_so_far += usize::from(reads(request, &list));
+        if reads(request, &list) && reads_so_far == 2 {
+            say(run, &format!("RPUSH {list} a"));
+        }
+    });
+    assert_eq!(reply, "1");
+}
+
+#[test]
+fn scripts_that_stamp_different_fields_do_not_conflict() {
+    let run = &mut cluster(3);
+    for write in ["'HSET', 'h', ARGV[1], now", "'ZADD', 'z', now, ARGV[1]"] {
+        let (command, mut tries) = (format!(r#"EVAL "{NOW_IN_MICROS} redis.call({write})" 0"#), 0);
+        Caller::new().say_amid(run, &format!("{command} ann"), |run, request| {
+            if commits(request, "h") || commits(request, "z") {
+                tries += 1;
+                assert_eq!(tries, 1);
+                say(run, &format!("{command} bob"));
+            }
+        });
+        assert_eq!(tries, 1);
+    }
+}
+
+#[test]
+fn a_lifetime_counts_from_the_time_that_its_script_is_told() {
+    let script = "redis.call('SET', KEYS[1], 1, 'PX', 1000)
+        return redis.call('PEXPIRETIME', KEYS[1]) - math.floor(now / 1000)";
+    let command = format!(r#"EVAL "{NOW_IN_MICROS} {script}" 1 lock"#);
+    let delay = |run: &mut Run, _: &Request| run.pass(crate::rng::millis(100)).unwrap();
+    assert_eq!(Caller::new().say_amid(&mut cluster(3), &command, delay), "1000");
+}
