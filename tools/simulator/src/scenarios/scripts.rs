@@ -15,11 +15,19 @@ use tallyport_model::{
 };
 use tallyport_redis::{Call, Moment, Response, Session};
 
-use super::{SHARDS, cluster};
+use super::{SHARDS, cluster_with};
 use crate::{rng::wall_time, run::Run, statement::Reply};
 
 /// A session's own clock stands still, so no command runs out of time between its requests.
 const NOW: Instant = Instant(1);
+
+/// A cluster whose leaders run scripts, as a server's do, and whose clocks show its callers' time.
+fn cluster(nodes: usize) -> Run {
+    cluster_with(nodes, |setup| {
+        setup.tuning.shard.evaluator = Some(tallyport_redis::evaluate_script);
+        setup.skew = std::time::Duration::ZERO;
+    })
+}
 
 /// A client with its session.
 struct Caller {

@@ -5,6 +5,13 @@ use super::*;
 const NOW_IN_MICROS: &str =
     "local time = redis.call('TIME') local now = time[1] * 1000000 + time[2]";
 
+/// A leader leaves `TIME` to the session until it has read the other clocks.
+fn cluster(nodes: usize) -> Run {
+    let mut run = super::cluster(nodes);
+    run.pass(crate::rng::seconds(3)).unwrap();
+    run
+}
+
 fn stamp(keys: &str) -> String {
     format!(r#"EVAL "{NOW_IN_MICROS} redis.call('RPUSH', KEYS[1], now)" {keys}"#)
 }
@@ -104,6 +111,9 @@ fn a_lifetime_counts_from_the_time_that_its_script_is_told() {
     let script = "redis.call('SET', KEYS[1], 1, 'PX', 1000)
         return redis.call('PEXPIRETIME', KEYS[1]) - math.floor(now / 1000)";
     let command = format!(r#"EVAL "{NOW_IN_MICROS} {script}" 1 lock"#);
-    let delay = |run: &mut Run, _: &Request| run.pass(crate::rng::millis(100)).unwrap();
+    let delay = |run: &mut Run, request: &Request| {
+        assert!(!reads(request, "lock"), "its leader did not run it");
+        run.pass(crate::rng::millis(100)).unwrap();
+    };
     assert_eq!(Caller::new().say_amid(&mut cluster(3), &command, delay), "1000");
 }
