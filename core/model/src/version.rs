@@ -11,7 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::placement::{Property, ShardMap};
 
 /// Every gate. "Changing a format" in CONTRIBUTING.md says how to add one.
-pub const GATES: &[Gate] = &[crate::wall_time::KERNELS, crate::backup::standby::FENCED_SETTINGS];
+pub const GATES: &[Gate] = &[
+    crate::wall_time::KERNELS,
+    crate::backup::standby::FENCED_SETTINGS,
+    crate::backup::standby::GAPLESS_FILL,
+];
 
 /// The gate of a made-up next release, to which the simulator and the process tests upgrade.
 pub const NEXT_RELEASE: Gate = Gate { version: Version(Version::NEWEST.0 + 1), forms: &[] };

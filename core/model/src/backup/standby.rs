@@ -32,6 +32,15 @@ pub const FENCED_SETTINGS: Gate = Gate {
     ],
 };
 
+/// Whether a restore tells each shard what it must have already, so that one which has lost entries refuses.
+pub const GAPLESS_FILL: Gate = Gate {
+    version: Version(2),
+    forms: &[
+        "model::messages::control::RestorePhase::FillAfter",
+        "model::messages::control::RestorePhase::FinishAfter",
+    ],
+};
+
 /// The epoch of a promotion.
 pub const PROMOTION: u64 = u64::MAX;
 /// A chunk has at most so many items and bytes, or else a single item.
@@ -79,6 +88,13 @@ pub struct RestoreNotes {
     pub standby: Option<StandbyState>,
 }
 
+impl RestoreNotes {
+    /// Whether a shard that is being filled has all that is its own of so many of a source's first entries.
+    pub fn has(&self, source: u16, count: u64) -> bool {
+        count <= self.filled.get(&source).copied().unwrap_or(0)
+    }
+}
+
 /// A shard's account of the latest restore for which it was claimed.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreReport {
@@ -104,7 +120,7 @@ impl RestoreReport {
 pub struct Provenance {
     /// The first checkpoint of the newest backup that has been followed.
     pub backup_began: Timestamp,
-    /// The XXH3 hashes of the names of the users that came from a backup.
+    /// The XXH3 hashes of the names of the users that came from a backup. That of `default` covers its rules too.
     pub users: BTreeSet<u64>,
 }
 

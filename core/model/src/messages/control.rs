@@ -185,13 +185,35 @@ pub enum RestorePhase {
     },
     /// Give your [provenance](ControlResponse::Provenance), whatever the restore's ID.
     Recall,
+    /// As `FillFrom`, unless that would leave a gap. Then give a [report](ControlResponse::Restoring).
+    FillAfter {
+        /// The backup's shard that the entries come from.
+        source: u16,
+        /// You must already have all that is yours of so many of its first entries.
+        after: u64,
+        /// With these, you have all that is yours of so many.
+        through: u64,
+        /// What to write.
+        entries: Vec<Entry>,
+    },
+    /// As `Finish`, unless you lack entries. Then give a [report](ControlResponse::Restoring).
+    FinishAfter {
+        /// For each of the backup's shards, the `through` that you must have reached.
+        filled: Vec<(u16, u64)>,
+        /// How many keys this shard was given.
+        keys: u64,
+        /// The backup's cutoff.
+        retention_cutoff: UnixMillis,
+    },
 }
 
 impl RestorePhase {
     /// The entries and the items that it brings.
     pub fn contents(&self) -> (&[Entry], &[Item]) {
         match self {
-            RestorePhase::Fill(entries) | RestorePhase::FillFrom { entries, .. } => (entries, &[]),
+            RestorePhase::Fill(entries)
+            | RestorePhase::FillFrom { entries, .. }
+            | RestorePhase::FillAfter { entries, .. } => (entries, &[]),
             RestorePhase::Standby(StandbyOrder::Stage(chunk)) => (&[], &chunk.items),
             _ => (&[], &[]),
         }

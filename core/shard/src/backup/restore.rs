@@ -137,9 +137,21 @@ impl Restoration {
         ctx: &mut Context,
     ) {
         let state = self.mark.clone().filter(|(id, _)| *id == backup).map(|(_, state)| state);
+        // A recovery may have taken back entries that this shard has acknowledged.
+        let lacks_entries = match &phase {
+            RestorePhase::FillAfter { source, after, .. } => !self.notes.has(*source, *after),
+            RestorePhase::FinishAfter { filled, .. } => {
+                !filled.iter().all(|&(source, count)| self.notes.has(source, count))
+            }
+            _ => false,
+        };
         let (phase, filled) = match phase {
-            RestorePhase::FillFrom { source, through, entries } => {
+            RestorePhase::FillFrom { source, through, entries }
+            | RestorePhase::FillAfter { source, through, entries, .. } => {
                 (RestorePhase::Fill(entries), Some((source, through)))
+            }
+            RestorePhase::FinishAfter { keys, retention_cutoff, .. } => {
+                (RestorePhase::Finish { keys, retention_cutoff }, None)
             }
             phase => (phase, None),
         };
@@ -155,8 +167,12 @@ impl Restoration {
                 return ctx.outbox.send_confirmed(self.logged_in, caller.reply(provenance));
             }
             (RestorePhase::Settings { .. }, _) => unreachable!("it goes to `admit_settings`"),
-            (RestorePhase::FillFrom { .. }, _) => unreachable!("it has become a Fill"),
+            (RestorePhase::FillFrom { .. } | RestorePhase::FillAfter { .. }, _) => {
+                unreachable!("it has become a Fill")
+            }
+            (RestorePhase::FinishAfter { .. }, _) => unreachable!("it has become a Finish"),
             (_, Some(State::Finished | State::StandingBy)) => ControlResponse::Restored,
+            _ if lacks_entries => return self.report(caller, ctx.outbox),
             (RestorePhase::Inspect | RestorePhase::Claim | RestorePhase::Begin(_), Some(_)) => {
                 ControlResponse::Done
             }

@@ -130,6 +130,37 @@ fn claimed() -> Harness {
     harness
 }
 
+#[test]
+fn a_shard_that_lacks_entries_takes_no_later_ones_and_stays_shut() {
+    let mut harness = claimed();
+    let fill = |after, through| {
+        let entries = vec![Entry { name: script::key("d"), content: string(1) }];
+        RestorePhase::FillAfter { source: 3, after, through, entries }
+    };
+    let finish = |filled: &[_]| RestorePhase::FinishAfter {
+        filled: filled.to_vec(),
+        keys: 1,
+        retention_cutoff: 0,
+    };
+    for (phase, is_taken) in [
+        (fill(5, 9), false),
+        (fill(0, 5), true),
+        (fill(9, 12), false),
+        (finish(&[(3, 9)]), false),
+        (fill(5, 9), true),
+        (fill(0, 5), true),
+        (finish(&[(3, 9), (4, 1)]), false),
+        (finish(&[(3, 9)]), true),
+    ] {
+        let ticket = order(&mut harness, phase.clone());
+        let answer = harness.wait(ticket);
+        let expected = if is_taken { "[Done]" } else { "[Restoring" };
+        assert!(answer.starts_with(expected), "{phase:?} got {answer}");
+    }
+    let again = order(&mut harness, finish(&[(3, 9)]));
+    assert_eq!([harness.wait(again), harness.run("GET d")], ["[Restored]", "7"]);
+}
+
 fn string(length: usize) -> Content {
     Content::String { value: Blob::new(&vec![b'7'; length]), expires: None }
 }

@@ -6,17 +6,21 @@
 use std::{
     collections::BTreeMap,
     path::PathBuf,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use tallyport_model::{
     GroupId, Slot, SlotMap,
-    backup::standby::{Origin, RestoreReport},
+    backup::standby::{GAPLESS_FILL, Origin, RestoreReport},
     codec,
     control::{ControlRequest, ControlResponse, Entry, RestorePhase, decode_order},
     history::Cursor,
+    step::UnixMillis,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -87,7 +91,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     let reader =
         store.and_then(|it| Reader::open(it, args.cluster.jobs)).with_context(|| refusal(&args))?;
     if let Some(members) = members {
-        let mut admin = Admin::with_retries(members.client());
+        let mut admin = Admin::among(&members);
         let cluster = Cluster::new(members, &admin.status()?, Patience::new(args.follow));
         return restore_into(&args, &cluster, &mut admin, reader);
     }
@@ -173,10 +177,8 @@ fn restore_moment(
     let unfinished = || "the restore is unfinished, and the cluster serves nobody until the same command is run again";
 
     // Fill the shards, and then let each serve once it has the expected number of keys.
-    let totals = match is_filled {
-        true => reader.replay(moment, args.buffer.0, "counted", |_| Discard),
-        false => reader.replay(moment, args.buffer.0, "restored", |it| Filler::new(&target, it)),
-    };
+    let verb = if is_filled { "counted" } else { "restored" };
+    let totals = reader.replay(moment, args.buffer.0, verb, |it| Filler::new(&target, it));
     if let skipped @ 1.. = target.skipped.load(Relaxed) {
         println!("... {skipped} entries were there already, and were not sent again");
     }
@@ -192,8 +194,7 @@ fn restore_moment(
             result => result.with_context(unfinished)?,
         }
     }
-    let retention_cutoff = moment.retention_cutoff;
-    let finish = |it| target.send(it, RestorePhase::Finish { keys: keys[it], retention_cutoff });
+    let finish = |it| target.finish(it, keys[it], moment.retention_cutoff);
     let stage = Stage::new("opened", args.cluster.jobs, None);
     stage.run(shards.into(), "shards", finish).with_context(unfinished)?;
     drop(stage);
@@ -230,6 +231,10 @@ struct Target<'a> {
     /// What each shard had when this run began, and how many entries that has saved sending.
     reports: Vec<RestoreReport>,
     skipped: AtomicU64,
+    /// For each shard and each of the backup's, the place after the last entry that it should have by now.
+    given: Vec<Mutex<BTreeMap<u16, u64>>>,
+    /// Whether the shards can be told that. They cannot until an upgrade is finalized.
+    checks_gaps: bool,
 }
 
 /// A shard that has been claimed does not split until it serves.
@@ -269,10 +274,32 @@ impl<'a> Target<'a> {
         let (reports, skipped) = (standby::reports(cluster)?, AtomicU64::new(0));
         let slots = slots_of(admin, responses.len())?;
         ensure!(reports.iter().all(|it| it.id == Some(id)), NOT_EMPTY);
-        Ok((Target { cluster, id, slots, reports, skipped }, is_filled))
+        let given = reports.iter().map(|_| Mutex::default()).collect();
+        let checks_gaps = cluster.allows(GAPLESS_FILL)?;
+        Ok((Target { cluster, id, slots, reports, skipped, given, checks_gaps }, is_filled))
     }
 
-    fn send(&self, shard: usize, phase: RestorePhase) -> Result<()> {
+    fn given(&self, shard: usize) -> MutexGuard<'_, BTreeMap<u16, u64>> {
+        self.given[shard].lock().expect("no holder panics")
+    }
+
+    /// A later pass over the backup begins a source again, so `through` may be less than it has been.
+    fn note_given(&self, shard: usize, source: u16, through: u64) {
+        self.given(shard).entry(source).and_modify(|it| *it = through.max(*it)).or_insert(through);
+    }
+
+    /// Whether a shard had this entry when the run began.
+    fn had(&self, shard: usize, source: u16, place: u64) -> bool {
+        let RestoreReport { is_shut, notes, .. } = &self.reports[shard];
+        !is_shut || notes.standby.is_some() || notes.has(source, place + 1)
+    }
+
+    fn finish(&self, shard: usize, keys: u64, retention_cutoff: UnixMillis) -> Result<()> {
+        let filled = self.given(shard).clone().into_iter().collect();
+        let phase = match self.checks_gaps {
+            true => RestorePhase::FinishAfter { filled, keys, retention_cutoff },
+            false => RestorePhase::Finish { keys, retention_cutoff },
+        };
         let control = ControlRequest::Restore(self.id, phase);
         while !is_done(shard, self.cluster.send(shard, control.clone())?)? {}
         Ok(())
@@ -280,20 +307,21 @@ impl<'a> Target<'a> {
 
     /// Sends a batch, in as many requests as the links between nodes need.
     fn fill(&self, shard: usize, source: u16, batch: &Batch) -> Result<()> {
-        let mut entries = &batch.entries[..];
+        let (mut entries, mut places) = (&batch.entries[..], &batch.places[..]);
         while !entries.is_empty() {
-            let mut sent = 0;
+            let (mut sent, after) = (0, self.given(shard).get(&source).copied().unwrap_or(0));
             let response = self.cluster.send_paced(shard, |limit| {
                 sent = limit.map_or(entries.len(), |limit| count_within(entries, limit as usize));
-                let through = if sent == entries.len() { batch.through } else { 0 };
-                let entries = entries[..sent].to_vec();
-                ControlRequest::Restore(
-                    self.id,
-                    RestorePhase::FillFrom { source, through, entries },
-                )
+                let (through, entries) = (places[sent - 1] + 1, entries[..sent].to_vec());
+                let phase = match self.checks_gaps {
+                    true => RestorePhase::FillAfter { source, after, through, entries },
+                    false => RestorePhase::FillFrom { source, through, entries },
+                };
+                ControlRequest::Restore(self.id, phase)
             })?;
             if is_done(shard, response)? {
-                entries = &entries[sent..];
+                self.note_given(shard, source, places[sent - 1] + 1);
+                (entries, places) = (&entries[sent..], &places[sent..]);
             }
         }
         Ok(())
@@ -309,6 +337,9 @@ fn is_done(shard: usize, response: ControlResponse) -> Result<bool> {
         ControlResponse::Invalid => bail!(
             "shard {shard} was given entries that no backup has; start again from empty directories"
         ),
+        ControlResponse::Restoring(_) | ControlResponse::Occupied => {
+            bail!("shard {shard} has lost part of what it was given")
+        }
         other => bail!("shard {shard} answered {other:?}"),
     }
 }
@@ -340,7 +371,8 @@ impl<'a> Filler<'a> {
 impl Sink for Filler<'_> {
     fn add(&mut self, place: u64, entry: Entry) -> Result<()> {
         let shard = usize::from(self.target.slots.owner(entry.slot()).0);
-        if self.target.reports[shard].notes.filled.get(&self.source).is_some_and(|it| place < *it) {
+        if self.target.had(shard, self.source, place) {
+            self.target.note_given(shard, self.source, place + 1);
             self.target.skipped.fetch_add(1, Relaxed);
             return Ok(());
         }
@@ -359,8 +391,8 @@ impl Sink for Filler<'_> {
 struct Batch {
     entries: Vec<Entry>,
     bytes: usize,
-    /// The place after the last entry's.
-    through: u64,
+    /// The place of each entry.
+    places: Vec<u64>,
 }
 
 impl Batch {
@@ -373,7 +405,7 @@ impl Batch {
         let full = (!fits && !self.entries.is_empty()).then(|| std::mem::take(self));
         self.entries.push(entry);
         self.bytes += bytes;
-        self.through = place + 1;
+        self.places.push(place);
         full
     }
 }
@@ -385,8 +417,9 @@ impl Sink for Discard {
     fn add(&mut self, _: u64, entry: Entry) -> Result<()> {
         let name = entry.name.clone();
         let fits_alone = |entry| {
-            let phase = RestorePhase::FillFrom {
+            let phase = RestorePhase::FillAfter {
                 source: u16::MAX,
+                after: u64::MAX,
                 through: u64::MAX,
                 entries: vec![entry],
             };
