@@ -85,10 +85,7 @@ impl Settings {
         let steps = self.plan(&own, &given, |name| overwrites && name != caller);
 
         // It is noted first, so that no later run takes one of these users for the cluster's own.
-        let from_backup = steps.iter().map(|(name, step)| (hash_of(name), step));
-        let from_backup =
-            from_backup.filter(|(hash, step)| **step != Step::Leave || given.contains(hash));
-        authority.note(SettingsOrder::Users(from_backup.map(|(hash, _)| hash).collect()))?;
+        authority.note(SettingsOrder::Users(own.given_after(&steps, &given)))?;
         for (name, step) in steps {
             match step {
                 Step::Delete => authority.edit_user(name, ("DELUSER", name))?,
@@ -112,6 +109,19 @@ impl Settings {
         Ok(())
     }
 
+    /// Which of this cluster's users will have come from a backup, once the steps have been taken.
+    fn given_after(&self, steps: &[(&str, Step)], given: &BTreeSet<u64>) -> BTreeSet<u64> {
+        let hash = |(name, step): &(&str, Step)| {
+            let old = self.users.get(*name).map(|rules| hash_of(name, rules));
+            match step {
+                Step::Set(rules) => Some(hash_of(name, rules)),
+                Step::Delete | Step::Matches if *name != DEFAULT_USER => old,
+                _ => old.filter(|hash| given.contains(hash)),
+            }
+        };
+        steps.iter().filter_map(hash).collect()
+    }
+
     /// What to do about each user of a cluster that has the settings `own`. Those in `given` came from
     /// a backup, which need not be this one.
     fn plan<'a>(
@@ -125,8 +135,8 @@ impl Settings {
             let (old, mut new) = (own.users.get(name), self.users.get(name).cloned());
             let is_default = name == DEFAULT_USER;
             // Nobody chose the rules with which an open cluster begins.
-            let is_own =
-                !(given.contains(&hash_of(name)) || is_default && old.is_some_and(|it| it == OPEN));
+            let is_own = !old
+                .is_some_and(|it| given.contains(&hash_of(name, it)) || is_default && it == OPEN);
             let needs_no_password =
                 old.is_some_and(|it| it.split(' ').any(|word| word == "nopass"));
             let mut would_open = false;
@@ -161,8 +171,12 @@ enum Step {
     Matches,
 }
 
-fn hash_of(name: &str) -> u64 {
-    xxh3_64(name.as_bytes())
+/// `default` counts as the backup's only while it has the very rules that a backup gave it.
+fn hash_of(name: &str, rules: &str) -> u64 {
+    match name {
+        DEFAULT_USER => xxh3_64(format!("{name} {rules}").as_bytes()),
+        _ => xxh3_64(name.as_bytes()),
+    }
 }
 
 #[cfg(test)]
@@ -171,12 +185,37 @@ mod tests {
 
     /// Empty rules stand for no such user.
     fn step(name: &str, backup: &str, own: &str, is_given: bool) -> Step {
+        let given = is_given.then(|| hash_of(name, own)).into_iter().collect();
         let [backup, own] = [backup, own].map(|rules| Settings {
             users: (!rules.is_empty()).then(|| (name.into(), rules.into())).into_iter().collect(),
             ..Settings::default()
         });
-        let given = is_given.then(|| hash_of(name)).into_iter().collect();
         backup.plan(&own, &given, |_| true).remove(0).1
+    }
+
+    #[test]
+    fn default_is_opened_again_only_if_it_was_a_backup_that_shut_it() {
+        let off = "off nopass ~* +@all";
+        let with = |rules: &str| Settings {
+            users: [(DEFAULT_USER.into(), rules.into())].into(),
+            ..Settings::default()
+        };
+        let mut given = BTreeSet::new();
+        for (backup, own, expected) in [
+            (OPEN, OPEN, Step::Matches),
+            (OPEN, off, Step::Leave),
+            (off, off, Step::Matches),
+            (OPEN, off, Step::Leave),
+            (off, OPEN, Step::Set(off.into())),
+            (off, off, Step::Matches),
+            (OPEN, off, Step::Set(OPEN.into())),
+            (OPEN, off, Step::Leave),
+        ] {
+            let (backup, own) = (with(backup), with(own));
+            let steps = backup.plan(&own, &given, |_| true);
+            assert_eq!(steps, [(DEFAULT_USER, expected)]);
+            given = own.given_after(&steps, &given);
+        }
     }
 
     #[test]
