@@ -1,7 +1,7 @@
 //! Finding Redis's masters, and reading from them. Nothing is ever written there.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs,
     path::PathBuf,
     sync::Arc,
@@ -145,15 +145,15 @@ impl Source {
     /// Fails unless no replica had been promoted when this was called. A replica shows that by
     /// acknowledging something that its master sends later, which is a ping if nobody writes.
     pub fn await_replicas(&self, mut on_wait: impl FnMut(&str)) -> Result<()> {
-        let (mut masters, mut awaited) = (Vec::new(), BTreeSet::new());
+        let mut masters = Vec::new();
         for master in &self.masters {
             let mut connection = master.connect()?;
             let report = master.check(&mut connection)?;
-            awaited.extend(master.standing.replicas());
             masters.push((master, connection, report));
         }
         let deadline = Instant::now() + REPLICA_TIMEOUT;
-        while let Some(replica) = awaited.first() {
+        let mut awaited = Standing::replicas_of(self.masters.iter().map(|it| &it.standing));
+        while let Some((replica, _)) = awaited.first_key_value() {
             ensure!(
                 Instant::now() < deadline,
                 may_have_failed_over(replica, "is silent or behind")
@@ -161,16 +161,17 @@ impl Source {
             on_wait(replica);
             sleep(REPLICA_INTERVAL);
             // A replica of a Redis Cluster may move from one master to another.
-            let mut has_shown = BTreeMap::new();
+            let mut has_shown = BTreeMap::<_, Vec<bool>>::new();
             for (master, connection, first) in &mut masters {
                 for (replica, offset) in master.check(connection)?.replicas() {
-                    *has_shown.entry(replica).or_insert(true) &= offset > first.offset()?;
+                    has_shown.entry(replica).or_default().push(offset > first.offset()?);
                 }
             }
-            if let Some(replica) = awaited.iter().find(|it| !has_shown.contains_key(*it)) {
+            let count_at = |address| has_shown.get(address).map_or(0, Vec::len);
+            if let Some((replica, _)) = awaited.iter().find(|&(it, seen)| count_at(it) < *seen) {
                 bail!(may_have_failed_over(replica, "has left its master"));
             }
-            awaited.retain(|replica| !has_shown[replica]);
+            awaited.retain(|replica, _| has_shown[replica].contains(&false));
         }
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! replicas know better, so the import succeeds only once each has shown that it still follows.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{
         Mutex,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -26,7 +26,7 @@ pub struct Standing {
     first: Report,
     /// How often it has answered `INFO`. That falls only when its statistics are reset.
     questions: AtomicU64,
-    replicas: Mutex<BTreeSet<String>>,
+    replicas: Mutex<BTreeMap<String, usize>>,
 }
 
 impl Report {
@@ -61,6 +61,15 @@ impl Report {
         (0..).map_while(|it| self.facts.get(&format!("slave{it}"))).filter_map(replica).collect()
     }
 
+    /// Replicas that are behind a NAT or a tunnel may share an address.
+    fn replica_counts(&self) -> BTreeMap<String, usize> {
+        let mut counts = BTreeMap::new();
+        for (address, _) in self.replicas() {
+            *counts.entry(address).or_default() += 1;
+        }
+        counts
+    }
+
     fn questions(&self) -> u64 {
         field(&self.text("cmdstat_info"), "calls=").and_then(|it| it.parse().ok()).unwrap_or(0)
     }
@@ -72,7 +81,7 @@ impl Report {
 
 impl Standing {
     pub fn new(first: Report) -> Standing {
-        let replicas = first.replicas().into_iter().map(|(address, _)| address).collect();
+        let replicas = first.replica_counts();
         Standing { questions: first.questions().into(), replicas: Mutex::new(replicas), first }
     }
 
@@ -91,14 +100,31 @@ impl Standing {
         ensure!(report.questions() >= questions, "it has run CONFIG RESETSTAT, which hides SWAPDB");
         ensure!(is_unchanged("cmdstat_swapdb"), "it has run SWAPDB");
         self.questions.fetch_max(report.questions(), SeqCst);
-        let addresses = report.replicas().into_iter().map(|(address, _)| address);
-        self.replicas.lock().expect("no holder panics").extend(addresses);
+        keep_greatest(
+            &mut self.replicas.lock().expect("no holder panics"),
+            &report.replica_counts(),
+        );
         Ok(report)
     }
 
-    /// The address of every replica that it has been seen to have.
-    pub fn replicas(&self) -> BTreeSet<String> {
-        self.replicas.lock().expect("no holder panics").clone()
+    /// How many replicas these masters have been seen to have at each address. One may have moved from
+    /// master to master, so only their first reports can be added up.
+    pub fn replicas_of<'a>(masters: impl Iterator<Item = &'a Standing>) -> BTreeMap<String, usize> {
+        let (mut at_first, mut most) = (BTreeMap::new(), BTreeMap::new());
+        for master in masters {
+            for (address, _) in master.first.replicas() {
+                *at_first.entry(address).or_default() += 1;
+            }
+            keep_greatest(&mut most, &master.replicas.lock().expect("no holder panics"));
+        }
+        keep_greatest(&mut most, &at_first);
+        most
+    }
+}
+
+fn keep_greatest(most: &mut BTreeMap<String, usize>, counts: &BTreeMap<String, usize>) {
+    for (address, &count) in counts {
+        most.entry(address.clone()).and_modify(|it| *it = count.max(*it)).or_insert(count);
     }
 }
 
