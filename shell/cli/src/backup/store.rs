@@ -82,7 +82,13 @@ pub struct Outage {
     message: String,
     /// Whether the server said so itself.
     is_reply: bool,
+    /// Whether the request was given up as it hung, so that the library could not try it again.
+    was_cut_short: bool,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("no answer")]
+struct NoAnswer;
 
 impl Store {
     /// `location` is a directory or `s3://BUCKET/PREFIX`.
@@ -103,7 +109,7 @@ impl Store {
     }
 
     fn retry<T>(&self, request: impl Fn() -> Result<T>) -> Result<T> {
-        let deadline = Instant::now() + TIMEOUT;
+        let (deadline, mut is_first_try) = (Instant::now() + TIMEOUT, true);
         loop {
             let result = request();
             let outage = result.as_ref().err().and_then(|error| error.downcast_ref::<Outage>());
@@ -115,7 +121,10 @@ impl Store {
             if patience.has_run_out() {
                 return result.context(Stopped);
             }
-            let is_too_long = !patience.waits_for_ever && deadline <= Instant::now();
+            // One dead connection can use up all of the time, and is no outage of the bucket.
+            let is_owed_a_try = std::mem::take(&mut is_first_try) && outage.was_cut_short;
+            let is_too_long =
+                !patience.waits_for_ever && !is_owed_a_try && deadline <= Instant::now();
             if is_too_long || !self.has_answered.load(Relaxed) {
                 return result;
             }
@@ -293,6 +302,7 @@ impl Bucket {
                         Err(Outage {
                             message: "it is being uploaded already".into(),
                             is_reply: true,
+                            was_cut_short: false,
                         }
                         .into())
                     }
@@ -331,7 +341,7 @@ impl Bucket {
 }
 
 fn no_answer() -> Error {
-    Error::Generic { store: "S3", source: "no answer".into() }
+    Error::Generic { store: "S3", source: NoAnswer.into() }
 }
 
 fn if_tag_is(e_tag: Option<String>) -> PutMode {
@@ -359,8 +369,9 @@ fn classify(error: Error) -> anyhow::Error {
         && !matches!(status, Some(408 | 429))
         && !PASSING_CODES.iter().any(has_code);
     match error {
-        Error::Generic { .. } if !is_final => {
-            Outage { message: error.to_string(), is_reply: status.is_some() }.into()
+        Error::Generic { ref source, .. } if !is_final => {
+            let was_cut_short = source.is::<NoAnswer>();
+            Outage { message: error.to_string(), is_reply: status.is_some(), was_cut_short }.into()
         }
         _ => anyhow!("{error}"),
     }
