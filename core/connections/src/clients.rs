@@ -453,6 +453,7 @@ impl<S: Stream> Clients<S> {
     }
 
     fn close(&mut self, key: usize) {
+        self.connections[key].session.abandon_login();
         let unpin = self.remove(key).session.close();
         self.pending_unpins.extend(unpin);
     }

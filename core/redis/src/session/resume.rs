@@ -20,6 +20,16 @@ use crate::{
     resp::Replies,
 };
 
+impl super::Session {
+    /// The connection is closing. A login that is still being checked counts as failed, since a client
+    /// that guesses can take a slow answer for a no.
+    pub fn abandon_login(&mut self) {
+        if let Some(Awaited::LogIn(login)) = &self.client.awaited {
+            self.client.replies.audit.note_login(&login.user, false);
+        }
+    }
+}
+
 impl Client {
     /// Writes the reply that was waiting for this response, or returns the error that it is.
     pub fn resume(&mut self, awaited: Awaited, response: Response) -> Result {

@@ -98,10 +98,12 @@ fn describe_edit(edit: &UserEdit) -> String {
 fn describe_request(request: &Request) -> Option<(&'static str, String)> {
     let flushes = |step: &Step| matches!(step.op, Op::Keyspace(KeyspaceOp::Flush { .. }));
     match request {
-        Request::Write { steps, .. } => steps.iter().any(flushes).then(|| ("flush", String::new())),
-        Request::Continuation { request, .. } | Request::ForCluster(_, request) => {
-            describe_request(request)
+        Request::Write { steps, .. } | Request::MergedWrite { steps, .. } => {
+            steps.iter().any(flushes).then(|| ("flush", String::new()))
         }
+        Request::Continuation { request, .. }
+        | Request::ForCluster(_, request)
+        | Request::Publishing(_, request) => describe_request(request),
         Request::History(request) if let HistoryRequest::Configure(seconds) = **request => {
             Some(("setting", format!("history {seconds} seconds")))
         }
@@ -120,7 +122,20 @@ fn describe_request(request: &Request) -> Option<(&'static str, String)> {
             ControlRequest::Restore(..) => Some(("restore", String::new())),
             _ => None,
         },
-        _ => None,
+        Request::Read(_)
+        | Request::MergedRead(_)
+        | Request::ReadPinned(..)
+        | Request::KeyScan(_)
+        | Request::KeyScanPinned(..)
+        | Request::Pin
+        | Request::Unpin(_)
+        | Request::Abort { .. }
+        | Request::Outcome { .. }
+        | Request::Peek { .. }
+        | Request::History(_)
+        | Request::Outages
+        | Request::ScriptTime { .. }
+        | Request::PubSub(_) => None,
     }
 }
 
