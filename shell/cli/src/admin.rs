@@ -3,11 +3,11 @@
 //! An operator's request is the Redis command `TALLYPORT verb ...`, answered in JSON. A node answers
 //! within seconds, if only to say "not yet", so a command that must wait polls.
 
-use std::time::Duration;
+use std::{thread, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
 use serde::de::DeserializeOwned;
-use tallyport_client::{Client, Error, redis};
+use tallyport_client::{Client, Error, Members, redis};
 use tallyport_model::{
     Slot,
     placement::{AdminAnswer, NodeSelector, Overview, RecoverRequest, Status},
@@ -30,34 +30,78 @@ pub fn reason_to_wait(answer: AdminAnswer) -> Result<String> {
     }
 }
 
+/// Whether the node that gave a status reaches a majority of every group, and how many nodes it reaches.
+fn reach(status: &Status) -> (bool, usize) {
+    (!status.lost_majority, status.nodes.iter().filter(|node| node.up).count())
+}
+
 /// A connection for an operator's requests.
-pub struct Admin(Client);
+pub struct Admin {
+    client: Client,
+    /// Whom else to ask, if the operator has not chosen one node.
+    members: Option<Members>,
+}
 
 impl Admin {
     /// Gives up on the first failure to get an answer.
     pub fn without_retries(client: Client) -> Admin {
-        Admin(client.with_timeout(Duration::ZERO))
+        Admin { client: client.with_timeout(Duration::ZERO), members: None }
     }
 
     /// Keeps trying a node that does not answer, for [`TIMEOUT`].
     pub fn with_retries(client: Client) -> Admin {
-        Admin(client.with_timeout(TIMEOUT))
+        Admin::with_patience(client, TIMEOUT)
     }
 
     /// The same, but for `patience` if that is longer.
     pub fn with_patience(client: Client, patience: Duration) -> Admin {
-        Admin(client.with_timeout(patience.max(TIMEOUT)))
+        Admin { client: client.with_timeout(patience.max(TIMEOUT)), members: None }
+    }
+
+    /// Goes through any member, with retries, and leaves one that is cut off from the others.
+    pub fn among(members: &Members) -> Admin {
+        Admin { members: Some(members.clone()), ..Admin::with_retries(members.client()) }
     }
 
     pub fn status(&mut self) -> Result<Status> {
-        self.ask(&["STATUS"])
+        self.widest_view(|admin| admin.ask(&["STATUS"]), |status| status)
     }
 
     pub fn overview(&mut self) -> Result<Overview> {
-        match self.ask(&["OVERVIEW"])? {
+        let ask = |admin: &mut Admin| match admin.ask(&["OVERVIEW"])? {
             AdminAnswer::Overview(overview) => Ok(*overview),
             other => bail!(reason_to_wait(other)?),
+        };
+        self.widest_view(ask, |overview| &overview.status)
+    }
+
+    /// To a node that is cut off, it is the others that are down. So if this one reaches no majority of
+    /// the nodes, or of some group, those that it cannot reach are asked, and the best placed is kept.
+    fn widest_view<T: Send>(
+        &mut self,
+        ask: impl Fn(&mut Admin) -> Result<T> + Sync,
+        status_in: fn(&T) -> &Status,
+    ) -> Result<T> {
+        let mut view = ask(self)?;
+        let status = status_in(&view);
+        let is_narrow = status.lost_majority || 2 * reach(status).1 <= status.nodes.len();
+        let Some(members) = self.members.as_ref().filter(|_| is_narrow) else { return Ok(view) };
+        let mut addresses = members.addresses();
+        addresses.retain(|address| !status.nodes.iter().any(|it| it.up && it.addr == *address));
+        let ask_at = |address| {
+            let mut other = Admin::without_retries(members.client_at(address));
+            Some((ask(&mut other).ok()?, other.client))
+        };
+        let others: Vec<_> = thread::scope(|scope| {
+            let asked: Vec<_> = addresses.iter().map(|it| scope.spawn(|| ask_at(it))).collect();
+            asked.into_iter().filter_map(|it| it.join().expect("asking does not panic")).collect()
+        });
+        for (other, client) in others {
+            if reach(status_in(&other)) > reach(status_in(&view)) {
+                (view, self.client) = (other, client.with_timeout(TIMEOUT));
+            }
         }
+        Ok(view)
     }
 
     pub fn init(&mut self, nodes: u16, layout: &Shards) -> Result<AdminAnswer> {
@@ -119,7 +163,7 @@ impl Admin {
 
     fn ask<T: DeserializeOwned>(&mut self, words: &[impl redis::ToRedisArgs]) -> Result<T> {
         let json: String =
-            self.0.insist(redis::cmd("TALLYPORT").arg(words)).map_err(|error| match error {
+            self.client.insist(redis::cmd("TALLYPORT").arg(words)).map_err(|error| match error {
                 error if error.is_lockout() => {
                     anyhow!(error).context("give an admin's --user, and its password by --password-file")
                 }

@@ -29,9 +29,13 @@ pub struct Args {
 
 pub fn run(Args { node, host }: Args) -> Result<()> {
     let members = host.follow()?;
-    let status = Admin::without_retries(members.client()).status()?;
-    ensure!(!status.lost_majority, "no node can be decommissioned now, because {LOST_MAJORITY}");
-    let mut admin = Admin::with_retries(members.client());
+    // A wrong --host is reported at once.
+    Admin::without_retries(members.client()).status()?;
+    let mut admin = Admin::among(&members);
+    ensure!(
+        !admin.status()?.lost_majority,
+        "no node can be decommissioned now, because {LOST_MAJORITY}"
+    );
     let mut progress = Progress::new();
     let (mut checked, mut lost_majority) = (Instant::now(), false);
     loop {

@@ -82,7 +82,7 @@ pub fn maintenance(command: MaintenanceCommand) -> Result<()> {
         MaintenanceCommand::Off { host } => (0, host),
     };
     let members = host.follow()?;
-    let mut admin = Admin::with_retries(members.client());
+    let mut admin = Admin::among(&members);
     configure(&mut admin, &mut Progress::new(), |admin| admin.set_maintenance(seconds))?;
     match seconds {
         0 => println!("maintenance is off"),

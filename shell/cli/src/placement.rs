@@ -38,7 +38,7 @@ pub struct LeaderZonesArgs {
 
 pub fn replicas(ReplicasArgs { count, host }: ReplicasArgs) -> Result<()> {
     let members = host.follow()?;
-    let mut admin = Admin::with_retries(members.client());
+    let mut admin = Admin::among(&members);
     let mut progress = Progress::new();
     configure(&mut admin, &mut progress, |admin| admin.set_replicas(count))?;
     loop {
@@ -57,7 +57,7 @@ pub fn replicas(ReplicasArgs { count, host }: ReplicasArgs) -> Result<()> {
 
 pub fn leader_zones(LeaderZonesArgs { zones, host, .. }: LeaderZonesArgs) -> Result<()> {
     let members = host.follow()?;
-    let mut admin = Admin::with_retries(members.client());
+    let mut admin = Admin::among(&members);
     configure(&mut admin, &mut Progress::new(), |admin| admin.set_leader_zones(&zones))?;
     match &zones[..] {
         [] => println!("every zone may lead"),

@@ -39,7 +39,7 @@ pub struct Args {
 }
 
 pub fn run(Args { key, by_load, host }: Args) -> Result<()> {
-    let mut admin = Admin::with_retries(host.follow()?.client());
+    let mut admin = Admin::among(&host.follow()?);
     let Overview { status, shards, slots, .. } = admin.overview()?;
     let parent = slots.owner_of_key(key.as_bytes());
     let shard = shards.get(usize::from(parent.0)).context(status.verdict)?;

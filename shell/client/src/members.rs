@@ -63,6 +63,11 @@ impl Members {
             .following(self.clone())
     }
 
+    /// As [`Members::client`], but it begins with this one of the [addresses](Members::addresses).
+    pub fn client_at(&self, address: &str) -> Client {
+        Client::new([address]).with_credentials(self.0.credentials.clone()).following(self.clone())
+    }
+
     /// The cluster's ID, once a member has answered.
     pub fn cluster(&self) -> Option<&str> {
         self.0.cluster.get().map(String::as_str)

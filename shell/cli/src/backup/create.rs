@@ -591,7 +591,7 @@ fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<(Manifest
 
 /// Returns the cluster's state and, for a new backup, the shards that stay without a leader.
 fn find_down_shards(members: &Members, is_new: bool) -> Result<(Overview, Vec<usize>)> {
-    let (mut admin, began) = (Admin::with_retries(members.client()), Instant::now());
+    let (mut admin, began) = (Admin::among(members), Instant::now());
     loop {
         let overview = admin.overview()?;
         let Overview { status, shards, .. } = &overview;

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use tallyport_client::redis;
 use tallyport_model::backup::standby::{PROMOTION, RestoreReport, StandbyOrder, StandbyState};
 
 use super::{
@@ -35,7 +36,7 @@ pub struct PromoteArgs {
 
 pub fn promote(args: PromoteArgs) -> Result<()> {
     let members = args.host.follow()?;
-    let status = Admin::with_retries(members.client()).status()?;
+    let status = Admin::among(&members).status()?;
     let cluster = Cluster::new(members, &status, Patience::new(false));
     let found = reports(&cluster).context("nothing was promoted")?;
     let (id, states) = (found[0].id.unwrap_or_default(), states_in(&found)?);
@@ -80,8 +81,19 @@ fn await_follower(
     mut states: Vec<StandbyState>,
     wait: Duration,
 ) -> Result<bool> {
+    let list_users = || {
+        cluster.ask::<Vec<String>>(redis::cmd("ACL").arg("LIST")).context("nothing was promoted")
+    };
+    let mut users = list_users()?;
     let (first, mut changed_at, mut progress) = (states[0], Instant::now(), Progress::new());
-    while changed_at.elapsed() < wait && states.iter().all(|it| it.epoch != PROMOTION) {
+    while states.iter().all(|it| it.epoch != PROMOTION) {
+        // A follower gives a checkpoint's users before its data, and that leaves no trace in the shards.
+        if changed_at.elapsed() >= wait {
+            if std::mem::replace(&mut users, list_users()?) == users {
+                break;
+            }
+            changed_at = Instant::now();
+        }
         // The cycle that was under way may have read the manifest before this began.
         let needed = if states[0].epoch == first.epoch { first.cycles + 2 } else { 1 };
         if states[0].cycles >= needed {
