@@ -10,6 +10,7 @@ Cause: `give_to` (shell/cli/src/backup/settings.rs) compares only shard 0's peri
 sends a half finished `RETENTION` again. The same goes for `HISTORY ENABLE`, and for a plain restore.
 The control has the outage, but kills the command only after it."""
 
+import re
 import signal
 import socket
 import threading
@@ -21,6 +22,8 @@ from rig import CONTROL, PORT, Cluster, Skipped, failed, judge, require
 from standbys import Follower, set_up, switch_over
 
 PROXY, PERIOD = PORT + 45, 8
+# The plain command, or the end of an order to the shards: `Settings`, its epoch, `Retain`, 0 seconds and the time.
+KEEP_FOR_EVER = re.compile(rb"RETENTION\r\n\$1\r\n0|\x09[\x80-\xff]*[\x01-\x7f]\x02\x00[\x80-\xff]{5}[\x01-\x7f]\r\n")
 
 
 def relay(source, sink, watch):
@@ -48,7 +51,7 @@ def check():
     victims, has_paused = [], threading.Event()
 
     def watch(data):
-        if victims and b"RETENTION\r\n$1\r\n0" in data and not has_paused.is_set():
+        if victims and KEEP_FOR_EVER.search(data) and not has_paused.is_set():
             for victim in victims:
                 victim.send_signal(signal.SIGSTOP)
             has_paused.set()

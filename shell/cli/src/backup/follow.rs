@@ -7,7 +7,7 @@ use std::{
     hash::{BuildHasher, RandomState},
     sync::Mutex,
     thread::sleep,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +15,10 @@ use tallyport_model::{
     SlotMap,
     backup::{
         Patches,
-        standby::{self, Chunk, Item, Mark, PROMOTION, RestoreReport, SettingsOrder, StandbyOrder},
+        standby::{
+            self, Chunk, FENCED_SETTINGS, Item, Mark, PROMOTION, RestoreReport, SettingsOrder,
+            StandbyOrder,
+        },
     },
     control::{Content, ControlResponse, Entry},
     history::KeyChanges,
@@ -119,13 +122,25 @@ impl Follower<'_> {
         let Standby { cluster, id, epoch } = self.standby;
         let authority = Authority { cluster, id, epoch };
         let began = self.reader.checkpoints[0].at;
-        authority.note(SettingsOrder::Follow(began))?;
-        let has_gone_back = began < provenance(cluster)?.backup_began;
+        // Returns whether the standby has followed a newer backup.
+        let note_backup = || {
+            authority.note(SettingsOrder::Follow(began))?;
+            anyhow::Ok(began < provenance(cluster)?.backup_began)
+        };
+        let mut unfinalized_at = (!cluster.allows(FENCED_SETTINGS)?).then(Instant::now);
+        let mut has_gone_back = note_backup()?;
         let mut applied = self.standby.take_over()?;
         void_earlier_edits(cluster)?;
         println!("following {} from {}", self.reader.store, format_time(applied.time));
         let (mut progress, mut given_settings, mut cycles) = (Progress::new(), None, 0);
         loop {
+            // The standby takes no notes until its upgrade is finalized, so then it is given them again.
+            if unfinalized_at.is_some_and(|at| at.elapsed() >= PAUSE) {
+                unfinalized_at = (!cluster.allows(FENCED_SETTINGS)?).then(Instant::now);
+                if unfinalized_at.is_none() {
+                    (has_gone_back, given_settings) = (note_backup()?, None);
+                }
+            }
             self.reader.refresh()?;
             let (to, settings) = (self.reader.mark(), &self.reader.manifest.settings);
             // Whoever takes over applies a round that has been staged, so its settings come first.
