@@ -3,8 +3,22 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Blob;
+use crate::{
+    Blob, codec,
+    placement::{Property, ShardMap},
+    version::{Gate, Version},
+};
+
+/// Whether the map keeps [`RecentEditions`].
+pub const RECENT_EDITIONS: Gate = Gate {
+    version: Version(2),
+    forms: &[
+        "model::users::RecentEditions",
+        "model::messages::placement::properties::Property::RecentEditions",
+    ],
+};
 
 /// Whom a connection is before it says otherwise, if that user needs no password.
 pub const DEFAULT_USER: &str = "default";
@@ -20,6 +34,43 @@ pub struct Users {
     pub edition: u64,
     /// Every user.
     pub by_name: BTreeMap<String, Arc<User>>,
+}
+
+/// The latest editions, oldest first, each with a digest of its table. A node may pass over editions,
+/// and learns from these whether a table that it proposed was turned down.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentEditions(Vec<(u64, u64)>);
+
+impl RecentEditions {
+    const KEPT: usize = 64;
+
+    /// Those that a map has.
+    pub fn of(map: &ShardMap) -> RecentEditions {
+        let found = map.properties.find(|property| match property {
+            Property::RecentEditions(recent) => Some(recent.clone()),
+            _ => None,
+        });
+        found.unwrap_or_default()
+    }
+
+    /// Adds the newest.
+    pub fn with(mut self, users: &Users) -> RecentEditions {
+        self.0.retain(|(edition, _)| *edition < users.edition);
+        self.0.push((users.edition, Self::digest(users)));
+        self.0.drain(..self.0.len().saturating_sub(Self::KEPT));
+        self
+    }
+
+    /// Whether another table is known to have become that edition.
+    pub fn rule_out(&self, users: &Users) -> bool {
+        self.0
+            .iter()
+            .any(|&(edition, digest)| edition == users.edition && digest != Self::digest(users))
+    }
+
+    fn digest(users: &Users) -> u64 {
+        xxh3_64(&codec::encode(users))
+    }
 }
 
 /// One user's credentials and rights. A new user is switched off, and may do nothing.
@@ -82,5 +133,29 @@ impl Users {
         self.by_name.values().any(|user| {
             user.enabled && user.is_admin && (user.needs_no_password || !user.passwords.is_empty())
         })
+    }
+}
+
+/// What a node is told to enforce.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Enforced {
+    /// The table.
+    pub users: Arc<Users>,
+    /// The editions that led to it.
+    pub recent: RecentEditions,
+}
+
+impl Enforced {
+    /// What a map says.
+    pub fn of(map: &ShardMap) -> Arc<Enforced> {
+        Arc::new(Enforced { users: map.users.clone(), recent: RecentEditions::of(map) })
+    }
+}
+
+impl std::ops::Deref for Enforced {
+    type Target = Users;
+
+    fn deref(&self) -> &Users {
+        &self.users
     }
 }

@@ -15,6 +15,7 @@ pub const GATES: &[Gate] = &[
     crate::wall_time::KERNELS,
     crate::backup::standby::FENCED_SETTINGS,
     crate::backup::standby::GAPLESS_FILL,
+    crate::users::RECENT_EDITIONS,
 ];
 
 /// The gate of a made-up next release, to which the simulator and the process tests upgrade.

@@ -157,7 +157,7 @@ pub enum Effect {
     /// From worker 0, before any message that needs it: the cluster's ID and its members' addresses.
     Map(Arc<ShardMap>),
     /// From worker 0, whenever they change: the users to which every client must be held.
-    Users(Arc<tallyport_model::users::Users>),
+    Users(Arc<tallyport_model::users::Enforced>),
     /// For the log and the console. Each worker limits the rate of its events.
     Event(Event),
     /// From worker 0: this cluster no longer needs the files that are in quarantine,

@@ -106,7 +106,7 @@ pub enum Effect {
     /// Stops the node, for this reason.
     Stop(Stop),
     /// Enforce these users from now on. This comes before they are saved, since a disk may stall.
-    Enforce(Arc<tallyport_model::users::Users>),
+    Enforce(Arc<tallyport_model::users::Enforced>),
 }
 
 /// What other nodes have made of this start of the node.

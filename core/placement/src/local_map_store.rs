@@ -23,6 +23,7 @@ use tallyport_model::{
     consistency::Consistency,
     event::Event,
     placement::{Claim, Role, ShardMap},
+    users::Enforced,
     verify,
     version::Version,
 };
@@ -159,7 +160,7 @@ impl LocalMapStore {
         let node = out.me.id;
         record.owner = Some((node, out.me.peer.clone()));
         let published = record.view(node, evidence);
-        out.effects.extend(published.as_ref().map(|view| Effect::Enforce(view.map.users.clone())));
+        out.effects.extend(published.as_ref().map(|view| Effect::Enforce(Enforced::of(&view.map))));
         out.effects.extend(published.clone().map(Effect::Publish));
         let durable_claim = record.claimed_by();
         LocalMapStore {
@@ -218,7 +219,7 @@ impl LocalMapStore {
             fence(&mut map, node);
         }
         if self.record.map.as_ref().is_none_or(|old| old.users != map.users) {
-            out.effects.push(Effect::Enforce(map.users.clone()));
+            out.effects.push(Effect::Enforce(Enforced::of(&map)));
         }
         self.record.map = Some(map);
         self.changed(now, out);

@@ -43,10 +43,12 @@ use tallyport_model::{
     coverage,
     event::Event,
     placement::{
-        Assignment, Member, Message, NodeReport, Profile, Role, RunRequest, Setting, ShardMap,
+        Assignment, Member, Message, NodeReport, Profile, Property, Role, RunRequest, Setting,
+        ShardMap,
     },
     quorum_recovery::{Rebuild, RecoveryPlan},
     rows::Row,
+    users::{RECENT_EDITIONS, RecentEditions},
     verify,
 };
 
@@ -148,6 +150,10 @@ impl Planner {
             Message::ProposeUsers { cluster, users }
                 if cluster == map.cluster && users.edition == map.users.edition + 1 =>
             {
+                if map.cluster_version().allows(RECENT_EDITIONS) {
+                    let recent = RecentEditions::of(map).with(&users);
+                    self.map_store.set_property(Property::RecentEditions(recent));
+                }
                 self.map_store.set_users(users);
             }
             Message::Split { cluster, at } if cluster == map.cluster => self.split_at(at, now, out),

@@ -29,7 +29,7 @@ use tallyport_model::{
     HashMap,
     placement::{AdminAnswer, AdminRequest},
     request::Ticket,
-    users::{DEFAULT_USER, Users},
+    users::{DEFAULT_USER, Enforced},
 };
 use tallyport_redis::{
     AuditKind, Password, Policy, Response, Sender, UserEdit, limits::MAX_CREDENTIAL_BYTES,
@@ -109,7 +109,7 @@ impl Authenticator {
     }
 
     /// Takes the cluster's users, which have changed, and tells every worker.
-    pub fn update(&self, users: &Users) {
+    pub fn update(&self, users: &Enforced) {
         self.store.update(users);
     }
 

@@ -17,4 +17,5 @@ mod settings;
 mod slow_nodes;
 mod status;
 mod upgrades;
+mod user_editions;
 mod users;

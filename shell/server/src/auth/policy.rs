@@ -17,7 +17,7 @@ use tallyport_connections::tickets::NOBODY;
 use tallyport_model::{
     placement::AdminRequest,
     request::Ticket,
-    users::{User, Users},
+    users::{Enforced, User, Users},
 };
 use tallyport_node::Input;
 use tallyport_redis::Policy;
@@ -34,7 +34,7 @@ pub struct PolicyStore {
     require_ids: bool,
     workers: Vec<Arc<Mailbox<Mail>>>,
     /// The policy, and the table that it comes from once the node has a map.
-    current: Mutex<(Arc<Policy>, Option<Users>)>,
+    current: Mutex<(Arc<Policy>, Option<Enforced>)>,
     changed: Condvar,
 }
 
@@ -69,9 +69,9 @@ impl PolicyStore {
         stored.is_some().then(|| policy.clone())
     }
 
-    pub fn update(&self, users: &Users) {
+    pub fn update(&self, enforced: &Enforced) {
         let mut current = self.current.lock().expect("a panic stops the node");
-        *current = (self.derive(Some(users)), Some(users.clone()));
+        *current = (self.derive(Some(&enforced.users)), Some(enforced.clone()));
         // Sent under the lock, so that an edit's answer cannot overtake its effect.
         self.workers.iter().for_each(|worker| worker.send(Mail::PolicyChanged));
         self.changed.notify_all();
@@ -94,7 +94,7 @@ impl PolicyStore {
     /// Returns whether it must be called again.
     fn offer_initial_admin(&self) -> bool {
         let (policy, stored) = self.current.lock().expect("a panic stops the node").clone();
-        let Some(stored) = stored else { return true };
+        let Some(Enforced { users: stored, .. }) = stored else { return true };
         let admin = policy.users.by_name.get(FIRST_ADMIN);
         if admin == stored.by_name.get(FIRST_ADMIN) || admin.is_none() {
             tracing::info!("the cluster has its own admin, so admin.hash is not used");
@@ -112,6 +112,14 @@ impl PolicyStore {
         let is_behind = |current: &mut (Arc<Policy>, _)| current.0.users.edition < users.edition;
         let waited = self.changed.wait_timeout_while(current, limit, is_behind);
         waited.expect("a panic stops the node").0.0.clone()
+    }
+
+    /// Whether the cluster is known to have taken another table for that edition.
+    pub fn was_turned_down(&self, proposed: &Users) -> bool {
+        let (_, stored) = self.current.lock().expect("a panic stops the node").clone();
+        stored.is_some_and(|Enforced { users, recent }| {
+            users.edition == proposed.edition && *users != *proposed || recent.rule_out(proposed)
+        })
     }
 
     pub fn ask_agent(&self, ticket: Ticket, request: AdminRequest) {

@@ -24,6 +24,8 @@ pub enum Property {
     ShardsChosenFor(u16),
     /// Maintenance mode lasts for this many seconds. With zero, it is off.
     Maintenance(u32),
+    /// Which tables the latest editions of the users were.
+    RecentEditions(crate::users::RecentEditions),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.
