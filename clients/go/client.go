@@ -56,7 +56,7 @@ type Options struct {
 	TLS                *tls.Config
 	// Patience is how long to go on resending, unless the context ends sooner. The default is 30 seconds.
 	Patience time.Duration
-	// PoolSize is the most requests in flight to one node. The default is 256.
+	// PoolSize is the most requests in flight to one node, apart from CHANGES. The default is 256.
 	PoolSize int
 	// RetryBudget may be given to several clients, to limit their resends together.
 	RetryBudget *RetryBudget
@@ -200,7 +200,11 @@ func (c *Client) call(ctx context.Context, command []any) (any, error) {
 	mayHaveRun, hasToken, refusedLogins := false, false, 0
 	for server := c.nodes.first(routingKey(command)); ; {
 		sentAt, wasLate := time.Now(), hasEnded(ctx)
-		reply, err := server.redis.Do(ctx, command...).Result()
+		pool := server.redis
+		if strings.EqualFold(text(command[0]), "CHANGES") {
+			pool = server.feed
+		}
+		reply, err := pool.Do(ctx, command...).Result()
 		if err == nil || err == redis.Nil {
 			c.nodes.noteServed(server, firstFailedAt)
 			c.options.RetryBudget.deposit(hasToken)

@@ -175,3 +175,36 @@ func TestAWaitForTheFeedEndsBeforeANodeLooksFrozen(t *testing.T) {
 		equal(t, command[3], sent)
 	}
 }
+
+func TestAWaitForTheFeedLeavesThePoolToOthers(t *testing.T) {
+	listener, waiting := must(net.Listen("tcp", "127.0.0.1:0")), make(chan net.Conn)
+	defer listener.Close()
+	refusal := []byte("-ERR final\r\n")
+	serve := func(connection net.Conn) {
+		input := make([]byte, 1024)
+		for length, err := connection.Read(input); err == nil; length, err = connection.Read(input) {
+			if strings.Contains(string(input[:length]), "CHANGES") {
+				waiting <- connection
+			} else {
+				connection.Write(refusal)
+			}
+		}
+	}
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go serve(connection)
+		}
+	}()
+	client := must(NewClient([]string{listener.Addr().String()}, Options{PoolSize: 1, Patience: silence - time.Second}))
+	defer client.Close()
+	waited := make(chan error, 1)
+	go func() {
+		_, err := client.Insist(background, "CHANGES", "NOW", "BLOCK", 0)
+		waited <- err
+	}()
+	follower := <-waiting
+	_, err := client.Insist(background, "GET", "k")
+	follower.Write(refusal)
+	fails(t, err, "ERR final")
+	fails(t, <-waited, "ERR final")
+}

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	slotCount = 16384
+	slotCount    = 16384
+	feedPoolSize = 10000
 	// A node that has failed to answer is skipped for this long, unless all the others have too.
 	skipFor      = 5 * time.Second
 	refreshEvery = 10 * time.Second
@@ -28,6 +29,8 @@ type node struct {
 	// silentSince is when a call was sent that got no reply. It counts only if it is after heardAt.
 	silentSince time.Time
 	heardAt     time.Time
+	// feed is a pool apart for the change feed, whose waits could fill the other.
+	feed *redis.Client
 }
 
 // nodes chooses where each request goes, for all the callers of a client.
@@ -60,7 +63,9 @@ func (n *nodes) named(host string) *node {
 	if n.byHost[host] == nil {
 		options := n.options
 		options.Addr = host
-		n.byHost[host] = &node{number: len(n.all), host: host, redis: redis.NewClient(&options)}
+		feed := options
+		feed.PoolSize = feedPoolSize
+		n.byHost[host] = &node{number: len(n.all), host: host, redis: redis.NewClient(&options), feed: redis.NewClient(&feed)}
 		n.all = append(n.all, n.byHost[host])
 	}
 	return n.byHost[host]
@@ -170,8 +175,10 @@ func (n *nodes) close() (first error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, each := range n.all {
-		if err := each.redis.Close(); first == nil {
-			first = err
+		for _, pool := range []*redis.Client{each.redis, each.feed} {
+			if err := pool.Close(); first == nil {
+				first = err
+			}
 		}
 	}
 	return first

@@ -398,6 +398,13 @@ def test_a_value_that_cannot_be_decoded_does_not_hide_a_commit(cluster):
         assert client.run(packed) == client.outcome(packed.id) == Outcome(True, (b"\xc8", "é"))
 
 
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_an_error_among_the_values_does_not_hide_a_commit(cluster, protocol):
+    entry = Transaction(f"door-{protocol}", (("EVAL", "return {redis.error_reply('NOAUTH not a member')}", 0, 0),))
+    with Client(cluster.hosts, protocol=protocol) as client:
+        assert str(client.run(entry).values[0][0]) == "NOAUTH not a member"
+
+
 def test_a_missing_script_is_no_refusal_once_a_copy_has_gone_out(cluster):
     with Proxy(cluster.ports[0], "TXN") as proxy, pytest.raises(Unsettled, match="script"):
         Client([f"127.0.0.1:{proxy.port}"]).insist("TXN", "no-script", "EVALSHA", "0" * 40, 0, 0)

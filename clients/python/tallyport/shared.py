@@ -4,6 +4,8 @@ import sys
 
 import redis
 
+from .nested_errors import KeepingNestedErrors, mixed
+
 # These change a connection for good. A pipeline holds its connection until its block has ended,
 # so it may send the others.
 LASTING = {"ASYNC", "AUTH", "CLIENT", "HELLO", "QUIT", "RESET", "SNAPSHOT"}
@@ -99,6 +101,10 @@ class SharedPipeline(redis.client.Pipeline):
 
 
 class SharedRedis(redis.Redis):
+    def __init__(self, *arguments: object, **options: object) -> None:
+        super().__init__(*arguments, **options)
+        self.connection_pool.connection_class = mixed(KeepingNestedErrors, self.connection_pool.connection_class)
+
     def execute_command(self, *command, **options):
         refuse(LASTING | OF_BLOCKS, command[0])
         return super().execute_command(*command, **options)

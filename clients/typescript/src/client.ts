@@ -59,8 +59,8 @@ export class Client {
   readonly #identity: ClusterIdentity | undefined;
   readonly #options: ClientOptions;
   readonly #connections: (Connection | undefined)[] = [];
-  /** A wait for the change feed holds up the replies behind it, so those have connections apart. */
-  readonly #feedConnections: (Connection | undefined)[] = [];
+  /** A wait for the change feed holds up the replies behind it, so each has a connection to itself. These are idle. */
+  readonly #feedConnections: Connection[][] = [];
   readonly #selector = new NodeSelector();
   readonly #retryBudget: RetryBudget;
   readonly #calls = new Set<Promise<unknown>>();
@@ -110,7 +110,7 @@ export class Client {
   async close(): Promise<void> {
     this.#isClosed = true;
     await Promise.allSettled(this.#calls);
-    for (const connection of [...this.#connections, ...this.#feedConnections]) {
+    for (const connection of [...this.#connections, ...this.#feedConnections.flat()]) {
       connection?.close("the client was closed");
     }
   }
@@ -133,11 +133,12 @@ export class Client {
     const leader = command.length > 1 ? this.#slotMap?.leader(command[1]) : undefined;
     let node = this.#selector.first(leader);
     let [mayHaveRun, hasToken, refusedLogins] = [false, false, 0];
-    const connections = placeOfWait(command) > 0 ? this.#feedConnections : this.#connections;
+    const isWait = placeOfWait(command) > 0;
     for (;;) {
-      const connection = this.#connectionTo(node, connections);
+      const connection = isWait ? this.#openOrKeep(node, this.#feedConnections[node].pop()) : this.#connectionTo(node);
       try {
-        const reply = await connection.send(command);
+        const sent = connection.send(command);
+        const reply = await (isWait ? sent.finally(() => this.#feedConnections[node].push(connection)) : sent);
         this.#selector.noteServed(node, firstFailedAt);
         this.#retryBudget.deposit(hasToken);
         this.#refreshSlotMap(node);
@@ -181,6 +182,7 @@ export class Client {
     if (!this.#numbers.has(host)) {
       this.#addresses.push(parseAddress(host));
       this.#hosts.push(host);
+      this.#feedConnections.push([]);
       this.#numbers.set(host, this.#selector.add());
     }
     return this.#numbers.get(host)!;
@@ -196,10 +198,12 @@ export class Client {
     return true;
   }
 
-  #connectionTo(node: number, connections = this.#connections): Connection {
-    const known = connections[node];
-    if (known && !known.isClosed) return known;
-    return (connections[node] = new Connection(this.#addresses[node], this.#options, this.#identity));
+  #connectionTo(node: number): Connection {
+    return (this.#connections[node] = this.#openOrKeep(node, this.#connections[node]));
+  }
+
+  #openOrKeep(node: number, known: Connection | undefined): Connection {
+    return known && !known.isClosed ? known : new Connection(this.#addresses[node], this.#options, this.#identity);
   }
 }
 

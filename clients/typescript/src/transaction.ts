@@ -56,12 +56,12 @@ export class Transaction {
   static near(key: string): Transaction {
     const unique = uuidv7();
     const tagged = `{${hashTag(key)}}${unique}`;
-    return new Transaction(Buffer.byteLength(tagged) <= MAX_ID_BYTES ? tagged : unique);
+    return new Transaction(Buffer.byteLength(unescapeName(tagged)) <= MAX_ID_BYTES ? tagged : unique);
   }
 
   /** The command itself, for sending through any Redis connection. */
   command(): Key[] {
-    return ["TXN", this.id, ...this.#clauses];
+    return ["TXN", toArgument(this.id), ...this.#clauses];
   }
 
   /** Aborts the transaction unless the key passes the test. */

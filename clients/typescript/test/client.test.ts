@@ -158,6 +158,18 @@ test("a wait for the feed is short, and does not share the connection of trades"
   assert([...sent.values()][0].endsWith("\r\n2000\r\n"));
 });
 
+test("waits for the feed share no connection while they last, and reuse them afterwards", async (context) => {
+  const sockets = new Set<Socket>();
+  const host = await proxy(context, (chunk, socket) => {
+    sockets.add(socket);
+    socket.write("-ERR final\r\n".repeat(chunk.toString().split("CHANGES").length - 1));
+  });
+  const client = open(context, [host]);
+  const wait = () => assert.rejects(client.insist("CHANGES", "NOW", "MATCH", "TXN", "BLOCK", 0));
+  for (let round = 0; round < 2; round++) await Promise.all([wait(), wait(), wait()]);
+  assert.equal(sockets.size, 3);
+});
+
 test("closing waits for the calls that are under way, and takes no more", async (context) => {
   const client = open(context, HOSTS);
   const [outcome] = await Promise.all([client.run(increment("ts:closing")), client.close()]);
