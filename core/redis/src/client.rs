@@ -7,7 +7,7 @@ pub mod modes;
 pub mod multi;
 pub mod read_modify_write;
 mod subscriptions;
-mod tail;
+pub mod tail;
 pub mod time_order;
 
 use std::net::SocketAddr;

@@ -11,6 +11,7 @@ mod arrivals;
 pub mod blocked;
 mod calls;
 mod dispatch;
+mod first_write;
 mod flow_control;
 mod listing;
 mod overload;
@@ -75,6 +76,8 @@ pub struct Session {
     overload: Overload,
     refusals: Refusals,
     held: HeldRefusals,
+    /// Set while the first write waits for the input behind it.
+    lookahead: Option<Box<first_write::Lookahead>>,
     /// Whether something has happened since a poll last found nothing to do.
     needs_poll: bool,
     /// Whether the oldest command has been served since the last poll.
@@ -114,6 +117,7 @@ impl Session {
             overload: Overload::default(),
             refusals: Refusals::default(),
             held: HeldRefusals::default(),
+            lookahead: None,
             has_served: false,
             served_at_poll: 0,
             needs_poll: false,
@@ -175,6 +179,7 @@ impl Session {
         self.arrivals.note_read(bytes, now);
         self.overload.note_read(bytes, !self.pipeline.is_empty(), now);
         self.parser.receive(bytes);
+        self.lookahead.iter_mut().for_each(|ahead| ahead.receive(bytes, now));
         self.needs_poll = true;
     }
 
@@ -322,7 +327,10 @@ impl Session {
 
     /// Whether any command has been run or queued, and has yet to be answered.
     pub fn is_waiting(&self) -> bool {
-        self.has_commands_under_way() || !self.refusals.is_empty() || self.holds_refusals()
+        self.has_commands_under_way()
+            || !self.refusals.is_empty()
+            || self.holds_refusals()
+            || self.lookahead.is_some() && !self.client.closing
     }
 
     fn has_commands_under_way(&self) -> bool {

@@ -14,4 +14,4 @@ After a broken connection Lettuce resent the unanswered part of a block, and the
 
 **Wrong guesses.** Looking ahead on every client's connections made replies depend on how the input was split, which two property tests forbid.
 
-**The cost.** Lettuce is known by `CLIENT SETINFO`, so a release that does not send that, or a client that was renamed, is protected only from a tail with `TXID` in it. A block with no ID is protected only if its end is resent with it.
+**The cost.** Lettuce is known by `CLIENT SETINFO`, so a release that does not send that, or a client that was renamed, is not protected. This fix [missed long tails](lettuce-replays-long-tail.md) and [spoiled pooled connections](stray-txid-poisons-pool.md), and was changed for both.

@@ -5,9 +5,8 @@
 //!
 //! - It begins with a `TXID`. Lettuce does not wait for `QUEUED`, so it is given no reply between a `TXID`
 //!   and the end of the block. It then resends the `TXID` too, however slowly it sends the rest.
-//! - It is the first thing on one of Lettuce's connections, and its end has arrived with it.
-
-use std::mem;
+//! - Its end follows [the first write](crate::session) on one of Lettuce's connections. A tail lacks its
+//!   `TXID` if the replies were cut, or after a reset, at which Lettuce fails its oldest command.
 
 use crate::{
     client::Client,
@@ -17,8 +16,8 @@ use crate::{
         table::TABLE,
     },
     error::Result,
-    limits::{BUFFER_BYTES, MAX_BLOCK_COMMANDS},
-    resp::{Frame, Parser, is},
+    limits::MAX_BLOCK_COMMANDS,
+    resp::{Frame, Parser},
 };
 
 const REFUSED: &str = "ERR this command belongs to a block whose MULTI was not sent on this connection, and had no effect; DISCARD ends that block";
@@ -33,6 +32,8 @@ pub enum Tail {
     /// The connection has sent only what a handshake may hold.
     #[default]
     Handshake,
+    /// It has read, but has yet to write or to begin a block.
+    Undecided,
     Within,
     Outside,
 }
@@ -42,33 +43,37 @@ impl Client {
         self.library_name.starts_with(b"Lettuce")
     }
 
-    /// At the first command after the handshake, looks for the end of a block that has no beginning.
+    /// A tail is the first thing on its connection.
+    fn is_new(&self) -> bool {
+        matches!(self.tail, Tail::Handshake | Tail::Undecided)
+    }
+
+    /// Whether the next command is a write of which only later input can tell.
     #[inline]
-    pub fn look_for_tail(&mut self, parser: &mut Parser) {
-        if self.tail == Tail::Handshake
-            && let Some(Frame::Command(words)) = parser.peek()
-            && TABLE.resolve(words).is_ok_and(is_work)
-        {
-            let is_tail = self.resends_tails() && ends_unopened_block(parser.following());
-            self.tail = if is_tail { Tail::Within } else { Tail::Outside };
-        }
+    pub fn may_begin_tail(&self, parser: &mut Parser) -> bool {
+        self.is_new()
+            && self.resends_tails()
+            && self.access.user_name().is_some()
+            && matches!(parser.peek(), Some(Frame::Command(words)) if TABLE.resolve(words).is_ok_and(has_effect))
     }
 
     /// Refuses a command that is part of a tail.
     #[inline]
     pub fn refuse_tail(&mut self, command: &Command) -> Result {
         match command.name {
-            "txid" if self.block.open && self.resends_tails() => self.replies.begin_withholding(),
+            _ if !self.resends_tails() => {}
+            "txid" if self.block.open => self.replies.begin_withholding(),
             _ if self.block.open => self.tail = Tail::Outside,
             _ if self.tail == Tail::Within && is_work(command) => return Err(REFUSED.into()),
-            "txid" => self.tail = Tail::Within,
+            _ if self.tail == Tail::Handshake && is_work(command) => self.tail = Tail::Undecided,
+            "txid" if self.tail == Tail::Handshake => self.tail = Tail::Within,
+            "txn" | "watch" if self.is_new() => self.tail = Tail::Outside,
             "multi" | "discard" | "reset" => self.tail = Tail::Outside,
-            "exec" => match mem::replace(&mut self.tail, Tail::Outside) {
+            "exec" if self.tail != Tail::Outside => {
+                self.tail = Tail::Outside;
                 // The first copy of the block may have committed.
-                Tail::Within => return Err(UNKNOWN.into()),
-                Tail::Handshake if self.resends_tails() => return Err(UNKNOWN.into()),
-                _ => {}
-            },
+                return Err(UNKNOWN.into());
+            }
             _ => {}
         }
         Ok(())
@@ -86,25 +91,9 @@ impl Client {
 }
 
 fn is_work(command: &Command) -> bool {
-    matches!(command.run, Run::Read(_) | Run::Write(_))
-        || pubsub::published_in(command.name).is_some()
+    matches!(command.run, Run::Read(_)) || has_effect(command)
 }
 
-/// Whether this input has an `EXEC` or a `DISCARD` before any `MULTI`.
-fn ends_unopened_block(input: &[u8]) -> bool {
-    let mut parser = Parser::default();
-    for chunk in input.chunks(BUFFER_BYTES) {
-        parser.receive(chunk);
-        while let Some(frame) = parser.peek() {
-            match frame {
-                Frame::Broken(_) => return false,
-                Frame::Command(words) if is(&words[0], "multi") => return false,
-                Frame::Command(words) if is(&words[0], "exec") || is(&words[0], "discard") => {
-                    return true;
-                }
-                _ => parser.consume(),
-            }
-        }
-    }
-    false
+fn has_effect(command: &Command) -> bool {
+    matches!(command.run, Run::Write(_)) || pubsub::published_in(command.name).is_some()
 }

@@ -113,7 +113,11 @@ impl Session {
         // It is spent however this ends, since the next poll may be much later.
         let is_time_fresh = std::mem::take(&mut self.is_time_fresh);
         self.write_refusals();
-        while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {
+        while self.client.awaited.is_none()
+            && self.may_run()
+            && !self.holds_first_write(now)
+            && self.run_next().is_some()
+        {
             self.client.replies.drop_muted();
         }
         self.pipeline.note_length(self.parser.backlog(), self.overload.is_falling_behind(), now);

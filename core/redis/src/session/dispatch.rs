@@ -35,7 +35,6 @@ impl Session {
     /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
     pub(super) fn run_next(&mut self) -> Option<()> {
         let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
-        client.look_for_tail(&mut self.parser);
         let (frame, unsent) = (self.parser.peek()?, client.replies.unsent().len());
         let is_async = match frame {
             Frame::Command(words) => is(&words[0], "async"),

@@ -71,7 +71,8 @@ impl Session {
     pub fn wants_input(&self) -> bool {
         let room = if self.is_logged_in() { self.input_limit } else { MAX_UNAUTHENTICATED_BYTES };
         let is_early = self.parser.large_command().is_some() && !self.may_take_large_command();
-        let is_needed = self.parser.is_starved() && !is_early;
+        let is_needed = self.parser.is_starved() && !is_early
+            || self.lookahead.as_ref().is_some_and(|ahead| ahead.wants_input());
         !self.client.closing && (is_needed || self.parser.backlog() < room)
     }
 
@@ -117,6 +118,7 @@ impl Session {
             + self.consumer().map_or(0, |consumer| consumer.memory())
             + self.client.subscriptions.memory()
             + self.refusals.memory()
+            + self.lookahead.as_ref().map_or(0, |ahead| ahead.memory())
             + self.held.memory();
         self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
     }

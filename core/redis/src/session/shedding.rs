@@ -149,13 +149,14 @@ impl Session {
     }
 
     /// Writes the held refusals that are due, as far as the output has room. Returns when the next is.
+    /// With none left, it does the same for a first write that is held.
     pub fn release_refusals(
         &mut self,
         resends: &mut ResendDetector,
         now: Instant,
     ) -> Option<Instant> {
         if self.held.is_empty() {
-            return None;
+            return self.review_first_write(now);
         }
         let is_awaited = self.is_next_command_ordered();
         while !self.is_output_full()

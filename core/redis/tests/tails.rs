@@ -1,0 +1,72 @@
+//! The tail of a block is known however it is split, and a plain first write waits only briefly.
+
+use std::time::Duration;
+
+use tallyport_model::Instant;
+use tallyport_redis::{RefusalMarks, ResendDetector, Session, limits::MAX_BLOCK_COMMANDS};
+
+const WRITE: &str = "INCRBY wallet 1\r\n";
+
+fn at(millis: u64) -> Instant {
+    Instant(0) + Duration::from_millis(millis)
+}
+
+fn connect(library: &str) -> Session {
+    let mut session = Session::new(1);
+    assert!(!makes_call(&mut session, &format!("CLIENT SETINFO lib-name {library}\r\n"), 0));
+    session.take_output();
+    session
+}
+
+fn makes_call(session: &mut Session, input: &str, millis: u64) -> bool {
+    session.receive(input.as_bytes(), at(millis));
+    session.poll(at(millis)).is_some()
+}
+
+#[test]
+fn a_tail_is_refused_however_it_is_split() {
+    for (writes, piece, gap) in
+        [(3, 1, 10), (3, WRITE.len(), 40), (200, 1800, 250), (9000, 1448, 1)]
+    {
+        let (mut session, tail) = (connect("Lettuce"), WRITE.repeat(writes) + "EXEC\r\n");
+        for (n, piece) in (0..).zip(tail.as_bytes().chunks(piece)) {
+            assert!(session.wants_input());
+            assert!(!makes_call(&mut session, str::from_utf8(piece).unwrap(), n * gap));
+        }
+        let mut replies = String::new();
+        while !session.output().is_empty() {
+            replies += str::from_utf8(session.output()).unwrap();
+            session.written(session.output().len());
+            assert!(!makes_call(&mut session, "", 999));
+        }
+        assert_eq!(replies.matches("had no effect").count(), writes);
+        assert!(replies.lines().last().unwrap().starts_with("-UNKNOWN"));
+    }
+}
+
+#[test]
+fn a_plain_write_is_let_go_by_a_timer() {
+    let (mut session, mut resends) =
+        (connect("Lettuce"), ResendDetector::new(RefusalMarks::new(1).into()));
+    assert!(!makes_call(&mut session, WRITE, 0) && session.is_waiting());
+    assert_eq!(session.release_refusals(&mut resends, at(0)), Some(at(50)));
+    assert!(!session.needs_poll());
+    assert_eq!(session.release_refusals(&mut resends, at(50)), None);
+    assert!(session.needs_poll() && makes_call(&mut session, "", 50));
+}
+
+#[test]
+fn a_connection_that_is_never_quiet_waits_for_a_second() {
+    let mut session = connect("Lettuce");
+    let first = (0..2000).step_by(10).find(|&millis| makes_call(&mut session, WRITE, millis));
+    assert_eq!(first, Some(1000));
+}
+
+#[test]
+fn what_can_be_no_tail_does_not_wait() {
+    assert!(makes_call(&mut connect("redis-py"), WRITE, 0));
+    let load = WRITE.repeat(MAX_BLOCK_COMMANDS + 2);
+    for input in ["GET a\r\n", "TXN t ADD a 1\r\n", "INCR a\r\nMULTI\r\n", &load] {
+        assert!(makes_call(&mut connect("Lettuce"), input, 0));
+    }
+}
