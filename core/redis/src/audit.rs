@@ -64,3 +64,20 @@ impl AuditTrail {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::AuditKind;
+    use crate::{Call, Session};
+
+    #[test]
+    fn a_login_that_is_abandoned_counts_as_failed() {
+        let (mut session, now) = (Session::new(1), tallyport_model::Instant(0));
+        session.abandon_login();
+        session.receive(b"AUTH shop guess\r\n", now);
+        assert!(matches!(session.poll(now), Some((_, Call::Verify { .. }))));
+        session.abandon_login();
+        let entries = session.take_audit_entries().into_iter().map(|it| (it.kind, it.user));
+        assert_eq!(Vec::from_iter(entries), [(AuditKind::FailedLogin, "shop".into())]);
+    }
+}
