@@ -1,6 +1,6 @@
 # Keys that expired used up the reserve of full disks
 
-Each expiry leaves a record while history is on, and those that no request needs now wait while the reserve is short.
+This bug is open: each expiry leaves a record while history is on, and expiries are not rationed.
 
 **Who found it.** An independent model's test of [the ration of history](expiries-eat-the-reserve.md).
 
@@ -8,8 +8,11 @@ Each expiry leaves a record while history is on, and those that no request needs
 
 **The cause.** Expiries were exempt, on the wrong guess that the rows which they free make room for their records. The record is written at once, and the rows go only with a compaction.
 
-**The fix.** The [sweep](../../../core/shard/src/leader/control.rs) begins no expiry while changes are recorded and the reserve is short or unknown. A request that meets an overdue key still expires it, so no such key is seen.
+**A fix that failed.** In `2f5bf60b` the sweep began no expiry while changes were recorded and the reserve was short or unknown. The script held, but another independent test found two worse bugs, so it was taken out.
 
-**The tests** are the script and `short_of_its_reserve_a_shard_with_history_expires_only_the_keys_that_are_asked_for`.
+- A pass over the index still counted as whole, so `DBSIZE` and a new snapshot showed keys whose time had passed (`held_expiries_are_seen.py`).
+- Large values that had expired were never freed, so the disks stayed full (`held_expiries_keep_disks_full.py`).
 
-**The cost.** Meanwhile, whatever waits for the sweep, such as `DBSIZE` and `SCAN`, is refused.
+A sound fix must hold back only the expiries that free less than they leave, and must keep such a pass from counting.
+
+**The tests** are the script, which is expected to fail, and those two, which must hold.

@@ -224,12 +224,8 @@ impl Leader {
             ),
             LoadFor::ExpiryIndex => {
                 self.delete_given_away(&rows);
-                // Their records could use up the reserve. A request that meets such a key still expires it.
-                let must_wait = self.disk_is_full
-                    && self.cache.records_history
-                    && !matches!(self.full_disk_allowance.reserve, crate::Reserve::Spare);
                 for key in self.expirer.index_loaded(&rows, &self.pins, clock, context!(self))? {
-                    if !must_wait && !self.splitter.ownership.has_given_away(Slot::of(&key)) {
+                    if !self.splitter.ownership.has_given_away(Slot::of(&key)) {
                         self.start_expiry(key, clock);
                     }
                 }

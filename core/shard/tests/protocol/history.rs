@@ -98,34 +98,6 @@ fn full_disks_ration_the_history_of_writes_that_free_nothing() {
 }
 
 #[test]
-fn short_of_its_reserve_a_shard_with_history_expires_only_the_keys_that_are_asked_for() {
-    let mut harness = with_history();
-    let soon = harness.shard('d').clock.wall() + 500;
-    assert_eq!(
-        harness.run(&format!("SET d1 1, SET d2 1, EXPIRE d1 {soon}, EXPIRE d2 {soon}")),
-        "ok"
-    );
-    let before = crate::whole_keyspace::count(&mut harness);
-    harness.shard('d').leader.refuse_writes(true);
-    harness.pass(3000);
-    let name = crate::script::key("d1");
-    let mentions = |harness: &mut Harness| {
-        harness
-            .shard('d')
-            .log
-            .iter()
-            .filter(|it| it.windows(name.len()).any(|it| *it == *name))
-            .count()
-    };
-    let swept = mentions(&mut harness);
-    assert_eq!(harness.run("GET d1"), "nil");
-    assert!(mentions(&mut harness) > swept, "the sweep had expired it");
-    ask(&mut harness, HistoryRequest::Configure(0));
-    harness.pass(3000);
-    assert_eq!(crate::whole_keyspace::count(&mut harness), before - 2);
-}
-
-#[test]
 fn the_feed_waits_below_a_transaction_that_is_half_resolved() {
     let (mut harness, mut cursor) = (with_history(), None);
     harness.delay(Kind::Resolve);
