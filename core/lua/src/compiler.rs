@@ -24,7 +24,6 @@ thread_local! {
     static ALLOWANCE: Cell<usize> = const { Cell::new(usize::MAX) };
 }
 
-/// Renews what this thread may compile before it must attend to its other requests.
 pub fn begin_turn() {
     ALLOWANCE.set(WEIGHT_PER_TURN);
 }

@@ -1,6 +1,6 @@
 //! A thread's Luau, with the scripts that it has compiled.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, time::Duration};
 
 use mlua::{
     Function, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value, VmState, chunk::ChunkMode,
@@ -10,7 +10,7 @@ use tallyport_model::{Blob, HashMap};
 use crate::{
     Commands, Failure, Halt, Input, MAX_MEMORY_BYTES, compiler, error_text,
     library::{self, redis::Caller},
-    meter, reply,
+    meter, overrun, reply,
     stepping::{self, Profile, Stepper},
 };
 
@@ -48,19 +48,30 @@ pub fn compile(source: &Blob) -> std::result::Result<bool, String> {
     with_interpreter(|interpreter| Ok(interpreter.function(source)?.is_some()))
 }
 
-/// Runs a script, and returns its reply in RESP3. What it does is taken from `work`.
+/// Runs a script, and returns its reply in RESP3. What it does is taken from `work`. Runs that draw on
+/// one `work`, one after another, share their CPU time too.
 pub fn run(
     source: &Blob,
     input: &Input,
     work: &mut u64,
     commands: &mut dyn Commands,
 ) -> std::result::Result<Vec<u8>, Failure> {
+    if overrun::is_request_late(*work) {
+        // Taking no work would say that a later turn will do.
+        overrun::note(*work, *work - 1, Duration::ZERO);
+        *work -= 1;
+        return Err(Failure::Halt(Halt::Time));
+    }
+    if !overrun::has_time_to_run() {
+        return Err(Failure::Halt(Halt::Time));
+    }
     with_interpreter(|interpreter| {
         let script =
             interpreter.function(source).map_err(|text| Failure::Error { text, line: 0 })?;
         let (script, profile) = script.ok_or(Failure::Halt(Halt::Time))?;
         let (lua, memory) = (&interpreter.lua, interpreter.lua.used_memory());
-        meter::start(*work, memory);
+        let (given, began) = (*work, meter::cpu_time());
+        meter::start(given, memory);
         interpreter.stepper.start(profile);
         library::random::seed(input.seed);
         lua.set_memory_limit(memory + MAX_MEMORY_BYTES).expect("Luau's memory can be limited");
@@ -69,6 +80,7 @@ pub fn run(
         });
         lua.set_memory_limit(0).expect("Luau's memory can be limited");
         *work = meter::work_left();
+        overrun::note(given, *work, meter::overrun(began, given - *work));
         meter::halted().map_or(result, |halt| Err(Failure::Halt(halt)))
     })
 }

@@ -9,6 +9,7 @@
 //! | `interpreter` | a thread's Luau, its compiled scripts and its garbage |
 //! | `compiler` | checking a source, and compiling it within a budget |
 //! | `meter`, `stepping` | counting a run's work and memory, and timing its operators on long strings |
+//! | `overrun` | the CPU time of all the runs of a request, and of a turn |
 //! | `library`, `prelude.lua` | what a script can reach: the parts in Rust, and those in Lua |
 //! | `blind_calls`, `tokens` | finding the commands whose replies a script ignores |
 //! | `varargs` | Lua 5.1's table `arg` |
@@ -23,6 +24,7 @@ mod interpreter;
 mod library;
 mod meter;
 mod number;
+mod overrun;
 mod reply;
 mod shebang;
 mod stepping;
@@ -32,9 +34,10 @@ mod varargs;
 use tallyport_model::Blob;
 
 pub use crate::{
-    compiler::{begin_turn, weight},
+    compiler::weight,
     interpreter::{compile, reset, run},
     meter::set_cpu_clock,
+    overrun::has_time_to_run,
     shebang::forbids_writes,
 };
 
@@ -42,6 +45,12 @@ pub use crate::{
 pub const MAX_SOURCE_BYTES: usize = 64 << 10;
 /// The most that one run may allocate in all.
 pub const MAX_MEMORY_BYTES: usize = 8 << 20;
+
+/// Renews what this thread may compile and run before it must attend to its other requests.
+pub fn begin_turn() {
+    compiler::begin_turn();
+    overrun::begin_turn();
+}
 
 /// What runs the commands that a script calls.
 pub trait Commands {
@@ -96,8 +105,9 @@ pub enum Halt {
     Work,
     /// It would have passed [`MAX_MEMORY_BYTES`].
     Memory,
-    /// It has used far more [CPU time](set_cpu_clock) than its work accounts for, or the
-    /// [turn](begin_turn) has no time left to compile it. Unlike the others, this may not happen again.
+    /// It or its request has used far more [CPU time](set_cpu_clock) than their work accounts for. If
+    /// it has taken no work, the [turn](begin_turn) had no time left to begin it. Unlike the others,
+    /// this may not happen again.
     Time,
     /// A [call](Commands::call) has ended it.
     Call,

@@ -28,17 +28,12 @@ use crate::{Halt, meter, stepping};
 pub const MAX_NESTING: usize = 200;
 /// The work of moving one value between Rust and Luau.
 pub const WORK_PER_VALUE: usize = 16;
-const WORK_PER_NUMBER: usize = 5;
+const WORK_PER_NUMBER: usize = 2;
 
 /// What the prelude is given.
 pub fn natives(lua: &Lua) -> Result<Table> {
     let natives = functions!(lua,
         "find_literal" => find_literal,
-        "is_builtin" => |_, it| Ok(it.get(0).as_function().is_some_and(|it| it.info().what == "C")),
-        "note_metatable" => |_, _| {
-            stepping::note_metatable();
-            Ok(())
-        },
         "sha1hex" => redis::sha1hex,
         "locate" => locate,
         "line" => |lua, _| Ok(line(lua)),
@@ -54,11 +49,15 @@ pub fn natives(lua: &Lua) -> Result<Table> {
     natives.raw_set("freeze", lua.create_function(freeze)?)?;
     natives
         .raw_set("charge", lua.create_function(|_, units: f64| meter::charge(units as usize))?)?;
+    let is_builtin =
+        |_: &Lua, it: Value| Ok(it.as_function().is_some_and(|it| it.info().what == "C"));
+    natives.raw_set("is_builtin", lua.create_function(is_builtin)?)?;
     natives.raw_set("afford", lua.create_function(|_, units| afford(units))?)?;
     for (library, name) in [("math", c"max"), ("math", c"min"), ("string", c"char")] {
         let library: Table = lua.globals().get(library)?;
         library.raw_set(name, stepping::pay_for_strings(lua, name, library.get(name)?)?)?;
     }
+    stepping::watch_metatables(lua)?;
     natives.raw_set("bit", bits::library(lua)?)?;
     natives.raw_set("math", random::library(lua)?)?;
     natives.raw_set("cjson", json::library(lua)?)?;

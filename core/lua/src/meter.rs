@@ -25,7 +25,9 @@ const TIME_PER_UNIT: Duration = Duration::from_nanos(14);
 const MAX_TIME: Duration = Duration::from_millis(5);
 /// A run that is watched at each instruction is so much slower, and is given that much longer.
 const STEPPING_SLOWDOWN: u32 = 3;
-/// The clock is read once in so much work, so a small script reads it once or never.
+/// What a run may take to begin and to end, which no work accounts for.
+const TIME_PER_RUN: Duration = Duration::from_micros(10);
+/// During a run, the clock is read once in so much work.
 const WORK_PER_READING: u64 = 1024;
 
 static CPU_CLOCK: OnceLock<fn() -> Duration> = OnceLock::new();
@@ -33,6 +35,20 @@ static CPU_CLOCK: OnceLock<fn() -> Duration> = OnceLock::new();
 /// Gives every later run a clock of the CPU time that its thread has used.
 pub fn set_cpu_clock(clock: fn() -> Duration) {
     _ = CPU_CLOCK.set(clock);
+}
+
+/// It stands still if no clock has been lent.
+pub fn cpu_time() -> Duration {
+    CPU_CLOCK.get().map_or(Duration::ZERO, |clock| clock())
+}
+
+/// How much longer the run has taken than so much work accounts for.
+pub fn overrun(began: Duration, work: u64) -> Duration {
+    cpu_time().saturating_sub(began + (TIME_PER_RUN + TIME_PER_UNIT * work as u32) * slowdown())
+}
+
+fn slowdown() -> u32 {
+    if stepping::is_on() { STEPPING_SLOWDOWN } else { 1 }
 }
 
 #[derive(Default)]
@@ -69,10 +85,8 @@ impl Meter {
 
     fn read_clock(&mut self) {
         self.next_reading = self.work_left.saturating_sub(WORK_PER_READING);
-        let allowed = self.time_allowed * if stepping::is_on() { STEPPING_SLOWDOWN } else { 1 };
-        if let Some(now) = CPU_CLOCK.get().map(|clock| clock())
-            && now > *self.began.get_or_insert(now) + allowed
-        {
+        let now = cpu_time();
+        if now > *self.began.get_or_insert(now) + self.time_allowed * slowdown() {
             self.halt.get_or_insert(Halt::Time);
         }
     }

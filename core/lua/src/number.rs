@@ -1,6 +1,7 @@
 //! Numbers to and from text, as C does it, and paid for.
 
 use mlua::Result;
+use tallyport_model::collections::sorted_set::Score;
 
 use crate::meter;
 
@@ -9,7 +10,13 @@ pub fn parse(text: &[u8]) -> Result<Option<f64>> {
     // Many digits may need arithmetic on long numbers.
     meter::charge(if text.len() > 19 { 500 + text.len() } else { 5 })?;
     Ok(match text.trim_ascii() {
-        [b'0', b'x' | b'X', digits @ ..] => parse_digits(digits, 16),
+        [b'0', b'x' | b'X', digits @ ..] if let Some(whole) = parse_digits(digits, 16) => {
+            Some(whole)
+        }
+        hex @ ([b'0', b'x' | b'X', ..] | [b'+' | b'-', b'0', b'x' | b'X', ..]) => {
+            meter::charge(20)?;
+            Score::parse_bound(hex).map(Score::number)
+        }
         decimal => str::from_utf8(decimal).ok().and_then(|it| it.parse().ok()),
     })
 }
@@ -47,4 +54,9 @@ pub fn spell(number: f64, digits: i32) -> Result<String> {
 /// A cast to a 64-bit integer as x86 does it, which is what Redis's users have seen.
 pub fn truncate(number: f64) -> i64 {
     if number.abs() < i64::MAX as f64 { number as i64 } else { i64::MIN }
+}
+
+/// It is small enough that a few can be added without overflow.
+pub fn to_integer(number: f64) -> i64 {
+    truncate(number).clamp(-1 << 53, 1 << 53)
 }

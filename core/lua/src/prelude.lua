@@ -28,13 +28,13 @@ local function text(value)
   return value
 end
 
-local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal rawget rawset select type")
+local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal rawget rawset select setmetatable type")
 globals._G, globals._VERSION = globals, "Lua 5.1"
 globals.cjson, globals.cmsgpack, globals.struct = native.cjson, native.cmsgpack, native.struct
-globals.bit = native.bit
+globals.bit, globals.__select = native.bit, select
 
 -- The state of the run that is under way.
-local call, is_resp3, protected_calls, has_metatable
+local call, is_resp3, protected_calls
 
 ---------------------------------------------------------------------------------------------------- errors
 
@@ -86,14 +86,6 @@ function globals.xpcall(task, handler)
 end
 
 ---------------------------------------------------------------------------------------------------- base
-
-function globals.setmetatable(...)
-  if not has_metatable then
-    has_metatable = true
-    native.note_metatable()
-  end
-  return setmetatable(...)
-end
 
 function globals.tostring(value)
   return tostring(text(value))
@@ -367,7 +359,7 @@ end
 
 -- Returns the script's value and whether it chose RESP3, or else its error and, third, the line of that.
 return globals, function(script, new_call)
-  call, is_resp3, protected_calls, has_metatable, line = new_call, false, 0, false, 0
+  call, is_resp3, protected_calls, line = new_call, false, 0, 0
   local has_succeeded, value = leave(xpcall(script, uncaught))
   return value, is_resp3, not has_succeeded and line or nil
 end

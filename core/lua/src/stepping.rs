@@ -99,9 +99,16 @@ pub fn note_string(bytes: usize) {
     }
 }
 
-/// The run is about to give a table metamethods.
-pub fn note_metatable() {
-    note_string(BYTES_PER_METAMETHOD);
+/// Makes `setmetatable` count as a long string.
+#[expect(unsafe_code, reason = "a safe wrapper would make each call several times as costly")]
+pub fn watch_metatables(lua: &Lua) -> Result<()> {
+    unsafe extern "C-unwind" fn call(state: *mut ffi::lua_State) -> c_int {
+        note_string(BYTES_PER_METAMETHOD);
+        // SAFETY: This is a wrapper.
+        unsafe { call_wrapped(state) }
+    }
+    let name = c"setmetatable";
+    lua.globals().raw_set(name, wrap(lua, name, lua.globals().get(name)?, call)?)
 }
 
 /// Whether each instruction is being watched, which slows it.
@@ -171,16 +178,34 @@ unsafe fn interrupt(state: *mut ffi::lua_State) {
 #[expect(unsafe_code, reason = "a safe wrapper would make each call several times as costly")]
 pub fn pay_for_strings(lua: &Lua, name: &'static CStr, function: Function) -> Result<Function> {
     unsafe extern "C-unwind" fn call(state: *mut ffi::lua_State) -> c_int {
-        // SAFETY: Every index is within the frame, and the wrapped function has no upvalue of its own.
+        // SAFETY: Every index is within the frame, and this is a wrapper.
         unsafe {
-            let places = 1..=ffi::lua_gettop(state);
+            let places = 1 + OPERATORS_PER_CALL as c_int..=ffi::lua_gettop(state);
             let strings = places.filter(|&place| ffi::lua_type(state, place) == ffi::LUA_TSTRING);
             if meter::charge(strings.map(|place| ffi::lua_objlen(state, place)).sum()).is_err() {
                 interrupt(state);
             }
-            ffi::lua_tocfunction(state, ffi::lua_upvalueindex(1)).map_or(0, |inner| inner(state))
+            call_wrapped(state)
         }
     }
+    wrap(lua, name, function, call)
+}
+
+/// # Safety
+/// The running function must have been made by [`wrap`].
+#[expect(unsafe_code, reason = "a safe wrapper would make each call several times as costly")]
+unsafe fn call_wrapped(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: The wrapped function has no upvalue of its own, so it can use this frame.
+    unsafe { ffi::lua_tocfunction(state, ffi::lua_upvalueindex(1)).map_or(0, |inner| inner(state)) }
+}
+
+#[expect(unsafe_code, reason = "a safe wrapper would make each call several times as costly")]
+fn wrap(
+    lua: &Lua,
+    name: &'static CStr,
+    function: Function,
+    call: ffi::lua_CFunction,
+) -> Result<Function> {
     // SAFETY: The function is on the stack, and becomes the closure's one upvalue.
     unsafe { lua.exec_raw(function, |state| ffi::lua_pushcclosured(state, call, name.as_ptr(), 1)) }
 }

@@ -2,7 +2,8 @@
 
 use crate::tokens::{is_in_word, tokenize};
 
-const DECLARATION: &[u8] = b" local arg = {n = select('#', ...), ...};";
+/// A script may have a `select` of its own.
+const DECLARATION: &[u8] = b" local arg = {n = __select('#', ...), ...};";
 
 /// The source with `arg` declared in each function that takes `...`. It is left as it is unless it uses
 /// that name and has no variable of its own with it. No line moves.

@@ -311,3 +311,10 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_plain_call_of_the_library_costs_about_a_turn_of_a_loop() {
+    for call in ["math.random(1, 6)", "setmetatable(t, t)", "math.max(i, '1736421234567')"] {
+        assert_eq!(run(&format!("local t = {{}} for i = 1, 30000 do {call} end return 1")), ":1");
+    }
+}

@@ -17,10 +17,14 @@ impl Commands for LongReply {
 }
 
 fn run(source: &str, arguments: &[Blob]) -> Result<(), Failure> {
+    run_within(source, arguments, &mut { MAX_SCRIPT_WORK })
+}
+
+fn run_within(source: &str, arguments: &[Blob], work: &mut u64) -> Result<(), Failure> {
     thread_local!(static READINGS: Cell<u64> = const { Cell::new(0) });
     tallyport_lua::set_cpu_clock(|| Duration::from_millis(READINGS.replace(READINGS.get() + 1)));
     let input = Input { arguments, ..Input::default() };
-    tallyport_lua::run(&source.into(), &input, &mut { MAX_SCRIPT_WORK }, &mut LongReply).map(drop)
+    tallyport_lua::run(&source.into(), &input, work, &mut LongReply).map(drop)
 }
 
 #[test]
@@ -70,4 +74,29 @@ fn a_turn_compiles_only_so_much_and_the_next_goes_on() {
         begin_turn();
         assert_eq!(run(&script(5), &[]), Ok(()));
     }
+}
+
+/// With this clock, each such run takes a millisecond that its work does not account for.
+fn run_briefly(work: &mut u64) -> Result<(), Failure> {
+    run_within("return 1", &[], work)
+}
+
+#[test]
+fn the_runs_of_a_request_share_their_time() {
+    let mut work = MAX_SCRIPT_WORK;
+    assert_eq!((0..1000).filter(|_| run_briefly(&mut work).is_ok()).count(), 21);
+    let given = work;
+    assert_eq!(run_briefly(&mut work), TOO_SLOW);
+    assert!(work < given);
+    assert_eq!(run_briefly(&mut { MAX_SCRIPT_WORK }), Ok(()));
+}
+
+#[test]
+fn a_turn_of_slow_runs_begins_no_more_and_takes_no_work_for_that() {
+    begin_turn();
+    assert_eq!((0..1000).filter(|_| run_briefly(&mut { MAX_SCRIPT_WORK }).is_ok()).count(), 61);
+    let mut work = MAX_SCRIPT_WORK;
+    assert_eq!((run_briefly(&mut work), work), (TOO_SLOW, MAX_SCRIPT_WORK));
+    begin_turn();
+    assert_eq!(run_briefly(&mut work), Ok(()));
 }

@@ -63,7 +63,7 @@ pub fn run(config: &Config) -> Result<()> {
         "admin.hash is damaged; copy it again from where `tallyport certs` made it"
     );
     worker::watchdog::log_panics();
-    tallyport_redis::set_cpu_clock(system::thread_cpu_time);
+    tallyport_redis::set_cpu_clock(system::rough_thread_cpu_time);
     let accepts_partial_transactions =
         acceptance::is_in_force(&config.dir, config.accepts_partial_transactions)
             .with_context(|| format!("cannot use --dir {}", config.dir.display()))?;

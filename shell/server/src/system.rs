@@ -1,6 +1,9 @@
 //! The few things that a node asks of the operating system, besides sockets and files.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::{
+    cell::Cell,
+    time::{Duration, Instant, SystemTime},
+};
 
 use rustix::{
     io::Errno,
@@ -62,6 +65,18 @@ pub fn open_files() -> Option<usize> {
 /// The processor time that the calling thread has used.
 pub fn thread_cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// As [`thread_cpu_time`], for those who ask often. That is a system call, so for a moment after each one
+/// the thread is taken to have been running.
+pub fn rough_thread_cpu_time() -> Duration {
+    const MAX_ERROR: Duration = Duration::from_micros(50);
+    thread_local!(static READING: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) });
+    let now = Instant::now();
+    let recent = READING.get().filter(|&(at, _)| now - at < MAX_ERROR);
+    let (at, used) = recent.unwrap_or_else(|| (now, thread_cpu_time()));
+    READING.set(Some((at, used)));
+    used + (now - at)
 }
 
 pub fn wall_time() -> Timestamp {

@@ -57,9 +57,8 @@ impl Arguments {
         number.ok_or_else(|| self.wrong_type(place, "number"))
     }
 
-    /// It is small enough that a few can be added without overflow.
     pub fn integer(&self, place: usize) -> Result<i64> {
-        Ok(number::truncate(self.number(place)?).clamp(-1 << 53, 1 << 53))
+        self.number(place).map(number::to_integer)
     }
 
     pub fn integer_or(&self, place: usize, default: i64) -> Result<i64> {

@@ -2,12 +2,13 @@
 //!
 //! For any that fit in those, this gives the same numbers as Luau's, since a script may rely on a seed.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, ffi::c_int};
 
-use mlua::{Error, Lua, Result, Table};
+use mlua::{Function, Lua, Result, Table, ffi};
 use oorandom::Rand32;
 
 use super::Arguments;
+use crate::number;
 
 /// Which of PCG's sequences Luau uses.
 const STREAM: u64 = 52;
@@ -16,8 +17,16 @@ thread_local! {
     static GENERATOR: RefCell<Rand32> = RefCell::new(Rand32::new_inc(0, STREAM));
 }
 
+#[expect(unsafe_code, reason = "a safe function would make each roll several times as costly")]
 pub fn library(lua: &Lua) -> Result<Table> {
-    Ok(functions!(of_numbers, lua, "random" => random, "randomseed" => randomseed))
+    let library = functions!(of_numbers, lua, "randomseed" => randomseed);
+    // SAFETY: It keeps to Luau's rules for a function in C.
+    library.raw_set("random", unsafe {
+        lua.exec_raw::<Function>((), |state| {
+            ffi::lua_pushcfunctiond(state, random, c"random".as_ptr())
+        })
+    }?)?;
+    Ok(library)
 }
 
 pub fn seed(seed: u64) {
@@ -38,17 +47,34 @@ fn draw(words: u32) -> u128 {
     })
 }
 
-fn random(_: &Lua, arguments: &Arguments) -> Result<f64> {
-    let (low, high) = match arguments.values.len() {
-        0 => return Ok((draw(2) as f64 / 2f64.powi(64)).min(1f64.next_down())),
-        1 => (1, arguments.integer(0)?),
-        2 => (arguments.integer(0)?, arguments.integer(1)?),
-        _ => return Err(Error::runtime("wrong number of arguments")),
-    };
-    if low > high {
-        return Err(arguments.bad(arguments.values.len() - 1, "interval is empty"));
-    }
+fn between(low: i64, high: i64) -> i64 {
     let choices = (high - low + 1) as u128;
     let words = if choices <= 1 << 32 { 1 } else { 2 };
-    Ok((low + ((choices * draw(words)) >> (32 * words)) as i64) as f64)
+    low + ((choices * draw(words)) >> (32 * words)) as i64
+}
+
+#[expect(unsafe_code, reason = "a safe function would make each roll several times as costly")]
+unsafe extern "C-unwind" fn random(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: Every index is within the frame, which has room for a result, and each `%d` has its number.
+    unsafe {
+        let bound = |place| number::to_integer(ffi::luaL_checknumber(state, place));
+        let count = ffi::lua_gettop(state);
+        let bounds = match count {
+            0 => None,
+            1 => Some((1, bound(1))),
+            2 => Some((bound(1), bound(2))),
+            _ => ffi::luaL_error(state, c"wrong number of arguments".as_ptr()),
+        };
+        let number = match bounds {
+            None => (draw(2) as f64 / 2f64.powi(64)).min(1f64.next_down()),
+            Some((low, high)) if low <= high => between(low, high) as f64,
+            _ => ffi::luaL_error(
+                state,
+                c"bad argument #%d to 'random' (interval is empty)".as_ptr(),
+                count,
+            ),
+        };
+        ffi::lua_pushnumber(state, number);
+    }
+    1
 }

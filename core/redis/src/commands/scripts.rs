@@ -11,7 +11,7 @@ pub mod library;
 use tallyport_model::{
     Blob,
     request::Request,
-    step::{MAX_SCRIPT_WORK, Script, ScriptOp, Writes},
+    step::{MAX_SCRIPT_WORK, SHORT_SCRIPT_WORK, Script, ScriptOp, Writes},
 };
 
 use super::command::{
@@ -117,6 +117,9 @@ impl<'a> Invocation<'a> {
         let scripts = plan.scripts()?;
         if scripts.run_here && !scripts.is_queuing {
             compile_in_turn(&script.source, plan)?;
+            if !tallyport_lua::has_time_to_run() {
+                return Err(await_turn(SHORT_SCRIPT_WORK, plan));
+            }
             return in_session::run(&script, plan);
         }
         let may_write = script.writes == Writes::Allowed;
@@ -136,7 +139,11 @@ fn compile_in_turn(source: &Blob, plan: &mut Plan) -> Result {
     if tallyport_lua::compile(source)? {
         return Ok(());
     }
-    Err(plan.ask_for_script(Request::ScriptTime { work: MAX_SCRIPT_WORK }, Purpose::Time))
+    Err(await_turn(MAX_SCRIPT_WORK, plan))
+}
+
+fn await_turn(work: u64, plan: &mut Plan) -> Error {
+    plan.ask_for_script(Request::ScriptTime { work }, Purpose::Time)
 }
 
 fn eval<const IS_BY_SHA: bool, const MAY_WRITE: bool>(

@@ -1,5 +1,7 @@
 //! No run of a request's steps outlasts the limits on its work, not even a trial on cold data.
 
+use std::cell::Cell;
+
 use tallyport_model::{
     Blob, Timestamp,
     collections::{
@@ -69,7 +71,14 @@ fn a_script_lifts_no_limit_from_the_steps_before_it() {
     });
     let set = |name: i64| Op::Set { field: Some(name.into()), value: name.into() };
     run(&mut harness, steps("b1", (0..1000).map(set)));
-    let script = ScriptOp::Run(Script {
+    let ops = vec![Op::Fields; 20_000].into_iter().chain([script()]);
+    CpuCost::Step.take();
+    assert_eq!(run(&mut harness, steps("b1", ops)), [TOO_LARGE]);
+    assert!(CpuCost::Step.take() < 100);
+}
+
+fn script() -> Op {
+    ScriptOp::Run(Script {
         source: "return 1".into(),
         keys: Vec::new(),
         arguments: Vec::new(),
@@ -79,9 +88,21 @@ fn a_script_lifts_no_limit_from_the_steps_before_it() {
         writes: Writes::Allowed,
         is_in_block: true,
         user: None,
+    })
+    .into()
+}
+
+#[test]
+fn a_script_that_the_turn_has_no_time_to_begin_waits_at_its_leader() {
+    thread_local!(static TRIES: Cell<u32> = const { Cell::new(0) });
+    let mut harness = Harness::tuned(|tuning| {
+        tuning.shard.evaluator = Some(|_, _, _, _| Expansion {
+            steps: Vec::new(),
+            end: match TRIES.replace(TRIES.get() + 1) {
+                ..3 => ScriptEnd::TooSlow,
+                _ => ScriptEnd::Reply(":1\r\n".into()),
+            },
+        });
     });
-    let ops = vec![Op::Fields; 20_000].into_iter().chain([script.into()]);
-    CpuCost::Step.take();
-    assert_eq!(run(&mut harness, steps("b1", ops)), [TOO_LARGE]);
-    assert!(CpuCost::Step.take() < 100);
+    assert_eq!(run(&mut harness, steps("b1", [script()])), [Output::Reply(":1\r\n".into())]);
 }

@@ -184,7 +184,8 @@ pub enum ScriptEnd {
     Forbidden(String),
     /// It needs an output that is not known yet.
     Waiting,
-    /// It has used too much CPU time, which may not happen again.
+    /// It has used too much CPU time, which may not happen again. If it has taken no work, its thread
+    /// had no time left in this turn to begin it.
     TooSlow,
     /// It needs this scan of the keys of all shards.
     Listing(Scope),

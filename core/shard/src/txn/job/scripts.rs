@@ -68,6 +68,8 @@ struct Expanded {
     /// If not, the steps only say what must be loaded.
     is_complete: bool,
     is_out_of_work: bool,
+    /// Whether the worker had no time left in this turn to begin one of them.
+    is_put_off: bool,
     work: u64,
 }
 
@@ -124,6 +126,9 @@ impl Leader {
     ) -> Result<Expanded, Halt> {
         if !scripts.is_long {
             let expanded = self.expand(&scripts.steps, SHORT_SCRIPT_WORK, evaluator)?;
+            if expanded.is_put_off {
+                return Err(self.put_off(name, clock));
+            }
             if !expanded.is_out_of_work {
                 return Ok(expanded);
             }
@@ -131,13 +136,18 @@ impl Leader {
         }
         if clock.now() < self.tuning.long_scripts.free_at() {
             coverage::reached("a long script waits for its worker to have time");
-            self.polled.add(name, clock.now());
-            return Err(Wait::Turn.into());
+            return Err(self.put_off(name, clock));
         }
         let expanded = self.expand(&scripts.steps, MAX_SCRIPT_WORK, evaluator);
         let work = expanded.as_ref().map_or(MAX_SCRIPT_WORK, |it| it.work);
         self.tuning.long_scripts.note_run(work, clock.now());
-        Ok(expanded?)
+        let expanded = expanded?;
+        if expanded.is_put_off { Err(self.put_off(name, clock)) } else { Ok(expanded) }
+    }
+
+    fn put_off(&mut self, name: BlockedRequest, clock: &Clock) -> Halt {
+        self.polled.add(name, clock.now());
+        Wait::Turn.into()
     }
 
     fn expand(
@@ -149,7 +159,7 @@ impl Leader {
         let (mut trial, mut work_left) = (Trial::new(), most_work);
         let (range, cache) = (self.owned_range(), &mut self.cache);
         let (mut steps, mut is_complete, mut is_out_of_work) = (Vec::new(), true, false);
-        let (mut is_elsewhere, mut is_costly) = (false, false);
+        let (mut is_elsewhere, mut is_costly, mut is_put_off) = (false, false, false);
         let work_of = |cost: &Cost| cost.units() as u64 * WORK_OF_COST;
         // A draw is not checked afterwards, and the trial of a pop may take other members than its run.
         let mut popped = HashSet::default();
@@ -174,13 +184,17 @@ impl Leader {
                 is_costly |= work_of(trial.cost()) > most_work;
                 if is_elsewhere || is_costly { None } else { trial.run(step, cache) }
             };
+            let work_given = work_left;
             let expansion = evaluator(script, step.position, &mut work_left, &mut try_step);
             is_elsewhere |= matches!(
                 expansion.end,
                 ScriptEnd::Listing(_) | ScriptEnd::NeedsTime | ScriptEnd::Publishes(_)
             );
-            is_costly |= expansion.end == ScriptEnd::TooSlow;
-            if is_elsewhere || is_costly {
+            if expansion.end == ScriptEnd::TooSlow {
+                is_put_off = work_left == work_given;
+                is_costly |= !is_put_off;
+            }
+            if is_elsewhere || is_costly || is_put_off {
                 break;
             }
             steps.extend(expansion.steps.into_iter().map(|mut step| {
@@ -209,6 +223,7 @@ impl Leader {
             coverage::reached("a script needs more than its leader has");
             return Err(NOT_HERE);
         }
-        Ok(Expanded { steps, is_complete, is_out_of_work: is_out_of_work || is_costly, work })
+        is_out_of_work |= is_costly;
+        Ok(Expanded { steps, is_complete, is_out_of_work, is_put_off, work })
     }
 }
