@@ -18,3 +18,13 @@ Only the chosen options were built. The others were judged from the code.
 | | Give each turn a budget. | Chosen. With 8,000 calls of forty scripts that take 80 ms each, the longest stall was 0.2 s. |
 
 **Not sending a script to a second leader** was considered too. A coordinator cannot tell a leader that its request has ended from one that has merely died, so every failover would leave scripts with `UNKNOWN`. The work is bounded instead.
+
+## Many runs in one turn
+
+Bounding one run left [a block of thousands](../bugs/load/block-of-slow-scripts-ends-nodes.md) unbounded. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Charge a run's time as work. | Being out of work is final under an ID, and must not depend on the machine. |
+| Give each request one deadline. | It misses pipelines and crowds, and counts the time of the block's other commands. |
+| Add up the time that work does not account for, by request and by turn. | Chosen. The longest stall was 0.05 s for a block of 9,999 slow scripts, and 0.08 s for a pipeline of 2,000. |

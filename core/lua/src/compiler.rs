@@ -44,6 +44,16 @@ pub fn screen(source: &[u8]) -> Result<&[u8], String> {
         return Err(format!("ERR script too large: the limit is {} KiB", MAX_SOURCE_BYTES >> 10));
     }
     let code = shebang::strip(source)?;
+    forbid_hazards(code).map(|()| code)
+}
+
+/// Whether a source is refused for something that Luau itself would accept.
+pub fn has_hazard(source: &[u8]) -> bool {
+    source.len() <= MAX_SOURCE_BYTES
+        && shebang::strip(source).is_ok_and(|code| forbid_hazards(code).is_err())
+}
+
+fn forbid_hazards(code: &[u8]) -> Result<(), String> {
     // Luau would take it for the end of the script, and run the part before it.
     if let Some(at) = memchr::memchr(0, code) {
         let line = 1 + memchr::memchr_iter(b'\n', &code[..at]).count();
@@ -56,7 +66,7 @@ pub fn screen(source: &[u8]) -> Result<&[u8], String> {
     {
         return Err(refusal("1: a script may not use the attribute @native"));
     }
-    Ok(code)
+    Ok(())
 }
 
 /// Compiles without optimising, which could take any time, and would call Luau's own library unpaid.

@@ -34,7 +34,7 @@ mod varargs;
 use tallyport_model::Blob;
 
 pub use crate::{
-    compiler::weight,
+    compiler::{has_hazard, weight},
     interpreter::{compile, reset, run},
     meter::set_cpu_clock,
     overrun::has_time_to_run,

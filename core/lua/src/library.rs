@@ -35,6 +35,7 @@ pub fn natives(lua: &Lua) -> Result<Table> {
     let natives = functions!(lua,
         "find_literal" => find_literal,
         "sha1hex" => redis::sha1hex,
+        "unescape" => unescape,
         "locate" => locate,
         "line" => |lua, _| Ok(line(lua)),
         "run_out_of_memory" => |_, _| {
@@ -147,6 +148,22 @@ fn find_literal(lua: &Lua, arguments: &Arguments) -> Result<(Value, usize)> {
     meter::charge(found.unwrap_or(text.len() - from) / 4)?;
     let positions = |at| (Value::Number((from + at + 1) as f64), from + at + pattern.len());
     Ok(found.map_or((Value::Nil, 0), positions))
+}
+
+/// A replacement for `string.gsub`, in which Lua 5.1 lets any character be escaped, and Luau only `%` and
+/// the digits.
+fn unescape(lua: &Lua, arguments: &Arguments) -> Result<LuaString> {
+    let template = arguments.string(lua, 0)?.as_bytes().to_vec();
+    meter::charge(template.len() / 2)?;
+    let (mut kept, mut is_escaped) = (Vec::with_capacity(template.len()), false);
+    for byte in template {
+        if is_escaped && byte != b'%' && !byte.is_ascii_digit() {
+            kept.pop();
+        }
+        is_escaped = byte == b'%' && !is_escaped;
+        kept.push(byte);
+    }
+    lua.create_string(kept)
 }
 
 /// A table's keys and values, paid for, and without regard to its metatable.

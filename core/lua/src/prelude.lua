@@ -202,17 +202,10 @@ function strings.gmatch(subject, pattern)
   return string.gmatch(text(subject), pattern)
 end
 
--- Lua 5.1 lets a replacement escape any character, and Luau only `%` and the digits.
-local NEEDLESSLY_ESCAPED = {}
-for code = 0, 255 do
-  local character = string.char(code)
-  NEEDLESSLY_ESCAPED[character] = string.match(character, "[^%%%d]")
-end
-
 function strings.gsub(subject, pattern, with, most)
   local template = type(with) == "string" and #with or 0
   if template > 1 and string.find(with, "%", 1, true) then
-    with = string.gsub(with, "%%(.)", NEEDLESSLY_ESCAPED)
+    with = native.unescape(with)
   end
   charge(scanning(length(subject), pattern))
   -- Each match goes through all of the template, even if that adds nothing.

@@ -80,7 +80,12 @@ impl<'a> Invocation<'a> {
             return Ok(Invocation { source: Source::Sha(parse_sha(&words[0])), keys, arguments });
         }
         let text = Blob::new(&words[0]);
-        tallyport_lua::compile(&text)?;
+        // A node of version 1 may have committed such a script, so it is refused after a look at the ID.
+        if let Err(fault) = tallyport_lua::compile(&text)
+            && !tallyport_lua::has_hazard(&text)
+        {
+            return Err(fault.into());
+        }
         Ok(Invocation { source: Source::Text(text), keys, arguments })
     }
 

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     client::{Awaited, Client, multi::Block},
-    error::{Limit, Result},
+    error::{Limit, Result, TOO_MUCH_SOURCE},
     plan::{Compile, Plan, transaction_id},
     reply::ReplyFormat,
     resp::Arguments,
@@ -49,11 +49,15 @@ const UNWATCH: Command =
 
 fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
     let mut plan = Plan::default();
-    let Compiled { idempotency_key, needs_time, has_script } =
+    let Compiled { idempotency_key, needs_time, has_script, has_too_much_source } =
         txn_clauses::compile(arguments, &mut plan)?;
     if needs_time || has_script {
-        let compile: Compile =
-            |words, plan| txn_clauses::compile(words, plan).map(|_| ReplyFormat::Ok);
+        // A node of version 1 may have committed it, so it is refused after a look at its ID.
+        let compile: Compile = if has_too_much_source {
+            |_, plan| plan.moment().and(Err(TOO_MUCH_SOURCE.into()))
+        } else {
+            |words, plan| txn_clauses::compile(words, plan).map(|_| ReplyFormat::Ok)
+        };
         let mut block = Block::of_one(compile, arguments);
         (block.txn, block.has_script) = (Some(Box::new(idempotency_key)), has_script);
         return client.start_read_modify_write(block);

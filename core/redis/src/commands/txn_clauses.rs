@@ -119,6 +119,7 @@ pub struct Compiled {
     pub needs_time: bool,
     /// A script too is compiled only then.
     pub has_script: bool,
+    pub has_too_much_source: bool,
 }
 
 pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
@@ -144,7 +145,12 @@ pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
         clause(&mut words, plan)?;
     }
     let idempotency_key = IdempotencyKey { id, fingerprint: words.fingerprint.0, memo: words.memo };
-    Ok(Compiled { idempotency_key, needs_time: words.needs_time, has_script: words.has_script })
+    Ok(Compiled {
+        idempotency_key,
+        needs_time: words.needs_time,
+        has_script: words.has_script,
+        has_too_much_source: words.weight > MAX_TXN_SCRIPT_WEIGHT,
+    })
 }
 
 /// Finds the keys that the clauses name, without compiling them. It stops at a malformed clause.
@@ -295,10 +301,6 @@ impl<'a> Words<'a> {
         if !is_by_sha && !self.texts.contains(&sha) {
             self.texts.push(sha);
             self.weight += tallyport_lua::weight(source);
-        }
-        if self.weight > MAX_TXN_SCRIPT_WEIGHT {
-            let most = MAX_TXN_SCRIPT_WEIGHT >> 20;
-            return Err(self.fault(&format!("scripts too large: the limit is {most} MiB in a TXN")));
         }
         while self.rest.len() >= rest.len() - count as usize {
             self.operand()?;

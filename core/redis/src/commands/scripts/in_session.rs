@@ -25,8 +25,10 @@ use crate::{
 const MAX_PACED: Duration = Duration::from_millis(950);
 
 pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
-    // The block will fail, and without the failed script's writes this one might fail for no true reason.
-    if plan.steps.iter().any(|step| matches!(step.script_op(), Some(ScriptOp::Stop(_)))) {
+    // The `TXN` will fail, and without the failed script's writes this one might fail for no true reason.
+    if plan.scripts()?.setting.is_txn
+        && plan.steps.iter().any(|step| matches!(step.script_op(), Some(ScriptOp::Stop(_))))
+    {
         return end_with(ScriptOp::Reply("_\r\n".into()), script, plan);
     }
     let position = plan.position;
