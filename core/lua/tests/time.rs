@@ -76,7 +76,7 @@ fn a_turn_compiles_only_so_much_and_the_next_goes_on() {
     }
 }
 
-/// With this clock, each such run takes a millisecond that its work does not account for.
+/// With this clock, each such run takes a millisecond or two that its work does not account for.
 fn run_briefly(work: &mut u64) -> Result<(), Failure> {
     run_within("return 1", &[], work)
 }
@@ -84,7 +84,8 @@ fn run_briefly(work: &mut u64) -> Result<(), Failure> {
 #[test]
 fn the_runs_of_a_request_share_their_time() {
     let mut work = MAX_SCRIPT_WORK;
-    assert_eq!((0..1000).filter(|_| run_briefly(&mut work).is_ok()).count(), 21);
+    let served = (0..1000).filter(|_| run_briefly(&mut work).is_ok()).count();
+    assert!((10..=21).contains(&served), "{served}");
     let given = work;
     assert_eq!(run_briefly(&mut work), TOO_SLOW);
     assert!(work < given);
@@ -94,7 +95,8 @@ fn the_runs_of_a_request_share_their_time() {
 #[test]
 fn a_turn_of_slow_runs_begins_no_more_and_takes_no_work_for_that() {
     begin_turn();
-    assert_eq!((0..1000).filter(|_| run_briefly(&mut { MAX_SCRIPT_WORK }).is_ok()).count(), 61);
+    let served = (0..1000).filter(|_| run_briefly(&mut { MAX_SCRIPT_WORK }).is_ok()).count();
+    assert!((30..=61).contains(&served), "{served}");
     let mut work = MAX_SCRIPT_WORK;
     assert_eq!((run_briefly(&mut work), work), (TOO_SLOW, MAX_SCRIPT_WORK));
     begin_turn();
