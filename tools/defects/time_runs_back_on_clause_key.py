@@ -27,7 +27,7 @@ def check():
             return [client.insist("TXN", it, *number, "EVAL", STAMP, 1, it, 0)[1] for it in names]
 
         orders = sorted((int(number), now) for replies in at_once(order, range(9)) for number, now in replies)
-        steps = [later[1] - earlier[1] for earlier, later in zip(orders, orders[1:])]
+        steps = [later[1] - earlier[1] for earlier, later in zip(orders, orders[1:], strict=False)]
         back = sum(step < 0 for step in steps)
         require(not back, f"in {len(orders)} orders the time ran back {back} times, by up to {-min(steps)} microseconds")
 
