@@ -51,6 +51,9 @@ pub struct Arrivals {
     run_began: Instant,
     /// When it was last polled with no replies left untaken.
     unstalled_at: Instant,
+    /// When it was last polled, and how long replies have been left untaken since that last won time.
+    polled_at: Instant,
+    stalled_for: Duration,
     depth: Depth,
     /// How many times it has been served since the last failure, or since the node last caught up.
     successes: usize,
@@ -82,6 +85,7 @@ impl Arrivals {
     /// Input has come when all that was read before it has been answered.
     pub fn note_caught_up(&mut self, now: Instant) {
         (self.depth, self.successes, self.has_failed) = (Depth::Short, 0, false);
+        self.stalled_for = Duration::ZERO;
         if now - self.progressed_at >= MOMENT && !self.has_held_up_input {
             (self.held_up, self.has_write_without_id) = (None, false);
         }
@@ -136,17 +140,20 @@ impl Arrivals {
     }
 
     /// Takes the time of a poll, and whether the client has left its replies untaken since the last.
-    /// That is no fault of its commands. But a burst of refusals fills any socket for a moment, and the
-    /// waits behind a failure would add up if that gave them their time again.
+    /// That is no fault of its commands. But a large reply or a burst of refusals fills any socket for an
+    /// instant, and waits would add up if that gave them their time again. So brief stalls count only
+    /// once they make a moment together, and not at all behind a failure.
     pub fn note_poll(&mut self, is_client_stalled: bool, now: Instant) {
+        let since_poll = now - std::mem::replace(&mut self.polled_at, now);
         if !is_client_stalled {
             self.unstalled_at = now;
             return;
         }
         let (stall, is_failing) =
             (now - self.unstalled_at, self.has_failed && self.successes < PROMPT_RUN);
-        if stall >= MOMENT || !stall.is_zero() && !is_failing {
-            self.floor = now;
+        self.stalled_for += since_poll;
+        if stall >= MOMENT || self.stalled_for >= MOMENT && !is_failing {
+            (self.floor, self.stalled_for) = (now, Duration::ZERO);
         }
     }
 
@@ -202,4 +209,33 @@ impl Arrivals {
 
 fn before(now: Instant, time: Duration) -> Instant {
     Instant(now.0.saturating_sub(time.as_nanos() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// From which millisecond a command's time runs, if the socket is full for so long after each of
+    /// the replies before it, which are a second apart.
+    fn begun_after(stalls: &[u64]) -> u128 {
+        let at = |millis| Instant(0) + Duration::from_millis(millis);
+        let mut arrivals = Arrivals::default();
+        for (second, stall) in (1..).zip(stalls) {
+            arrivals.note_poll(false, at(1000 * second));
+            arrivals.note_poll(true, at(1000 * second + stall));
+            arrivals.note_poll(false, at(1000 * second + stall));
+        }
+        (arrivals.begun(at(0)) - at(0)).as_millis()
+    }
+
+    #[test]
+    fn large_replies_that_are_taken_at_once_give_those_behind_them_no_time() {
+        assert_eq!(begun_after(&[1, 1, 1]), 0);
+    }
+
+    #[test]
+    fn a_client_that_reads_slowly_costs_its_commands_no_time() {
+        assert_eq!(begun_after(&[500]), 1500);
+        assert_eq!(begun_after(&[40, 40, 40]), 3040);
+    }
 }
