@@ -25,4 +25,8 @@
 | [revoked-without-seeds](revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
 | [stranger-files](stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |
+| [timed-write-needs-read-right](timed-write-needs-read-right.md) | A script that called `TIME` and set a write-only key got `NOPERM` when it met another. |
+| [unaudited-flush](unaudited-flush.md) | A transaction that both flushed and published left no `flush` line, and the audit log now looks inside it. |
+| [unaudited-guesses](unaudited-guesses.md) | A login whose connection closed before the verdict left no line, and it now counts as failed. |
+| [user-edit-acts-twice](user-edit-acts-twice.md) | A node that passed over the edition which it had proposed made its edit again, and it now does so only if it knows that the edit lost. |
 | [users-after-two-trusts](users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |

@@ -16,13 +16,19 @@
 | [backup-older-disks](backup-older-disks.md) | A backup went on after every node went back to older disks, so each checkpoint now waits until every shard has confirmed the seals that came with its data. |
 | [backup-run-twice](backup-run-twice.md) | The slower of two runs wrote its unfinished manifest over the finished one, which compare-and-swap now prevents in directories too. |
 | [backup-slow-link](backup-slow-link.md) | A backup failed every time if a page could not cross a link between nodes within a deadline, so it now asks for pieces once its requests fail. |
+| [commands-stay-on-cut-off-node](commands-stay-on-cut-off-node.md) | Commands took a cut-off node's view for the cluster's, and they now ask the other members before they believe that a majority is lost. |
+| [finalized-standby-forgets-move](finalized-standby-forgets-move.md) | A follower noted its backup only as it started, and it now does so again once the upgrade is finalized. |
 | [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
 | [lost-hosts](lost-hosts.md) | A continuous backup or a feed stopped for good when the few nodes that it knew were gone, and the backup then answered SIGTERM with status 0. |
 | [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
+| [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
+| [recovered-standby-lacks-outcomes](recovered-standby-lacks-outcomes.md) | A shard that lost the end of its log during a restore took the later entries and opened, and it now refuses both. |
+| [recovered-standby-serves](recovered-standby-serves.md) | After `recover` with no survivor, one shard of a standby answers clients although nobody has promoted it, and this is still open. |
 | [restore-beside-snapshot](restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
+| [restore-drops-default-password](restore-drops-default-password.md) | A restore said nothing about the user that it had logged in as, and it now names that user if it differs from the backup's. |
 | [restore-large-outcomes](restore-large-outcomes.md) | A restore could put two large outcomes in one order, which the node refused, and it now sends such an outcome alone. |
 | [restore-large-value](restore-large-value.md) | This bug is open: a restore fails every time if a single value cannot reach a majority within a deadline. |
 | [restore-one-huge-outcome](restore-one-huge-outcome.md) | A node refused an outcome with over 1 MiB of tags and integers, and it now takes 2 MiB in an order that brings only that. |
@@ -35,10 +41,13 @@
 | [s3-late-manifest](s3-late-manifest.md) | An upload that a gateway had held landed on top of the last manifest, so the manifest is now replaced only by compare-and-swap. |
 | [s3-leaked-leases](s3-leaked-leases.md) | Each start that could not write its manifest left a lease under a new ID, so the ID is now stored first. |
 | [s3-not-implemented](s3-not-implemented.md) | The status 501 was taken for an outage, and it is now final. |
+| [s3-one-hung-upload](s3-one-hung-upload.md) | An upload could use up all of the time for retries by itself, and it is now always tried a second time. |
 | [s3-outage](s3-outage.md) | A failed upload ended the command within seconds, and is now tried again for as long as an outage of the cluster is waited out. |
 | [s3-silent](s3-silent.md) | A backup ignored `SIGTERM` for as long as a request to a silent bucket lasted, so the wait for each request ends with the command's time. |
 | [s3-slow-upload](s3-slow-upload.md) | Each request had 30 seconds in all, and a transfer now has as long as its size needs. |
 | [stale-follower-rewrites-users](stale-follower-rewrites-users.md) | A `restore --follow` that woke after the promotion gave the cluster its old users and periods, and the cluster now refuses those. |
 | [standby-follows-ended-backup](standby-follows-ended-backup.md) | A supervisor's restart of the old follower made a planned promotion lose trades, and a standby now refuses to go back to an older backup. |
+| [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
+| [standby-reopens-default](standby-reopens-default.md) | A follower took the operator's rules for `default` for a backup's, and the standby now remembers the very rules that a backup gave. |
 | [standby-stays-open](standby-stays-open.md) | A standby passed over `default` whenever its rules had `nopass`, and it now follows that user unless that would open what its operator has shut. |

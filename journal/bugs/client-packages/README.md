@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [cut-off-node-locks-clients-out](cut-off-node-locks-clients-out.md) | The packages took one node's `WRONGPASS` for final, although that node could not have heard of the new password. |
+| [feed-wait-stalls-followers](feed-wait-stalls-followers.md) | All of a TypeScript client's waits for the change feed shared one connection, on which the node runs them in turn. |
 | [feed-wait-stalls-trades](feed-wait-stalls-trades.md) | The TypeScript package sent `CHANGES ... BLOCK` down the connection that all its callers share. |
 | [go-stays-on-frozen-node](go-stays-on-frozen-node.md) | The Go package blamed a node only if one call had waited 5 seconds for it. |
 | [held-locks-expire](held-locks-expire.md) | The script that renews them cost the square of its length across shards, and was refused, and a long script now reads ahead. |
@@ -14,6 +15,7 @@
 | [pooled-snapshot](pooled-snapshot.md) | The Python client let one thread pin a connection that another thread then read stale values from. |
 | [proto-field](proto-field.md) | `HGETALL` through the TypeScript client left out a field named `__proto__`, so an inventory could hold an item that its listing did not show. |
 | [python-cannot-read-commit](python-cannot-read-commit.md) | With `decode_responses`, `run`, `outcome` and `peek` raised `UnicodeDecodeError` for such a transaction. |
+| [python-refuses-committed](python-refuses-committed.md) | An error among a commit's values was raised if it read like `NOAUTH`, `WRONGPASS` or `LOADING`. |
 | [queued-without-watch](queued-without-watch.md) | The Python client sent commands that had been queued after a lost watch if a later `WATCH` came before the block's end, and it now refuses that block. |
 | [read-after-exec](read-after-exec.md) | The Python client ran a block twice if its `EXEC` was sent by hand and a later read on the same pipeline lost its connection. |
 | [read-locks-expire](read-locks-expire.md) | The script that renews them cost the square of its length across shards, and was refused, and a long script now reads ahead. |
@@ -26,6 +28,7 @@
 | [rust-nested-error](rust-nested-error.md) | A transaction whose script returned an error among its values came out as `Error::Refused`, although it had committed. |
 | [rust-routed-members-panics](rust-routed-members-panics.md) | The slot map held places in a list of hosts that each new connection replaced. |
 | [script-error-is-resent](script-error-is-resent.md) | The Python and Rust packages resent a request whose final error was a word such as `UNKNOWN_ITEM`. |
+| [typescript-fences-other-id](typescript-fences-other-id.md) | An ID that held an escaped binary name was sent as one string of bytes by `run`, and as another by `outcome` and `peek`. |
 | [typescript-merges-binary-fields](typescript-merges-binary-fields.md) | The package decoded every reply as UTF-8, and replaced any other bytes. |
 | [unsubscribe-swaps-outcomes](unsubscribe-swaps-outcomes.md) | The TypeScript package sent `UNSUBSCRIBE` down its shared connection, where it gets a push and no reply. |
 | [watch-disarmed](watch-disarmed.md) | A Python pipeline changed a connection's callbacks after it had given the connection back, so another thread's block could commit without its watch. |

@@ -42,11 +42,16 @@
 | [expiry-after-outage](expiry-after-outage.md) | Just after an outage a leader still went by the time at which it began, so it wrote to keys that it deleted a moment later. |
 | [guard-judges-expired-key](guard-judges-expired-key.md) | While an intent held up a key's expiry, a guard on that key could abort a transaction for good, and the transaction is now refused or waits instead. |
 | [last-timestamp](last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
+| [lease-ends-before-its-time](lease-ends-before-its-time.md) | A leader gave a script a later `TIME`, but counted its lifetimes from when the request came. |
 | [one-clock-two-nodes](one-clock-two-nodes.md) | Clocks were told apart by their nodes' addresses, so two nodes on one machine could be a majority, and each machine now has one vote. |
 | [overtaken-expiry](overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
 | [restarted-containers-outvote](restarted-containers-outvote.md) | The first fix for shared clocks needed an answer from another kernel, and a cluster's zones now stand in for that. |
 | [same-machine-majority-refuses-lifetimes](same-machine-majority-refuses-lifetimes.md) | This bug is open, and is the cost of one vote for each machine: while only one machine of several runs, nothing confirms its clock. |
+| [script-reads-past-at-later-time](script-reads-past-at-later-time.md) | A script that wrote nothing was given a new `TIME`, but kept the snapshot of its first run. |
 | [script-time-runs-back](script-time-runs-back.md) | `TIME` in a script or a block was taken as the request came, and nothing ordered commits by it. |
 | [spinning-expiry](spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [gap-dated-early](gap-dated-early.md) | Drift between two clocks could leave a subscriber connected although it had missed a message, and a gap's age now has a margin. |
 | [deletion-called-off](deletion-called-off.md) | A snapshot could include an overdue key, if the time became doubtful while that key was being loaded. |
+| [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
+| [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
+| [timed-scripts-conflict](timed-scripts-conflict.md) | Once a script across shards had called `TIME`, its blind writes conflicted on their whole keys. |

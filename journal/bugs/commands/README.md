@@ -21,6 +21,7 @@
 | [lost-shard-stops-loaded-scripts](lost-shard-stops-loaded-scripts.md) | Every search for a script needed the shard that counts flushes. |
 | [pipelined-scripts-draw-alike](pipelined-scripts-draw-alike.md) | Scripts across shards that started in one turn of one connection had one seed. |
 | [popped-member-stays](popped-member-stays.md) | A member that was popped from a large sorted set kept its score, if the cache shed its row while the request waited for a lock. |
+| [reading-block-publishes-twice](reading-block-publishes-twice.md) | A block whose script only read also published the messages of tries that were thrown away. |
 | [restore-former-field-expiry](restore-former-field-expiry.md) | `RESTORE` refused Redis's layouts with expiries by their type, and it now refuses only a field that has an expiry. |
 | [retries-reroll-draws](retries-reroll-draws.md) | Each try of a script had a new seed, so the draws that led to a busy key came up too seldom. |
 | [scan-emptied-hash](scan-emptied-hash.md) | A scan could miss a hash that existed throughout, if its shard removed the last field before it heard of the commit that had added another. |
@@ -29,7 +30,12 @@
 | [script-draws-popped-member](script-draws-popped-member.md) | A leader's trial of `SPOP` could take other members than its run, and a script then drew from the wrong set. |
 | [script-ends-at-zero-byte](script-ends-at-zero-byte.md) | A zero byte in a comment cut a script short, so a debit committed without its credit. |
 | [script-misses-blocks-keys](script-misses-blocks-keys.md) | `KEYS`, `SCAN` and `RANDOMKEY` in a script missed the keys that earlier commands of its block had made. |
+| [scripts-lose-their-room](scripts-lose-their-room.md) | The bounds on scripts made rolls of a die, and arithmetic beside a long string, too costly for scripts that had been served. |
+| [signed-hex-is-no-number](signed-hex-is-no-number.md) | `bit` and `math.randomseed` refused `'-0x10'`, and the table `arg` was wrong in a script with its own `select`. |
 | [snapshot-writes](snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [spop-then-copy](spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
 | [steps-after-failed-script](steps-after-failed-script.md) | A block whose script had failed could blame a later command, for an error that it would never have met. |
+| [txn-outgrows-compiled-scripts](txn-outgrows-compiled-scripts.md) | A `TXN` or a block that calls more different scripts than a thread keeps compiled gets `OVERLOADED` every time, and this is open. |
 | [txn-publishes-again](txn-publishes-again.md) | A script's messages were kept once for each time that its `TXN` was compiled. |
+| [uncompiled-script-is-refused](uncompiled-script-is-refused.md) | A script on one key was sent to its session when its leader had compiled too much in that turn, and failed there. |
+| [upgrade-refuses-resend](upgrade-refuses-resend.md) | A resend got an error instead of its first reply if the previous release had committed a script that this one refuses. |

@@ -18,6 +18,7 @@
 | [head-never-reached](head-never-reached.md) | A reply's `head` is now the newest commit and not the fastest clock, so `next` equals it once a consumer has caught up. |
 | [killed-client-goes-on](killed-client-goes-on.md) | A killed connection ran all the rest of its pipeline if a blocking pop had been compiled behind it. |
 | [large-between-waits](large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
+| [large-replies-renew-deadlines](large-replies-renew-deadlines.md) | A reply that filled the socket for an instant gave every command behind it a whole new deadline, so a short pipeline could be answered far later than 3 seconds after it was read. |
 | [late-after-stutter](late-after-stutter.md) | A node that stood still for one to two seconds while a stale backlog was arriving took that time for its client's silence, and the rest for new. |
 | [late-backlog](late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
 | [late-behind-proxy](late-behind-proxy.md) | A proxy that decrypted a slow client's abandoned backlog handed it to a resumed node in whole commands, which the node took for new and ran. |
@@ -29,7 +30,11 @@
 | [late-small-window](late-small-window.md) | If a paused node's sockets held less than 32 KiB, an abandoned write without an ID that came over a slow link could replace a newer value. |
 | [late-under-tls](late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |
 | [late-write](late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
+| [lettuce-pauses-after-reset](lettuce-pauses-after-reset.md) | This is open: a tail that has lost its `TXID`, and whose caller pauses before `EXEC`, is taken for plain writes. |
 | [lettuce-replays-block-tail](lettuce-replays-block-tail.md) | After a broken connection Lettuce resent the unanswered part of a block, and the node ran each of its commands with no ID. |
+| [lettuce-replays-long-tail](lettuce-replays-long-tail.md) | The node knew a tail with no `TXID` only if its `EXEC` came in the same read as its first command. |
+| [lettuce-tail-loses-txid](lettuce-tail-loses-txid.md) | Lettuce drops its oldest unanswered command when its connection is reset, and that was the `TXID` by which the node knew a tail. |
+| [linger-drops-replies](linger-drops-replies.md) | A node closed a socket that still held replies once its client had taken none for two seconds. |
 | [lone-pipeline-refused](lone-pipeline-refused.md) | An idle cluster took its only client for many callers, and refused much of its pipeline. |
 | [lost-node-stays-named](lost-node-stays-named.md) | This bug is partly open: while the shard map has no majority, a node with no replica of a healthy shard sends cluster-mode clients to that shard's old leader that has frozen or lost power. |
 | [moved-after-failure](moved-after-failure.md) | A `MOVED` could follow a write that had taken effect behind a failed command, so a client that resent its whole pipeline ran the two out of order. |
@@ -43,6 +48,8 @@
 | [pipelined-locate](pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [pipelines-paid-twice](pipelines-paid-twice.md) | A healthy node hung up on long pipelines, or stopped reading them, and stock clients sent their committed writes again. |
 | [pop-after-hang-up](pop-after-hang-up.md) | A blocking pop with over 64 KiB of input behind it never noticed that its client had gone, and took an element that then reached nobody. |
+| [pop-fills-spool](pop-fills-spool.md) | A client that reads its replies, but sends more behind a waiting pop than the node can keep on its disk, has commands refused. This bug is open. |
+| [pop-skips-first-key](pop-skips-first-key.md) | A pop that was second in line for its first key took from its second key, although the first had enough for both waiters. |
 | [publish-to-silent-zone-memory](publish-to-silent-zone-memory.md) | Every round went to every silent node too, and each link kept 8 MiB of copies. |
 | [published-out-of-order](published-out-of-order.md) | The messages of one connection's scripts came in the order in which their shards answered. |
 | [quit-after-pause](quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
@@ -54,6 +61,8 @@
 | [resent-after-hang-up](resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |
 | [resent-large-pipeline](resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
 | [resent-pipeline](resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
+| [resent-short-lines](resent-short-lines.md) | A client that wrote its pipeline in batches of under 4 KiB was hung up on after a pause, and repeated its writes. |
+| [resent-single-lines](resent-single-lines.md) | After a pause, a client that writes a few commands at a time for over nine seconds, reads no reply, and repeats everything if its connection breaks, makes its writes twice. This bug is open. |
 | [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restores-close-connections](restores-close-connections.md) | Commands that compiled to megabytes joined their pipelines unchecked, until the node closed connections to free memory. |
 | [scripts-share-draws](scripts-share-draws.md) | Under `CLIENT UNORDERED ON`, scripts across shards shared a seed, and a place in the queue of a hot key. |
@@ -63,13 +72,17 @@
 | [stale-among-many](stale-among-many.md) | After a pause, callers with more replies than the node could withhold had their writes refused without end. |
 | [stale-for-callers](stale-for-callers.md) | After a node had stood still, a connection that was shared by a few callers with long pipelines had every write refused for as long as it was busy. |
 | [stale-for-good](stale-for-good.md) | After a pause, a connection that streamed writes without IDs had them refused without end. |
+| [stale-for-hours](stale-for-hours.md) | After one pause, a connection with twenty writes of 5 KB a second was neither served nor closed. |
 | [stale-for-minutes](stale-for-minutes.md) | After a pause, a busy connection that was never quiet had its writes without IDs refused without end. |
+| [stale-for-ticks](stale-for-ticks.md) | After a pause, a connection that sends 32 commands or more at once, over four times a second, is refused until it has taken 64 MiB of replies. This bug is open. |
 | [stalled-disk-hangs-pipeline](stalled-disk-hangs-pipeline.md) | This bug is open: input that waits on the disk is not read back, or refused, while that disk hangs. |
 | [stalled-disk-hides-subscribers](stalled-disk-hides-subscribers.md) | This bug is open: a node that cannot save a shard map sends no message to the nodes that have joined since. |
 | [stop-drops-replies](stop-drops-replies.md) | A node closed sockets that still had input, so its kernel reset them and dropped the replies that it had yet to send. |
+| [stray-txid-poisons-pool](stray-txid-poisons-pool.md) | The refusal of a block's tail began at any client's misplaced `TXID`, and lasted after the connection had gone back to its pool. |
 | [stream-after-pause](stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
 | [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | A stock cluster client that read and traded was never redirected, so it stayed with a node that was cut off. |
 | [subscriber-sleeps-through](subscriber-sleeps-through.md) | A node whose clocks had stopped dated a missed message before its subscriptions, and so closed none of them. |
+| [tls-pipeline-paid-twice](tls-pipeline-paid-twice.md) | After a pause, the segments of a TLS record passed for the commands of many callers, so the node hung up and redis-py repeated its writes. |
 | [unsubscribe-drops-messages](unsubscribe-drops-messages.md) | A subscriber that unsubscribed lost the messages that its worker had yet to deliver, although `PUBLISH` had counted it for each. |
 | [waiter-behind-lost-shard](waiter-behind-lost-shard.md) | Pops that also named a lost shard were refused one after another, so a pop behind 600 of them left a job on a healthy shard for 20 seconds. |
 | [waiter-gets-wrong-type](waiter-gets-wrong-type.md) | A pop that waited for two lists got `WRONGTYPE` if the first became a string and the second got an element. |

@@ -7,4 +7,5 @@
 | [import-lagging-replica](import-lagging-replica.md) | The import trusted a replica whose link was called `up`, and it now refuses a replica. |
 | [import-master-restarts](import-master-restarts.md) | When a replica's master restarted empty within one round, `--delete` emptied the cluster too, and a replica is now refused. |
 | [import-other-database](import-other-database.md) | Without `--delete`, an import deleted live keys whose names changed in another database, and it now deletes only keys that it has seen in the chosen one. |
+| [import-replicas-share-address](import-replicas-share-address.md) | An import knew replicas only by address, and it now counts how many it has seen at each. |
 | [import-sentinel-failover](import-sentinel-failover.md) | The import followed a deposed master and exited with 0, and it now needs a fresh acknowledgement from each replica. |

@@ -2,6 +2,7 @@
 
 | bug | |
 |---|---|
+| [block-of-slow-scripts-ends-nodes](block-of-slow-scripts-ends-nodes.md) | Thousands of scripts that each kept within the limit on CPU time held a worker until its watchdog ended the node. |
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
 | [deadlocked-trades](deadlocked-trades.md) | Trades that read back counters locked them in two orders, and some waited until their deadlines, which the audit saw near a SIGTERM. |
 | [draws-end-nodes](draws-end-nodes.md) | A block of `ZRANDMEMBER key -1000000` held each leader in turn until its watchdog ended it, because draws were made before anything counted them. |
