@@ -35,8 +35,9 @@ pub struct Client {
     /// Whether it has last asked to be unordered, and whether the node has last agreed that it is.
     is_unordered: bool,
     was_unordered: bool,
-    /// Whether it is on the cluster-mode port of a node that has been cut off since it connected.
+    /// Whether it is on the cluster-mode port of a node that has been cut off, or has a backlog without end.
     pub may_be_sent_away: bool,
+    stale_since: Option<Instant>,
     sends_async: bool,
     /// Whether it reads no reply until it has sent everything, and sometimes none for a while after that.
     reads_late: bool,
@@ -71,6 +72,7 @@ impl Client {
             is_unordered: false,
             was_unordered: false,
             may_be_sent_away: false,
+            stale_since: None,
             sends_async: rng.chance(0.2),
             reads_late: rng.chance(0.2),
             reads_from: Time(0),
@@ -161,7 +163,14 @@ impl Client {
         abandoned.map(|it| it.exchange).find(|exchange| exchanges.contains(exchange))
     }
 
-    /// A node that sends a client away must have been cut off, and have answered all that it has begun.
+    /// A client that is being refused has nine seconds to fall quiet, less one look at its socket.
+    pub fn note_stale_input(&mut self, is_refused: bool, now: Instant) {
+        let patience = now - *self.stale_since.get_or_insert(now);
+        self.may_be_sent_away |= is_refused && patience >= Duration::from_millis(8750);
+    }
+
+    /// A node that sends a client away must have been cut off, or have refused its backlog for long.
+    /// It must have answered all that it has begun.
     pub fn check_departure(&self, history: &History) -> Verdict {
         ensure!(self.may_be_sent_away, Answered, "connection {} was sent away", self.number);
         let is_begun = |it: &&Unanswered| {

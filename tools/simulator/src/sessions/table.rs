@@ -216,7 +216,9 @@ impl Table {
     fn serve_clients(&mut self, cluster: &mut Cluster, now: Instant, resumed: Instant) -> Verdict {
         for (number, client) in &mut self.open {
             let session = client.key().and_then(|key| self.clients.session(key));
-            client.may_be_sent_away |= session.is_some_and(|it| it.has_refused_stale_input());
+            if let Some(session) = session.filter(|it| it.has_had_stale_input()) {
+                client.note_stale_input(session.has_refused_stale_input(), now);
+            }
             if let Some(session) = session.filter(|_| client.first_unanswered().is_some()) {
                 let broken = |it| Promise::Consistent.broken(format!("connection {number}: {it}"));
                 session.verify().map_err(broken)?;
