@@ -325,9 +325,7 @@ impl Run {
         };
         let mut plan =
             plan::choose(map, lost, &groups, &self.survivors, &self.poll, false, self.id);
-        if !plan.lost.is_empty() {
-            plan::suspend_doubtful_users(&mut plan, user, map, &self.poll);
-        }
+        plan::suspend_doubtful_users(&mut plan, user, map, &self.poll);
         let rebuilt = plan::rebuilds(&plan).filter(|(group, _)| *group != GroupId::MAP);
         let rebuilt: Vec<_> = rebuilt.map(|(group, rebuild)| (group, rebuild.source)).collect();
         if !rebuilt.is_empty() && self.round < FIRST_AUDIT_ROUND {

@@ -44,6 +44,7 @@
 | [last-timestamp](last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
 | [lease-ends-before-its-time](lease-ends-before-its-time.md) | A leader gave a script a later `TIME`, but counted its lifetimes from when the request came. |
 | [one-clock-two-nodes](one-clock-two-nodes.md) | Clocks were told apart by their nodes' addresses, so two nodes on one machine could be a majority, and each machine now has one vote. |
+| [one-zone-outvotes](one-zone-outvotes.md) | This bug is open: a zone that every node shares does not tell a cluster of several machines from one on a laptop. |
 | [overtaken-expiry](overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
 | [restarted-containers-outvote](restarted-containers-outvote.md) | The first fix for shared clocks needed an answer from another kernel, and a cluster's zones now stand in for that. |
 | [same-machine-majority-refuses-lifetimes](same-machine-majority-refuses-lifetimes.md) | This bug is open, and is the cost of one vote for each machine: while only one machine of several runs, nothing confirms its clock. |

@@ -27,6 +27,7 @@
 | [full-manifest-sync](full-manifest-sync.md) | RocksDB hid a failed sync of its manifest behind an earlier want of space, so a change of options let it delete files that the manifest listed. |
 | [late-quarantine-alarm](late-quarantine-alarm.md) | Files in quarantine were compared with the forks only when they would have been deleted, so they are now compared as soon as every shard has a majority. |
 | [leaked-log-files](leaked-log-files.md) | Purged log files that lay before a gap in the numbers were never deleted after a kill, and a start now deletes them once the log has proved whole. |
+| [lifetimes-exhaust-followers](lifetimes-exhaust-followers.md) | This bug is open: a leader with room does not know how much reserve its followers have left. |
 | [lifetimes-rewrite-values](lifetimes-rewrite-values.md) | The first ration of lifetimes missed that a short value is written again with its expiry time, and that is now charged. |
 | [no-descriptors](no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [overlooked-log-file](overlooked-log-file.md) | If asking for a log file's status failed at a start, the node went on without that file, and called its disk damaged or lost its last write, but it now stops with an I/O error. |
