@@ -376,6 +376,11 @@ impl<S: Stream> Clients<S> {
         self.connections.get(key).map(|connection| &connection.session)
     }
 
+    /// Whether a connection's input may still be what its client sent while the node stood still.
+    pub fn has_backlog(&self, key: usize) -> bool {
+        self.connections.get(key).is_some_and(|it| it.backlog.is_some())
+    }
+
     /// How many connections have ever been closed for want of memory.
     pub fn evicted(&self) -> u64 {
         self.evicted

@@ -194,11 +194,6 @@ impl Session {
         self.has_refused_stale_input
     }
 
-    /// Whether any of its input has been marked as stale.
-    pub fn has_had_stale_input(&self) -> bool {
-        self.arrivals.is_stale(Instant(0))
-    }
-
     /// How many bytes it has been given.
     pub fn received(&self) -> u64 {
         self.arrivals.received()

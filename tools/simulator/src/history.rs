@@ -23,6 +23,7 @@ use crate::{
     splits::Owners,
     statement::{Reply, Statement},
     steps::step,
+    ties::tied_keys,
 };
 
 /// Step positions count on from call to call, so that a position names its call too.
@@ -423,7 +424,7 @@ impl History {
     pub fn saw_drop(&mut self, attempt: Attempt, shard: GroupId) {
         let Some(call) = self.attempts.get(&attempt).map(|&call| &self.calls[call]) else { return };
         let Some(ties) = &call.ties else { return };
-        let tied = ties.tied_keys(|key| self.owners.now(key));
+        let tied = tied_keys(ties, |key| self.owners.now(key));
         let keys = call.steps().iter().map(|step| &step.key);
         let loose = keys.filter(|&it| self.owners.now(it) == shard && !tied.contains(it));
         self.dropped.entry(attempt).or_default().extend(loose.cloned());

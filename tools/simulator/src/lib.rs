@@ -50,6 +50,7 @@ mod splits;
 mod standby;
 mod statement;
 mod steps;
+mod ties;
 mod trace;
 mod upgrade;
 mod workload;

@@ -320,7 +320,7 @@ impl<S: Stream> Clients<S> {
     }
 
     fn flush_one(&mut self, key: usize, now: Instant) {
-        let has_backlog = self.connections.get(key).is_some_and(|it| it.backlog.is_some());
+        let has_backlog = self.has_backlog(key);
         let (unit, spare) = (self.unit(), if has_backlog { self.spare_share() } else { 0 });
         let Some(connection) = self.connections.get_mut(key) else { return };
         let commands = connection.session.take_command_count();

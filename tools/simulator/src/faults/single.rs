@@ -23,6 +23,7 @@ use crate::{
     run::{Action, Run},
     setup::Setup,
     steps::{answered, set, step},
+    ties::tied_keys,
     trace::say,
 };
 
@@ -252,7 +253,9 @@ impl Run {
             keys.truncate(6);
             let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
             let count = self.rng.pick(&[0, keys.len() / 3]);
-            let ties = Ties::of([keys.drain(..count).as_slice()]);
+            let ties = Ties::of([&keys[..count]]);
+            let tied = tied_keys(&ties, |key| self.cluster.owner(key));
+            keys.retain(|key| !tied.contains(key));
             let machine = self.rng.pick(&self.cluster.running());
             self.cluster.request(machine, Request::MergedWrite { steps, ties });
             loose.extend(keys);
@@ -323,7 +326,7 @@ impl Run {
         let slots = self.cluster.slots();
         for key in keys.into_iter().filter(|it| serving.contains(&slots.owner_of_key(it))) {
             let ties = |call: &Call| match &call.ties {
-                Some(ties) => ties.tied_keys(|it| slots.owner_of_key(it)).contains(&key),
+                Some(ties) => tied_keys(ties, |it| slots.owner_of_key(it)).contains(&key),
                 None => {
                     matches!(call.request, Request::Write { .. })
                         && call.steps().iter().any(|step| step.key == key)
@@ -414,7 +417,7 @@ impl Run {
         // Whatever was sent earlier than that had been settled when the fault struck.
         let unsettled = calls.iter().filter(|call| call.sent + SETTLE_WITHIN * 2 >= began);
         let held_by = |call: &Call| match &call.ties {
-            Some(ties) => Vec::from_iter(ties.tied_keys(|key| self.cluster.owner(key))),
+            Some(ties) => Vec::from_iter(tied_keys(ties, |key| self.cluster.owner(key))),
             None => keys_of(call),
         };
         let excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(held_by).collect();

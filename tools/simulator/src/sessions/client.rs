@@ -5,13 +5,14 @@ use std::{collections::VecDeque, time::Duration};
 use tallyport_connections::pipe::Peer;
 use tallyport_model::{Instant, coverage};
 use tallyport_node::standstill::{MAX_SLEEP, has_stood_still};
+use tallyport_redis::Session;
 
 use crate::{
     cluster::Cluster,
     history::{Exchange, History},
     machine::ANSWER_WITHIN,
     promise::{Verdict, ensure},
-    rng::{SeededRng, Time, seconds},
+    rng::{SeededRng, Time, millis, seconds},
     statement::{Reply, Statement},
     trace::say,
 };
@@ -35,9 +36,11 @@ pub struct Client {
     /// Whether it has last asked to be unordered, and whether the node has last agreed that it is.
     is_unordered: bool,
     was_unordered: bool,
-    /// Whether it is on the cluster-mode port of a node that has been cut off, or has a backlog without end.
+    /// Whether it is on the cluster-mode port of a node that has been cut off since it connected.
     pub may_be_sent_away: bool,
-    stale_since: Option<Instant>,
+    backlog_since: Option<Instant>,
+    /// How much input the node had taken when it was last seen to be refusing a backlog that was overdue.
+    overdue_at: Option<u64>,
     sends_async: bool,
     /// Whether it reads no reply until it has sent everything, and sometimes none for a while after that.
     reads_late: bool,
@@ -72,7 +75,8 @@ impl Client {
             is_unordered: false,
             was_unordered: false,
             may_be_sent_away: false,
-            stale_since: None,
+            backlog_since: None,
+            overdue_at: None,
             sends_async: rng.chance(0.2),
             reads_late: rng.chance(0.2),
             reads_from: Time(0),
@@ -164,15 +168,21 @@ impl Client {
     }
 
     /// A client that is being refused has nine seconds to fall quiet, less one look at its socket.
-    pub fn note_stale_input(&mut self, is_refused: bool, now: Instant) {
-        let patience = now - *self.stale_since.get_or_insert(now);
-        self.may_be_sent_away |= is_refused && patience >= Duration::from_millis(8750);
+    /// It may be sent away from then on, until the node takes input from it that is no backlog.
+    pub fn note_backlog(&mut self, has_backlog: bool, session: &Session, now: Instant) {
+        self.backlog_since = has_backlog.then(|| self.backlog_since.unwrap_or(now));
+        let is_overdue = self.backlog_since.is_some_and(|since| now - since >= millis(8750));
+        if is_overdue && session.has_refused_stale_input() {
+            self.overdue_at = Some(session.received());
+        }
+        self.overdue_at.take_if(|received| *received < session.received());
     }
 
     /// A node that sends a client away must have been cut off, or have refused its backlog for long.
     /// It must have answered all that it has begun.
     pub fn check_departure(&self, history: &History) -> Verdict {
-        ensure!(self.may_be_sent_away, Answered, "connection {} was sent away", self.number);
+        let has_reason = self.may_be_sent_away || self.overdue_at.is_some();
+        ensure!(has_reason, Answered, "connection {} was sent away", self.number);
         let is_begun = |it: &&Unanswered| {
             it.read_at.is_some() || !history.exchanges[it.exchange].replies.is_empty()
         };

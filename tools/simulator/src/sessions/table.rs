@@ -216,8 +216,8 @@ impl Table {
     fn serve_clients(&mut self, cluster: &mut Cluster, now: Instant, resumed: Instant) -> Verdict {
         for (number, client) in &mut self.open {
             let session = client.key().and_then(|key| self.clients.session(key));
-            if let Some(session) = session.filter(|it| it.has_had_stale_input()) {
-                client.note_stale_input(session.has_refused_stale_input(), now);
+            if let Some((key, session)) = client.key().zip(session) {
+                client.note_backlog(self.clients.has_backlog(key), session, now);
             }
             if let Some(session) = session.filter(|_| client.first_unanswered().is_some()) {
                 let broken = |it| Promise::Consistent.broken(format!("connection {number}: {it}"));

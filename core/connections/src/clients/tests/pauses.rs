@@ -105,6 +105,8 @@ fn so_are_those_whose_connection_waits_long_for_its_turn() {
         assert!(!resumed.runs(""));
         resumed.wait(1, 1);
         assert!(!resumed.runs("SET owner ann\r\n"));
+        resumed.wait(15, 100);
+        assert!(resumed.runs("SET owner ann\r\n"));
     }
 }
 
@@ -177,7 +179,7 @@ fn callers_that_never_fall_quiet_are_refused_until_their_connection_is_ended() {
         let (write, mut sent) = (format!("SET owner {}\r\n", "a".repeat(bytes)), 0);
         let earlier = resumed.sent / 1012;
         while !resumed.client.is_finished() {
-            assert!(!resumed.runs(&write) && sent * millis < 10_000, "{bytes}");
+            assert!(!resumed.runs(&write) && sent * millis < 9500, "{bytes}");
             resumed.wait(millis as usize / 50, 50);
             sent += 1;
         }
@@ -185,6 +187,19 @@ fn callers_that_never_fall_quiet_are_refused_until_their_connection_is_ended() {
         let replies = resumed.client.replies();
         assert_eq!(replies.matches("idle seconds\r\n").count() as u64, earlier + sent);
     }
+}
+
+#[test]
+fn so_are_callers_that_send_a_hundred_commands_twice_a_second() {
+    let mut resumed = Resumed::with_backlog();
+    resumed.client.reads.set(Reads::Always);
+    let mut millis = 0;
+    while !resumed.client.is_finished() {
+        assert!(!resumed.runs(&"SET owner ann\r\n".repeat(100)) && millis < 9500);
+        resumed.wait(10, 50);
+        millis += 500;
+    }
+    assert!(millis > 8000);
 }
 
 #[test]

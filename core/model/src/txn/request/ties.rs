@@ -21,6 +21,11 @@ impl Ties {
         Ties(commands.map(|keys| keys.cloned().collect()).collect())
     }
 
+    /// The keys of each command that has several.
+    pub fn commands(&self) -> &[Vec<Blob>] {
+        &self.0
+    }
+
     /// The keys that no shard may drop, if the batch is divided so. They are those of the commands that
     /// span shards, and of every command that has a tied key. Each other command is then on one shard, and
     /// has only loose keys, which that shard drops all together or not at all.
