@@ -51,7 +51,10 @@ pub fn commit(
             continue;
         }
         // An equal table may have been an earlier edit's, so only the latest shows that this one holds.
+        // Applying it again may salt a password anew, so its user is compared first.
+        let is_as_proposed = |name| policy.users.by_name.get(name) == proposed.by_name.get(name);
         let is_in_force = policy.users == *proposed
+            || matches!(edit, UserEdit::Set(name, _) if is_as_proposed(name))
             || edit.apply(&policy.users, &Argon).is_ok_and(|it| it.by_name == policy.users.by_name);
         if !is_in_force {
             return Err(OVERTAKEN.into());
@@ -122,6 +125,35 @@ mod tests {
             assert_eq!(overtaken_by(&[set("ann"), set("bob")], keeps_editions), (done(), false));
         }
         assert_eq!(overtaken_by(&[set("bob"), set("cy")], true), (done(), true));
+    }
+
+    #[test]
+    fn a_new_password_is_in_force_unless_a_later_edit_has_undone_it() {
+        let done = Ok(Response::UsersEdited { removed: 0 });
+        for (deleted, expected) in [("bob", done), ("ann", Err(OVERTAKEN.into()))] {
+            let (mut session, now) = (Session::new(1), tallyport_model::Instant(0));
+            session.receive(b"ACL SETUSER ann reset on >sesame\r\n", now);
+            let Some((_, Call::EditUsers(edit, sender))) = session.poll(now) else { panic!() };
+            let mut worker = MailboxReceiver::new().unwrap();
+            let store = PolicyStore::new(None, false, vec![worker.mailbox()]);
+            store.update(&Enforced::default());
+            let later = UserEdit::Delete(vec![deleted.into()]);
+            let deadline = Instant::now() + Duration::from_secs(60);
+            std::thread::scope(|scope| {
+                let editor = scope.spawn(|| commit(&edit, &sender, &store, deadline));
+                while !editor.is_finished() {
+                    let mut mail = Vec::new();
+                    worker.collect(&mut mail);
+                    for mail in mail {
+                        if let Mail::Input(Input::Admin(_, AdminRequest::ProposeUsers(it))) = mail {
+                            let users = later.apply(&it, &Argon).unwrap().into();
+                            store.update(&Enforced { users, ..Enforced::default() });
+                        }
+                    }
+                }
+                assert_eq!(editor.join().unwrap(), expected);
+            });
+        }
     }
 
     #[test]
