@@ -4,19 +4,23 @@
 //! promotion that was interrupted.
 
 use std::{
+    collections::BTreeSet,
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
 use tallyport_client::redis;
-use tallyport_model::backup::standby::{PROMOTION, RestoreReport, StandbyOrder, StandbyState};
+use tallyport_model::backup::standby::{
+    FENCED_SETTINGS, PROMOTION, RestoreReport, StandbyOrder, StandbyState,
+};
 
 use super::{
-    authority::void_earlier_edits,
+    authority::{provenance, void_earlier_edits},
     cluster::Cluster,
     format_time,
     patience::Patience,
+    settings::is_given,
     standby::{ORDER_INTERVAL, Standby, reports},
 };
 use crate::{admin::Admin, options::Hosts, progress::Progress, values};
@@ -44,7 +48,11 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
         println!("it was promoted already, as of {}", format_time(states[0].applied.time));
         return Ok(());
     }
-    let is_drained = !args.now && await_follower(&cluster, states, args.wait)?;
+    let latest = || states_in(&reports(&cluster)?);
+    let is_drained = !args.now
+        && watch_users(&cluster)
+            .and_then(|has_edited| await_follower(states, args.wait, latest, has_edited))
+            .context("nothing was promoted")?;
 
     let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };
     let unfinished = "the promotion is unfinished";
@@ -74,22 +82,31 @@ fn states_in(reports: &[RestoreReport]) -> Result<Vec<StandbyState>> {
     }
 }
 
+/// Returns a function that says whether a follower may have edited a user since its last call.
+fn watch_users(cluster: &Cluster) -> Result<impl FnMut() -> Result<bool>> {
+    let list = || cluster.ask::<BTreeSet<String>>(redis::cmd("ACL").arg("LIST"));
+    let mut users = list()?;
+    Ok(move || {
+        let earlier = std::mem::replace(&mut users, list()?);
+        // A follower notes its users before it edits them, but only once the upgrade is finalized.
+        let (takes_notes, given) = (cluster.allows(FENCED_SETTINGS)?, provenance(cluster)?.users);
+        Ok(earlier.symmetric_difference(&users).any(|line| !takes_notes || is_given(line, &given)))
+    })
+}
+
 /// Waits for as long as a follower gets on. Returns whether it has brought all that the backup had when
 /// this began.
 fn await_follower(
-    cluster: &Cluster,
     mut states: Vec<StandbyState>,
     wait: Duration,
+    mut latest_states: impl FnMut() -> Result<Vec<StandbyState>>,
+    mut has_edited_users: impl FnMut() -> Result<bool>,
 ) -> Result<bool> {
-    let list_users = || {
-        cluster.ask::<Vec<String>>(redis::cmd("ACL").arg("LIST")).context("nothing was promoted")
-    };
-    let mut users = list_users()?;
     let (first, mut changed_at, mut progress) = (states[0], Instant::now(), Progress::new());
     while states.iter().all(|it| it.epoch != PROMOTION) {
         // A follower gives a checkpoint's users before its data, and that leaves no trace in the shards.
         if changed_at.elapsed() >= wait {
-            if std::mem::replace(&mut users, list_users()?) == users {
+            if !has_edited_users()? {
                 break;
             }
             changed_at = Instant::now();
@@ -103,10 +120,27 @@ fn await_follower(
         progress
             .show(format!("waiting for `restore --follow`, which is at {time}; --now does not"));
         sleep(ORDER_INTERVAL);
-        let latest = states_in(&reports(cluster).context("nothing was promoted")?)?;
+        let latest = latest_states()?;
         if latest != states {
             (states, changed_at) = (latest, Instant::now());
         }
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_that_changes_no_shard_is_awaited_for_as_long_as_it_edits_users() {
+        for (edits, is_drained) in [(0, false), (2, false), (4, true)] {
+            let states = |cycles| vec![StandbyState { cycles, ..StandbyState::default() }];
+            let (mut cycles, mut edits) = ([0, 0, 2].into_iter(), 0..edits);
+            let latest = || Ok(states(cycles.next().unwrap()));
+            let has_edited = || Ok(edits.next().is_some());
+            let result = await_follower(states(0), Duration::ZERO, latest, has_edited);
+            assert_eq!(result.unwrap(), is_drained);
+        }
+    }
 }

@@ -52,7 +52,7 @@ impl Settings {
             bail!("shard {shard} did not give its settings; use the release that the node runs");
         };
         let user = |line: &String| {
-            let (name, rules) = line.strip_prefix("user ")?.split_once(' ')?;
+            let (name, rules) = user_in(line)?;
             Some((name.to_owned(), rules.to_owned()))
         };
         Ok(Settings {
@@ -89,7 +89,7 @@ impl Settings {
         for (name, step) in steps {
             match step {
                 Step::Delete => authority.edit_user(name, ("DELUSER", name))?,
-                Step::Set(rules) => {
+                Step::Set(rules) | Step::Narrow(rules) => {
                     let words: Vec<_> = rules.split(' ').collect();
                     authority.edit_user(name, ("SETUSER", name, "reset", words))?;
                 }
@@ -115,6 +115,8 @@ impl Settings {
             let old = self.users.get(*name).map(|rules| hash_of(name, rules));
             match step {
                 Step::Set(rules) => Some(hash_of(name, rules)),
+                // A run that was killed may have noted these rules without setting them.
+                Step::Narrow(rules) => Some(hash_of(name, rules)).filter(|it| given.contains(it)),
                 Step::Delete | Step::Matches if *name != DEFAULT_USER => old,
                 _ => old.filter(|hash| given.contains(hash)),
             }
@@ -139,16 +141,20 @@ impl Settings {
                 .is_some_and(|it| given.contains(&hash_of(name, it)) || is_default && it == OPEN);
             let needs_no_password =
                 old.is_some_and(|it| it.split(' ').any(|word| word == "nopass"));
-            let mut would_open = false;
+            let mut may_open = false;
             if let Some(rules) = new.as_mut().filter(|it| is_default && old != Some(it))
                 && (is_own || !needs_no_password)
             {
-                would_open = rules.starts_with("on nopass ");
+                may_open = rules.starts_with("on nopass ");
                 *rules = rules.replacen("off nopass ", "off ", 1);
             }
             let step = match new {
                 new if new.as_ref() == old => Step::Matches,
-                _ if would_open || old.is_some() && !may_change(name) => Step::Leave,
+                _ if old.is_some() && !may_change(name) => Step::Leave,
+                Some(rules) if may_open => match old.is_some_and(|old| is_within(&rules, old)) {
+                    true => Step::Narrow(rules),
+                    false => Step::Leave,
+                },
                 Some(rules) => Step::Set(rules),
                 None if is_own && !self.deleted.contains(name) => Step::Leave,
                 None => Step::Delete,
@@ -166,9 +172,52 @@ impl Settings {
 enum Step {
     Delete,
     Set(String),
+    /// It loses rights but stays the cluster's own, so no later backup can widen it.
+    Narrow(String),
     /// It is not as the backup has it, and stays so.
     Leave,
     Matches,
+}
+
+/// Whether the `old` rules surely let a stranger do all that the `new` do. Both are as `ACL LIST` has them.
+fn is_within(new: &str, old: &str) -> bool {
+    let held = grants(old);
+    let is_held = |grant: &&str| held.iter().any(|it| covers(it, grant));
+    old.starts_with("on nopass ") && grants(new).iter().all(is_held)
+}
+
+/// The rules that give something, with those that are implied.
+fn grants(rules: &str) -> Vec<&str> {
+    let mut words: Vec<_> = rules.split(' ').collect();
+    if words.contains(&"+@all") {
+        words.extend(["+@read", "+@write", "+@admin"]);
+    }
+    let names_channels = words.iter().any(|it| it.starts_with('&') || *it == "resetchannels");
+    if words.contains(&"+@admin") && !names_channels {
+        words.push("&*");
+    }
+    words.retain(|it| !["-@all", "resetchannels"].contains(it));
+    words
+}
+
+fn covers(wide: &str, narrow: &str) -> bool {
+    match wide.split_once('~').zip(narrow.split_once('~')) {
+        Some(((reach @ ("" | "%R" | "%W"), glob), (other @ ("" | "%R" | "%W"), inner))) => {
+            let has_prefix = glob.strip_suffix('*').is_some_and(|it| inner.starts_with(it));
+            (reach.is_empty() || reach == other) && (glob == inner || has_prefix)
+        }
+        _ => wide == narrow || wide == "&*" && narrow.starts_with('&'),
+    }
+}
+
+/// Whether a line of `ACL LIST` is about one of the users that came from a backup.
+pub fn is_given(line: &str, given: &BTreeSet<u64>) -> bool {
+    user_in(line).is_some_and(|(name, rules)| given.contains(&hash_of(name, rules)))
+}
+
+/// The name and the rules in a line of `ACL LIST`.
+fn user_in(line: &str) -> Option<(&str, &str)> {
+    line.strip_prefix("user ")?.split_once(' ')
 }
 
 /// `default` counts as the backup's only while it has the very rules that a backup gave it.
@@ -230,6 +279,25 @@ mod tests {
         for shut in ["", "on #hash ~* +@all"] {
             assert_eq!(step("default", OPEN, shut, true), Step::Leave);
             assert_eq!(step("default", off, shut, false), Step::Set("off ~* +@all".into()));
+        }
+    }
+
+    #[test]
+    fn a_default_that_the_operator_has_narrowed_is_narrowed_further_but_never_widened() {
+        for pair in [
+            ["~* -@all +@read", "~* -@all +@read +@write"],
+            ["%R~shop:a* -@all +@read", "~shop:* +@all"],
+            ["%W~a -@all +@write", "~a -@all +@write"],
+            ["~a &news +@all", "~a +@all"],
+            ["~* resetchannels +@all", "~* &a~b +@all"],
+        ] {
+            let [narrow, wide] = pair.map(|it| format!("on nopass {it}"));
+            assert_eq!(step("default", &wide, &narrow, false), Step::Leave);
+            let steps = [(DEFAULT_USER, step("default", &narrow, &wide, false))];
+            assert_eq!(steps[0].1, Step::Narrow(narrow.clone()));
+            for given in [BTreeSet::new(), [hash_of(DEFAULT_USER, &narrow)].into()] {
+                assert_eq!(Settings::default().given_after(&steps, &given), given);
+            }
         }
     }
 
