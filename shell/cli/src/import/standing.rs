@@ -27,13 +27,16 @@ pub struct Standing {
     /// How often it has answered `INFO`. That falls only when its statistics are reset.
     questions: AtomicU64,
     replicas: Mutex<BTreeMap<String, usize>>,
+    /// The addresses that lack a replica, each with the master's count of full copies when that was seen.
+    vacancies: Mutex<BTreeMap<String, u64>>,
 }
 
 impl Report {
     pub fn ask(connection: &mut Connection) -> Result<Report> {
-        let sections: [String; 2] = redis::pipe()
+        let sections: [String; 3] = redis::pipe()
             .add_command(command(("INFO", "replication")))
             .add_command(command(("INFO", "commandstats")))
+            .add_command(command(("INFO", "stats")))
             .query(connection)?;
         let report = Report { facts: InfoDict::new(&sections.join("\n")) };
         ensure!(
@@ -82,7 +85,12 @@ impl Report {
 impl Standing {
     pub fn new(first: Report) -> Standing {
         let replicas = first.replica_counts();
-        Standing { questions: first.questions().into(), replicas: Mutex::new(replicas), first }
+        Standing {
+            questions: first.questions().into(),
+            replicas: Mutex::new(replicas),
+            vacancies: Mutex::default(),
+            first,
+        }
     }
 
     /// Fails unless all that the master has answered so far was about the same keys.
@@ -99,12 +107,34 @@ impl Standing {
         // `SWAPDB` changes every key and announces none, so only the statistics show it.
         ensure!(report.questions() >= questions, "it has run CONFIG RESETSTAT, which hides SWAPDB");
         ensure!(is_unchanged("cmdstat_swapdb"), "it has run SWAPDB");
-        self.questions.fetch_max(report.questions(), SeqCst);
-        keep_greatest(
-            &mut self.replicas.lock().expect("no holder panics"),
-            &report.replica_counts(),
-        );
+        self.note(&report)?;
         Ok(report)
+    }
+
+    /// Fails if a replica has gone, and one that needed a full copy has its address. One that merely
+    /// reconnects goes on from where it was.
+    fn note(&self, report: &Report) -> Result<()> {
+        let (counts, copies) =
+            (report.replica_counts(), report.facts.get("sync_full").unwrap_or(0));
+        let mut most = self.replicas.lock().expect("no holder panics");
+        keep_greatest(&mut most, &counts);
+        // Another thread may have brought a later report already.
+        if self.questions.fetch_max(report.questions(), SeqCst) > report.questions() {
+            return Ok(());
+        }
+        let mut vacancies = self.vacancies.lock().expect("no holder panics");
+        for (address, seen) in most.iter() {
+            if counts.get(address) != Some(seen) {
+                vacancies.entry(address.clone()).or_insert(copies);
+                continue;
+            }
+            ensure!(
+                vacancies.get(address).is_none_or(|it| *it == copies),
+                "it may have failed over, since its replica at {address} left and was replaced"
+            );
+            vacancies.remove(address);
+        }
+        Ok(())
     }
 
     /// How many replicas these masters have been seen to have at each address. One may have moved from
@@ -131,4 +161,33 @@ fn keep_greatest(most: &mut BTreeMap<String, usize>, counts: &BTreeMap<String, u
 /// Finds a value in a line of `INFO` that has several, such as `keys=1,expires=0`.
 pub fn field<'a>(line: &'a str, prefix: &str) -> Option<&'a str> {
     line.split(',').find_map(|it| it.strip_prefix(prefix))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn report(questions: u64, has_replica: bool, copies: u64) -> Report {
+        let replica = if has_replica { "slave0:ip=10.0.0.1,port=6379" } else { "" };
+        let text = format!("cmdstat_info:calls={questions}\nsync_full:{copies}\n{replica}");
+        Report { facts: InfoDict::new(&text) }
+    }
+
+    #[test]
+    fn a_replica_may_reconnect_but_not_be_replaced() {
+        let standing = Standing::new(report(1, false, 0));
+        // The second report is older than the first, so it shows no vacancy.
+        for it in [
+            (3, true, 1),
+            (2, false, 0),
+            (4, true, 1),
+            (5, false, 1),
+            (6, true, 1),
+            (7, true, 2),
+            (8, false, 2),
+        ] {
+            standing.note(&report(it.0, it.1, it.2)).unwrap();
+        }
+        assert!(standing.note(&report(9, true, 3)).is_err());
+    }
 }
