@@ -28,13 +28,13 @@ local function text(value)
   return value
 end
 
-local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal rawget rawset select type")
+local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal rawget rawset select setmetatable type")
 globals._G, globals._VERSION = globals, "Lua 5.1"
 globals.cjson, globals.cmsgpack, globals.struct = native.cjson, native.cmsgpack, native.struct
-globals.bit = native.bit
+globals.bit, globals.__select = native.bit, select
 
 -- The state of the run that is under way.
-local call, is_resp3, protected_calls, has_metatable
+local call, is_resp3, protected_calls
 
 ---------------------------------------------------------------------------------------------------- errors
 
@@ -86,14 +86,6 @@ function globals.xpcall(task, handler)
 end
 
 ---------------------------------------------------------------------------------------------------- base
-
-function globals.setmetatable(...)
-  if not has_metatable then
-    has_metatable = true
-    native.note_metatable()
-  end
-  return setmetatable(...)
-end
 
 function globals.tostring(value)
   return tostring(text(value))
@@ -210,17 +202,10 @@ function strings.gmatch(subject, pattern)
   return string.gmatch(text(subject), pattern)
 end
 
--- Lua 5.1 lets a replacement escape any character, and Luau only `%` and the digits.
-local NEEDLESSLY_ESCAPED = {}
-for code = 0, 255 do
-  local character = string.char(code)
-  NEEDLESSLY_ESCAPED[character] = string.match(character, "[^%%%d]")
-end
-
 function strings.gsub(subject, pattern, with, most)
   local template = type(with) == "string" and #with or 0
   if template > 1 and string.find(with, "%", 1, true) then
-    with = string.gsub(with, "%%(.)", NEEDLESSLY_ESCAPED)
+    with = native.unescape(with)
   end
   charge(scanning(length(subject), pattern))
   -- Each match goes through all of the template, even if that adds nothing.
@@ -367,7 +352,7 @@ end
 
 -- Returns the script's value and whether it chose RESP3, or else its error and, third, the line of that.
 return globals, function(script, new_call)
-  call, is_resp3, protected_calls, has_metatable, line = new_call, false, 0, false, 0
+  call, is_resp3, protected_calls, line = new_call, false, 0, 0
   local has_succeeded, value = leave(xpcall(script, uncaught))
   return value, is_resp3, not has_succeeded and line or nil
 end
