@@ -1,6 +1,7 @@
 """Keeps an error within a reply as a value. redis-py would raise one that reads like a failed login or connection."""
 
 from functools import cache
+from typing import Any, cast
 
 import redis
 
@@ -10,9 +11,11 @@ class NestedError(redis.ResponseError):
 
 
 class Parsing:
+    """A mixin for any of redis-py's parsers, which have no public base class."""
+
     @classmethod
     def parse_error(cls, line: str) -> redis.RedisError:
-        error = super().parse_error(line)
+        error: redis.RedisError = cast(Any, super()).parse_error(line)
         if not isinstance(error, redis.ConnectionError):
             return error
         nested = NestedError(line)
@@ -20,9 +23,9 @@ class Parsing:
         return nested
 
     def read_response(self, *arguments: object, **options: object) -> object:
-        reply = super().read_response(*arguments, **options)
+        reply = cast(Any, super()).read_response(*arguments, **options)
         if isinstance(reply, NestedError):
-            raise reply.__cause__
+            raise cast(redis.ConnectionError, reply.__cause__)
         return reply
 
 
@@ -30,7 +33,7 @@ class KeepingNestedErrors:
     """A mixin for any of redis-py's connection classes."""
 
     def set_parser(self, parser_class: type) -> None:
-        super().set_parser(mixed(Parsing, parser_class))
+        cast(Any, super()).set_parser(mixed(Parsing, parser_class))
 
 
 @cache

@@ -14,6 +14,7 @@
 | [lost-users-return](lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
 | [new-authority](new-authority.md) | Until some user had been edited, each node took the admin's password from its own `admin.hash`, so new certificates changed it one node at a time. |
 | [overflow-oracle](overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
+| [password-reset-called-undone](password-reset-called-undone.md) | An edit that replaced a password seemed undone whenever another edit closely followed it, and a node now compares the user with the one that it proposed. |
 | [private-key-in-log](private-key-in-log.md) | The PEM parser's error quoted the line that it could not read, and its errors are now replaced by fixed sentences. |
 | [queued-script-keeps-rights](queued-script-keeps-rights.md) | A user could hold a script back for as long as it liked, and then run it with rights that it had lost. |
 | [readable-data-files](readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |

@@ -25,6 +25,7 @@
 | [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
 | [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
+| [promote-waits-for-other-edits](promote-waits-for-other-edits.md) | `promote` took any change to the users for a follower's progress, and it now counts only the users that came from a backup. |
 | [recovered-standby-lacks-outcomes](recovered-standby-lacks-outcomes.md) | A shard that lost the end of its log during a restore took the later entries and opened, and it now refuses both. |
 | [recovered-standby-serves](recovered-standby-serves.md) | After `recover` with no survivor, one shard of a standby answers clients although nobody has promoted it, and this is still open. |
 | [restore-beside-snapshot](restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
@@ -47,6 +48,7 @@
 | [s3-slow-upload](s3-slow-upload.md) | Each request had 30 seconds in all, and a transfer now has as long as its size needs. |
 | [stale-follower-rewrites-users](stale-follower-rewrites-users.md) | A `restore --follow` that woke after the promotion gave the cluster its old users and periods, and the cluster now refuses those. |
 | [standby-follows-ended-backup](standby-follows-ended-backup.md) | A supervisor's restart of the old follower made a planned promotion lose trades, and a standby now refuses to go back to an older backup. |
+| [standby-ignores-narrowing](standby-ignores-narrowing.md) | A follower took any rules without a password for opening the standby's own `default`, and it now takes those that only remove rights. |
 | [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
 | [standby-reopens-default](standby-reopens-default.md) | A follower took the operator's rules for `default` for a backup's, and the standby now remembers the very rules that a backup gave. |
