@@ -38,4 +38,5 @@ def check():
         require(not gone, f"one fast clock has deleted {gone} of {len(keys)} keys that had an hour to live")
 
 
-judge(check)
+if __name__ == "__main__":
+    judge(check)

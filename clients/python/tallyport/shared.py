@@ -101,9 +101,15 @@ class SharedPipeline(redis.client.Pipeline):
 
 
 class SharedRedis(redis.Redis):
-    def __init__(self, *arguments: object, **options: object) -> None:
-        super().__init__(*arguments, **options)
-        self.connection_pool.connection_class = mixed(KeepingNestedErrors, self.connection_pool.connection_class)
+    @property
+    def connection_pool(self) -> redis.ConnectionPool:
+        return self._pool
+
+    # redis-py's constructor may take a connection as soon as it has set its pool.
+    @connection_pool.setter
+    def connection_pool(self, pool: redis.ConnectionPool) -> None:
+        pool.connection_class = mixed(KeepingNestedErrors, pool.connection_class)
+        self._pool = pool
 
     def execute_command(self, *command, **options):
         refuse(LASTING | OF_BLOCKS, command[0])

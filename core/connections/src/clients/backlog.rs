@@ -38,6 +38,9 @@ const PAUSES_OF_CALLERS: u8 = 8;
 /// a credit of so many commands, each command spends one, and callers are those who have saved enough.
 const COMMANDS_PER_STOP: u64 = 32;
 const CREDIT_OF_CALLERS: u64 = 16 * COMMANDS_PER_STOP;
+/// Several commands of more bytes than this earn nothing. They may be one buffer of a pipeline, which a proxy
+/// that ends TLS hands on whole.
+const CLIENT_BUFFER_BYTES: u64 = 4 << 10;
 /// No kernels hold so many replies, so a client that has taken them reads while it sends.
 const UNREAD_REPLY_BYTES: u64 = 64 << 20;
 /// No pipeline that is sent before any of its replies is read may be longer than this.
@@ -57,6 +60,8 @@ pub(super) struct Backlog {
     /// The signs that its client is not sending one long pipeline.
     pauses: u8,
     credit: u64,
+    commands_since_stop: u64,
+    bytes_at_stop: u64,
     bytes_in: u64,
     bytes_out: u64,
     /// Whether the last look found replies that its client had no room for, as when it reads none until it has sent all.
@@ -105,6 +110,7 @@ impl Backlog {
 
     pub fn note_commands(&mut self, count: u64) {
         self.credit = self.credit.saturating_sub(count);
+        self.commands_since_stop += count;
     }
 
     pub fn note_written(&mut self, bytes: usize) {
@@ -124,7 +130,12 @@ impl Backlog {
     fn note_arrival(&mut self, bytes: u64, is_whole: bool) {
         (self.quiet_looks, self.bytes_in) = (0, self.bytes_in + bytes);
         self.was_whole = is_whole;
-        self.credit += if is_whole { COMMANDS_PER_STOP } else { 0 };
+        if is_whole {
+            let bytes = self.bytes_in - std::mem::replace(&mut self.bytes_at_stop, self.bytes_in);
+            if std::mem::take(&mut self.commands_since_stop) <= 1 || bytes <= CLIENT_BUFFER_BYTES {
+                self.credit += COMMANDS_PER_STOP;
+            }
+        }
     }
 
     /// Says whether the backlog has ended. The socket is empty, and has received so many bytes in all.

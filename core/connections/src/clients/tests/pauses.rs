@@ -228,6 +228,19 @@ fn one_long_pipeline_is_refused_to_its_end_and_never_hung_up_on() {
 }
 
 #[test]
+fn nor_is_one_that_a_proxy_hands_on_in_its_clients_buffers() {
+    for (bytes, at_once) in [(450, 13), (3100, 2)] {
+        let mut resumed = Resumed::with_backlog();
+        resumed.client.reads.set(Reads::Always);
+        let buffer = format!("SET owner {}\r\n", "a".repeat(bytes)).repeat(at_once);
+        for _ in 0..400 {
+            resumed.wait(1, 50);
+            assert!(!resumed.runs(&buffer) && !resumed.client.is_finished(), "{bytes}");
+        }
+    }
+}
+
+#[test]
 fn nor_is_one_that_is_written_as_it_is_made() {
     for (at_once, is_window_full) in [(50, false), (50, true), (1, true)] {
         let mut resumed = Resumed::with_backlog();
