@@ -90,6 +90,9 @@ impl Volume {
 
     /// Takes every free block, as another program might.
     pub fn fill(&self) -> Result<()> {
+        // A node may give up its ballast meanwhile. While that is open here its blocks stay in use, so
+        // only a later call takes them.
+        let _ballast = File::open(self.path.join("data/BALLAST"));
         let junk = File::options().create(true).append(true).open(self.path.join("junk"))?;
         for step in [16 * MIB, MIB, 4096] {
             while fallocate(&junk, FallocateFlags::empty(), junk.metadata()?.len(), step).is_ok() {}
