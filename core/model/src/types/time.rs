@@ -201,7 +201,9 @@ impl Clock {
     /// Tells what other nodes' wall clocks show.
     pub fn set_witnesses(&mut self, witnesses: Witnesses) {
         self.witnesses = witnesses;
+        let wall_after_input = self.wall_after_input;
         self.set_wall(self.now.max(self.own_wall.1), self.own_wall());
+        self.wall_after_input = wall_after_input;
         self.note_heard(self.witnesses.last_shown());
         // No answer that has already come may pass for one that is later than a new doubt.
         self.observe(self.witnesses.last_stamp());
@@ -442,6 +444,16 @@ impl Clock {
 mod tests {
     use super::*;
     use crate::wall_time::Reading;
+
+    #[test]
+    fn new_witnesses_do_not_take_the_time_of_scripts_back() {
+        let wall = Timestamp(1_000_000_000_000);
+        let mut clock = Clock::new(Instant(0), wall);
+        let later = wall + Duration::from_micros(500);
+        clock.set_wall_after_input(later);
+        clock.set_witnesses(clock.witnesses.clone());
+        assert_eq!(clock.script_time(), Some(later));
+    }
 
     #[test]
     fn a_timestamp_that_arrives_late_in_a_turn_does_not_put_the_clock_ahead_of_its_sender() {
