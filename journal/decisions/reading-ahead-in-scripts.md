@@ -15,8 +15,8 @@ A script runs again from the top for each reply that it has had to wait for, and
 | Go on from a guess | Chosen. A script of 900 `GET`s on four shards takes under 40 requests. A leader loads cold keys in the same way. |
 
 The guess is the latest reply to the same command. Guesses begin at the 16th call, and go on until the calls have tripled, which bounds the waste of a loop that a wrong guess keeps going.
-Such a run can only end by waiting. If the read that it asks for is too large, or names a lost shard, the script goes on without guesses.
+Such a run can only end by waiting, and a session reads only the shards that the run used before its first guess. If the read that it asks for is too large, or names a lost shard, the script goes on without guesses.
 
 ## What is left
 
-A guess cannot show a key that the last reply names. Such a chain ends with an error once its runs have been paced for so long that even an idle worker would need 1.4 seconds. A chain of 150 `GET`s fits.
+A guess cannot show a key that the last reply names. Such a chain ends with an error if it is refused after its runs have been paced for so long that even an idle worker would need 1.4 seconds, or once that worker would need more than the command has. A chain of 150 `GET`s fits.

@@ -17,7 +17,7 @@ The time was taken as the request came, so [it ran backwards](../bugs/clocks/scr
 | Run every script that calls `TIME` in its session | A rate limiter on a hot key would fall from thousands a second to hundreds. |
 | Read the clock after the earlier commits | Chosen. It needs no new format. |
 
-A leader that has the whole transaction [takes the time](../../core/shard/src/txn/job/script_time.rs) as it runs the script, and again if one of the script's keys has been written since.
+A leader that has every script and [every ordered step](../../core/coordinator/src/tasks/write/script_time.rs) of the transaction [takes the time](../../core/shard/src/txn/job/script_time.rs) as it runs the script, and again if one of the script's keys has been written since.
 It does not take it for every run, because a script that names a member by the microsecond would then always have another row to load.
 The clock is read after each batch of input, and not only as a turn begins, since a commit from a session may arrive within a turn.
 
@@ -28,4 +28,6 @@ A session [reads the keys first](../../core/redis/src/client/time_order.rs), the
 - Two nodes' clocks may differ by less than the agreed time can show. Where successive commits on a key take their times on different nodes, the time can go back by that difference, less the time between them.
 - A node whose own clock is wrong tells the earliest agreed time, which can be about a tenth of a second early.
 - In a session, an add, a lifetime or a write of a field or a member is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md).
+- Before version 2 is active, a clause on another shard is not ordered, and two scripts that a node of the previous release sends to two leaders may be told two times.
+- Transactions across shards that lock different fields of one key may commit in another order than their times.
 - A leader of the previous release tells the time at which the request came.

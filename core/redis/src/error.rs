@@ -32,7 +32,7 @@ pub const NO_ID: &str =
 pub const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 pub const SCRIPT_TOO_SLOW: &str =
     "ERR script used too much CPU time, and had no effect: the limit is 5 ms";
-pub const SCRIPT_WAITS_TOO_OFTEN: &str = "ERR script waited for too many replies, and had no effect: away from its leader, the limit is about 150 commands that each depend on the last";
+pub const SCRIPT_WAITS_TOO_OFTEN: &str = "ERR script waited for too many replies, and had no effect: away from its leader, the limit is about 150 commands that each depend on the last, or 20 in a script that does much work";
 pub const TOO_MUCH_SOURCE: &str = "ERR scripts too large: the limit is 1 MiB in a TXN";
 pub const STALE: &str = "OVERLOADED this request may have waited while the node stood still, and had no effect; send it again with an ID, on a new connection, or after 2 idle seconds";
 pub const UNREAD: &str = "OVERLOADED the node can hold no more of a pipeline whose replies are not being read; this request had no effect";

@@ -19,6 +19,7 @@ mod failure;
 mod guards;
 mod lock_order;
 mod replies;
+mod script_time;
 
 use std::time::Duration;
 
@@ -275,6 +276,7 @@ impl Write {
                     return Progress::Retrying;
                 }
                 self.has_used_admission = true;
+                self.withhold_unordered_time(context);
                 self.choose_lock_order(context, now);
                 let anchor = self.choose_anchor(context, now);
                 self.prepare(anchor, deadline, context, clock);

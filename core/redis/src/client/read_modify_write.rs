@@ -32,7 +32,7 @@ use crate::{
     },
     reply::{
         ReplyFormat,
-        outcome::{BLOCK_POSITIONS, settled},
+        outcome::{BLOCK_POSITIONS, OVERLOADED, settled},
     },
 };
 
@@ -166,6 +166,13 @@ impl ReadModifyWrite {
         let purpose = self.plan.scripts().ok().and_then(|scripts| scripts.purpose.take());
         let response = match (response, self.checked_read.take()) {
             (Response::Answer(answer), Some(read)) => Response::Answer(read.check(answer)),
+            // The session itself refuses the request of a command that is out of time.
+            (Response::Refused(line), _)
+                if line == OVERLOADED
+                    && matches!(purpose, Some(Purpose::Time | Purpose::Read(..))) =>
+            {
+                Response::Answer(Answer::Overloaded)
+            }
             (response, _) => response,
         };
         match (response, self.ending.take()) {

@@ -7,9 +7,8 @@
 
 use tallyport_model::{
     Blob, Timestamp,
-    collections::{List, OrderedKind},
     request::Request,
-    step::{Op, Step, WriteOp},
+    step::{Op, Step},
 };
 
 #[derive(Default)]
@@ -33,8 +32,12 @@ pub enum Stage {
 impl TimeOrder {
     /// Takes the steps of a run that was told the time, and the version checks of what its scripts saw.
     pub fn note_run(&mut self, steps: &[Step], seen: Vec<Step>) {
-        self.keys =
-            steps.iter().filter(has_order).chain(&seen).map(|step| step.key.clone()).collect();
+        self.keys = steps
+            .iter()
+            .filter(|it| it.has_order())
+            .chain(&seen)
+            .map(|step| step.key.clone())
+            .collect();
         self.keys.sort_unstable();
         self.keys.dedup();
     }
@@ -61,23 +64,5 @@ impl TimeOrder {
 
     pub fn memory(&self) -> usize {
         size_of_val(&*self.keys)
-    }
-}
-
-/// Whether a step must follow every earlier commit on its key. Writes to different fields or members
-/// commute if nobody looks at their outputs, as adds do, and many scripts must be able to make them at once.
-fn has_order(step: &&Step) -> bool {
-    match &step.op {
-        Op::Keyspace(_) => false,
-        Op::Script(_) => step.validates(),
-        _ if step.commutes() => false,
-        op if step.answered || !op.writes() => true,
-        Op::Collection(op) => op.kind() == List::KIND,
-        Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Insert(_) | WriteOp::Remove(_)) => {
-            false
-        }
-        // Such a write often comes with a new lifetime for its key.
-        Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Expire { .. }) => false,
-        op => op.field().is_none(),
     }
 }

@@ -13,7 +13,14 @@ use tallyport_model::{
 };
 
 pub use self::snapshot::{Place, Snapshot};
-use crate::{acl::Policy, error::Result, reply::outcome::settled};
+use crate::{
+    acl::Policy,
+    error::{Result, SCRIPT_WAITS_TOO_OFTEN},
+    reply::outcome::settled,
+};
+
+/// Even on an idle worker, a try that is paced for so long has used most of its command's time.
+const LATE_PACED: Duration = Duration::from_millis(950);
 
 /// What scripts need to know of their connection and their request.
 pub struct Setting {
@@ -109,6 +116,9 @@ impl Scripts {
         self.has_time = matches!(purpose, Purpose::Time);
         match (purpose, answer) {
             (Purpose::Time, Answer::Snapshot { .. }) => {}
+            (_, Answer::Overloaded) if self.paced > LATE_PACED => {
+                return Err(SCRIPT_WAITS_TOO_OFTEN.into());
+            }
             // The script may never have asked for the key that is too large, or whose shard is lost.
             (Purpose::Read(position, _), answer)
                 if is_too_wide(&answer)

@@ -8,8 +8,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Op, Output, Reason, Step, StepError, UnixMillis};
-use crate::{Blob, Timestamp, key_scan::Scope, users::User};
+use super::{Op, Output, Reason, Step, StepError, UnixMillis, WriteOp};
+use crate::{
+    Blob, Timestamp,
+    collections::{List, OrderedKind},
+    key_scan::Scope,
+    users::User,
+    version::{Gate, Version},
+};
+
+/// Whether a [`Script::wall`] of zero may be sent.
+pub const UNTOLD_TIME: Gate = Gate { version: Version(2), forms: &[] };
 
 /// The most work that the scripts of one request may do. A unit takes about 5 ns.
 pub const MAX_SCRIPT_WORK: u64 = 500_000;
@@ -98,6 +107,26 @@ impl Step {
         !matches!(self.op, Op::Set { field: None, .. } | Op::Delete { field: None })
     }
 
+    /// Whether it must follow every earlier commit on its key. Writes to different fields or members
+    /// commute if nobody looks at their outputs, as adds do, and many scripts must be able to make them at once.
+    pub fn has_order(&self) -> bool {
+        match &self.op {
+            Op::Keyspace(_) => false,
+            Op::Script(_) => self.validates(),
+            _ if self.commutes() => false,
+            op if self.answered || !op.writes() => true,
+            Op::Collection(op) => op.kind() == List::KIND,
+            Op::WriteOp { edit, .. }
+                if matches!(**edit, WriteOp::Insert(_) | WriteOp::Remove(_)) =>
+            {
+                false
+            }
+            // Such a write often comes with a new lifetime for its key.
+            Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Expire { .. }) => false,
+            op => op.field().is_none(),
+        }
+    }
+
     /// Whether it checks that an earlier read still holds.
     #[inline]
     pub fn validates(&self) -> bool {
@@ -114,7 +143,7 @@ pub struct Script {
     pub keys: Vec<Blob>,
     /// `ARGV`.
     pub arguments: Vec<Blob>,
-    /// What `TIME` returns.
+    /// What `TIME` returns. A leader puts its own time here, unless this is zero, which leaves `TIME` to the session.
     pub wall: Timestamp,
     /// The earliest and the latest that the wall time can be, if enough clocks agree.
     pub agreed: Option<[UnixMillis; 2]>,

@@ -73,7 +73,8 @@ pub struct Surroundings<'a> {
 pub struct SideEffects {
     pub messages: Vec<PubSubOp>,
     pub has_told_time: bool,
-    pub has_guessed: bool,
+    /// If it was given a guess, how many steps it had made by then.
+    pub steps_before_guess: Option<usize>,
 }
 
 /// As [`evaluate_script`], for a leader or a session. A step whose output the script is waiting
@@ -128,9 +129,8 @@ pub fn expand(
         Err(Failure::Halt(Halt::Time)) => ScriptEnd::TooSlow,
         Err(Failure::Halt(Halt::Call)) => calls.end.expect("a call that ends the run says why"),
     };
-    calls.side_effects.has_guessed = calls.read_ahead.has_guessed();
     let end = match (end, calls.denial) {
-        _ if calls.side_effects.has_guessed => ScriptEnd::Waiting,
+        _ if calls.side_effects.steps_before_guess.is_some() => ScriptEnd::Waiting,
         // With the right it might have succeeded, even if it has caught the denial.
         (ScriptEnd::Error(_), Some(denial)) if script.is_in_block => forbidden(denial),
         (end, _) => end,
@@ -171,7 +171,9 @@ impl Commands for Calls<'_, '_> {
             Err(Error::Deferred)
                 if self.end == Some(ScriptEnd::Waiting) && !self.surroundings.forbids_guesses =>
             {
-                return Some((self.read_ahead.guess(self.count, name)?, self.work as u64));
+                let guess = self.read_ahead.guess(self.count, name)?;
+                self.side_effects.steps_before_guess.get_or_insert(self.steps.len());
+                return Some((guess, self.work as u64));
             }
             Err(Error::Deferred) => return None,
             Err(error) if error.is_denial() => replies.error(self.denial.insert(error).clone()),

@@ -21,8 +21,8 @@ use crate::{
     reply::ReplyFormat,
 };
 
-/// A worker adds half as much again for its shards, so a try that needs more would hardly end in time.
-const MAX_PACED: Duration = Duration::from_millis(950);
+/// A worker adds half as much again for its shards, so a try that needs more could never end in time.
+const MAX_PACED: Duration = Duration::from_millis(1500);
 
 pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     // The `TXN` will fail, and without the failed script's writes this one might fail for no true reason.
@@ -70,7 +70,13 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let place_of = |step: &Step| (step.key.clone(), step.op.field().cloned());
     let seen = steps.iter().filter(|step| step.answered || step.validates());
     snapshot.seen = seen.map(place_of).collect();
-    snapshot.has_guessed = side_effects.has_guessed;
+    snapshot.has_guessed = side_effects.steps_before_guess.is_some();
+    if let Some(sure) = side_effects.steps_before_guess {
+        // A wrong guess must not make the script wait for a shard that it has no need of.
+        let shard_of = |key: &Blob| scripts.setting.slots.owner_of_key(key);
+        let needed: HashSet<_> = steps.iter().take(sure).map(|step| shard_of(&step.key)).collect();
+        snapshot.seen.retain(|(key, _)| needed.contains(&shard_of(key)));
+    }
     snapshot.work = allowance.saturating_sub(spent) - work_left;
     // Alone or in a snapshot, a script that writes nothing took effect when it read.
     let shares_commit = script.is_in_block && !scripts.setting.is_pinned;

@@ -8,7 +8,6 @@ use tallyport_model::{
     step::{Op, ScriptOp, Step},
 };
 
-use super::Task;
 use crate::{eval::plan::Plan, mvcc::cache::Cache};
 
 /// What the hybrid clock read when a job's scripts were last told the time.
@@ -21,7 +20,6 @@ impl ScriptTime {
     pub(super) fn renew(
         &mut self,
         steps: &mut [Step],
-        task: &Task,
         plan: &Plan,
         cache: &Cache,
         clock: &Clock,
@@ -31,12 +29,12 @@ impl ScriptTime {
             return false;
         }
         self.0 = Some(clock.reading().max(newest));
-        // Only a session can order one time on several shards, and zero leaves `TIME` to it.
-        let is_alone = matches!(task, Task::Decide(decide) if decide.participants.is_empty());
-        let time = clock.script_time().filter(|_| is_alone).unwrap_or_default();
+        // Zero leaves `TIME` to the session, which alone can order one time on several shards.
+        let time = clock.script_time().unwrap_or_default();
         for step in steps {
             if let Op::Script(op) = &mut step.op
                 && let ScriptOp::Run(script) = &mut **op
+                && script.wall != Timestamp(0)
             {
                 script.wall = time;
                 // A lifetime counts from no earlier than the time that the script is told.

@@ -96,7 +96,7 @@ impl Leader {
         if job.plan.stored_receipt(&self.cache).is_some() {
             return self.load_job(job, clock);
         }
-        scripts.time.renew(&mut scripts.steps, &job.task, &job.plan, &self.cache, clock);
+        scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, clock);
         let expanded = self.expand_at_pace(scripts, name, evaluator, clock)?;
         if expanded.steps != job.plan.steps {
             job.leave_queues(&mut self.locks);
@@ -105,7 +105,7 @@ impl Leader {
             std::mem::replace(&mut job.plan, plan).finish(&mut self.cache);
         }
         let scripts = job.scripts.as_mut().expect("it has scripts");
-        if scripts.time.renew(&mut scripts.steps, &job.task, &job.plan, &self.cache, clock) {
+        if scripts.time.renew(&mut scripts.steps, &job.plan, &self.cache, clock) {
             return self.load_scripts(job, clock);
         }
         let loaded = self.load_job(job, clock);

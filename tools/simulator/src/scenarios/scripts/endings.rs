@@ -57,6 +57,27 @@ fn a_chain_of_reads_that_could_never_end_in_time_gets_an_error_that_names_the_li
 }
 
 #[test]
+fn a_script_that_does_much_work_may_follow_a_short_chain() {
+    let run = &mut cluster(3);
+    say(run, &format!("MSET {}", String::from_iter((0..20).map(|it| format!("{it} {} ", it + 1)))));
+    let script = "for _ = 1, 25000 do local _ = 1 + #ARGV end
+        local at = 0 for _ = 1, 20 do at = redis.call('GET', at) end return at";
+    assert_eq!(say(run, &format!(r#"EVAL "{script}" 0"#)), "20");
+}
+
+#[test]
+fn a_wrong_guess_reads_no_shard_that_the_script_does_not_need() {
+    let run = &mut cluster(3);
+    let [near, seller, far] = keys_on(run, [0, 1, 2]);
+    say(run, &format!("HSET {seller} fee 3"));
+    let script = "for _ = 1, 20 do redis.call('INCR', KEYS[1]) end
+        return redis.call('HGET', KEYS[2], 'fee') or redis.call('GET', ARGV[1])";
+    let command = format!(r#"EVAL "{script}" 2 {near} {seller} {far}"#);
+    let reply = Caller::new().say_amid(run, &command, |_, request| assert!(!names(request, &far)));
+    assert_eq!(reply, "3");
+}
+
+#[test]
 fn a_txn_that_fails_its_guard_gives_up_its_reservations() {
     let run = &mut cluster(3);
     let [wallet, stock] = keys_on(run, [0, 1]);

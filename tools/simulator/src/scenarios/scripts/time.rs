@@ -117,3 +117,22 @@ fn a_lifetime_counts_from_the_time_that_its_script_is_told() {
     };
     assert_eq!(Caller::new().say_amid(&mut cluster(3), &command, delay), "1000");
 }
+
+#[test]
+fn a_leader_tells_the_time_unless_another_shard_has_an_order_to_keep() {
+    let run = &mut cluster(3);
+    let [list, fees] = keys_on(run, [0, 1]);
+    for (clause, is_ordered) in [
+        (String::new(), false),
+        (format!("ADD {fees} 1"), false),
+        (format!("GET {fees}"), true),
+        (format!(r#"EVAL "return 1" 1 {fees} 0"#), true),
+    ] {
+        let ([id], mut has_read) = (keys_on(run, [2]), false);
+        let txn = format!("TXN {id} {} {clause}", stamp(&format!("1 {list} 0")));
+        let reply =
+            Caller::new().say_amid(run, &txn, |_, request| has_read |= reads(request, &list));
+        assert!(reply.starts_with("[committed"), "{reply}");
+        assert_eq!(has_read, is_ordered, "{clause}");
+    }
+}

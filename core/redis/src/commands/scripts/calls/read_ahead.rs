@@ -20,10 +20,6 @@ pub struct ReadAhead {
 }
 
 impl ReadAhead {
-    pub fn has_guessed(&self) -> bool {
-        self.first_guess.is_some()
-    }
-
     /// Notes the reply to the call with this number.
     pub fn note(&mut self, number: u64, name: &[u8], reply: &[u8]) {
         if 2 * number < LONG_SCRIPT_CALLS

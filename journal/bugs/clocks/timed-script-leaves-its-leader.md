@@ -1,0 +1,17 @@
+# A script that called TIME left its leader
+
+A one-key script that called `TIME` ran in its session if its ID or an add was on another shard.
+
+**Who found it.** An independent model's attempt to break the fixes to scripts.
+
+**How it showed.** A rate limiter fell from 7,000 calls a second to 300, and most calls were refused.
+
+**The cause.** Since `42a8cbca` a leader told the time only to a transaction on one shard, because it cannot see the other parts.
+
+**The fix.** The coordinator sees every part. It withholds the time only if another shard has a script or a step with an order to keep.
+
+**The test.** `tools/defects/timed_script_leaves_its_leader.py`, and `a_leader_tells_the_time_unless_another_shard_has_an_order_to_keep`.
+
+**Wrong guesses.** None.
+
+**The cost.** A time of zero in a request needs version 2. Until then, a transaction with scripts on two shards runs them in its session if they use a lifetime. Beside a `GET` or a `SET` on another shard, a script that calls `TIME` still runs at the rate of a session.
