@@ -17,6 +17,7 @@
 | [private-key-in-log](private-key-in-log.md) | The PEM parser's error quoted the line that it could not read, and its errors are now replaced by fixed sentences. |
 | [queued-script-keeps-rights](queued-script-keeps-rights.md) | A user could hold a script back for as long as it liked, and then run it with rights that it had lost. |
 | [readable-data-files](readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
+| [recover-old-disks-revives-user](recover-old-disks-revives-user.md) | `recover` doubted the users only if a node was named as lost, and now doubts them whenever the shard map restarts without a witness. |
 | [recover-revives-user](recover-revives-user.md) | A recovery restarted the shard map from a survivor that had missed a deletion, and only warned of it. |
 | [renewal-for-servers-only](renewal-for-servers-only.md) | A node checked its certificate only as a server's, and it now checks it as a client's too. |
 | [revoked-between-workers](revoked-between-workers.md) | A request that one worker passed to another went on under the newer users, and it is now refused unless both go by the same edition. |
@@ -25,4 +26,8 @@
 | [revoked-without-seeds](revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
 | [stranger-files](stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |
+| [timed-write-needs-read-right](timed-write-needs-read-right.md) | A script that called `TIME` and set a write-only key got `NOPERM` when it met another. |
+| [unaudited-flush](unaudited-flush.md) | A transaction that both flushed and published left no `flush` line, and the audit log now looks inside it. |
+| [unaudited-guesses](unaudited-guesses.md) | A login whose connection closed before the verdict left no line, and it now counts as failed. |
+| [user-edit-acts-twice](user-edit-acts-twice.md) | A node that passed over the edition which it had proposed made its edit again, and it now does so only if it knows that the edit lost. |
 | [users-after-two-trusts](users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
