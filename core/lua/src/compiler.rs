@@ -10,6 +10,8 @@ use mlua::chunk::Compiler;
 
 use crate::{MAX_SOURCE_BYTES, blind_calls, error_text, library, shebang, tokens, varargs};
 
+/// How the error for a script that does not compile begins.
+pub const COMPILE_ERROR: &str = "ERR Error compiling script";
 /// A function may capture 200 variables, which takes as much time and memory as so many bytes of source.
 const WEIGHT_PER_FUNCTION: usize = 256;
 /// A turn begins to compile no further script once it has compiled this weight, which takes about 40 ms.
@@ -71,7 +73,14 @@ fn forbid_hazards(code: &[u8]) -> Result<(), String> {
 
 /// Compiles without optimising, which could take any time, and would call Luau's own library unpaid.
 pub fn bytecode(code: &[u8]) -> mlua::Result<Vec<u8>> {
-    let mut code = varargs::declare(blind_calls::mark(code));
+    let code = blind_calls::mark(code);
+    let declared = varargs::declare(code.clone());
+    let has_arg = declared.len() > code.len();
+    // A function may have no room for another local. Then `arg` is a missing global, as in version 1.
+    translate(declared).or_else(|error| if has_arg { translate(code) } else { Err(error) })
+}
+
+fn translate(mut code: Vec<u8>) -> mlua::Result<Vec<u8>> {
     // A comment such as `--!optimize 2` is an order to the compiler only before the first statement.
     if memmem::find(&code, b"--!").is_some() {
         code.splice(..0, *b"do end ");
@@ -86,5 +95,5 @@ pub fn fault(error: &mlua::Error) -> String {
 }
 
 fn refusal(line_and_reason: &str) -> String {
-    format!("ERR Error compiling script (new function): user_script:{line_and_reason}")
+    format!("{COMPILE_ERROR} (new function): user_script:{line_and_reason}")
 }

@@ -5,7 +5,7 @@ use std::{cell::RefCell, time::Duration};
 use mlua::{
     Function, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value, VmState, chunk::ChunkMode,
 };
-use tallyport_model::{Blob, HashMap};
+use tallyport_model::{Blob, HashMap, HashSet};
 
 use crate::{
     Commands, Failure, Halt, Input, MAX_MEMORY_BYTES, compiler, error_text,
@@ -19,6 +19,8 @@ const MAX_COMPILED_WEIGHT: usize = 4 << 20;
 const WEIGHT_PER_SCRIPT: usize = 1 << 10;
 /// Garbage is collected between runs, when there is so much.
 const MAX_GARBAGE_BYTES: usize = 512 << 10;
+/// A collection goes through all that is live, so it also waits for a byte of garbage for so many of those.
+const LIVE_BYTES_PER_GARBAGE_BYTE: usize = 4;
 
 thread_local! {
     static INTERPRETER: RefCell<Option<Interpreter>> = const { RefCell::new(None) };
@@ -34,6 +36,27 @@ struct Interpreter {
     compiled_weight: usize,
     /// The memory in use after the last collection.
     live_bytes: usize,
+}
+
+/// Scripts that a thread would have to keep compiled all at once.
+#[derive(Default)]
+pub struct WorkingSet {
+    sources: HashSet<Blob>,
+    weight: usize,
+}
+
+impl WorkingSet {
+    /// Adds a script, and says whether a thread can keep them all.
+    pub fn fits_with(&mut self, source: &Blob) -> bool {
+        if self.sources.insert(source.clone()) {
+            self.weight += kept_weight(source);
+        }
+        self.weight <= MAX_COMPILED_WEIGHT
+    }
+}
+
+fn kept_weight(source: &[u8]) -> usize {
+    WEIGHT_PER_SCRIPT + compiler::weight(source)
 }
 
 /// Drops this thread's interpreter. What a run allocates, and so its work, depends a little on the runs
@@ -116,7 +139,7 @@ impl Interpreter {
             return Ok(Some(function.clone()));
         }
         let code = compiler::screen(source)?;
-        let weight = WEIGHT_PER_SCRIPT + compiler::weight(source);
+        let weight = kept_weight(source);
         if !compiler::admit(weight) {
             return Ok(None);
         }
@@ -168,10 +191,13 @@ impl Interpreter {
     }
 
     fn collect_if_due(&mut self) {
-        if self.lua.used_memory() > self.live_bytes + MAX_GARBAGE_BYTES {
+        let garbage = MAX_GARBAGE_BYTES.max(self.live_bytes / LIVE_BYTES_PER_GARBAGE_BYTE);
+        if self.lua.used_memory() > self.live_bytes + garbage {
+            let began = meter::cpu_time();
             self.lua.gc_collect().expect("nothing has a finalizer that could fail");
             self.lua.gc_stop();
             self.live_bytes = self.lua.used_memory();
+            overrun::charge_turn(meter::cpu_time().saturating_sub(began));
         }
     }
 }

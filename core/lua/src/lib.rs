@@ -34,8 +34,8 @@ mod varargs;
 use tallyport_model::Blob;
 
 pub use crate::{
-    compiler::{has_hazard, weight},
-    interpreter::{compile, reset, run},
+    compiler::{COMPILE_ERROR, has_hazard, weight},
+    interpreter::{WorkingSet, compile, reset, run},
     meter::set_cpu_clock,
     overrun::has_time_to_run,
     shebang::forbids_writes,

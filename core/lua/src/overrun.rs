@@ -33,8 +33,13 @@ pub fn is_request_late(work: u64) -> bool {
     of_request(work) > MAX_PER_REQUEST
 }
 
+/// Takes time from the turn, without holding it against any request.
+pub fn charge_turn(time: Duration) {
+    LEFT_IN_TURN.set(LEFT_IN_TURN.get().saturating_sub(time));
+}
+
 pub fn note(work_given: u64, work_left: u64, overrun: Duration) {
-    LEFT_IN_TURN.set(LEFT_IN_TURN.get().saturating_sub(overrun));
+    charge_turn(overrun);
     REQUEST.set((work_left, of_request(work_given) + overrun));
 }
 

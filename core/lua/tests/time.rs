@@ -102,3 +102,26 @@ fn a_turn_of_slow_runs_begins_no_more_and_takes_no_work_for_that() {
     begin_turn();
     assert_eq!(run_briefly(&mut work), Ok(()));
 }
+
+#[test]
+fn collections_count_against_the_turn() {
+    let served = |source: &str| {
+        begin_turn();
+        // With so little work, a run ends at its first interrupt, before it reads the clock again.
+        let mut runs = 0;
+        while tallyport_lua::has_time_to_run() {
+            runs += 1;
+            _ = run_within("return 1", &[Blob::from(&*format!("{runs}{source}"))], &mut 8);
+        }
+        runs
+    };
+    assert!(served(&"x".repeat(600_000)) < served("x") * 3 / 4);
+}
+
+#[test]
+fn a_working_set_weighs_each_source_once() {
+    let source = |number: usize| Blob::from(&*format!("--{number}{}", "x".repeat(60_000)));
+    let mut set = tallyport_lua::WorkingSet::default();
+    assert!((0..100).all(|_| set.fits_with(&source(0))));
+    assert_eq!((0..100).filter(|&number| set.fits_with(&source(number))).count(), 68);
+}

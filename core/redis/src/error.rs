@@ -54,7 +54,7 @@ impl Error {
     /// Whether it says nothing of its command, and so must not become an ID's outcome.
     pub fn may_pass(&self) -> bool {
         matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN, TOO_MUCH_SOURCE].contains(&&**text))
-            || matches!(self, Error::Reply(text) if text.starts_with("ERR Error compiling script"))
+            || matches!(self, Error::Reply(text) if text.starts_with(tallyport_lua::COMPILE_ERROR))
             || self.is_denial()
     }
 

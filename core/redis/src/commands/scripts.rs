@@ -80,12 +80,7 @@ impl<'a> Invocation<'a> {
             return Ok(Invocation { source: Source::Sha(parse_sha(&words[0])), keys, arguments });
         }
         let text = Blob::new(&words[0]);
-        // A node of version 1 may have committed such a script, so it is refused after a look at the ID.
-        if let Err(fault) = tallyport_lua::compile(&text)
-            && !tallyport_lua::has_hazard(&text)
-        {
-            return Err(fault.into());
-        }
+        check_syntax(&text)?;
         Ok(Invocation { source: Source::Text(text), keys, arguments })
     }
 
@@ -119,6 +114,11 @@ impl<'a> Invocation<'a> {
         if is_spread || !plan.scripts()?.run_here && plan.afford(0, script.source.len()).is_err() {
             plan.run_scripts_here()?;
         }
+        // A leader runs a block from the top in one turn, whereas a session goes on from where it was.
+        let scripts = plan.scripts()?;
+        if is_in_block && !scripts.run_here && !scripts.working_set.fits_with(&script.source) {
+            plan.run_scripts_here()?;
+        }
         let scripts = plan.scripts()?;
         if scripts.run_here && !scripts.is_queuing {
             compile_in_turn(&script.source, plan)?;
@@ -136,6 +136,15 @@ impl<'a> Invocation<'a> {
     pub fn declare(&self, first: usize, may_write: bool, plan: &mut Plan) -> Result {
         let mut keys = self.keys.iter().skip(first);
         keys.try_for_each(|key| plan.apply(key, ScriptOp::Declare { may_write }.into()))
+    }
+}
+
+/// A node of version 1 may have committed a script with a hazard, so that is refused only after a look at
+/// the ID.
+fn check_syntax(source: &Blob) -> Result {
+    match tallyport_lua::compile(source) {
+        Err(fault) if !tallyport_lua::has_hazard(source) => Err(fault.into()),
+        _ => Ok(()),
     }
 }
 
@@ -163,6 +172,8 @@ fn script(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     match (&*name, arguments.len()) {
         (b"load", 1) => {
             let source = Blob::new(&arguments[0]);
+            check_syntax(&source)?;
+            plan.moment()?;
             compile_in_turn(&source, plan)?;
             library::load(&source, plan)?;
             Ok(ReplyFormat::Echo(Blob::new(&sha_of(&source))))

@@ -53,6 +53,8 @@ pub struct Scripts {
     pub setting: Setting,
     /// Whether they run in the session, because no one leader can run them.
     pub run_here: bool,
+    /// Those of a block that have been left to its leaders.
+    pub working_set: tallyport_lua::WorkingSet,
     /// Whether they are compiled only so that a pipeline can learn their keys.
     pub is_queuing: bool,
     pub purpose: Option<Purpose>,
@@ -76,6 +78,7 @@ impl Scripts {
         Scripts {
             run_here: setting.is_pinned,
             setting,
+            working_set: tallyport_lua::WorkingSet::default(),
             is_queuing: false,
             purpose: None,
             snapshots: BTreeMap::new(),

@@ -209,7 +209,8 @@ pub enum ScriptEnd {
     Error(Blob),
     /// With this error, for want of work. With more it would have gone on.
     OutOfWork(Blob),
-    /// With this error, for want of a right. It is no outcome, and only a session can give it.
+    /// With this error, for want of a right or because it does not compile. It is no outcome, and only a
+    /// session can give it.
     Forbidden(String),
     /// It needs an output that is not known yet.
     Waiting,

@@ -112,6 +112,10 @@ pub fn expand(
             Some(error) => ScriptEnd::Error(tallyport_lua::error_text(error.trim_ascii_end()).as_str().into()),
             None => ScriptEnd::Reply(reply[..].into()),
         },
+        // A node of version 1 may have loaded it. Its refusal must not become an ID's outcome.
+        Err(Failure::Error { text, line: 0 }) if text.starts_with(tallyport_lua::COMPILE_ERROR) => {
+            ScriptEnd::Forbidden(text)
+        }
         Err(Failure::Error { text, line }) => {
             let sha = tallyport_lua::sha1_hex(&script.source);
             ScriptEnd::Error(format!("{text} script: {sha}, on @user_script:{line}.").as_str().into())
@@ -379,5 +383,34 @@ impl Calls<'_, '_> {
             }
             _ => self.steps.push(Step { answered: is_seen, ..step }),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn end_at_leader(source: &str) -> ScriptEnd {
+        let script = Script {
+            source: source.into(),
+            keys: Vec::new(),
+            arguments: Vec::new(),
+            wall: Timestamp(1),
+            agreed: None,
+            seed: 0,
+            writes: Writes::Allowed,
+            is_in_block: true,
+            user: None,
+        };
+        evaluate_script(&script, 0, &mut 10_000, &mut |_| None).end
+    }
+
+    #[test]
+    fn a_script_that_does_not_compile_has_no_error_for_an_id_to_keep() {
+        for source in ["return 1\0", "@native function f() end", "return ("] {
+            assert!(matches!(end_at_leader(source), ScriptEnd::Forbidden(_)), "{source}");
+        }
+        let imitation = end_at_leader("error({err = 'ERR Error compiling script'})");
+        assert!(matches!(imitation, ScriptEnd::Error(_)));
     }
 }
