@@ -45,6 +45,17 @@ fn a_tail_is_refused_however_it_is_split() {
 }
 
 #[test]
+fn a_tail_is_refused_however_long_its_commands_take_to_arrive() {
+    let mut session = connect("Lettuce");
+    let tail = format!("{WRITE}SET profile {}\r\n", "x".repeat(30_000));
+    for (n, piece) in (0..).zip(tail.as_bytes().chunks(1000)) {
+        assert!(!makes_call(&mut session, str::from_utf8(piece).unwrap(), n * 100));
+    }
+    assert!(!makes_call(&mut session, "EXEC\r\n", 3010));
+    assert!(str::from_utf8(session.output()).unwrap().contains("-UNKNOWN"));
+}
+
+#[test]
 fn a_plain_write_is_let_go_by_a_timer() {
     let (mut session, mut resends) =
         (connect("Lettuce"), ResendDetector::new(RefusalMarks::new(1).into()));

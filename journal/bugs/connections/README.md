@@ -13,9 +13,11 @@
 | [deleted-user-keeps-snapshots](deleted-user-keeps-snapshots.md) | A revoked connection ended only once its replies had been taken, so a client that took none held its snapshot without limit. |
 | [dropped-while-waiting](dropped-while-waiting.md) | A leader with too many messages waiting dropped the rest without a word, so a write could end in `UNKNOWN` although no node or link had failed. |
 | [fast-start-reorders](fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
+| [first-write-times-out](first-write-times-out.md) | This bug is open: the hold that looks for a block's tail delays one write, and all behind it, by a second. |
 | [full-spool-answers-skipped](full-spool-answers-skipped.md) | A node whose spool was full refused `CLIENT REPLY` aloud, so its client took every later reply for another command's. |
 | [full-spool-stops-reading](full-spool-stops-reading.md) | A node whose spool was full stopped reading after 65,536 gaps in the numbers, and each side then waited for the other. |
 | [head-never-reached](head-never-reached.md) | A reply's `head` is now the newest commit and not the fastest clock, so `next` equals it once a consumer has caught up. |
+| [held-write-dropped-at-close](held-write-dropped-at-close.md) | This bug is open: a write that was never awaited or acknowledged is not made, though `f4bd482c` nearly always made it. |
 | [killed-client-goes-on](killed-client-goes-on.md) | A killed connection ran all the rest of its pipeline if a blocking pop had been compiled behind it. |
 | [large-between-waits](large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
 | [large-replies-renew-deadlines](large-replies-renew-deadlines.md) | A reply that filled the socket for an instant gave every command behind it a whole new deadline, so a short pipeline could be answered far later than 3 seconds after it was read. |
@@ -50,6 +52,7 @@
 | [pop-after-hang-up](pop-after-hang-up.md) | A blocking pop with over 64 KiB of input behind it never noticed that its client had gone, and took an element that then reached nobody. |
 | [pop-fills-spool](pop-fills-spool.md) | A client that reads its replies, but sends more behind a waiting pop than the node can keep on its disk, has commands refused. This bug is open. |
 | [pop-skips-first-key](pop-skips-first-key.md) | A pop that was second in line for its first key took from its second key, although the first had enough for both waiters. |
+| [proxied-pipeline-paid-twice](proxied-pipeline-paid-twice.md) | After a standstill, a proxy that ended TLS made one pipeline pass for many callers. |
 | [publish-to-silent-zone-memory](publish-to-silent-zone-memory.md) | Every round went to every silent node too, and each link kept 8 MiB of copies. |
 | [published-out-of-order](published-out-of-order.md) | The messages of one connection's scripts came in the order in which their shards answered. |
 | [quit-after-pause](quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
@@ -66,6 +69,7 @@
 | [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restores-close-connections](restores-close-connections.md) | Commands that compiled to megabytes joined their pipelines unchecked, until the node closed connections to free memory. |
 | [scripts-share-draws](scripts-share-draws.md) | Under `CLIENT UNORDERED ON`, scripts across shards shared a seed, and a place in the queue of a hot key. |
+| [slow-tail-runs-alone](slow-tail-runs-alone.md) | The hold on a Lettuce connection's first write ended after a second, even while a command was arriving. |
 | [split-tears-batched-block](split-tears-batched-block.md) | Blocks that waited out the pause of a split were half applied, so each payee was paid and no payer was charged. |
 | [split-tears-block](split-tears-block.md) | A split that parted the keys of a batched command left both halves loose, so one shard could drop its half while the other applied its own, and a sword was duplicated. |
 | [stale-after-handshake](stale-after-handshake.md) | A healthy node refused the first writes of a client that had taken two seconds over its TLS handshake, and said that it had stood still. |

@@ -8,6 +8,8 @@
 | [draws-end-nodes](draws-end-nodes.md) | A block of `ZRANDMEMBER key -1000000` held each leader in turn until its watchdog ended it, because draws were made before anything counted them. |
 | [due-jobs-never-move](due-jobs-never-move.md) | A script of 1,200 commands that published got `OVERLOADED` on every try, from an idle cluster. |
 | [fetch-waits-for-purge](fetch-waits-for-purge.md) | No entry could be read back during a purge, which can take seconds, so bulk loads got `UNKNOWN` with no fault, and reads now go on beside it. |
+| [few-waits-are-too-many](few-waits-are-too-many.md) | A script of 17 commands that did a third of the allowed work got the error for chains of 150. |
+| [guess-waits-for-lost-shard](guess-waits-for-lost-shard.md) | A script on healthy shards was refused because a branch that it never took named a lost one. |
 | [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
 | [hot-key-stalls](hot-key-stalls.md) | Transactions on several hot keys stalled, by deadlocks through cold keys, ranks that coordinators disagreed on, and a `Resolve` lost in a transfer. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |

@@ -19,6 +19,7 @@
 | [failed-directory-sync](failed-directory-sync.md) | A failed sync of the log's directory made the node abort and blame a bug, and it now exits with advice, as it does after any other failed sync. |
 | [failed-manifest-sync](failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed. |
 | [failed-probe](failed-probe.md) | If opening `CURRENT` failed at one moment of a start, the node called its healthy disk damaged, and it now stops with an I/O error. |
+| [filler-takes-the-ballast](filler-takes-the-ballast.md) | The scenario `full-disk` could take a node's ballast in its first filling, and then demanded reads from shards whose logs had stopped. |
 | [flipped-log-header](flipped-log-header.md) | Eight bytes of a log file's header have no checksum, and one flipped bit there made the node abort or use gigabytes at every start, but now counts as damage. |
 | [full-beside-empty](full-beside-empty.md) | A leader counted on a follower that had no rows, so its full follower declined every entry and even deletes waited, and it now counts such a follower as missing. |
 | [full-disks-refuse-deletes](full-disks-refuse-deletes.md) | The first ration of history took no account of the reserve, and it now applies only when the reserve is short or unknown. |
