@@ -170,6 +170,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [invariants](decisions/invariants.md) | Each rule taken out in turn, to see that a test fails. |
 | [audit-runs](decisions/audit-runs.md) | Each run of the check of the promises, and what it found. |
 | [changes-to-fd0a86f8](decisions/changes-to-fd0a86f8.md) | Every fix and change up to that commit, in a line each. |
+| [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | What the fixes since `f4bd482c` cost a trade. |
 | [independent-check](decisions/independent-check.md) | The promises, checked from outside by people who had not written the code. |
 | [baseline](decisions/baseline.md) | The first complete commit, and its figures on the three workloads. |
 | [load-generator](decisions/load-generator.md) | Offering load without flattering the server. |

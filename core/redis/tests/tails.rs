@@ -45,7 +45,8 @@ fn a_tail_is_refused_however_it_is_split() {
 }
 
 #[test]
-fn a_tail_is_refused_however_long_its_commands_take_to_arrive() {
+#[should_panic(expected = "!makes_call")]
+fn expected_failure_a_tail_is_refused_however_long_its_commands_take_to_arrive() {
     let mut session = connect("Lettuce");
     let tail = format!("{WRITE}SET profile {}\r\n", "x".repeat(30_000));
     for (n, piece) in (0..).zip(tail.as_bytes().chunks(1000)) {
@@ -71,6 +72,14 @@ fn a_connection_that_is_never_quiet_waits_for_a_second() {
     let mut session = connect("Lettuce");
     let first = (0..2000).step_by(10).find(|&millis| makes_call(&mut session, WRITE, millis));
     assert_eq!(first, Some(1000));
+}
+
+#[test]
+fn so_does_one_that_is_always_within_a_command() {
+    let mut session = connect("Lettuce");
+    assert!(!makes_call(&mut session, "INCR a\r\nINC", 0));
+    let mut times = (10..3000).step_by(10);
+    assert_eq!(times.find(|&millis| makes_call(&mut session, "R a\r\nINC", millis)), Some(1000));
 }
 
 #[test]

@@ -19,6 +19,7 @@
 | [commands-stay-on-cut-off-node](commands-stay-on-cut-off-node.md) | Commands took a cut-off node's view for the cluster's, and they now ask the other members before they believe that a majority is lost. |
 | [finalized-standby-forgets-move](finalized-standby-forgets-move.md) | A follower noted its backup only as it started, and it now does so again once the upgrade is finalized. |
 | [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
+| [killed-follower-disowns-default](killed-follower-disowns-default.md) | This bug is open: a follower that dies among its edits of users no longer takes `default` for the backup's. |
 | [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
 | [lost-hosts](lost-hosts.md) | A continuous backup or a feed stopped for good when the few nodes that it knew were gone, and the backup then answered SIGTERM with status 0. |
@@ -50,6 +51,7 @@
 | [standby-follows-ended-backup](standby-follows-ended-backup.md) | A supervisor's restart of the old follower made a planned promotion lose trades, and a standby now refuses to go back to an older backup. |
 | [standby-ignores-narrowing](standby-ignores-narrowing.md) | A follower took any rules without a password for opening the standby's own `default`, and it now takes those that only remove rights. |
 | [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
+| [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | This bug is open: it drops a narrowing whose patterns it cannot compare, and keeps one that the first cluster has undone. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
 | [standby-reopens-default](standby-reopens-default.md) | A follower took the operator's rules for `default` for a backup's, and the standby now remembers the very rules that a backup gave. |
 | [standby-stays-open](standby-stays-open.md) | A standby passed over `default` whenever its rules had `nopass`, and it now follows that user unless that would open what its operator has shut. |

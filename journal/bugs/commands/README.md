@@ -4,11 +4,13 @@
 |---|---|
 | [aborted-block-flushes-scripts](aborted-block-flushes-scripts.md) | `SCRIPT FLUSH` took effect although its block got `EXECABORT`. |
 | [bit-differs-from-redis](bit-differs-from-redis.md) | Fractions, and numbers from 2^51 up, were turned into other bits than in Redis. |
+| [block-outgrows-compiled-scripts](block-outgrows-compiled-scripts.md) | A `MULTI` block whose scripts outweighed what a thread keeps compiled always got `OVERLOADED`. |
 | [cached-script-never-stored](cached-script-never-stored.md) | A script that a node first met during an outage, or from a reader, stayed in that node's memory alone. |
 | [cluster-scan-counts-twice](cluster-scan-counts-twice.md) | A cluster-mode client that asked every master for its keys got each key from each. |
 | [colliding-fields](colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
 | [colliding-keys](colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
 | [colliding-names](colliding-names.md) | Every hash table had the same public seed, so one command with 200,000 colliding names kept a worker busy until the watchdog ended the node. |
+| [compile-error-uses-id](compile-error-uses-id.md) | An `EVALSHA` of a script that the previous release had loaded, and that this one refuses, aborted its ID for ever. |
 | [crowded-cursor](crowded-cursor.md) | This bug is open: a writer can crowd one cursor so that `SCAN`, `HSCAN` or `SSCAN` gets an error there. |
 | [crowded-scans](crowded-scans.md) | A scan now returns no more keys from one cursor than it has taken room for. |
 | [deep-script-overflows-stack](deep-script-overflows-stack.md) | Compiling 54 KB of bracketed chains overflowed a worker's stack. |
@@ -39,3 +41,4 @@
 | [txn-publishes-again](txn-publishes-again.md) | A script's messages were kept once for each time that its `TXN` was compiled. |
 | [uncompiled-script-is-refused](uncompiled-script-is-refused.md) | A script on one key was sent to its session when its leader had compiled too much in that turn, and failed there. |
 | [upgrade-refuses-resend](upgrade-refuses-resend.md) | A resend got an error instead of its first reply if the previous release had committed a script that this one refuses. |
+| [upgrade-refuses-resent-load](upgrade-refuses-resent-load.md) | A committed ID got an error after an upgrade if its block loaded a source with a zero byte, or if its script named `arg` beside 200 locals. |

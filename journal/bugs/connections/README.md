@@ -18,8 +18,10 @@
 | [full-spool-stops-reading](full-spool-stops-reading.md) | A node whose spool was full stopped reading after 65,536 gaps in the numbers, and each side then waited for the other. |
 | [head-never-reached](head-never-reached.md) | A reply's `head` is now the newest commit and not the fastest clock, so `next` equals it once a consumer has caught up. |
 | [held-write-dropped-at-close](held-write-dropped-at-close.md) | This bug is open: a write that was never awaited or acknowledged is not made, though `f4bd482c` nearly always made it. |
+| [held-write-lands-late](held-write-lands-late.md) | An attempt to wait for a slow tail held a Lettuce connection's first write for as long as its link was full. |
 | [killed-client-goes-on](killed-client-goes-on.md) | A killed connection ran all the rest of its pipeline if a blocking pop had been compiled behind it. |
 | [large-between-waits](large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
+| [large-blocks-stay-stale](large-blocks-stay-stale.md) | This bug is open: after a standstill, a connection that keeps sending blocks of over 4 KiB is neither served nor closed. |
 | [large-replies-renew-deadlines](large-replies-renew-deadlines.md) | A reply that filled the socket for an instant gave every command behind it a whole new deadline, so a short pipeline could be answered far later than 3 seconds after it was read. |
 | [late-after-stutter](late-after-stutter.md) | A node that stood still for one to two seconds while a stale backlog was arriving took that time for its client's silence, and the rest for new. |
 | [late-backlog](late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
@@ -53,6 +55,7 @@
 | [pop-fills-spool](pop-fills-spool.md) | A client that reads its replies, but sends more behind a waiting pop than the node can keep on its disk, has commands refused. This bug is open. |
 | [pop-skips-first-key](pop-skips-first-key.md) | A pop that was second in line for its first key took from its second key, although the first had enough for both waiters. |
 | [proxied-pipeline-paid-twice](proxied-pipeline-paid-twice.md) | After a standstill, a proxy that ended TLS made one pipeline pass for many callers. |
+| [proxied-wide-commands-paid-twice](proxied-wide-commands-paid-twice.md) | This bug is open: a pipeline whose every command is one TLS record passes for many callers after a standstill. |
 | [publish-to-silent-zone-memory](publish-to-silent-zone-memory.md) | Every round went to every silent node too, and each link kept 8 MiB of copies. |
 | [published-out-of-order](published-out-of-order.md) | The messages of one connection's scripts came in the order in which their shards answered. |
 | [quit-after-pause](quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |

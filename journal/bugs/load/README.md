@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [block-of-slow-scripts-ends-nodes](block-of-slow-scripts-ends-nodes.md) | Thousands of scripts that each kept within the limit on CPU time held a worker until its watchdog ended the node. |
+| [collections-hold-worker](collections-hold-worker.md) | With many scripts compiled, a crowd of scripts that each made a long string kept a worker from answering anything else. |
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
 | [deadlocked-trades](deadlocked-trades.md) | Trades that read back counters locked them in two orders, and some waited until their deadlines, which the audit saw near a SIGTERM. |
 | [draws-end-nodes](draws-end-nodes.md) | A block of `ZRANDMEMBER key -1000000` held each leader in turn until its watchdog ended it, because draws were made before anything counted them. |
@@ -35,6 +36,7 @@
 | [unbounded-turn](unbounded-turn.md) | A turn took every message that had arrived, so links that cleared after congestion could make a reply miss the 3 seconds. |
 | [unknown-in-bulk-load](unknown-in-bulk-load.md) | On saturated disks a leader logged more than it could commit in time, so writes got `UNKNOWN` although nothing had failed. |
 | [unknown-on-shared-disks](unknown-on-shared-disks.md) | This bug is open again: where several shards share a saturated disk, a few large writes can still get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
+| [untraced-leads](untraced-leads.md) | Independent models saw these while they tested the fixes to scripts, on a busy machine, and none has a known cause or a script of its own. |
 | [wound-thrashing](wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
 | [two-surges-near-limits](two-surges-near-limits.md) | Two overload seeds missed their limits, because refusals counted as pressure and because adders held a key that others read. |
 | [hot-by-retries](hot-by-retries.md) | After many leaders have moved, a transaction's own retries made its keys count as hot. |

@@ -20,7 +20,7 @@ const QUIET: Duration = Duration::from_millis(50);
 /// Input that could fill a packet gets longer, since the next packet may have been lost and be sent again.
 const PACKET_BYTES: usize = 1200;
 const LONG_QUIET: Duration = Duration::from_millis(300);
-/// A connection of many callers may never fall quiet. The time that a command takes to arrive does not count.
+/// A connection of many callers may never fall quiet.
 const MAX_HOLD: Duration = Duration::from_secs(1);
 /// No block that can commit takes more than this to send.
 const MAX_TAIL_BYTES: usize = MAX_REQUEST_BYTES + 16 * MAX_ARGUMENTS;
@@ -53,9 +53,6 @@ impl Lookahead {
         if !self.wants_input() {
             return;
         }
-        if self.parser.backlog() > 0 {
-            self.began = self.began + (now - self.heard_at);
-        }
         self.parser.receive(bytes);
         (self.bytes, self.heard_at) = (self.bytes + bytes.len(), now);
         while self.verdict.is_none()
@@ -80,7 +77,7 @@ impl Lookahead {
 
     fn due(&self) -> Instant {
         let quiet = match self.bytes {
-            _ if self.parser.backlog() > 0 => return self.heard_at + MAX_HOLD,
+            _ if self.parser.backlog() > 0 => MAX_HOLD,
             ..PACKET_BYTES => QUIET,
             _ => LONG_QUIET,
         };
