@@ -19,6 +19,7 @@
 | [float-changes-whole-numbers](float-changes-whole-numbers.md) | `INCRBYFLOAT` added in double precision, and so rounded a whole balance above 2^53. |
 | [flush-then-count-refused](flush-then-count-refused.md) | A block with `FLUSHALL` and then a script that called `DBSIZE` always got `OVERLOADED`. |
 | [half-in-keyspace](half-in-keyspace.md) | With no fault, `DBSIZE`, `KEYS`, `FLUSHALL` and keys that expire together each showed half of a transaction. |
+| [large-block-starves-in-session](large-block-starves-in-session.md) | This bug is open: a block whose scripts just outweigh a thread's cache gets `OVERLOADED` while others write its key. |
 | [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
 | [lost-shard-stops-loaded-scripts](lost-shard-stops-loaded-scripts.md) | Every search for a script needed the shard that counts flushes. |
 | [pipelined-scripts-draw-alike](pipelined-scripts-draw-alike.md) | Scripts across shards that started in one turn of one connection had one seed. |
