@@ -29,6 +29,7 @@
 | [rust-routed-members-panics](rust-routed-members-panics.md) | The slot map held places in a list of hosts that each new connection replaced. |
 | [script-error-is-resent](script-error-is-resent.md) | The Python and Rust packages resent a request whose final error was a word such as `UNKNOWN_ITEM`. |
 | [single-connection-refuses-committed](single-connection-refuses-committed.md) | With `single_connection_client`, the package's parser was not used. |
+| [slow-proxy-breaks-links](slow-proxy-breaks-links.md) | `cut_off_node_locks_clients_out` failed once in its set-up, on a machine that was also compiling. |
 | [typescript-fences-other-id](typescript-fences-other-id.md) | An ID that held an escaped binary name was sent as one string of bytes by `run`, and as another by `outcome` and `peek`. |
 | [typescript-merges-binary-fields](typescript-merges-binary-fields.md) | The package decoded every reply as UTF-8, and replaced any other bytes. |
 | [unsubscribe-swaps-outcomes](unsubscribe-swaps-outcomes.md) | The TypeScript package sent `UNSUBSCRIBE` down its shared connection, where it gets a push and no reply. |
