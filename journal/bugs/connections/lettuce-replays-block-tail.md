@@ -1,6 +1,6 @@
 # Lettuce paid twice with the tail of a block
 
-After a broken connection Lettuce resent the unanswered part of a block, and the node ran each of its commands with no ID.
+This bug is open, though rarer: after a broken connection Lettuce resends the unanswered part of a block, and the node can run each of its commands with no ID.
 
 **Who found it.** An independent model's test of the clients and recipes.
 
@@ -11,6 +11,8 @@ After a broken connection Lettuce resent the unanswered part of a block, and the
 **The fix.** A stray `TXID` makes a connection refuse reads and writes until the block ends, and its `EXEC` gets `UNKNOWN`. A connection that calls itself Lettuce gets no reply from `TXID` until the block ends, so what it resends begins with `TXID`. Its first commands are also refused if an `EXEC` with no `MULTI` has arrived behind them. [The decision](../../decisions/block-tails.md) has the options.
 
 **The test.** `lettuce_replays_block_tail`, and the end of the transcript `blocks.txt`. By hand, it also held with kills and callers that paused for 3 seconds in mid-block, and with the replies cut at each byte.
+
+**What is left.** The script failed in one of four runs of the whole suite, with 2 extra payments in 63,490. That was not traced. A [caller that is held up](../connections/lettuce-pauses-after-reset.md) on a busy machine would explain it, and no wait of a fixed length can rule that out.
 
 **Wrong guesses.** Looking ahead on every client's connections made replies depend on how the input was split, which two property tests forbid.
 
