@@ -28,6 +28,7 @@ mod restore;
 mod settings;
 mod standby;
 mod store;
+mod strangers;
 
 use clap::value_parser;
 use tallyport_model::step::UnixMillis;

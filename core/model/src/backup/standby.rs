@@ -122,6 +122,8 @@ pub struct Provenance {
     pub backup_began: Timestamp,
     /// The XXH3 hashes of the names of the users that came from a backup. That of `default` covers its rules too.
     pub users: BTreeSet<u64>,
+    /// The last rules of `default` that no backup gave, which are empty if there was no such user.
+    pub chosen_default: String,
 }
 
 /// A change besides data. A shard that does not [obey](RestoreReport::obeys) its sender answers with a
@@ -136,6 +138,8 @@ pub enum SettingsOrder {
     Retain(Retention),
     /// Keep history for so many seconds, or turn it off with 0.
     KeepHistory(u32),
+    /// Set [`Provenance::chosen_default`].
+    ChosenDefault(String),
 }
 
 /// Why a shard that has a leader serves nobody.

@@ -104,7 +104,10 @@ impl Restoration {
     pub fn recover(&mut self, mut row: &[u8]) -> Result<(), Malformed> {
         self.mark = codec::take(&mut row)?;
         self.notes = if row.is_empty() { RestoreNotes::default() } else { codec::take(&mut row)? };
-        self.provenance = if row.is_empty() { Provenance::default() } else { codec::decode(row)? };
+        let (backup_began, users) =
+            if row.is_empty() { Default::default() } else { codec::take(&mut row)? };
+        let chosen_default = if row.is_empty() { String::new() } else { codec::decode(row)? };
+        self.provenance = Provenance { backup_began, users, chosen_default };
         Ok(())
     }
 
@@ -266,6 +269,7 @@ impl Restoration {
                 self.provenance.backup_began = began.max(self.provenance.backup_began)
             }
             SettingsOrder::Users(users) => self.provenance.users = users,
+            SettingsOrder::ChosenDefault(rules) => self.provenance.chosen_default = rules,
             SettingsOrder::Retain(period) => return Some(ControlRequest::Retain(Some(period))),
             SettingsOrder::KeepHistory(seconds) => {
                 return Some(ControlRequest::History(ShardQuery::Configure(seconds)));

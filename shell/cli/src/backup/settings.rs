@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use tallyport_client::redis;
 use tallyport_model::{
-    backup::standby::SettingsOrder,
+    backup::standby::{Provenance, SettingsOrder},
     control::{ControlRequest, ControlResponse},
     history::ShardQuery,
     users::DEFAULT_USER,
@@ -16,12 +16,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     authority::{Authority, provenance},
     cluster::Cluster,
+    strangers::{lets_in, rules_for_default},
 };
 
 /// Beyond this many, the user that was deleted first is forgotten.
 const MAX_DELETED: usize = 4096;
-/// The rules that `default` has in a new cluster that is not secure.
-const OPEN: &str = "on nopass ~* +@all";
 
 /// What a cluster was told besides its data, as far as it does not depend on its machines.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -80,16 +79,21 @@ impl Settings {
     pub fn give_to(&self, authority: Authority, overwrites: bool) -> Result<()> {
         authority.check()?;
         let cluster = authority.cluster;
-        let (own, given) = (Settings::of(cluster, 0)?, provenance(cluster)?.users);
+        let (own, mut known) = (Settings::of(cluster, 0)?, provenance(cluster)?);
         let caller: String = cluster.ask(redis::cmd("ACL").arg("WHOAMI"))?;
-        let steps = self.plan(&own, &given, |name| overwrites && name != caller);
+        if own.note_chosen_default(&mut known) {
+            authority.note(SettingsOrder::ChosenDefault(known.chosen_default.clone()))?;
+        }
+        let steps = self.plan(&own, &known, |name| overwrites && name != caller);
 
-        // It is noted first, so that no later run takes one of these users for the cluster's own.
-        authority.note(SettingsOrder::Users(own.given_after(&steps, &given)))?;
+        // Both the old and the new are noted first, so that a later run takes neither for the cluster's
+        // own, wherever this one is killed.
+        let given = own.given_after(&steps, &known.users);
+        authority.note(SettingsOrder::Users(&given | &known.users))?;
         for (name, step) in steps {
-            match step {
+            match &step {
                 Step::Delete => authority.edit_user(name, ("DELUSER", name))?,
-                Step::Set(rules) | Step::Narrow(rules) => {
+                Step::Set(rules) => {
                     let words: Vec<_> = rules.split(' ').collect();
                     authority.edit_user(name, ("SETUSER", name, "reset", words))?;
                 }
@@ -98,7 +102,14 @@ impl Settings {
                 }
                 Step::Matches => {}
             }
+            if matches!(step, Step::Set(rules) if rules != self.rules(name)) {
+                eprintln!("... user {name} gets only what this cluster's own rules allow too");
+            }
         }
+        // The cluster may have refused an edit, and then the old rules are still a backup's.
+        let in_force = hash_of(DEFAULT_USER, Settings::of(cluster, 0)?.rules(DEFAULT_USER));
+        let kept = known.users.into_iter().filter(|&it| it == in_force);
+        authority.note(SettingsOrder::Users(given.into_iter().chain(kept).collect()))?;
         let is_due = |new: u32, old: u32| overwrites || old == 0 || old == new;
         if is_due(self.retention_seconds, own.retention_seconds) {
             authority.set_retention(self.retention_seconds)?;
@@ -109,57 +120,60 @@ impl Settings {
         Ok(())
     }
 
+    /// A user that does not exist has empty rules.
+    fn rules(&self, name: &str) -> &str {
+        self.users.get(name).map_or("", String::as_str)
+    }
+
+    /// Rules of `default` that no backup gave are the operator's. Returns whether they are new.
+    fn note_chosen_default(&self, known: &mut Provenance) -> bool {
+        let rules = self.rules(DEFAULT_USER);
+        !known.users.contains(&hash_of(DEFAULT_USER, rules))
+            && std::mem::replace(&mut known.chosen_default, rules.into()) != rules
+    }
+
     /// Which of this cluster's users will have come from a backup, once the steps have been taken.
     fn given_after(&self, steps: &[(&str, Step)], given: &BTreeSet<u64>) -> BTreeSet<u64> {
         let hash = |(name, step): &(&str, Step)| {
-            let old = self.users.get(*name).map(|rules| hash_of(name, rules));
+            let old = hash_of(name, self.rules(name));
             match step {
                 Step::Set(rules) => Some(hash_of(name, rules)),
-                // A run that was killed may have noted these rules without setting them.
-                Step::Narrow(rules) => Some(hash_of(name, rules)).filter(|it| given.contains(it)),
-                Step::Delete | Step::Matches if *name != DEFAULT_USER => old,
-                _ => old.filter(|hash| given.contains(hash)),
+                Step::Delete => Some(hash_of(name, "")),
+                Step::Matches if *name != DEFAULT_USER => Some(old),
+                _ => given.get(&old).copied(),
             }
         };
         steps.iter().filter_map(hash).collect()
     }
 
-    /// What to do about each user of a cluster that has the settings `own`. Those in `given` came from
-    /// a backup, which need not be this one.
+    /// What to do about each user of a cluster that has the settings `own`. Some are `known` to have come
+    /// from a backup, which need not be this one.
     fn plan<'a>(
         &'a self,
         own: &'a Settings,
-        given: &BTreeSet<u64>,
+        known: &Provenance,
         may_change: impl Fn(&str) -> bool,
     ) -> Vec<(&'a str, Step)> {
-        let names: BTreeSet<_> = self.users.keys().chain(own.users.keys()).collect();
-        let step_for = |name: &'a String| {
-            let (old, mut new) = (own.users.get(name), self.users.get(name).cloned());
-            let is_default = name == DEFAULT_USER;
-            // Nobody chose the rules with which an open cluster begins.
-            let is_own = !old
-                .is_some_and(|it| given.contains(&hash_of(name, it)) || is_default && it == OPEN);
-            let needs_no_password =
-                old.is_some_and(|it| it.split(' ').any(|word| word == "nopass"));
-            let mut may_open = false;
-            if let Some(rules) = new.as_mut().filter(|it| is_default && old != Some(it))
-                && (is_own || !needs_no_password)
-            {
-                may_open = rules.starts_with("on nopass ");
-                *rules = rules.replacen("off nopass ", "off ", 1);
-            }
-            let step = match new {
-                new if new.as_ref() == old => Step::Matches,
-                _ if old.is_some() && !may_change(name) => Step::Leave,
-                Some(rules) if may_open => match old.is_some_and(|old| is_within(&rules, old)) {
-                    true => Step::Narrow(rules),
-                    false => Step::Leave,
-                },
-                Some(rules) => Step::Set(rules),
-                None if is_own && !self.deleted.contains(name) => Step::Leave,
-                None => Step::Delete,
+        let listed = self.users.keys().chain(own.users.keys()).map(String::as_str);
+        let names: BTreeSet<_> = listed.chain([DEFAULT_USER]).collect();
+        let step_for = |name: &'a str| {
+            let (old, backed_up) = (own.rules(name), self.rules(name));
+            let new = match name {
+                DEFAULT_USER => rules_for_default(backed_up, &known.chosen_default),
+                _ => backed_up.into(),
             };
-            (name.as_str(), step)
+            // A `default` that lets strangers in must go if the first cluster has none.
+            let is_own = !(known.users.contains(&hash_of(name, old))
+                || name == DEFAULT_USER && lets_in(old)
+                || self.deleted.iter().any(|it| it == name));
+            let step = match new {
+                new if new == old && old == backed_up => Step::Matches,
+                new if new == old || !old.is_empty() && !may_change(name) => Step::Leave,
+                new if !new.is_empty() => Step::Set(new),
+                _ if is_own => Step::Leave,
+                _ => Step::Delete,
+            };
+            (name, step)
         };
         let mut steps: Vec<_> = names.into_iter().map(step_for).collect();
         // The table may have room for the new users only once the old have gone.
@@ -172,42 +186,9 @@ impl Settings {
 enum Step {
     Delete,
     Set(String),
-    /// It loses rights but stays the cluster's own, so no later backup can widen it.
-    Narrow(String),
     /// It is not as the backup has it, and stays so.
     Leave,
     Matches,
-}
-
-/// Whether the `old` rules surely let a stranger do all that the `new` do. Both are as `ACL LIST` has them.
-fn is_within(new: &str, old: &str) -> bool {
-    let held = grants(old);
-    let is_held = |grant: &&str| held.iter().any(|it| covers(it, grant));
-    old.starts_with("on nopass ") && grants(new).iter().all(is_held)
-}
-
-/// The rules that give something, with those that are implied.
-fn grants(rules: &str) -> Vec<&str> {
-    let mut words: Vec<_> = rules.split(' ').collect();
-    if words.contains(&"+@all") {
-        words.extend(["+@read", "+@write", "+@admin"]);
-    }
-    let names_channels = words.iter().any(|it| it.starts_with('&') || *it == "resetchannels");
-    if words.contains(&"+@admin") && !names_channels {
-        words.push("&*");
-    }
-    words.retain(|it| !["-@all", "resetchannels"].contains(it));
-    words
-}
-
-fn covers(wide: &str, narrow: &str) -> bool {
-    match wide.split_once('~').zip(narrow.split_once('~')) {
-        Some(((reach @ ("" | "%R" | "%W"), glob), (other @ ("" | "%R" | "%W"), inner))) => {
-            let has_prefix = glob.strip_suffix('*').is_some_and(|it| inner.starts_with(it));
-            (reach.is_empty() || reach == other) && (glob == inner || has_prefix)
-        }
-        _ => wide == narrow || wide == "&*" && narrow.starts_with('&'),
-    }
 }
 
 /// Whether a line of `ACL LIST` is about one of the users that came from a backup.
@@ -230,80 +211,83 @@ fn hash_of(name: &str, rules: &str) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::strangers::OPEN, *};
+
+    const OFF: &str = "off nopass ~* +@all";
+    const READER: &str = "on nopass ~* -@all +@read";
+    const WRITER: &str = "on nopass ~* -@all +@read +@write";
 
     /// Empty rules stand for no such user.
-    fn step(name: &str, backup: &str, own: &str, is_given: bool) -> Step {
-        let given = is_given.then(|| hash_of(name, own)).into_iter().collect();
-        let [backup, own] = [backup, own].map(|rules| Settings {
+    fn with(name: &str, rules: &str) -> Settings {
+        Settings {
             users: (!rules.is_empty()).then(|| (name.into(), rules.into())).into_iter().collect(),
             ..Settings::default()
-        });
-        backup.plan(&own, &given, |_| true).remove(0).1
+        }
+    }
+
+    /// Gives one cluster a series of backups, each when its `default` has the rules `own`.
+    fn expect<const N: usize>(rounds: [(&str, &str, Step); N]) {
+        let mut known = Provenance::default();
+        for (backup, own, expected) in rounds {
+            let [backup, own] = [backup, own].map(|rules| with(DEFAULT_USER, rules));
+            own.note_chosen_default(&mut known);
+            let steps = backup.plan(&own, &known, |_| true);
+            assert_eq!(steps, [(DEFAULT_USER, expected)]);
+            known.users = own.given_after(&steps, &known.users);
+        }
+    }
+
+    fn set(rules: &str) -> Step {
+        Step::Set(rules.into())
     }
 
     #[test]
     fn default_is_opened_again_only_if_it_was_a_backup_that_shut_it() {
-        let off = "off nopass ~* +@all";
-        let with = |rules: &str| Settings {
-            users: [(DEFAULT_USER.into(), rules.into())].into(),
-            ..Settings::default()
-        };
-        let mut given = BTreeSet::new();
-        for (backup, own, expected) in [
+        expect([
             (OPEN, OPEN, Step::Matches),
-            (OPEN, off, Step::Leave),
-            (off, off, Step::Matches),
-            (OPEN, off, Step::Leave),
-            (off, OPEN, Step::Set(off.into())),
-            (off, off, Step::Matches),
-            (OPEN, off, Step::Set(OPEN.into())),
-            (OPEN, off, Step::Leave),
-        ] {
-            let (backup, own) = (with(backup), with(own));
-            let steps = backup.plan(&own, &given, |_| true);
-            assert_eq!(steps, [(DEFAULT_USER, expected)]);
-            given = own.given_after(&steps, &given);
-        }
+            (OPEN, OFF, Step::Leave),
+            (OFF, OFF, Step::Matches),
+            (OPEN, OFF, Step::Leave),
+            (OFF, OPEN, set(OFF)),
+            (OFF, OFF, Step::Matches),
+            (OPEN, OFF, set(OPEN)),
+            (OPEN, OFF, Step::Leave),
+        ]);
     }
 
     #[test]
     fn a_standby_follows_the_default_user_unless_that_opens_what_its_operator_has_shut() {
-        let (off, reader) = ("off nopass ~* +@all", "on nopass ~* -@all +@read");
-        for narrower in [off, reader] {
-            assert_eq!(step("default", narrower, OPEN, false), Step::Set(narrower.into()));
-            assert_eq!(step("default", OPEN, narrower, true), Step::Set(OPEN.into()));
-            assert_eq!(step("default", OPEN, narrower, false), Step::Leave);
+        for narrower in [OFF, READER, "on #hash ~* +@all"] {
+            expect([(narrower, OPEN, set(narrower)), (OPEN, narrower, set(OPEN))]);
+            expect([(OPEN, narrower, Step::Leave)]);
         }
-        assert_eq!(step("default", "", OPEN, false), Step::Delete);
-        for shut in ["", "on #hash ~* +@all"] {
-            assert_eq!(step("default", OPEN, shut, true), Step::Leave);
-            assert_eq!(step("default", off, shut, false), Step::Set("off ~* +@all".into()));
+        for open in [OPEN, READER] {
+            expect([("", open, Step::Delete), ("", "", Step::Matches), (OPEN, "", set(open))]);
+        }
+        let (locked, off) = ("on #hash ~* +@all", "off ~* +@all");
+        for (shut, back) in [("", Step::Delete), (locked, set(locked))] {
+            expect([(OPEN, shut, Step::Leave), (OFF, shut, set(off)), (OPEN, off, back)]);
         }
     }
 
     #[test]
-    fn a_default_that_the_operator_has_narrowed_is_narrowed_further_but_never_widened() {
-        for pair in [
-            ["~* -@all +@read", "~* -@all +@read +@write"],
-            ["%R~shop:a* -@all +@read", "~shop:* +@all"],
-            ["%W~a -@all +@write", "~a -@all +@write"],
-            ["~a &news +@all", "~a +@all"],
-            ["~* resetchannels +@all", "~* &a~b +@all"],
-        ] {
-            let [narrow, wide] = pair.map(|it| format!("on nopass {it}"));
-            assert_eq!(step("default", &wide, &narrow, false), Step::Leave);
-            let steps = [(DEFAULT_USER, step("default", &narrow, &wide, false))];
-            assert_eq!(steps[0].1, Step::Narrow(narrow.clone()));
-            for given in [BTreeSet::new(), [hash_of(DEFAULT_USER, &narrow)].into()] {
-                assert_eq!(Settings::default().given_after(&steps, &given), given);
-            }
-        }
+    fn a_default_that_the_operator_has_narrowed_follows_the_backup_within_those_rules() {
+        expect([
+            (WRITER, WRITER, Step::Matches),
+            (READER, WRITER, set(READER)),
+            (WRITER, READER, set(WRITER)),
+            (READER, WRITER, set(READER)),
+            (OPEN, READER, set(WRITER)),
+            (OPEN, WRITER, Step::Leave),
+        ]);
     }
 
     #[test]
     fn a_user_that_the_backup_never_knew_is_deleted_if_an_earlier_backup_gave_it() {
-        assert_eq!(step("mal", "", "on #hash +@all", true), Step::Delete);
-        assert_eq!(step("ops", "", "on #hash +@all", false), Step::Leave);
+        let known = Provenance { users: [hash_of("mal", "")].into(), ..Provenance::default() };
+        for (name, step) in [("mal", Step::Delete), ("ops", Step::Leave)] {
+            let (backup, own) = (Settings::default(), with(name, "on #hash +@all"));
+            assert!(backup.plan(&own, &known, |_| true).contains(&(name, step)));
+        }
     }
 }
