@@ -222,7 +222,9 @@ impl Supervisor {
             self.detector.grace = router.grace();
             self.detector.tick(self.samples.total(now), now);
         }
-        self.wall_clocks.tick(router);
+        if let Some(are_several) = self.wall_clocks.tick(self.agent.is_planner(), router) {
+            self.agent().note_machines(are_several);
+        }
         self.sync_check.tick(now);
         if matches!(self.drain, Drain::Until(limit) if limit <= now) {
             self.end_drain(router);

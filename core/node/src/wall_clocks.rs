@@ -3,7 +3,8 @@
 //! A node goes on asking those that answer, in the [rounds](next_round) of the slow-node detector.
 //! While fewer than two other machines do, it also asks the nodes with which it shares a group, so a
 //! leader that has a majority soon has a second clock, and the other members too. It takes a few of
-//! each in turn, at a rate that is the same in a cluster of any size.
+//! each in turn, at a rate that is the same in a cluster of any size. The planner's node asks one more
+//! member in each round, so that the shard map can say whether the cluster has several machines.
 
 mod machines;
 
@@ -43,6 +44,7 @@ pub(crate) struct WallClocks {
     strangers: Vec<NodeId>,
     next_neighbour: usize,
     next_stranger: usize,
+    next_surveyed: usize,
     /// Each stranger costs a new connection, so a very large cluster asks them only now and then.
     strangers_due: Instant,
     questions: TokenBucket,
@@ -71,6 +73,7 @@ impl WallClocks {
             strangers,
             next_neighbour: next_stranger,
             next_stranger,
+            next_surveyed: 0,
             strangers_due: Instant(0),
             questions: QUESTIONS,
             token_offset: seed,
@@ -108,14 +111,16 @@ impl WallClocks {
         self.next_round
     }
 
-    pub fn tick(&mut self, router: &mut Router) {
+    /// If the node `surveys` the members, this returns whether they have several machines, when the
+    /// shard map is known to be wrong about that.
+    pub fn tick(&mut self, surveys: bool, router: &mut Router) -> Option<bool> {
         let (now, own) = (router.now(), router.clock.own_wall());
-        let Some(due) = &mut self.next_round else { return };
+        let (due, surveys) = (self.next_round.as_mut()?, surveys && self.names_kernel);
         let has_witness = router.clock.has_witness();
         let after = |last| if has_witness { next_round(last) } else { last + URGENT_INTERVAL };
         *due = after(self.last_round).min(*due).max(self.questions.ready_at());
         if now < *due {
-            return;
+            return None;
         }
         (self.last_round, *due) = (now, after(now));
         self.unanswered_rounds = self.unanswered_rounds.saturating_add(1);
@@ -128,12 +133,17 @@ impl WallClocks {
                 self.strangers_due = now + 2 * transport::patience(self.strangers.len());
             }
         }
+        if surveys {
+            let members = [&self.neighbours[..], &self.strangers].concat();
+            asked.extend(in_turn(&members, &mut self.next_surveyed, 1));
+        }
         let token = now.0.wrapping_add(self.token_offset);
         let question = wall_time::Message::Ask { token, askers: own.0 };
         for node in asked {
             self.questions.reserve(now);
             send(node, question, router);
         }
+        surveys.then(|| self.machines.correction())?
     }
 
     /// Asks the witnesses out of turn. Each such question is paid for by an answer, so these cannot

@@ -301,6 +301,18 @@ impl Agent {
         self.planner = None;
     }
 
+    /// Whether this node runs the planner.
+    pub fn is_planner(&self) -> bool {
+        self.planner.is_some()
+    }
+
+    /// Tells the planner, if this node runs it, whether the members have named several kernels.
+    pub fn note_machines(&mut self, are_several: bool) {
+        if let Some(planner) = &mut self.planner {
+            planner.note_machines(are_several);
+        }
+    }
+
     /// The next entry to propose to the map's group. Entries count from 1 in each leadership.
     pub fn take_batch(&mut self) -> Option<Bytes> {
         self.planner.as_mut()?.take_batch()

@@ -187,6 +187,13 @@ impl Planner {
         }
     }
 
+    /// Records whether the cluster has several machines, for nodes that start while the others are down.
+    pub fn note_machines(&mut self, are_several: bool) {
+        if self.map_store.draft().spans_machines() != are_several {
+            self.map_store.set_property(Property::SpansMachines(are_several));
+        }
+    }
+
     fn change_setting(&mut self, setting: Setting, now: Instant) {
         self.renew_maintenance(&setting, now);
         self.configured_in = self.map_store.draft().version + 1;

@@ -19,6 +19,6 @@ The last was an expected failure that made a second machine's clock wrong. It no
 
 **Options that were not built.** Always keeping four witnesses outvotes two nodes on a machine, but not the 25 of a test fleet. One vote for each zone would leave only two votes when a zone is lost. Going by the slowest clock lets one slow clock keep every key alive.
 
-**What is left.** Containers with their own addresses are told apart only once the upgrade is finalized. [Without zones](restarted-containers-outvote.md), the process must also have heard from another machine. Virtual machines count as machines, though their host may set all of their clocks.
+**What is left.** Containers with their own addresses are told apart only once the upgrade is finalized. Virtual machines count as machines, though their host may set all of their clocks.
 
 **The cost.** While only one machine of several runs, commands that set or tell a lifetime get `UNAVAILABLE`, and its leaders pause for up to a second when the others fall silent. A new message, `TellOn`, is up to ten bytes longer than `Tell`.

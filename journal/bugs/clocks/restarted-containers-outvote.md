@@ -1,6 +1,6 @@
 # Restarted containers outvoted the other machines
 
-The first [fix for shared clocks](one-clock-two-nodes.md) needed an answer from another kernel, and a cluster's zones now stand in for that.
+The first [fix for shared clocks](one-clock-two-nodes.md) needed an answer from another kernel, and [the shard map](one-zone-outvotes.md) now stands in for that, as the cluster's zones did at first.
 
 **Who found it.** An independent model's test of that fix.
 

@@ -40,9 +40,14 @@ pub(crate) const DATE_MARGIN: Duration = Duration::from_millis(150);
 /// Clocks that are further apart than this do not say what time it is.
 pub const DISPUTE: Duration = Duration::from_secs(2);
 
-/// From this version on, a node says whose clock it has read.
-pub const KERNELS: Gate =
-    Gate { version: Version(2), forms: &["model::types::wall_time::Message::TellOn"] };
+/// From this version on, a node says whose clock it has read, and the map whether there are several.
+pub const KERNELS: Gate = Gate {
+    version: Version(2),
+    forms: &[
+        "model::types::wall_time::Message::TellOn",
+        "model::messages::placement::properties::Property::SpansMachines",
+    ],
+};
 
 /// Names one boot of one machine. All of its processes and containers read the same wall clock.
 pub type Kernel = u64;

@@ -2,8 +2,8 @@
 //!
 //! Two nodes share one if the shard map puts them in one place, or if they run on one kernel, as
 //! containers with addresses of their own do. A sign that is the same for the whole cluster tells no
-//! node from another, and is not used. So in a cluster on one machine, each node has a vote. A cluster
-//! that has several zones is taken to have several kernels, whether or not they have been heard from.
+//! node from another, and is not used. So in a cluster on one machine, each node has a vote. The shard
+//! map says whether there are several kernels, since a node may start while all the others are down.
 
 use std::collections::BTreeMap;
 
@@ -25,16 +25,13 @@ pub(super) struct Machines {
     places: BTreeMap<NodeId, usize>,
     /// What each node last named, this one included.
     kernels: BTreeMap<NodeId, Kernel>,
-    zones: BTreeMap<NodeId, usize>,
+    /// What the shard map says.
+    are_several: bool,
 }
 
 impl Machines {
     pub fn new(own: NodeId, kernel: Kernel) -> Machines {
-        Machines {
-            places: BTreeMap::new(),
-            kernels: [(own, kernel)].into(),
-            zones: BTreeMap::new(),
-        }
+        Machines { places: BTreeMap::new(), kernels: [(own, kernel)].into(), are_several: false }
     }
 
     pub fn set_map(&mut self, map: &ShardMap) {
@@ -44,14 +41,22 @@ impl Machines {
         let pairs = located.clone().zip(located.skip(1));
         let differs = |place: &Place| pairs.clone().any(|(one, next)| place(one) != place(next));
         let place = [HOST, ZONE].into_iter().find(differs).unwrap_or(ADDRESS);
-        [self.places, self.zones] = [place, ZONE].map(|place| {
-            let mut numbers = BTreeMap::new();
-            let numbered = members.clone().map(|it| {
-                let next = numbers.len();
-                (it.id, *numbers.entry(place(it)).or_insert(next))
-            });
-            numbered.collect()
+        let mut numbers = BTreeMap::new();
+        let numbered = members.map(|it| {
+            let next = numbers.len();
+            (it.id, *numbers.entry(place(it)).or_insert(next))
         });
+        (self.places, self.are_several) = (numbered.collect(), map.spans_machines());
+    }
+
+    /// Whether there are several kernels, if the shard map is wrong about that. Two members show that
+    /// there are, but it takes all of them to show that there are not.
+    pub fn correction(&self) -> Option<bool> {
+        let mut named = self.places.keys().filter_map(|node| self.kernels.get(node));
+        let has_heard_all = named.clone().count() == self.places.len();
+        let first = named.next()?;
+        let differ = named.any(|it| it != first);
+        (differ != self.are_several && (differ || has_heard_all)).then_some(differ)
     }
 
     pub fn note_kernel(&mut self, node: NodeId, kernel: Kernel) {
@@ -69,11 +74,8 @@ impl Machines {
 
     pub fn share_clock(&self, one: NodeId, other: NodeId) -> bool {
         let shared = self.kernels.get(&one).filter(|&it| self.kernels.get(&other) == Some(it));
-        let share_zone = || {
-            self.zones.get(&one) == self.zones.get(&other) && self.zones.values().any(|&it| it > 0)
-        };
         let is_not_everybodys = |kernel| {
-            share_zone()
+            self.are_several
                 || self.kernels.iter().any(|(&node, it)| it != kernel && self.is_member(node))
         };
         self.places.get(&one) == self.places.get(&other) || shared.is_some_and(is_not_everybodys)

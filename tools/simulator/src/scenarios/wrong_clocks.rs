@@ -597,9 +597,9 @@ fn two_nodes_on_one_machine_give_its_clock_one_vote() {
 }
 
 #[test]
-#[should_panic(expected = "to have come")]
 fn containers_without_zones_share_a_vote_before_they_have_heard_another_machine() {
     let mut drill = Drill::on_two_machines();
+    drill.set_until(drill.now() + i64::from(DAY) * 1000);
     drill.run.cluster.crash(2);
     for machine in [0, 1] {
         drill.run.cluster.crash(machine);
@@ -608,6 +608,18 @@ fn containers_without_zones_share_a_vote_before_they_have_heard_another_machine(
     }
     drill.set_shared_clock(YEAR);
     drill.pass(seconds(5));
+    assert!(drill.stores_an_expiring_key());
+}
+
+#[test]
+fn keys_expire_in_a_cluster_that_has_moved_onto_one_machine() {
+    let mut drill = Drill::on_two_machines();
+    move_beside_first(&mut drill.run, 2);
+    drill.run.recover().unwrap();
+    drill.pass(seconds(5));
+    drill.set_until(drill.now() + 1000);
+    drill.pass(seconds(3));
+    assert!(!drill.has_key());
 }
 
 #[test]

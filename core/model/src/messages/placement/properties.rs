@@ -26,6 +26,8 @@ pub enum Property {
     Maintenance(u32),
     /// Which tables the latest editions of the users were.
     RecentEditions(crate::users::RecentEditions),
+    /// Whether the members run on more than one kernel, as far as the planner could last tell.
+    SpansMachines(bool),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.
@@ -56,6 +58,13 @@ impl Properties {
     /// Sets each of `changes`.
     pub fn update(&mut self, changes: &Properties) {
         changes.0.iter().for_each(|property| self.set(property.clone()));
+    }
+}
+
+impl super::ShardMap {
+    /// Whether the cluster is known to have several machines, and so several wall clocks.
+    pub fn spans_machines(&self) -> bool {
+        self.properties.0.iter().any(|it| **it == Property::SpansMachines(true))
     }
 }
 
