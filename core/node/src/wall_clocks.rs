@@ -3,8 +3,8 @@
 //! A node goes on asking those that answer, in the [rounds](next_round) of the slow-node detector.
 //! While fewer than two other machines do, it also asks the nodes with which it shares a group, so a
 //! leader that has a majority soon has a second clock, and the other members too. It takes a few of
-//! each in turn, at a rate that is the same in a cluster of any size. The planner's node asks one more
-//! member in each round, so that the shard map can say whether the cluster has several machines.
+//! each in turn, at a rate that is the same in a cluster of any size. While no other kernel answers
+//! the planner's node, it asks one more member in each round, so that the map can say if there is any.
 
 mod machines;
 
@@ -133,7 +133,9 @@ impl WallClocks {
                 self.strangers_due = now + 2 * transport::patience(self.strangers.len());
             }
         }
-        if surveys {
+        if surveys
+            && !self.witnesses.fresh(own, now).any(|it| self.machines.differ(it, router.node))
+        {
             let members = [&self.neighbours[..], &self.strangers].concat();
             asked.extend(in_turn(&members, &mut self.next_surveyed, 1));
         }

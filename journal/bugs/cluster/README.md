@@ -8,10 +8,8 @@
 | [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
 | [hung-reads-keep-leader](hung-reads-keep-leader.md) | This bug is open: only writes count as a stalled disk, so a node that cannot read keeps its shards, and is given more. |
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
-| [leaderless-transfer](leaderless-transfer.md) | When a log was slow, a planned transfer could leave its shard without a leader for some hundreds of milliseconds. |
 | [many-broken-links](many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
 | [misread-settings](misread-settings.md) | `Rack1` and `rack1` were two zones, which put a majority of some shards in one rack, and `5M` was five months. |
-| [names-forgotten](names-forgotten.md) | A blip during an outage of the name service stopped every shard. |
 | [no-replica-is-down](no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
@@ -24,7 +22,9 @@
 | [slow-node-gives-way](slow-node-gives-way.md) | A fix for too many slow nodes kept a second slow node from being found in a cluster that had grown, so it was undone. |
 | [stalled-disk-freezes-routes](stalled-disk-freezes-routes.md) | This bug is open: a node that cannot save a shard map routes by an old one. |
 | [stalled-newcomer-blocks-repair](stalled-newcomer-blocks-repair.md) | This bug is open: the planner never gives up a learner that makes no progress. |
-| [transfer-keeps-its-bound](transfer-keeps-its-bound.md) | This is open: a transfer whose warm-up runs out can begin before the leader's last entry, so the successor waits for up to half a second. |
 | [trimmed-under-follower](trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |
 | [two-slow-of-three](two-slow-of-three.md) | Delays that move between nodes within seconds can get two of three called slow, until a hold-down ends. |
 | [unknown-planner](unknown-planner.md) | A node that came back with an old map never got a new one if its links to the planner and to its `--join` peers were broken, so it now asks the map's other replicas too. |
+| [names-forgotten](names-forgotten.md) | A blip during an outage of the name service stopped every shard. |
+| [leaderless-transfer](leaderless-transfer.md) | When a log was slow, a planned transfer could leave its shard without a leader for some hundreds of milliseconds. |
+| [transfer-keeps-its-bound](transfer-keeps-its-bound.md) | This is open: a transfer whose warm-up runs out can begin before the leader's last entry, so the successor waits for up to half a second. |

@@ -12,7 +12,6 @@
 | [few-waits-are-too-many](few-waits-are-too-many.md) | A script of 17 commands that did a third of the allowed work got the error for chains of 150. |
 | [guess-waits-for-lost-shard](guess-waits-for-lost-shard.md) | A script on healthy shards was refused because a branch that it never took named a lost one. |
 | [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
-| [hot-by-retries](hot-by-retries.md) | After many leaders have moved, a transaction's own retries made its keys count as hot. |
 | [hot-key-stalls](hot-key-stalls.md) | Transactions on several hot keys stalled, by deadlocks through cold keys, ranks that coordinators disagreed on, and a `Resolve` lost in a transfer. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
 | [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
@@ -31,7 +30,6 @@
 | [starved-rename](starved-rename.md) | A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip. |
 | [throttled-by-one-wait](throttled-by-one-wait.md) | On a node that was called slow, one write that waited for a lock got the next write of that key refused. It takes four waiters now, in the simulator as on a server. |
 | [throttled-key](throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
-| [two-surges-near-limits](two-surges-near-limits.md) | Two overload seeds missed their limits, because refusals counted as pressure and because adders held a key that others read. |
 | [txn-of-scripts-ends-node](txn-of-scripts-ends-node.md) | A request could have any number of large scripts compiled in one turn, several times over. |
 | [unanswered-racers](unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
 | [unavailable-beside-giants](unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |
@@ -40,3 +38,5 @@
 | [unknown-on-shared-disks](unknown-on-shared-disks.md) | This bug is open again: where several shards share a saturated disk, a few large writes can still get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
 | [untraced-leads](untraced-leads.md) | Independent models saw these while they tested the fixes to scripts, on a busy machine, and none has a known cause or a script of its own. |
 | [wound-thrashing](wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
+| [two-surges-near-limits](two-surges-near-limits.md) | Two overload seeds missed their limits, because refusals counted as pressure and because adders held a key that others read. |
+| [hot-by-retries](hot-by-retries.md) | After many leaders have moved, a transaction's own retries made its keys count as hot. |

@@ -15,7 +15,6 @@
 | [damaged-witness](damaged-witness.md) | A replica that had stopped as damaged was deleted with the commits that a fork had left out, and those are now set aside, and the replica is kept as diverged. |
 | [demoted-witness](demoted-witness.md) | A witness that was demoted stopped counting although its successor had not answered as a voter, so an old disk could elect an old log, and a witness now counts for any disk that has missed its change of voters. |
 | [fenced-newcomer](fenced-newcomer.md) | A node that the map had admitted, but that had yet to receive it, ignored the news that it was fenced or lost, so it now heeds that without a map. |
-| [forced-term-without-entry](forced-term-without-entry.md) | Survivors that learnt a rebuild's term could elect a log without its entry, and such a log is now refused. |
 | [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [joint-change-ends-unaware](joint-change-ends-unaware.md) | A voter that had witnessed no claim could end a joint change without recording the clone's number, and then elect an old log with the original, so the numbers now go with all news of a commit, and are recorded first. |
@@ -27,7 +26,6 @@
 | [late-witness](late-witness.md) | A replica that was sent a snapshot, or had been replaced, never saw the entries that contradicted its own, so a group now remembers where it went on from a trusted disk and tells such replicas. |
 | [leaps-outrun-time](leaps-outrun-time.md) | The map's version leapt further than the terms did, so a node with a lost map could be shut out for good, and the version now leaps to the fork's term. |
 | [leftover-lowers-log](leftover-lowers-log.md) | An old disk must match the shortest log that each witness has reported, and that included reports from a disk that was known to be old, so now only answers that count are compared. |
-| [map-shrinks-onto-lost-voter](map-shrinks-onto-lost-voter.md) | The shard map's group could be left shrinking towards a lost voter and one that waited for it, and now keeps a leaving voter instead. |
 | [moved-demands-unwritten](moved-demands-unwritten.md) | A replica that had just moved supported no log shorter than one that its leader had reported from memory and then lost in a power cut, so three sound replicas elected nobody, and a grant now names only what was written with it. |
 | [old-disk-without-remedy](old-disk-without-remedy.md) | A node whose disk a shard found old before the shard map did was not told to put its latest disk back. |
 | [old-machines-in-turn](old-machines-in-turn.md) | A disk that was told that it had been superseded only asked again, as after a reboot, so two such disks and a node that was behind lost acknowledged writes, and such a disk now counts as known to be old. |
@@ -57,7 +55,6 @@
 | [sole-voter-in-change](sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
 | [staggered-then-restarted](staggered-then-restarted.md) | A node kept its open question only in memory, so after a restart it never learnt that late nodes were from an earlier moment. |
 | [staggered-volumes](staggered-volumes.md) | Volumes that were copied at different moments started as a healthy cluster with parts of transactions, so a copied cluster now starts by itself only if its disks show that they form one cut. |
-| [ticket-holder-dies](ticket-holder-dies.md) | A node waits after a planned reboot if the peer that gave it its ticket has died meanwhile, which is open. |
 | [trusted-after-move](trusted-after-move.md) | If a shard had moved in the history that its trusted disks lacked, that history could go on, and the trusted disks were then deleted as leftovers, so a replica whose fork its group never saw now stops as diverged. |
 | [trusted-newcomer](trusted-newcomer.md) | With `--prefer-availability`, or after `trust-disk`, a new replica that had waited half a second to be added deposed its shard's leader, and requests got `UNKNOWN` with no fault. |
 | [trusted-twice](trusted-twice.md) | One copy that was trusted twice could give two histories the same term, so each now has a random name, and a node from the other stops and keeps its files. |
@@ -68,6 +65,9 @@
 | [unaware-witness](unaware-witness.md) | A rebooted disk from an earlier incarnation was believed until it had asked its own questions, so a second old disk could take part on its word, and a request now tells the witness its latest incarnation. |
 | [unrecorded-trust](unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
 | [unusable-witness](unusable-witness.md) | If the only node with writes that a trusted disk lacked returned with unusable files, they were deleted from the quarantine, so files are now compared with the forks first, and are set aside unless that clears them. |
-| [wait-ends-under-plan](wait-ends-under-plan.md) | A group could elect a leader by itself after `trust-disk` had read its logs, and the replicas that are read are now held. |
 | [witness-in-later-change](witness-in-later-change.md) | A witness that gave up its rows for a snapshot of a joint change stopped counting, so an old disk could elect an old log, and a witness now counts in the middle of a later change too. |
 | [witness-without-rows](witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |
+| [forced-term-without-entry](forced-term-without-entry.md) | Survivors that learnt a rebuild's term could elect a log without its entry, and such a log is now refused. |
+| [wait-ends-under-plan](wait-ends-under-plan.md) | A group could elect a leader by itself after `trust-disk` had read its logs, and the replicas that are read are now held. |
+| [map-shrinks-onto-lost-voter](map-shrinks-onto-lost-voter.md) | The shard map's group could be left shrinking towards a lost voter and one that waited for it, and now keeps a leaving voter instead. |
+| [ticket-holder-dies](ticket-holder-dies.md) | A node waits after a planned reboot if the peer that gave it its ticket has died meanwhile, which is open. |

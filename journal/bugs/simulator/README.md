@@ -2,19 +2,19 @@
 
 | bug | |
 |---|---|
-| [bound-on-time-falls](bound-on-time-falls.md) | The check of a restarted script's lifetimes missed that a node's bound on the time can fall. |
 | [checks-that-weakened](checks-that-weakened.md) | Several checks asked less than at `fd0a86f8`, although no line of some of them had changed. |
-| [clone-takes-a-message](clone-takes-a-message.md) | A running clone can take a published message from its original's subscribers, which the check and the reference now allow. |
 | [first-seeds](first-seeds.md) | This is the list of bugs that have been fixed, oldest first. Each has its symptom, its cause, its fix and the test that guards against it. Known bugs lists those that are open. |
 | [frozen-test-too-early](frozen-test-too-early.md) | The test of the packages beside a frozen node could count trades from before the freeze, and so expect the callers to have left before they had any reason to. |
-| [last-campaign](last-campaign.md) | Fresh seeds on the finished code found a wait that needs `recover`, a recovery that was safely refused, and needless `UNKNOWN`s at splits. |
-| [number-in-another-key](number-in-another-key.md) | The check of the filtered feed took a number in another key for a message, and so saw a repeat. |
 | [open-seeds](open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
 | [operator-asks-newcomers](operator-asks-newcomers.md) | This fault of the simulator is fixed: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |
+| [parallel-commits](parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
+| [simulator-checks](simulator-checks.md) | Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [operator-forgets-its-word](operator-forgets-its-word.md) | The simulated operator would not trust a moved disk again after its first trust had fenced a node. |
 | [operator-leaves-one-address-to-two](operator-leaves-one-address-to-two.md) | The simulated operator ran `trust-disk` before ending a conflict of addresses, so it could not reach the shard map. |
-| [operator-loses-a-second-disk](operator-loses-a-second-disk.md) | The simulated operator wiped a trusted disk before the node that it had fenced was replaced. |
 | [operator-shuns-a-new-disk](operator-shuns-a-new-disk.md) | The simulated operator would not trust a new node on a machine that had once had an old disk. |
-| [parallel-commits](parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
+| [operator-loses-a-second-disk](operator-loses-a-second-disk.md) | The simulated operator wiped a trusted disk before the node that it had fenced was replaced. |
+| [bound-on-time-falls](bound-on-time-falls.md) | The check of a restarted script's lifetimes missed that a node's bound on the time can fall. |
+| [clone-takes-a-message](clone-takes-a-message.md) | A running clone can take a published message from its original's subscribers, which the check and the reference now allow. |
+| [number-in-another-key](number-in-another-key.md) | The check of the filtered feed took a number in another key for a message, and so saw a repeat. |
 | [reserved-keys-count](reserved-keys-count.md) | The check forbade a later expiry in a read of one key, although that read reserved others too. |
-| [simulator-checks](simulator-checks.md) | Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
+| [last-campaign](last-campaign.md) | Fresh seeds on the finished code found a wait that needs `recover`, a recovery that was safely refused, and needless `UNKNOWN`s at splits. |

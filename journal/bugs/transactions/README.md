@@ -11,7 +11,6 @@
 | [long-hostage](long-hostage.md) | A long or backlogged pipeline of plain writes shared transactions across shards, so a lost shard could block its keys on healthy ones. |
 | [loose-beside-tied](loose-beside-tied.md) | `HISTORY KEY` went on waiting for a batch that had dropped its key and kept others, and got `OVERLOADED`. |
 | [loose-receipt](loose-receipt.md) | A participant that dropped its loose keys could keep a lock on a receipt that it no longer held in memory, and it now drops that lock too. |
-| [parent-speaks-for-child](parent-speaks-for-child.md) | After a split, a shard that was not the anchor could tell a participant that a committed attempt had aborted. |
 | [patience-restarts](patience-restarts.md) | Each new leader gave a batch's silent anchor its full time again, so a planned transfer soon after a change of leader got a loose key `OVERLOADED` on a healthy shard. |
 | [read-hostage](read-hostage.md) | Reads between pipelined writes joined their transaction, so the loss of its anchor left read locks on healthy shards. |
 | [resend-runs-script-again](resend-runs-script-again.md) | A committed script's resend got `OVERLOADED` every time, if the script could not finish on the data of the day. |
@@ -24,4 +23,5 @@
 | [third-round-unknown](third-round-unknown.md) | On slow disks, a batch of pipelined writes could commit and still be answered `UNKNOWN`, because its deadline allowed for one round after its Prepares and it needed two. |
 | [unknown-at-a-transfer](unknown-at-a-transfer.md) | A request could be answered `UNKNOWN` with no fault, if the shard of its ID changed leaders just as its 2 seconds ran out. |
 | [unsent-withdrawal](unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
+| [parent-speaks-for-child](parent-speaks-for-child.md) | After a split, a shard that was not the anchor could tell a participant that a committed attempt had aborted. |
 | [watch-misses-list-write](watch-misses-list-write.md) | `LSET`, `LTRIM`, `LMOVE` and `ZADD` did not fail a watch if they left every row as it was. |

@@ -123,6 +123,8 @@ pub struct Provenance {
     /// The XXH3 hashes of the names of the users that came from a backup. That of `default` covers its rules too.
     pub users: BTreeSet<u64>,
     /// The last rules of `default` that no backup gave, which are empty if there was no such user.
+    /// Whatever stores or sends a provenance puts them after it.
+    #[serde(skip)]
     pub chosen_default: String,
 }
 

@@ -279,8 +279,8 @@ pub enum ControlResponse {
     PagePiece(Box<Page>, Box<Piece>),
     /// How far a restore or a standby has come.
     Restoring(Box<RestoreReport>),
-    /// The answer to a `Recall`.
-    Provenance(Box<Provenance>),
+    /// The answer to a `Recall`, and its [`Provenance::chosen_default`].
+    Provenance(Box<Provenance>, String),
 }
 
 /// A part of one shard's contents at a pinned snapshot.

@@ -59,6 +59,11 @@ impl Machines {
         (differ != self.are_several && (differ || has_heard_all)).then_some(differ)
     }
 
+    /// Whether these have named different kernels.
+    pub fn differ(&self, one: NodeId, other: NodeId) -> bool {
+        self.kernels.get(&one).zip(self.kernels.get(&other)).is_some_and(|(a, b)| a != b)
+    }
+
     pub fn note_kernel(&mut self, node: NodeId, kernel: Kernel) {
         self.kernels.insert(node, kernel);
     }

@@ -104,10 +104,10 @@ impl Restoration {
     pub fn recover(&mut self, mut row: &[u8]) -> Result<(), Malformed> {
         self.mark = codec::take(&mut row)?;
         self.notes = if row.is_empty() { RestoreNotes::default() } else { codec::take(&mut row)? };
-        let (backup_began, users) =
-            if row.is_empty() { Default::default() } else { codec::take(&mut row)? };
+        let provenance =
+            if row.is_empty() { Provenance::default() } else { codec::take(&mut row)? };
         let chosen_default = if row.is_empty() { String::new() } else { codec::decode(row)? };
-        self.provenance = Provenance { backup_began, users, chosen_default };
+        self.provenance = Provenance { chosen_default, ..provenance };
         Ok(())
     }
 
@@ -166,7 +166,9 @@ impl Restoration {
                 return self.report(caller, ctx.outbox);
             }
             (RestorePhase::Recall, _) => {
-                let provenance = ControlResponse::Provenance(self.provenance.clone().into());
+                let chosen = self.provenance.chosen_default.clone();
+                let provenance =
+                    ControlResponse::Provenance(self.provenance.clone().into(), chosen);
                 return ctx.outbox.send_confirmed(self.logged_in, caller.reply(provenance));
             }
             (RestorePhase::Settings { .. }, _) => unreachable!("it goes to `admit_settings`"),
@@ -464,7 +466,7 @@ impl Restoration {
         match (*notes == RestoreNotes::default(), *provenance == Provenance::default()) {
             (true, true) => outbox.put(row, mark),
             (false, true) => outbox.put(row, &(mark, notes)),
-            (_, false) => outbox.put(row, &(mark, notes, provenance)),
+            (_, false) => outbox.put(row, &(mark, notes, provenance, &provenance.chosen_default)),
         }
         self.logged_in = outbox.open_batch();
     }

@@ -106,16 +106,21 @@ fn only_the_present_follower_changes_a_period() {
 fn a_new_leader_knows_what_the_latest_follower_noted() {
     let mut harness = standing_by();
     for epoch in [3, 2] {
-        for order in [SettingsOrder::Follow(Timestamp(epoch)), SettingsOrder::Users([epoch].into())]
-        {
+        for order in [
+            SettingsOrder::Follow(Timestamp(epoch)),
+            SettingsOrder::Users([epoch].into()),
+            SettingsOrder::ChosenDefault(epoch.to_string()),
+        ] {
             send(&mut harness, RestorePhase::Settings { epoch, order });
         }
     }
     harness.fail_over('d');
-    let ControlResponse::Provenance(known) = send(&mut harness, RestorePhase::Recall) else {
+    let ControlResponse::Provenance(known, chosen) = send(&mut harness, RestorePhase::Recall)
+    else {
         panic!()
     };
     assert_eq!((known.backup_began, known.users), (Timestamp(3), [3].into()));
+    assert_eq!(chosen, "3");
 }
 
 #[test]

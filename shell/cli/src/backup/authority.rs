@@ -37,7 +37,9 @@ pub fn provenance(cluster: &Cluster) -> Result<Provenance> {
         return Ok(Provenance::default());
     }
     match cluster.send(0, ControlRequest::Restore(0, RestorePhase::Recall))? {
-        ControlResponse::Provenance(provenance) => Ok(*provenance),
+        ControlResponse::Provenance(known, chosen_default) => {
+            Ok(Provenance { chosen_default, ..*known })
+        }
         other => bail!("shard 0 answered {other:?}; use the release that the node runs"),
     }
 }
