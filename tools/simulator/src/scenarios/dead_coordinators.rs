@@ -42,22 +42,27 @@ fn lookups(run: &Run, shards: &[GroupId]) -> u64 {
     reports.map(|report| report.counters.lookups).sum()
 }
 
-/// Makes the victim deaf, so that it prepares its transactions and decides none, and then kills it.
-/// Returns each transaction's keys.
-fn strand_intents(run: &mut Run, victim: usize, shards: &[GroupId]) -> Vec<Vec<Blob>> {
-    let new_keys = |run: &mut Run| Vec::from_iter(shards.iter().map(|&it| run.unused_key(it)));
-    // A coordinator prepares only on shards that it has just heard from.
+fn new_keys(run: &mut Run, shards: &[GroupId]) -> Vec<Blob> {
+    shards.iter().map(|&it| run.unused_key(it)).collect()
+}
+
+/// A coordinator prepares only on shards that it has just heard from.
+fn hear_from(run: &mut Run, victim: usize, shards: &[GroupId]) {
     for worker in 0..WORKERS {
-        let first = write(&new_keys(run));
+        let first = write(&new_keys(run, shards));
         let first = run.cluster.request_of(victim, worker, first);
         let answer = run.await_answer(first).unwrap();
         assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
     }
     run.pass(millis(50)).unwrap();
     assert_eq!(open_intents(run), 0);
+}
 
+/// Makes the victim deaf, so that it prepares its transactions and decides none, and then kills it.
+/// Returns each transaction's keys.
+fn strand_intents(run: &mut Run, victim: usize, shards: &[GroupId]) -> Vec<Vec<Blob>> {
     run.cluster.network.cuts.extend((0..NODES).map(|from| (from, victim)));
-    let keys: Vec<_> = (0..TRANSACTIONS).map(|_| new_keys(run)).collect();
+    let keys: Vec<_> = (0..TRANSACTIONS).map(|_| new_keys(run, shards)).collect();
     for (number, keys) in keys.iter().enumerate() {
         run.cluster.request_of(victim, number % WORKERS, write(keys));
     }
@@ -93,10 +98,12 @@ fn a_second_dead_coordinator_is_settled_in_time_on_shards_whose_leaders_have_mov
     run.pass(seconds(20)).unwrap();
     let mut earlier = leaders(&run).unwrap();
     for death in 0..3 {
+        let victim = leaders(&run).unwrap()[death];
+        let mut shards: Vec<_> = (0..SHARDS).map(GroupId).collect();
+        hear_from(&mut run, victim, &shards);
+        // The planner may have given the victim another shard meanwhile.
         let now = leaders(&run).unwrap();
         let has_moved = |shard: &GroupId| now[shard.0 as usize] != earlier[shard.0 as usize];
-        let victim = now[death];
-        let mut shards: Vec<_> = (0..SHARDS).map(GroupId).collect();
         shards.retain(|shard| now[shard.0 as usize] != victim);
         shards.sort_by_key(|shard| !has_moved(shard));
         shards.truncate(1 + PARTICIPANTS);
