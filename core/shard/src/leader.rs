@@ -343,7 +343,7 @@ impl Leader {
             let target = RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };
             self.restoration.tick(target, context!(self));
         }
-        self.receipt_gc.tick(clock, &mut self.outbox);
+        self.receipt_gc.tick(self.restoration.follows(), clock, &mut self.outbox);
         self.history.tick(clock, context!(self));
         self.tick_split(clock);
         if self.next_sweep <= now {

@@ -54,4 +54,6 @@
 | [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | It dropped a narrowing whose patterns it could not compare, and kept one that the first cluster had undone. Strangers now get what both operators allow. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
 | [standby-reopens-default](standby-reopens-default.md) | A follower took the operator's rules for `default` for a backup's, and the standby now remembers the very rules that a backup gave. |
+| [standby-retires-kept-outcomes](standby-retires-kept-outcomes.md) | A standby that lagged raised its cutoff by its own clock and an old period, and it now takes the cutoff only from checkpoints. |
 | [standby-stays-open](standby-stays-open.md) | A standby passed over `default` whenever its rules had `nopass`, and it now follows that user unless that would open what its operator has shut. |
+| [until-takes-later-cutoff](until-takes-later-cutoff.md) | `restore --until` could not undo a mistaken `RETENTION`, and it now takes the cutoff of the backup's first checkpoint. |

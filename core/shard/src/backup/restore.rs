@@ -119,6 +119,11 @@ impl Restoration {
         )
     }
 
+    /// Whether the shard stands by, or is being filled to do so.
+    pub fn follows(&self) -> bool {
+        self.is_under_way() && self.notes.origin.is_some_and(|origin| origin.follows)
+    }
+
     pub fn summary(&self) -> Option<Restoring> {
         let standby = self.notes.standby.map(|it| Restoring::StandbyAsOf(it.applied.time));
         self.is_under_way().then(|| standby.unwrap_or(Restoring::Filling))

@@ -104,7 +104,8 @@ impl Leader {
                 ctx.outbox.send(caller.reply(ControlResponse::Invalid))
             }
             ControlRequest::Retain(retention) => {
-                self.receipt_gc.configure(caller, retention, clock, ctx.outbox)
+                let follows = self.restoration.follows();
+                self.receipt_gc.configure(caller, retention, follows, clock, ctx.outbox)
             }
         }
     }

@@ -122,6 +122,7 @@ impl ReceiptGc {
         &mut self,
         caller: Caller,
         new: Option<Retention>,
+        follows: bool,
         clock: &mut Clock,
         outbox: &mut Outbox,
     ) {
@@ -130,8 +131,11 @@ impl ReceiptGc {
             self.raised = clock.now();
             self.next_page = self.next_page.map(|_| clock.now());
             // This is the retention cutoff's one leap, so it heeds the earlier of two nodes' times.
-            let goal =
-                if new.seconds > 0 { self.goal(new.wall.min(clock.wall_reached())) } else { 0 };
+            let goal = if new.seconds > 0 && !follows {
+                self.goal(new.wall.min(clock.wall_reached()))
+            } else {
+                0
+            };
             self.raise(goal, outbox);
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
@@ -141,8 +145,9 @@ impl ReceiptGc {
         outbox.send_after(outbox.open_batch(), caller.reply(report));
     }
 
-    /// Raises the retention cutoff, and asks for the next page of receipts, each if it is due.
-    pub fn tick(&mut self, clock: &Clock, outbox: &mut Outbox) {
+    /// Raises the retention cutoff, and asks for the next page of receipts, each if it is due. A shard
+    /// that `follows` a backup takes its cutoff from that alone, since the period may have grown since.
+    pub fn tick(&mut self, follows: bool, clock: &Clock, outbox: &mut Outbox) {
         let now = clock.now();
         if self.logged.seconds == 0 {
             return;
@@ -150,9 +155,13 @@ impl ReceiptGc {
         if self.raised + self.raise_interval() <= now {
             let elapsed = now - std::mem::replace(&mut self.raised, now);
             let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
-            let goal =
-                self.goal(clock.wall_reached()).min(self.retention_cutoff().saturating_add(reach));
-            self.raise(goal, outbox);
+            let goal = self.goal(clock.wall_reached());
+            match self.retention_cutoff() {
+                _ if follows => {}
+                // A standby can be promoted with a period, but before any checkpoint that has a cutoff.
+                0 => self.raise(goal, outbox),
+                cutoff => self.raise(goal.min(cutoff.saturating_add(reach)), outbox),
+            }
         }
         if self.next_page.take_if(|due| *due <= now).is_some() {
             let prefix = Blob::new(row_keys::TIMED_RECEIPTS);

@@ -64,7 +64,6 @@ struct Summary {
     visible: Span,
     /// The last part that [can count against](Dated::is_suspect) the time to restore.
     last_suspect: Option<Position>,
-    retention_cutoff: UnixMillis,
     bytes: usize,
 }
 
@@ -99,23 +98,22 @@ pub fn choose(reader: &Reader, until: Option<Until>) -> Result<Moment> {
     let search = Search::run(reader, floor, time)?;
     let late = search.first_late.values().map(|it| it.position.previous()).min();
     let last = late.or(cursor).unwrap_or(ceiling);
-    let (last_change, first_left_out) = search.around(last, |it| it.span, |_| true)?;
+    let (last_change, _) = search.around(last, |it| it.span, |_| true)?;
     if let Some(time) = time {
         search.check_dates(last, last_change, time)?;
     }
     let edges = until.map(|_| search.edges(last)).transpose()?;
     let kept_time = edges.as_ref().map(|(_, time)| time.unwrap_or(first.time));
 
-    // Outcomes that had expired when the first change after the end was copied may be missing.
-    let later = search.summaries.iter().filter(|it| first_left_out.is_some_and(|at| it.has(at)));
-    let retention_cutoff = later.map(|it| it.retention_cutoff.max(first.retention_cutoff)).min();
+    // Only the pages can lack outcomes, and any later cutoff may be from after the chosen end.
+    let retention_cutoff = if until.is_some() { first } else { latest }.retention_cutoff;
     let is_needed = |it: &Summary| it.span.is_some_and(|(first, _)| first <= last);
     let (needed, rest): (Vec<_>, Vec<_>) = search.summaries.into_iter().partition(is_needed);
     Ok(Moment {
         last,
         last_change,
         time: time.or(kept_time).unwrap_or(latest.time),
-        retention_cutoff: retention_cutoff.unwrap_or(latest.retention_cutoff),
+        retention_cutoff,
         edges: edges.map(|(lines, _)| lines),
         segments: needed.into_iter().map(|it| it.name).collect(),
         bytes: reader.manifest.bytes().saturating_sub(rest.iter().map(|it| it.bytes as u64).sum()),
@@ -168,12 +166,6 @@ fn span_of<'a>(parts: impl Iterator<Item = (usize, &'a Transaction)> + Clone) ->
     positions.clone().min().zip(positions.max())
 }
 
-impl Summary {
-    fn has(&self, position: Position) -> bool {
-        self.span.is_some_and(|(first, last)| (first..=last).contains(&position))
-    }
-}
-
 impl Search<'_> {
     fn run(reader: &Reader, floor: Position, until: Option<UnixMillis>) -> Result<Search<'_>> {
         let stage = Stage::new("checked", reader.jobs, Some(reader.manifest.bytes()));
@@ -198,8 +190,8 @@ impl Search<'_> {
                 }
             }
             let visible = span_of(parts(&segment).filter(|(_, part)| part.is_visible()));
-            let (span, retention_cutoff) = (span_of(parts(&segment)), segment.retention_cutoff);
-            Ok(Summary { name, span, visible, last_suspect, retention_cutoff, bytes })
+            let span = span_of(parts(&segment));
+            Ok(Summary { name, span, visible, last_suspect, bytes })
         };
         let summaries = stage.run(names.len(), "segments", summarize)?;
         let first_late = first_late.into_inner().expect("no holder panics");
