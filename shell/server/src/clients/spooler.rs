@@ -1,6 +1,9 @@
 //! The thread that keeps the clients' [spools](tallyport_connections::spool) on the disk.
 //!
 //! They share one file that has no name, so they take one descriptor and leave nothing behind after a crash.
+//! What that file does not take [in time](writer) stays in memory, as if the disk were full.
+
+mod writer;
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -18,6 +21,8 @@ use std::{
 use tallyport_connections::spool::{BLOCK_BYTES, Done, Job, Progress, SpoolId};
 use tallyport_model::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
+
+use self::writer::Writer;
 
 /// How much of the disk the file takes, and how much it may.
 #[derive(Default)]
@@ -40,7 +45,7 @@ pub fn start(
     deliver: impl Fn(Progress) + Send + 'static,
 ) -> io::Result<Arc<SpoolSpace>> {
     let space = Arc::<SpoolSpace>::default();
-    let mut store = Store::new(directory, space.clone());
+    let mut store = Store::new(directory, space.clone())?;
     std::thread::Builder::new()
         .name("spooler".into())
         .spawn(move || jobs.into_iter().filter_map(|job| store.run(job)).for_each(deliver))?;
@@ -64,10 +69,11 @@ enum Piece {
 }
 
 impl Store {
-    fn new(directory: &Path, space: Arc<SpoolSpace>) -> Store {
+    fn new(directory: &Path, space: Arc<SpoolSpace>) -> io::Result<Store> {
         let (file, count, free) = Default::default();
-        let blocks = Blocks { directory: directory.into(), space, file, count, free };
-        Store { queues: HashMap::default(), blocks }
+        let (directory, writer) = (directory.into(), Writer::start(writer::PATIENCE)?);
+        let blocks = Blocks { directory, space, writer, file, count, free };
+        Ok(Store { queues: HashMap::default(), blocks })
     }
 
     fn run(&mut self, job: Job) -> Option<Progress> {
@@ -83,8 +89,7 @@ impl Store {
                 return None;
             }
             Job::Store(spool, bytes) => {
-                let queue = queues.entry(spool).or_default();
-                bytes.chunks(BLOCK_BYTES).for_each(|chunk| queue.push(chunk, blocks));
+                queues.entry(spool).or_default().push(&bytes, blocks);
                 (spool, Done::Stored)
             }
             Job::Fetch(spool, most) => {
@@ -98,13 +103,18 @@ impl Store {
 
 impl Queue {
     fn push(&mut self, bytes: &[u8], blocks: &mut Blocks) {
-        self.pieces.push_back(match blocks.write(bytes) {
-            Ok(block) => Piece::Written { block, length: bytes.len(), checksum: xxh3_64(bytes) },
-            Err(_) => {
-                self.kept += bytes.len();
-                Piece::Kept(bytes.to_vec())
-            }
-        });
+        let mut written = blocks.write(bytes).unwrap_or_default().into_iter();
+        for bytes in bytes.chunks(BLOCK_BYTES) {
+            self.pieces.push_back(match written.next() {
+                Some(block) => {
+                    Piece::Written { block, length: bytes.len(), checksum: xxh3_64(bytes) }
+                }
+                None => {
+                    self.kept += bytes.len();
+                    Piece::Kept(bytes.to_vec())
+                }
+            });
+        }
     }
 
     fn pop(&mut self, most: usize, blocks: &mut Blocks) -> io::Result<Vec<u8>> {
@@ -135,25 +145,43 @@ impl Queue {
 struct Blocks {
     directory: PathBuf,
     space: Arc<SpoolSpace>,
-    file: Option<File>,
+    writer: Writer,
+    file: Option<Arc<File>>,
     count: u64,
     free: BTreeSet<u64>,
 }
 
 impl Blocks {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<u64> {
-        let block = self.free.first().copied().unwrap_or(self.count);
-        if offset_of(block + 1) > self.space.allowed.load(Relaxed) {
-            return Err(io::ErrorKind::StorageFull.into());
+    /// Writes as many blocks of these bytes as there is room for, and returns their places.
+    fn write(&mut self, bytes: &[u8]) -> io::Result<Vec<u64>> {
+        let allowed = self.space.allowed.load(Relaxed);
+        let places = self.free.iter().copied().chain(self.count..);
+        let places = places.take_while(|block| offset_of(block + 1) <= allowed);
+        let pieces: Vec<_> = places.zip(bytes.chunks(BLOCK_BYTES).map(Vec::from)).collect();
+        if pieces.is_empty() {
+            return Ok(Vec::new());
         }
-        let file = match &self.file {
-            Some(file) => file,
-            None => self.file.insert(tempfile::tempfile_in(&self.directory)?),
-        };
-        file.write_all_at(bytes, offset_of(block))?;
-        self.free.remove(&block);
-        self.count = self.count.max(block + 1);
-        Ok(block)
+        let file = self.file()?;
+        let written: Vec<u64> = self.writer.run(move || {
+            let write = |(block, bytes): (u64, Vec<u8>)| {
+                file.write_all_at(&bytes, offset_of(block)).is_ok().then_some(block)
+            };
+            pieces.into_iter().map_while(write).collect()
+        })?;
+        for block in &written {
+            self.free.remove(block);
+            self.count = self.count.max(block + 1);
+        }
+        Ok(written)
+    }
+
+    fn file(&mut self) -> io::Result<Arc<File>> {
+        if let Some(file) = &self.file {
+            return Ok(file.clone());
+        }
+        let directory = self.directory.clone();
+        let file = self.writer.run(|| tempfile::tempfile_in(directory))??;
+        Ok(self.file.insert(Arc::new(file)).clone())
     }
 
     fn take(&mut self, block: u64, bytes: &mut [u8]) -> io::Result<()> {
@@ -167,9 +195,10 @@ impl Blocks {
         while self.free.last().is_some_and(|last| last + 1 == self.count) {
             self.count = self.free.pop_last().expect("there is one");
         }
-        if let Some(file) = self.file.as_ref().filter(|_| self.count < before) {
+        if let Some(file) = self.file.clone().filter(|_| self.count < before) {
             // A file that stays longer only takes more room.
-            _ = file.set_len(offset_of(self.count));
+            let length = offset_of(self.count);
+            _ = self.writer.run(move || file.set_len(length));
         }
         self.space.used.store(offset_of(self.count), Relaxed);
     }
@@ -184,7 +213,7 @@ mod tests {
     use super::*;
 
     fn blocks(room: u64) -> Blocks {
-        let store = Store::new(&std::env::temp_dir(), Arc::default());
+        let store = Store::new(&std::env::temp_dir(), Arc::default()).unwrap();
         store.blocks.space.set_room(room);
         store.blocks
     }
