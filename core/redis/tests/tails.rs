@@ -44,6 +44,53 @@ fn a_tail_is_refused_however_it_is_split() {
     }
 }
 
+fn orders<'a>(commands: &[&'a str]) -> Vec<Vec<&'a str>> {
+    commands.iter().fold(vec![Vec::new()], |orders, &command| {
+        let places = |order: Vec<&'a str>| {
+            (0..=order.len()).map(move |at| [&order[..at], &[command], &order[at..]].concat())
+        };
+        orders.into_iter().flat_map(places).collect()
+    })
+}
+
+#[test]
+fn a_tail_is_refused_in_whatever_order_it_comes() {
+    for end in ["EXEC\r\n", "DISCARD\r\n"] {
+        let tail = ["TXID t\r\n", WRITE, "DECRBY bank 1\r\n", end];
+        for order in [orders(&tail), orders(&tail[1..])].concat() {
+            let mut session = connect("Lettuce");
+            assert!(!order.iter().any(|it| makes_call(&mut session, it, 0)), "{order:?}");
+            assert!(!makes_call(&mut session, WRITE, 59_000), "{order:?}");
+            let replies = str::from_utf8(session.output()).unwrap();
+            assert_eq!(replies.matches("had no effect").count(), 3, "{order:?}");
+        }
+    }
+}
+
+#[test]
+fn one_that_has_its_txid_anywhere_is_refused_although_its_caller_pauses() {
+    let mut session = connect("Lettuce");
+    assert!(!makes_call(&mut session, &format!("{WRITE}TXID t\r\n"), 0));
+    assert!(!makes_call(&mut session, WRITE, 3000) && !makes_call(&mut session, "", 6000));
+    assert_eq!(str::from_utf8(session.output()).unwrap().matches("had no effect").count(), 2);
+}
+
+#[test]
+fn behind_a_tail_only_what_could_be_a_part_of_it_is_refused() {
+    for (input, millis) in [
+        ("GET a\r\n", 0),
+        ("TXN t ADD a 1\r\n", 0),
+        ("MULTI\r\nINCR a\r\nEXEC\r\n", 0),
+        ("MULTI\r\nDISCARD\r\nINCR a\r\n", 0),
+        ("DISCARD\r\nINCR a\r\n", 0),
+        (WRITE, 60_000),
+    ] {
+        let mut session = connect("Lettuce");
+        assert!(!makes_call(&mut session, "EXEC\r\n", 0));
+        assert!(makes_call(&mut session, input, millis), "{input}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "!makes_call")]
 fn expected_failure_a_tail_is_refused_however_long_its_commands_take_to_arrive() {

@@ -7,6 +7,13 @@
 //!   and the end of the block. It then resends the `TXID` too, however slowly it sends the rest.
 //! - Its end follows [the first write](crate::session) on one of Lettuce's connections. A tail lacks its
 //!   `TXID` if the replies were cut, or after a reset, at which Lettuce fails its oldest command.
+//!
+//! A tail may come in any order, since Lettuce puts a command whose write failed behind those that its caller has
+//! made since. So `EXEC` does not end the refusals. The caller's next `MULTI` does, for it comes after that reply.
+
+use std::time::Duration;
+
+use tallyport_model::Instant;
 
 use crate::{
     client::Client,
@@ -20,11 +27,13 @@ use crate::{
     resp::{Frame, Parser},
 };
 
-const REFUSED: &str = "ERR this command belongs to a block whose MULTI was not sent on this connection, and had no effect; DISCARD ends that block";
+const REFUSED: &str = "ERR this command belongs to a block whose MULTI was not sent on this connection, and had no effect; MULTI begins a new one";
 const UNKNOWN: &str = "UNKNOWN this block's MULTI was not sent on this connection; send the whole block again with its ID";
 
 /// This is more than the replies of any block that can commit.
 const MAX_WITHHELD_BYTES: usize = 16 * MAX_BLOCK_COMMANDS;
+/// By default, Lettuce gives up on a command after this long, and never sends it again.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Whether a connection's next command is part of a tail.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -35,7 +44,20 @@ pub enum Tail {
     /// It has read, but has yet to write or to begin a block.
     Undecided,
     Within,
+    /// Reads are served, but any write may still be part of a tail. It has been so since this time, once that is noted.
+    Behind(Option<Instant>),
     Outside,
+}
+
+impl Tail {
+    #[inline]
+    pub fn note_time(&mut self, now: Instant) {
+        if let Tail::Behind(since) = self
+            && now - *since.get_or_insert(now) >= COMMAND_TIMEOUT
+        {
+            *self = Tail::Outside;
+        }
+    }
 }
 
 impl Client {
@@ -65,12 +87,19 @@ impl Client {
             "txid" if self.block.open => self.replies.begin_withholding(),
             _ if self.block.open => self.tail = Tail::Outside,
             _ if self.tail == Tail::Within && is_work(command) => return Err(REFUSED.into()),
+            _ if matches!(self.tail, Tail::Behind(_)) && has_effect(command) => {
+                return Err(REFUSED.into());
+            }
             _ if self.tail == Tail::Handshake && is_work(command) => self.tail = Tail::Undecided,
             "txid" if self.tail == Tail::Handshake => self.tail = Tail::Within,
+            "txid" if self.tail == Tail::Undecided => self.tail = Tail::Behind(None),
             "txn" | "watch" if self.is_new() => self.tail = Tail::Outside,
+            "discard" if self.is_new() || self.tail == Tail::Within => {
+                self.tail = Tail::Behind(None)
+            }
             "multi" | "discard" | "reset" => self.tail = Tail::Outside,
             "exec" if self.tail != Tail::Outside => {
-                self.tail = Tail::Outside;
+                self.tail = Tail::Behind(None);
                 // The first copy of the block may have committed.
                 return Err(UNKNOWN.into());
             }

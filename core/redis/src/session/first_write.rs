@@ -91,7 +91,7 @@ fn evidence_of(frame: Frame) -> Option<Tail> {
         return matches!(frame, Frame::Broken(_)).then_some(Tail::Outside);
     };
     let is_among = |names: &[&str]| names.iter().any(|name| is(&words[0], name));
-    match is_among(&["exec", "discard"]) {
+    match is_among(&["txid", "exec", "discard"]) {
         true => Some(Tail::Within),
         false => is_among(&["multi", "txn"]).then_some(Tail::Outside),
     }
@@ -101,6 +101,7 @@ impl Session {
     /// Whether the next command must wait, because it may be part of a tail.
     #[inline]
     pub(super) fn holds_first_write(&mut self, now: Instant) -> bool {
+        self.client.tail.note_time(now);
         if self.lookahead.is_none() && self.client.may_begin_tail(&mut self.parser) {
             self.lookahead = Some(Box::new(Lookahead::behind(&self.parser, now)));
         }
@@ -113,6 +114,12 @@ impl Session {
         self.arrivals.renew(now);
         self.overload.excuse();
         false
+    }
+
+    /// Says that the node will read no more. Silence then shows nothing, so a write that is held is left
+    /// unanswered, like the input that was not read, and Lettuce sends it again.
+    pub fn leave_held_write(&mut self) {
+        self.client.closing |= self.lookahead.as_ref().is_some_and(|ahead| ahead.wants_input());
     }
 
     /// Asks for a poll if the write has been held for long enough. Otherwise returns when that will be.
