@@ -1,7 +1,7 @@
 """As in resent_short_lines.py, a client reads no reply until it has sent its whole pipeline, and sends it again if its
 connection breaks. But it writes one INCR at a time, twenty a second. No key may be counted twice.
 
-Its kernel has room for all the refusals, so the node sees just what it sees in stale_for_hours.py, and hangs up
+Its kernel has room for all the refusals, so the node sees just what it sees in stale_for_hours.py, and it hung up
 (core/connections/src/clients/backlog.rs). The control leaves out the pause."""
 
 import signal

@@ -1,8 +1,8 @@
 """As in stale_for_hours.py, but the server sends a hundred small writes at once, ten times a second. Forty seconds after
 a pause of three, writes must be served.
 
-The node sees just what it sees of resent_short_lines.py behind a proxy that holds the replies, so it does not hang up
-until the client has taken 64 MiB (core/connections/src/clients/backlog.rs). The control sends ten at once."""
+The node sees just what it sees of resent_short_lines.py behind a proxy that holds the replies, so it did not hang up
+until the client had taken 64 MiB (core/connections/src/clients/backlog.rs). The control sends ten at once."""
 
 import signal
 import threading

@@ -262,11 +262,7 @@ impl<S: Stream> Clients<S> {
             } else if !*ended {
                 *departure = None;
             }
-            let received = wire.socket.received();
-            let has_input = wire.has_spooled_input() || wire.socket.has_input();
-            backlog.iter_mut().for_each(|backlog| {
-                backlog.note_look(received, has_input, wire.socket.has_unsent_output())
-            });
+            backlog.iter_mut().for_each(|backlog| backlog.note_look(wire, session));
             departure.iter_mut().for_each(|departure| departure.note_look());
             linger.iter_mut().for_each(|linger| linger.note_look(wire.socket.undelivered()));
             self.schedule_flush(key);

@@ -18,6 +18,7 @@ mod overload;
 mod pipeline;
 mod pubsub;
 mod refusals;
+mod repeats;
 mod resume;
 mod shedding;
 #[cfg(test)]
@@ -92,6 +93,7 @@ pub struct Session {
     run_bytes: usize,
     command_count: u64,
     has_refused_stale_input: bool,
+    written: repeats::Written,
     is_dismissed: bool,
     /// No more commands run while this much output is unsent.
     output_limit: usize,
@@ -126,6 +128,7 @@ impl Session {
             run_bytes: 0,
             command_count: 0,
             has_refused_stale_input: false,
+            written: repeats::Written::Nothing,
             is_dismissed: false,
             output_limit: BUFFER_BYTES,
             input_limit: BUFFER_BYTES,
@@ -202,6 +205,11 @@ impl Session {
     /// Whether it has taken up all of its input, which ends with a whole command.
     pub fn is_between_commands(&self) -> bool {
         self.parser.backlog() == 0
+    }
+
+    /// Whether it is waiting for the rest of a command.
+    pub fn is_within_command(&self) -> bool {
+        self.needs_input() && !self.is_between_commands()
     }
 
     /// Whether its client could go on from here on a new connection. It could not within a block, after

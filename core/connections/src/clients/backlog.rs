@@ -11,8 +11,8 @@
 //! How the input is cut up is no evidence, since a proxy may hand on a backlog one command at a time.
 //!
 //! A connection that gives no evidence would be refused for ever, so it is [ended](Backlog::is_endless), and its
-//! client connects again. But a client that is sending one long pipeline might then repeat all of it, with the
-//! writes that were made. So a connection is ended only if it does not look like that. A pipeline ends by itself.
+//! client connects again. That is done only if its client [would repeat nothing](Session::may_be_cut_short).
+//! Any other is refused for as long as it takes, with an error that says what to do.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use tallyport_redis::{
     limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES},
 };
 
-use crate::Inflow;
+use crate::{Inflow, Stream, wire::Wire};
 
 /// How often a socket that has a backlog is looked at, to see whether it is still empty.
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,20 +31,8 @@ const QUIET_LOOKS: u8 = 5;
 const WITHHOLDING_LOOKS: u8 = 8;
 /// A connection has so many in which to fall quiet, which is nine seconds, before it may be ended.
 const PATIENT_LOOKS: u8 = 36;
-/// One pipeline does not stop for so long between two commands, so many times.
-const PAUSE: Duration = Duration::from_millis(250);
-const PAUSES_OF_CALLERS: u8 = 8;
-/// Nor does it *stop* every few commands, which is to leave the socket empty at the end of one. Each stop earns
-/// a credit of so many commands, each command spends one, and callers are those who have saved enough.
-const COMMANDS_PER_STOP: u64 = 32;
-const CREDIT_OF_CALLERS: u64 = 16 * COMMANDS_PER_STOP;
-/// Several commands of more bytes than this earn nothing. They may be one buffer of a pipeline, which a proxy
-/// that ends TLS hands on whole.
-const CLIENT_BUFFER_BYTES: u64 = 4 << 10;
-/// No kernels hold so many replies, so a client that has taken them reads while it sends.
-const UNREAD_REPLY_BYTES: u64 = 64 << 20;
-/// No pipeline that is sent before any of its replies is read may be longer than this.
-const PIPELINE_BYTES: u64 = 1 << 30;
+/// Input that has filled its link is taken to do so for up to so many looks more.
+const FULL_LOOKS: u8 = 8;
 
 /// An *arrival* is what is read between two moments at which the socket is empty.
 #[derive(Default)]
@@ -55,15 +43,8 @@ pub(super) struct Backlog {
     is_first: bool,
     looks: u8,
     quiet_looks: u8,
-    /// Whether the last arrival ended with a whole command.
-    was_whole: bool,
-    /// The signs that its client is not sending one long pipeline.
-    pauses: u8,
-    credit: u64,
-    commands_since_stop: u64,
-    bytes_at_stop: u64,
-    bytes_in: u64,
-    bytes_out: u64,
+    /// It rises at each look that finds a command half received, as on a full link, and falls at any other.
+    full_looks: u8,
     /// Whether the last look found replies that its client had no room for, as when it reads none until it has sent all.
     has_untaken_replies: bool,
 }
@@ -74,9 +55,22 @@ impl Backlog {
         Backlog { received, is_first, ..Backlog::default() }
     }
 
-    /// Takes a look at the socket, which has received so many bytes in all.
-    pub fn note_look(&mut self, received: u64, has_input: bool, has_untaken_replies: bool) {
-        self.has_untaken_replies = has_untaken_replies;
+    /// Takes a look at the connection.
+    pub fn note_look(&mut self, wire: &mut Wire<impl Stream>, session: &Session) {
+        self.count_look(
+            wire.socket.received(),
+            wire.has_spooled_input() || wire.socket.has_input(),
+        );
+        let socket = &mut wire.socket;
+        self.has_untaken_replies = socket.has_unsent_output();
+        self.full_looks = match session.is_within_command() || socket.inflow().is_within_record {
+            true => FULL_LOOKS.min(self.full_looks + 1),
+            false => self.full_looks.saturating_sub(1),
+        };
+    }
+
+    /// The socket has received so many bytes in all.
+    fn count_look(&mut self, received: u64, has_input: bool) {
         self.looks = self.looks.saturating_add(1);
         let is_quiet = received == self.received && !has_input;
         self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
@@ -102,40 +96,14 @@ impl Backlog {
         }
     }
 
-    /// Input has come after so long a time without any.
-    pub fn note_silence(&mut self, silence: Duration, session: &Session) {
-        let is_pause = silence >= PAUSE && self.was_whole && session.is_between_commands();
-        self.pauses = self.pauses.saturating_add(is_pause.into());
-    }
-
-    pub fn note_commands(&mut self, count: u64) {
-        self.credit = self.credit.saturating_sub(count);
-        self.commands_since_stop += count;
-    }
-
-    pub fn note_written(&mut self, bytes: usize) {
-        self.bytes_out += bytes as u64;
-    }
-
-    /// Whether its client is being refused, has had its time to fall quiet, and is not sending one long pipeline.
+    /// Whether its client is being refused, has had its time to fall quiet, and can safely be made to connect again.
     pub fn is_endless(&self, session: &Session) -> bool {
-        let is_fitful = self.pauses >= PAUSES_OF_CALLERS || self.credit >= CREDIT_OF_CALLERS;
         self.looks >= PATIENT_LOOKS
             && session.has_refused_stale_input()
-            && (is_fitful && !self.has_untaken_replies
-                || self.bytes_out > UNREAD_REPLY_BYTES
-                || self.bytes_in > PIPELINE_BYTES)
-    }
-
-    fn note_arrival(&mut self, bytes: u64, is_whole: bool) {
-        (self.quiet_looks, self.bytes_in) = (0, self.bytes_in + bytes);
-        self.was_whole = is_whole;
-        if is_whole {
-            let bytes = self.bytes_in - std::mem::replace(&mut self.bytes_at_stop, self.bytes_in);
-            if std::mem::take(&mut self.commands_since_stop) <= 1 || bytes <= CLIENT_BUFFER_BYTES {
-                self.credit += COMMANDS_PER_STOP;
-            }
-        }
+            && session.may_be_cut_short()
+            && !self.has_untaken_replies
+            // Such a library would send the rest of a backlog on its next connection, where it passes for new.
+            && !(session.resends_only_unanswered() && self.full_looks > 0)
     }
 
     /// Says whether the backlog has ended. The socket is empty, and has received so many bytes in all.
@@ -148,7 +116,7 @@ impl Backlog {
         let bytes = received - std::mem::replace(&mut self.received, received);
         let is_first = std::mem::take(&mut self.is_first);
         if bytes > 0 {
-            self.note_arrival(bytes, session.is_between_commands() && !inflow().is_within_record);
+            self.quiet_looks = 0;
         }
         if is_first {
             // A sender may stop short of the window's end, and may take half a window for its segment.
@@ -223,25 +191,9 @@ mod tests {
         let (mut backlog, session) = (Backlog::new(0, false), Session::new(1));
         let inflow = || Inflow { is_within_record: true, ..INFLOW };
         assert!(!(1..=100).any(|arrivals| backlog.has_ended(arrivals * 1000, &session, inflow)));
-        (0..100).for_each(|_| backlog.note_look(100_000, false, false));
+        (0..100).for_each(|_| backlog.count_look(100_000, false));
         assert!(!backlog.has_ended(100_000, &session, inflow));
         assert!(backlog.has_ended(100_000, &session, || INFLOW));
-    }
-
-    #[test]
-    fn nor_is_it_a_sign_of_many_callers() {
-        for is_within_record in [true, false] {
-            let (mut backlog, mut session) = (Backlog::new(0, false), Session::new(1));
-            session.receive(&commands(100, 1), Instant(0));
-            session.mark_input_stale(Instant(0));
-            assert_eq!(session.poll(Instant(0)), None);
-            for received in (1..=100).map(|segments| segments * 1400) {
-                backlog.note_look(received, true, false);
-                backlog.note_silence(PAUSE, &session);
-                backlog.has_ended(received, &session, || Inflow { is_within_record, ..INFLOW });
-            }
-            assert_eq!(backlog.is_endless(&session), !is_within_record);
-        }
     }
 
     #[test]
@@ -250,7 +202,7 @@ mod tests {
             let (mut backlog, mut session) = (Backlog::new(0, false), Session::new(1));
             session.receive(input.as_bytes(), Instant(0));
             session.poll(Instant(0));
-            (0..100).for_each(|_| backlog.note_look(0, false, false));
+            (0..100).for_each(|_| backlog.count_look(0, false));
             assert_eq!(backlog.has_ended(0, &session, || INFLOW), is_over);
         }
     }

@@ -255,6 +255,7 @@ impl<S: Stream> Clients<S> {
         let connection = &mut self.connections[key];
         if let Some(linger) = &connection.linger {
             let may_run = !linger.has_output_ended();
+            connection.session.leave_held_write();
             if !std::mem::replace(&mut connection.was_read, true) {
                 connection.discard_input(&mut scratch[..BUFFER_BYTES]);
             }
@@ -275,11 +276,7 @@ impl<S: Stream> Clients<S> {
         let Connection { wire, session, .. } = connection;
         connection.last_read = (self.awake_at, wire.socket.received());
         if wire.is_readable() {
-            let silence = now - std::mem::replace(&mut connection.read_at, now);
-            connection
-                .backlog
-                .iter_mut()
-                .for_each(|backlog| backlog.note_silence(silence, session));
+            connection.read_at = now;
         }
         let read = match may_read {
             true => wire.read(&mut scratch[..most]).map(|bytes| session.receive(bytes, now)),
@@ -325,7 +322,6 @@ impl<S: Stream> Clients<S> {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let commands = connection.session.take_command_count();
         self.commands += commands;
-        connection.backlog.iter_mut().for_each(|backlog| backlog.note_commands(commands));
         self.period.count(key, &mut connection.recent_commands, commands);
         match connection.wire.send_spooled(unit) {
             Ok(bytes) => connection.note_written(bytes, now),

@@ -46,6 +46,9 @@ impl Session {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
                 Ok(call) => {
+                    if must_be_fresh(&call) {
+                        self.written.note(&call);
+                    }
                     let Call::Request(request) = call else { return Some((CallId(id), call)) };
                     // With no input left, a lone request is all that there is to do.
                     self.needs_poll = self.is_pipelining()

@@ -121,6 +121,27 @@ fn many_callers_that_never_fall_quiet_are_sent_away_once_all_that_was_read_is_an
 }
 
 #[test]
+fn a_pipeline_that_only_looks_like_many_callers_is_not_cut_short() {
+    let mut cut_off = CutOff::new(true);
+    for key in 0..100 {
+        cut_off.client.peer.send(format!("INCR {key}\r\n"));
+        cut_off.now = cut_off.now + Duration::from_millis(20);
+        cut_off.node.clients.note_time(cut_off.now);
+        cut_off.node.turn(cut_off.now);
+        assert!(!cut_off.has_ended());
+    }
+    assert!(cut_off.node.clients.connections[0].session.is_shared());
+}
+
+#[test]
+#[should_panic(expected = "would send it all again")]
+fn expected_failure_nor_is_one_that_the_network_interrupts() {
+    let mut cut_off = CutOff::new(true);
+    cut_off.send("INCR a\r\n", 1500);
+    assert!(!cut_off.has_ended(), "its client would send it all again");
+}
+
+#[test]
 fn nobody_is_sent_away_from_the_ordinary_port_or_once_the_cut_has_ended() {
     let mut ordinary = CutOff::new(false);
     ordinary.send("PING\r\n", 10_000);

@@ -121,3 +121,17 @@ fn nothing_for(call: Call) -> Response {
         other => panic!("{other:?}"),
     })
 }
+
+#[test]
+fn a_node_that_stops_reading_does_not_take_the_beginning_of_a_tail_for_a_plain_write() {
+    let (node, now) = (&mut Node::new(usize::MAX), &mut Instant(0));
+    let client = node.connect();
+    client.peer.send("CLIENT SETINFO lib-name Lettuce\r\nDECRBY payer 1\r\n");
+    pass(node, now, 1);
+    node.clients.close_gracefully();
+    node.clients.flush(*now);
+    client.peer.send("EXEC\r\n");
+    pass(node, now, 8);
+    assert!(client.is_finished());
+    assert_eq!(client.replies(), "+OK\r\n");
+}

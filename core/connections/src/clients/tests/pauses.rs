@@ -39,9 +39,29 @@ impl Resumed {
     }
 
     fn with_backlog_on(mut node: Node) -> Resumed {
-        node.clients.note_time(Instant(0));
         let client = node.connect();
-        let mut resumed = Resumed { node, client, now: Instant(0) + STANDSTILL, sent: 0 };
+        Resumed::with_backlog_of(node, client)
+    }
+
+    /// The same for a client of this library, which may have no name, that made a write before the standstill.
+    fn after_write(library: &str, write: &str) -> Resumed {
+        let mut node = Node::new(usize::MAX);
+        let client = node.connect();
+        client.reads.set(Reads::Always);
+        if !library.is_empty() {
+            client.peer.send(format!("CLIENT SETINFO lib-name {library}\r\n"));
+        }
+        client.peer.send(format!("{write}\r\n"));
+        let ticket = node.await_call(Instant(0));
+        node.clients.respond(ticket, Response::Answer(Answer::Unknown));
+        node.turn(Instant(0));
+        Resumed::with_backlog_of(node, client)
+    }
+
+    fn with_backlog_of(mut node: Node, client: Rc<Client>) -> Resumed {
+        node.clients.note_time(Instant(0));
+        let sent = node.clients.connections[0].wire.socket.received();
+        let mut resumed = Resumed { node, client, now: Instant(0) + STANDSTILL, sent };
         let write = format!("SET other {}\r\n", "v".repeat(1000));
         while resumed.sent < WINDOW_BYTES / 3 {
             resumed.client.peer.send(&write);
@@ -73,6 +93,19 @@ impl Resumed {
         })
     }
 
+    /// Sends writes of so many bytes for twelve seconds, in pieces of so many. Says whether the node hangs up.
+    fn hangs_up_on(&mut self, bytes: usize, piece: usize, millis: usize) -> bool {
+        let write = format!("SET owner {}\r\n", "a".repeat(bytes - 12));
+        for piece in write.repeat(12_000 / millis * piece / bytes + 1).as_bytes().chunks(piece) {
+            self.wait(millis / 50, 50);
+            assert!(!self.runs(str::from_utf8(piece).unwrap()));
+            if self.node.clients.connections[0].ended {
+                return true;
+            }
+        }
+        false
+    }
+
     /// The node runs for so many steps of so many milliseconds.
     fn wait(&mut self, steps: usize, millis: u64) {
         for _ in 0..steps {
@@ -97,7 +130,7 @@ fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
 #[test]
 fn so_are_those_whose_connection_waits_long_for_its_turn() {
     for steps in [80, 200] {
-        let mut resumed = Resumed::with_backlog();
+        let mut resumed = Resumed::after_write("", "INCR coins");
         resumed.client.peer.send("SET owner ann\r\n");
         // Not even its event is collected.
         resumed.wait(steps, 100);
@@ -213,47 +246,75 @@ fn it_is_not_ended_within_a_block() {
     assert!(!resumed.runs("EXEC\r\nSET own") && resumed.client.is_finished());
 }
 
+/// A command's bytes, a piece's, and the milliseconds between pieces, as TCP, proxies and programs make them.
+const SHAPES: [(usize, usize, usize); 8] = [
+    (123, 1400, 100),
+    (123, 50 * 123, 100),
+    (462, 13 * 462, 50),
+    (3112, 2 * 3112, 50),
+    (6400, 6400, 50),
+    (15, 50 * 15, 200),
+    (15, 15, 50),
+    (15, 15, 500),
+];
+
 #[test]
-fn one_long_pipeline_is_refused_to_its_end_and_never_hung_up_on() {
-    let pipeline = format!("SET owner {}\r\n", "a".repeat(111)).repeat(30_000);
-    for piece in [1400, 50 * 123] {
-        let mut resumed = Resumed::with_backlog();
-        resumed.client.reads.set(Reads::Always);
-        for bytes in pipeline.as_bytes().chunks(piece).take(600) {
-            resumed.wait(1, 100);
-            assert!(!resumed.runs(str::from_utf8(bytes).unwrap()), "{piece}");
+fn a_client_that_could_repeat_a_write_is_never_hung_up_on_however_its_input_comes() {
+    for (library, write) in [
+        ("", "INCR coins"),
+        ("", "SET lock ann NX"),
+        ("", "MULTI\r\nSET a 1\r\nINCR b\r\nEXEC"),
+        ("redis-py", "SET a 1"),
+        ("go-redis(,go1.25)", "SET a 1"),
+    ] {
+        for (bytes, piece, millis) in SHAPES {
+            let mut resumed = Resumed::after_write(library, write);
+            assert!(!resumed.hangs_up_on(bytes, piece, millis), "{library} {write} {piece}");
         }
-        assert!(!resumed.client.is_finished());
     }
 }
 
 #[test]
-fn nor_is_one_that_a_proxy_hands_on_in_its_clients_buffers() {
-    for (bytes, at_once) in [(450, 13), (3100, 2)] {
-        let mut resumed = Resumed::with_backlog();
-        resumed.client.reads.set(Reads::Always);
-        let buffer = format!("SET owner {}\r\n", "a".repeat(bytes)).repeat(at_once);
-        for _ in 0..400 {
-            resumed.wait(1, 50);
-            assert!(!resumed.runs(&buffer) && !resumed.client.is_finished(), "{bytes}");
+fn any_other_is_made_to_connect_again_unless_it_would_then_resend_its_backlog() {
+    for (library, write) in [
+        ("", "SET a 1"),
+        ("redis-py", "TXN id ADD coins 1"),
+        ("Lettuce(spring-data-redis)", "MULTI\r\nINCR coins\r\nEXEC"),
+        ("ioredis", "INCR coins"),
+        ("node-redis", "INCR coins"),
+    ] {
+        for (bytes, piece, millis) in SHAPES {
+            let mut resumed = Resumed::after_write(library, write);
+            let would_resend_backlog = write.contains("INCR") && piece % bytes != 0;
+            assert_ne!(
+                resumed.hangs_up_on(bytes, piece, millis),
+                would_resend_backlog,
+                "{library} {piece}"
+            );
+            assert!(!would_resend_backlog || resumed.hangs_up_on(15, 15, 50), "{library}");
         }
     }
 }
 
 #[test]
-fn nor_is_one_that_is_written_as_it_is_made() {
-    for (at_once, is_window_full) in [(50, false), (50, true), (1, true)] {
-        let mut resumed = Resumed::with_backlog();
-        match is_window_full {
-            true => resumed.client.peer.limit_window(0),
-            false => resumed.client.reads.set(Reads::Always),
-        }
-        for _ in 0..60 {
-            resumed.wait(4, 50);
-            assert!(!resumed.runs(&"INCR coins\r\n".repeat(at_once)));
-            assert!(!resumed.node.clients.connections[0].ended, "{at_once}");
-        }
-    }
+fn but_not_while_it_leaves_its_replies_untaken() {
+    let mut resumed = Resumed::with_backlog();
+    resumed.client.peer.limit_window(0);
+    assert!(!resumed.hangs_up_on(15, 15, 200));
+}
+
+#[test]
+#[should_panic(expected = "is refused for as long as it is busy")]
+fn expected_failure_callers_of_an_unknown_library_are_served_again_whatever_they_have_written() {
+    let mut resumed = Resumed::after_write("", "INCR coins");
+    assert!(resumed.hangs_up_on(15, 15, 50), "it is refused for as long as it is busy");
+}
+
+#[test]
+#[should_panic(expected = "may set its values again")]
+fn expected_failure_a_nameless_client_is_not_made_to_repeat_even_a_plain_set() {
+    let mut resumed = Resumed::after_write("", "SET a 1");
+    assert!(!resumed.hangs_up_on(15, 15, 50), "it may set its values again");
 }
 
 #[test]

@@ -1,0 +1,46 @@
+//! Whether the node may end a connection whose client is still sending.
+//!
+//! Some clients read no reply until they have sent a whole pipeline, and send all of it again if their
+//! connection ends. Nothing in the size or pace of the input shows where such a pipeline began. So the
+//! answer depends only on which library the client is, and on what its connection has ever written.
+
+use tallyport_model::{request::Request, step::Op};
+
+use super::Session;
+use crate::api::Call;
+
+/// These libraries read replies while they send, and never resend a command that has had one.
+const RESEND_ONLY_UNANSWERED: [&str; 3] = ["Lettuce", "ioredis", "node-redis"];
+
+/// The writes without IDs that a connection has begun.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Written {
+    Nothing,
+    /// Each only set keys or fields to given values, and would set them to the same again.
+    Values,
+    Anything,
+}
+
+impl Written {
+    pub fn note(&mut self, write: &Call) {
+        let sets_values = *self != Written::Anything
+            && matches!(write, Call::Request(Request::Write { steps, .. })
+                if steps.iter().all(|step| matches!(step.op, Op::Set { .. })));
+        *self = if sets_values { Written::Values } else { Written::Anything };
+    }
+}
+
+impl Session {
+    /// Whether it may be ended in what could be the middle of a pipeline, once all that was read is answered.
+    pub fn may_be_cut_short(&self) -> bool {
+        self.written == Written::Nothing
+            || self.resends_only_unanswered()
+            // redis-py and go-redis, which repeat whole pipelines, give their names.
+            || self.written == Written::Values && self.client.library_name.is_empty()
+    }
+
+    /// Whether its library is known to resend, at most, the commands that have had no reply.
+    pub fn resends_only_unanswered(&self) -> bool {
+        RESEND_ONLY_UNANSWERED.iter().any(|it| self.client.library_name.starts_with(it.as_bytes()))
+    }
+}
