@@ -124,6 +124,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [connection-table](decisions/connection-table.md) | Why the policy for connections is in the core, and what the simulator found when it first ran it. |
 | [spreading-connections](decisions/spreading-connections.md) | Why busy connections move between workers, and why choosing at accept is not enough. |
 | [closing-when-cut-off](decisions/closing-when-cut-off.md) | Why no node answers `MOVED`, how one that is cut off sends its clients away, and why most do not come back by themselves. |
+| [hanging-up](decisions/hanging-up.md) | Which connections a node ends after a standstill, and why some must stay refused. |
 | [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
 | [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |
 | [short-pipelines](decisions/short-pipelines.md) | Short pipelines of writes span shards, in batches that narrow when they meet. And larger pages for `SCAN`. |

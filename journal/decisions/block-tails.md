@@ -28,3 +28,27 @@ That argument had two holes. Lettuce [drops the `TXID` at a reset](../bugs/conne
 
 A caller counts as quiet after 50 ms, or after 300 ms once it has sent enough to fill a packet, which allows for one that is lost. No write is held for more than a second.
 Nothing in Lettuce's handshake says that it is in a block. So a caller that has lost its `TXID` and pauses for longer sends the very bytes of a plain write, and no rule can refuse only the one.
+
+## A tail has no order
+
+Lettuce [can resend a write behind its `EXEC`](../bugs/connections/lettuce-reorders-tail.md).
+
+| option | verdict |
+|---|---|
+| Close the connection after a stray `EXEC` | *argued*: the writes behind it would be resent alone, and run |
+| Hold the reply to that `EXEC` until the connection is quiet | *argued*: it refuses no plain write, but a slow link defeats it |
+| Refuse plain writes until the next `MULTI`, or until Lettuce's own timeout has passed | built |
+
+## Why the hold stays
+
+A rule without a timer was sought in Lettuce's source, and there is none.
+
+- The handshake is the same for a first connection and a later one. All that Lettuce carries over is what its caller has set, such as a database or a name. No reply of the node's is kept.
+- No reply makes Lettuce resend a plain write and fail one in a block. A close has both resent, and an error reaches the plain caller.
+- The node cannot keep `MULTI` in the tail, or put anything before `TXID` for a reset to drop, because the caller waits for the reply to `MULTI`.
+
+So take two runs in which a node is killed and started again. In one, a caller has lost its `TXID` to the reset, and pauses after its `DECRBY`. In the other, a program connects, sends the same `DECRBY` outside any block, and waits.
+Every running node sees the same in both. The second must be served within 3 seconds, so the first is too. The same holds for a tail and a pipeline that each take over 3 seconds to arrive.
+Refusing at once, or at the end of the hold, would fail plain programs with no fault at all. Running at once would end the hold's [two](../bugs/connections/first-write-times-out.md) [costs](../bugs/connections/held-write-dropped-at-close.md), but would pay twice after any kill.
+
+A node that survives could remember that a block from some address was broken, and refuse that address's new connections. That was argued and not built. It does nothing after a kill or behind a balancer, and it would refuse every program on a machine where one had crashed.

@@ -11,6 +11,7 @@
 | [deep-pipelines](deep-pipelines.md) | A connection that got fewer than 256 commits in two seconds had its whole pipeline refused, although its commands were succeeding. |
 | [deleted-user-keeps-channels](deleted-user-keeps-channels.md) | A node that had missed a revocation still sent that user's messages, and gave it messages that were published later. |
 | [deleted-user-keeps-snapshots](deleted-user-keeps-snapshots.md) | A revoked connection ended only once its replies had been taken, so a client that took none held its snapshot without limit. |
+| [departure-cuts-pipeline](departure-cuts-pipeline.md) | A pipeline that looked like many callers was cut short by a node that was cut off, and one that the network interrupts for a second still is. |
 | [dropped-while-waiting](dropped-while-waiting.md) | A leader with too many messages waiting dropped the rest without a word, so a write could end in `UNKNOWN` although no node or link had failed. |
 | [fast-start-reorders](fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
 | [first-write-times-out](first-write-times-out.md) | This bug is open: the hold that looks for a block's tail delays one write, and all behind it, by a second. |
@@ -21,7 +22,7 @@
 | [held-write-lands-late](held-write-lands-late.md) | An attempt to wait for a slow tail held a Lettuce connection's first write for as long as its link was full. |
 | [killed-client-goes-on](killed-client-goes-on.md) | A killed connection ran all the rest of its pipeline if a blocking pop had been compiled behind it. |
 | [large-between-waits](large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
-| [large-blocks-stay-stale](large-blocks-stay-stale.md) | This bug is open: after a standstill, a connection that keeps sending blocks of over 4 KiB is neither served nor closed. |
+| [large-blocks-stay-stale](large-blocks-stay-stale.md) | After a standstill, a connection that kept sending blocks of over 4 KiB was neither served nor closed. |
 | [large-replies-renew-deadlines](large-replies-renew-deadlines.md) | A reply that filled the socket for an instant gave every command behind it a whole new deadline, so a short pipeline could be answered far later than 3 seconds after it was read. |
 | [late-after-stutter](late-after-stutter.md) | A node that stood still for one to two seconds while a stale backlog was arriving took that time for its client's silence, and the rest for new. |
 | [late-backlog](late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
@@ -35,6 +36,7 @@
 | [late-under-tls](late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |
 | [late-write](late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
 | [lettuce-pauses-after-reset](lettuce-pauses-after-reset.md) | This is open: a tail that has lost its `TXID`, and whose caller pauses before `EXEC`, is taken for plain writes. |
+| [lettuce-reorders-tail](lettuce-reorders-tail.md) | Lettuce can resend a tail in another order than its caller gave, and the node ran the writes that came after the `EXEC`. |
 | [lettuce-replays-block-tail](lettuce-replays-block-tail.md) | After a broken connection Lettuce resent the unanswered part of a block, and the node ran each of its commands with no ID. |
 | [lettuce-replays-long-tail](lettuce-replays-long-tail.md) | The node knew a tail with no `TXID` only if its `EXEC` came in the same read as its first command. |
 | [lettuce-tail-loses-txid](lettuce-tail-loses-txid.md) | Lettuce drops its oldest unanswered command when its connection is reset, and that was the `TXID` by which the node knew a tail. |
@@ -55,7 +57,7 @@
 | [pop-fills-spool](pop-fills-spool.md) | A client that reads its replies, but sends more behind a waiting pop than the node can keep on its disk, has commands refused. This bug is open. |
 | [pop-skips-first-key](pop-skips-first-key.md) | A pop that was second in line for its first key took from its second key, although the first had enough for both waiters. |
 | [proxied-pipeline-paid-twice](proxied-pipeline-paid-twice.md) | After a standstill, a proxy that ended TLS made one pipeline pass for many callers. |
-| [proxied-wide-commands-paid-twice](proxied-wide-commands-paid-twice.md) | This bug is open: a pipeline whose every command is one TLS record passes for many callers after a standstill. |
+| [proxied-wide-commands-paid-twice](proxied-wide-commands-paid-twice.md) | A pipeline whose every command was one TLS record passed for many callers after a standstill. |
 | [publish-to-silent-zone-memory](publish-to-silent-zone-memory.md) | Every round went to every silent node too, and each link kept 8 MiB of copies. |
 | [published-out-of-order](published-out-of-order.md) | The messages of one connection's scripts came in the order in which their shards answered. |
 | [quit-after-pause](quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
@@ -68,7 +70,7 @@
 | [resent-large-pipeline](resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
 | [resent-pipeline](resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
 | [resent-short-lines](resent-short-lines.md) | A client that wrote its pipeline in batches of under 4 KiB was hung up on after a pause, and repeated its writes. |
-| [resent-single-lines](resent-single-lines.md) | After a pause, a client that writes a few commands at a time for over nine seconds, reads no reply, and repeats everything if its connection breaks, makes its writes twice. This bug is open. |
+| [resent-single-lines](resent-single-lines.md) | After a pause, a node hung up on a client that wrote one pipeline a few commands at a time, and that client made its writes twice. |
 | [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restores-close-connections](restores-close-connections.md) | Commands that compiled to megabytes joined their pipelines unchecked, until the node closed connections to free memory. |
 | [scripts-share-draws](scripts-share-draws.md) | Under `CLIENT UNORDERED ON`, scripts across shards shared a seed, and a place in the queue of a hot key. |
@@ -81,8 +83,9 @@
 | [stale-for-good](stale-for-good.md) | After a pause, a connection that streamed writes without IDs had them refused without end. |
 | [stale-for-hours](stale-for-hours.md) | After one pause, a connection with twenty writes of 5 KB a second was neither served nor closed. |
 | [stale-for-minutes](stale-for-minutes.md) | After a pause, a busy connection that was never quiet had its writes without IDs refused without end. |
-| [stale-for-ticks](stale-for-ticks.md) | After a pause, a connection that sends 32 commands or more at once, over four times a second, is refused until it has taken 64 MiB of replies. This bug is open. |
-| [stalled-disk-hangs-pipeline](stalled-disk-hangs-pipeline.md) | This bug is open: input that waits on the disk is not read back, or refused, while that disk hangs. |
+| [stale-for-ticks](stale-for-ticks.md) | After a pause, a connection that sent 32 commands or more at once, over four times a second, was refused until it had taken 64 MiB of replies. |
+| [stale-until-quiet](stale-until-quiet.md) | This bug is open: after a standstill, a connection that never falls quiet is refused until its client acts, if a hang-up could make it repeat a write. |
+| [stalled-disk-hangs-pipeline](stalled-disk-hangs-pipeline.md) | Input that waited on the disk was not read back, or refused, while that disk hung on writes. |
 | [stalled-disk-hides-subscribers](stalled-disk-hides-subscribers.md) | This bug is open: a node that cannot save a shard map sends no message to the nodes that have joined since. |
 | [stop-drops-replies](stop-drops-replies.md) | A node closed sockets that still had input, so its kernel reset them and dropped the replies that it had yet to send. |
 | [stray-txid-poisons-pool](stray-txid-poisons-pool.md) | The refusal of a block's tail began at any client's misplaced `TXID`, and lasted after the connection had gone back to its pool. |

@@ -2,6 +2,8 @@
 
 A backlog expired nine seconds after a pause, so abandoned writes that took longer to arrive were run as if they were new.
 
+The signs that this entry lists, and their tests, have since been replaced by [one rule](../../decisions/hanging-up.md).
+
 **Who found it.** An independent model's test of disks and earlier reviews.
 
 **How it showed.** In `tools/defects/backlog_outlasts_refusal.py`, a client on a link of 1 Mbit/s abandons 1.6 MB of writes to a paused node, and sets the last key through another node. Over 300 of them ran, and the acknowledged value was lost.

@@ -6,4 +6,7 @@ This bug is open: a write without an ID that is held up between its client and t
 
 **The cause.** A node [refuses what has waited while it stood still](late-write.md), but it cannot see a wait that came before its own socket.
 
-**What can be done.** No node can prevent this. The bytes carry no time, and are the same as those of a write that has just been sent, which must be served. A write with an ID can be fenced with `OUTCOME`.
+**Why no fix is possible.** In one run, a client sends `SET owner ann`, the network holds it, `SET owner bob` is acknowledged, and the first write arrives. In another, `SET owner ann` is sent after that acknowledgement, and arrives at once, at the same moment.
+The bytes carry no time, so every node sees the same in both runs. In the second the shard has its majority and must serve the write, so it serves it in the first. A write with an ID can be fenced with `OUTCOME`.
+
+A machine that is suspended with its clocks stopped sees its own sockets in the same way when it resumes. Its peers could tell it later, but nothing uses that.

@@ -9,6 +9,8 @@ This is open: a tail that has lost its `TXID`, and whose caller pauses before `E
 **The cause.** At a reset Lettuce drops the `TXID` and resends the write behind it. The new connection then carries the same bytes as that of a caller which sends one write and waits for its reply.
 
 **The fix.** There is none. Holding the write catches only a pause that is shorter than the hold, and a hold without end would hang every plain caller. `TXN` is one command, and has no tail.
+[No rule can refuse this write and serve plain ones](../../decisions/block-tails.md#why-the-hold-stays).
+Nor can a node know a tail if an asynchronous caller sends a `MULTI` without waiting, and Lettuce [reorders](lettuce-reorders-tail.md) commands around that.
 
 **The test.** `lettuce_pauses_after_reset`, which is expected to fail.
 

@@ -1,6 +1,6 @@
 # Lettuce paid twice with the tail of a block
 
-This bug is open, though rarer: after a broken connection Lettuce resends the unanswered part of a block, and the node can run each of its commands with no ID.
+After a broken connection Lettuce resent the unanswered part of a block, and the node ran each of its commands with no ID.
 
 **Who found it.** An independent model's test of the clients and recipes.
 
@@ -12,7 +12,7 @@ This bug is open, though rarer: after a broken connection Lettuce resends the un
 
 **The test.** `lettuce_replays_block_tail`, and the end of the transcript `blocks.txt`. By hand, it also held with kills and callers that paused for 3 seconds in mid-block, and with the replies cut at each byte.
 
-**What is left.** The script failed in one of four runs of the whole suite, with 2 extra payments in 63,490. That was not traced. A [caller that is held up](../connections/lettuce-pauses-after-reset.md) on a busy machine would explain it, and no wait of a fixed length can rule that out.
+**A second cause.** The script still failed in one of four runs of the whole suite, with 2 extra payments in 63,490. Lettuce [can resend a write behind its `EXEC`](lettuce-reorders-tail.md), and that is now refused too.
 
 **Wrong guesses.** Looking ahead on every client's connections made replies depend on how the input was split, which two property tests forbid.
 

@@ -2,6 +2,8 @@
 
 After a standstill, a proxy that ended TLS made one pipeline pass for many callers.
 
+The signs of many callers, and their tests, have since been replaced by [one rule](../../decisions/hanging-up.md).
+
 **Who found it.** An independent model's test of [the count of commands](stale-for-hours.md).
 
 **How it showed.** In `tools/defects/proxied_pipeline_paid_twice.py`, stock redis-py made 507 of 4,000 writes twice, with no error. `f4bd482c` passes.

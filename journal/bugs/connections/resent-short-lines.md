@@ -2,6 +2,8 @@
 
 A client that wrote its pipeline in batches of under 4 KiB was hung up on after a pause, and repeated its writes.
 
+The signs of many callers, and their tests, have since been replaced by [one rule](../../decisions/hanging-up.md).
+
 **Who found it.** An independent model's test of the fixes to connections.
 
 **How it showed.** In `tools/defects/resent_short_lines.py`, a client writes fifty short `INCR`s at a time and reads nothing until the end. Those from before the pause were made twice.

@@ -9,5 +9,6 @@ This bug is open: the hold on a Lettuce connection's first write ends after a se
 **The cause.** The second is counted from the write, whatever follows it.
 
 **The failed attempt.** `a3d9c7ed` left out the time that commands take to arrive. The script held, but [writes then landed late](held-write-lands-late.md) with no fault at all, so that was undone.
+[A pipeline on a slow link sends the same bytes](../../decisions/block-tails.md#why-the-hold-stays).
 
 **The tests** are the script and `expected_failure_a_tail_is_refused_however_long_its_commands_take_to_arrive`.

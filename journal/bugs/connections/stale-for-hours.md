@@ -2,6 +2,8 @@
 
 After one pause, a connection with twenty writes of 5 KB a second was neither served nor closed.
 
+The signs of many callers, and their tests, have since been replaced by [one rule](../../decisions/hanging-up.md).
+
 **Who found it.** An independent model's test of the fixes to connections.
 
 **How it showed.** In `tools/defects/stale_for_hours.py`, every write was still refused forty seconds after the pause, and would have been for three hours.

@@ -2,6 +2,8 @@
 
 After a pause, the segments of a TLS record passed for the commands of many callers, so the node hung up and redis-py repeated its writes.
 
+The signs of many callers, and their tests, have since been replaced by [one rule](../../decisions/hanging-up.md).
+
 **Who found it.** An independent model's test of the fixes to connections.
 
 **How it showed.** In `tools/defects/tls_pipeline_paid_twice.py`, redis-py sends 30,000 `INCR`s over TLS at 1 Mbit/s. Those from before the pause were made twice, with no error.
