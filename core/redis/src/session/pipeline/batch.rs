@@ -355,7 +355,7 @@ impl Pipeline {
             Some(Retry::Survivors { count }) => width.min(count),
             _ => width,
         };
-        let is_pressed = false;
+        let is_pressed = is_write && self.batching.is_pressed;
         let max_bytes = if is_pressed { MAX_SPANNING_BYTES } else { BUFFER_BYTES };
         let width = if is_write && !is_pressed { self.unpressed_width(width) } else { width };
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
@@ -391,7 +391,7 @@ impl Pipeline {
             if entry.blockers > 0
                 || self.goes_alone(entry)
                 || entry.steps().len() > 1 && self.spans_shards(entry.steps().iter())
-                || rounds > 1
+                || rounds > 1 && length > span_width.get()
             {
                 break;
             } else if rounds <= 1 {
