@@ -162,7 +162,7 @@ impl Pipeline {
     pub fn ties(&self) -> Option<Ties> {
         let batch = || self.plain_entries().take(self.batch_len());
         let steps = || batch().flat_map(Entry::steps);
-        if self.batch_len() >= 1 {
+        if self.batch_len() == 1 || !self.spans_shards(steps()) {
             return None;
         }
         let writes = batch().filter(|entry| entry.is_write());
