@@ -156,6 +156,8 @@ pub enum Effect {
     WorkerMessage(u16, WorkerMessage),
     /// From worker 0, before any message that needs it: the cluster's ID and its members' addresses.
     Map(Arc<ShardMap>),
+    /// From worker 0: a newer map, which is not saved yet. Only its members' addresses may be used.
+    Addresses(Arc<ShardMap>),
     /// From worker 0, whenever they change: the users to which every client must be held.
     Users(Arc<tallyport_model::users::Enforced>),
     /// For the log and the console. Each worker limits the rate of its events.

@@ -36,7 +36,7 @@ pub(crate) struct CoordinatorHost {
     pub lifetime_check: LifetimeCheck,
     pub congestion: CongestionControl,
     script_time: ScriptTime,
-    publisher: Publisher,
+    pub publisher: Publisher,
     pub receiver: Receiver,
     pub local_acks: LocalAcks,
     /// The requests for those, between being made and being answered.
@@ -110,6 +110,7 @@ impl CoordinatorHost {
         self.slots = Some(slots.clone());
         self.coordinator.set_routes(Arc::new(Routes { map: map.clone(), slots, node: self.node }));
         self.publisher.set_map(map);
+        self.receiver.set_map(map);
         self.map = Some(map.clone());
     }
 
@@ -244,6 +245,7 @@ impl CoordinatorHost {
         self.script_time.tick(router);
         self.publisher.tick(router);
         self.receiver.note_clocks(router.clock.reading(), router.now());
+        self.receiver.tick(router.now());
         self.coordinator.set_grace(router.grace());
         let queueing = router.lateness_meter.queueing(router.now());
         self.congestion.advance(queueing, self.coordinator.running(), router.now());
@@ -260,6 +262,7 @@ impl CoordinatorHost {
         let others = self.lifetime_check.deadline().into_iter().chain(self.script_time.deadline());
         others
             .chain(self.publisher.deadline())
+            .chain(self.receiver.deadline())
             .chain(self.coordinator.deadline())
             .chain(self.congestion.deadline())
             .min()

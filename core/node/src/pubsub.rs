@@ -1,10 +1,24 @@
 //! A worker's two ends of [the rounds](tallyport_model::pubsub) that carry published messages.
 //!
 //! Neither touches a shard, so elections, moves and splits mean nothing to a subscriber.
+//!
+//! A receiver trusts no silence. A worker that has sent one round sends more for as long as it lives, and each
+//! names the last that published anything. A node that has not served that one closes its subscribers, and
+//! so does a node for which the rounds stop.
 
 mod publisher;
 mod receiver;
 mod tally;
 
+use std::time::Duration;
+
 pub use receiver::Subscribers;
 pub(crate) use {publisher::Publisher, receiver::Receiver};
+
+/// An idle publisher sends rounds to at most so many nodes in a second, on average.
+const HEARTBEATS_PER_SECOND: usize = 32;
+
+/// The longest pause between a publisher's rounds, in a cluster of this size.
+fn heartbeat_interval(nodes: usize) -> Duration {
+    Duration::from_secs(nodes.div_ceil(HEARTBEATS_PER_SECOND).max(1) as u64)
+}

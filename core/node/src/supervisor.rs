@@ -289,6 +289,10 @@ impl Supervisor {
                     router.emit(Effect::Map(view.map.clone()));
                     self.held_view = Some(view);
                 }
+                placement::Effect::Members(map) => {
+                    router.emit(Effect::Addresses(map.clone()));
+                    router.tell_workers(SupervisorCommand::Members(map));
+                }
                 placement::Effect::Run(status) => {
                     router.tell_workers(SupervisorCommand::Run(status))
                 }

@@ -5,7 +5,10 @@
 use std::sync::Arc;
 
 use tallyport_model::{
-    GroupId, NodeId, ReplicaId, health::NodeMetrics, placement::ReplicaReport, wall_time::Witnesses,
+    GroupId, NodeId, ReplicaId,
+    health::NodeMetrics,
+    placement::{ReplicaReport, ShardMap},
+    wall_time::Witnesses,
 };
 use tallyport_placement::{PlacementView, RunStatus};
 
@@ -24,6 +27,8 @@ pub(crate) enum WorkerMessageKind {
 pub(crate) enum SupervisorCommand {
     /// Run the replicas of this view, and route by its map.
     Adopt(Arc<PlacementView>),
+    /// Send published messages to the members of this map, which may never be adopted.
+    Members(Arc<ShardMap>),
     /// Transfer every leadership, since the node is about to exit.
     Drain,
     /// What the shard map has made of this start of the node.

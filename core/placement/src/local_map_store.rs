@@ -221,6 +221,9 @@ impl LocalMapStore {
         if self.record.map.as_ref().is_none_or(|old| old.users != map.users) {
             out.effects.push(Effect::Enforce(Enforced::of(&map)));
         }
+        if self.record.map.as_ref().is_some_and(|old| addresses(old).ne(addresses(&map))) {
+            out.effects.push(Effect::Members(map.clone()));
+        }
         self.record.map = Some(map);
         self.changed(now, out);
     }
@@ -327,6 +330,10 @@ fn peers(view: &PlacementView) -> BTreeSet<NodeId> {
         .iter()
         .flat_map(|replica_assignment| &view.map.groups[&replica_assignment.group].target);
     replicas.map(|replica| replica.node()).collect()
+}
+
+fn addresses(map: &ShardMap) -> impl Iterator<Item = (&NodeId, &String)> {
+    map.members.iter().map(|(node, member)| (node, &member.profile.peer))
 }
 
 fn gone(map: &ShardMap) -> impl Iterator<Item = &NodeId> {

@@ -24,6 +24,7 @@ mod splits;
 mod staggered_disks;
 mod stale_cuts;
 mod stalls;
+mod subscribers;
 mod trial_reads;
 mod trust_amid_changes;
 mod trusted_disks;

@@ -7,7 +7,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, step::Output};
+use crate::{
+    Blob,
+    step::Output,
+    version::{Gate, Version},
+};
+
+/// A worker that has sent one round goes on sending them, so its silence means that messages may be lost.
+pub const STEADY_ROUNDS: Gate = Gate { version: Version(2), forms: &[] };
 
 /// The three kinds of name that a client can subscribe to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,8 +85,8 @@ pub enum Message {
         id: RoundId,
         /// What to do, in order.
         ops: Arc<Vec<PubSubOp>>,
-        /// The number of the latest round that published something and ended without this receiver's
-        /// answer, and how many milliseconds ago it ended.
+        /// The number of the latest round that published something, and how many milliseconds ago it
+        /// ended. Before [`STEADY_ROUNDS`], a sender may leave out one that this node has answered.
         unconfirmed: Option<(u64, u32)>,
     },
     /// The receiver's output for each op.

@@ -17,7 +17,7 @@ use tallyport_model::{
     step::Output,
 };
 
-use super::tally::Tally;
+use super::{heartbeat_interval, tally::Tally};
 use crate::{Effect, router::Router};
 
 /// A round takes no further op once it has so many, or so many bytes.
@@ -54,6 +54,12 @@ pub(crate) struct Publisher {
     /// The latest round that published anything, and when it ended.
     last_published: Option<(u64, Instant)>,
     probe_at: Option<Instant>,
+    /// When every node is due another round, once there has been one.
+    heartbeat_at: Option<Instant>,
+    /// Whether a transaction may have committed without its messages, since the latest round began.
+    has_lost_messages: bool,
+    /// The latest map to have changed the members, which the disk may never save.
+    newest_map: Option<Arc<ShardMap>>,
 }
 
 #[derive(Default)]
@@ -63,8 +69,6 @@ struct Peer {
     unanswered_bytes: usize,
     /// The latest round that it has served.
     answered: u64,
-    /// As `last_published`, of those that this node has not answered.
-    unconfirmed: Option<(u64, Instant)>,
 }
 
 struct Uncommitted {
@@ -110,17 +114,29 @@ impl Publisher {
             round,
             last_published,
             probe_at,
+            heartbeat_at: None,
+            has_lost_messages: false,
+            newest_map: None,
         }
     }
 
     pub fn set_map(&mut self, map: &ShardMap) {
-        self.peers.retain(|node, _| map.members.contains_key(node));
-        for &node in map.members.keys() {
+        let members = &self.newest_map.as_deref().unwrap_or(map).members;
+        self.peers.retain(|node, _| members.contains_key(node));
+        for &node in members.keys() {
             // It may have had subscribers before this worker heard of it.
             self.peers.entry(node).or_insert_with(|| {
                 self.probe_at = self.last_published.map(|(_, at)| at).or(self.probe_at);
-                Peer { unconfirmed: self.last_published, ..Peer::default() }
+                Peer::default()
             });
+        }
+    }
+
+    /// Takes the members from a map that is not yet saved. A node that does not serve yet still does not.
+    pub fn set_members(&mut self, map: Arc<ShardMap>) {
+        self.newest_map = Some(map.clone());
+        if !self.peers.is_empty() {
+            self.set_map(&map);
         }
     }
 
@@ -185,6 +201,7 @@ impl Publisher {
             if has_succeeded {
                 return self.enqueue(ticket, ops, Some(answer), begun, router);
             }
+            self.has_lost_messages |= answer == Answer::Unknown;
         }
         router.emit(Effect::Answer(ticket, answer));
     }
@@ -229,7 +246,9 @@ impl Publisher {
     pub fn deadline(&self) -> Option<Instant> {
         let next = match &self.round {
             Some(round) => Some(round.resend_at),
-            None if self.queue.is_empty() => self.probe_at,
+            None if self.queue.is_empty() && !self.has_lost_messages => {
+                self.probe_at.into_iter().chain(self.heartbeat_at).min()
+            }
             None => Some(Instant(0)),
         };
         self.jobs.first_key_value().map(|((due, _), _)| *due).into_iter().chain(next).min()
@@ -255,13 +274,13 @@ impl Publisher {
         };
         round.resend_at = now + (now - round.began).clamp(FIRST_RESEND, LONGEST_RESEND);
         let bytes = size(&round.ops);
+        let age = |at: Instant| u32::try_from((now - at).as_millis()).unwrap_or(u32::MAX);
+        let unconfirmed = self.last_published.map(|(number, at)| (number, age(at)));
         for (&node, _) in round.unanswered.iter().filter(|(_, until)| **until >= now) {
             let Some(peer) = self.peers.get_mut(&node) else { continue };
             if !peer.takes(bytes) {
                 continue;
             }
-            let unconfirmed =
-                peer.unconfirmed.map(|(number, at)| (number, (now - at).as_millis() as u32));
             let message =
                 Box::new(Message::Round { id: self.id, ops: round.ops.clone(), unconfirmed });
             router.send(
@@ -276,7 +295,18 @@ impl Publisher {
         self.peers.values().any(Peer::is_left_out)
     }
 
+    fn needs_probe(&self, peer: &Peer) -> bool {
+        peer.is_silent || self.last_published.is_some_and(|(number, _)| peer.answered < number)
+    }
+
     fn begin_round(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_lost_messages) {
+            coverage::reached(
+                "a transaction in doubt counts as a round that every node has missed",
+            );
+            self.id.number += 1;
+            self.last_published = Some((self.id.number, now));
+        }
         let (mut ops, mut outputs, mut bytes) = (Vec::new(), Vec::new(), 0);
         let is_probe = self.probe_at.is_some_and(|at| at <= now) && self.leaves_any_out();
         while !is_probe && ops.len() < ROUND_OPS.get()
@@ -290,7 +320,11 @@ impl Publisher {
             ops.push(op);
         }
         self.waiting_bytes -= bytes;
-        let asked = self.peers.iter().filter(|(_, peer)| !ops.is_empty() || peer.needs_probe());
+        let is_for_all = !ops.is_empty() || self.heartbeat_at.is_none_or(|at| at <= now);
+        if is_for_all {
+            self.heartbeat_at = Some(now + heartbeat_interval(self.peers.len()));
+        }
+        let asked = self.peers.iter().filter(|(_, peer)| is_for_all || self.needs_probe(peer));
         let unanswered = asked
             .map(|(&node, peer)| (node, if peer.is_silent { now } else { now + SILENCE }))
             .collect();
@@ -305,15 +339,14 @@ impl Publisher {
         }
         if round.ops.iter().any(PubSubOp::publishes) {
             self.last_published = Some((self.id.number, router.now()));
-            for peer in self.peers.values_mut().filter(|peer| peer.answered < self.id.number) {
+            if self.peers.values().any(|peer| peer.answered < self.id.number) {
                 coverage::reached("a message is published without some node's answer");
-                peer.unconfirmed = self.last_published;
             }
         }
         // A round stands in for a probe only if it has gone to every node.
         let still_due = self.probe_at.filter(|_| !round.ops.is_empty() && self.leaves_any_out());
         let next = still_due.unwrap_or(router.now() + PROBE_INTERVAL);
-        self.probe_at = self.peers.values().any(Peer::needs_probe).then_some(next);
+        self.probe_at = self.peers.values().any(|peer| self.needs_probe(peer)).then_some(next);
         // A node that answered until now may only be slow to list its names.
         let lacks_a_node = round.unanswered.values().any(|&until| until > round.began);
         for (id, tally) in round.outputs {
@@ -350,7 +383,6 @@ impl Publisher {
                 .for_each(|it| _ = it.unanswered.insert(from, router.now() + SILENCE));
         };
         peer.answered = peer.answered.max(id.number);
-        peer.unconfirmed.take_if(|(number, _)| *number <= id.number);
         if let Some(round) = round {
             round.unanswered.remove(&from);
             round.outputs.iter_mut().zip(outputs).for_each(|((_, sum), output)| sum.add(output));
@@ -381,10 +413,6 @@ impl Peer {
 
     fn is_left_out(&self) -> bool {
         self.is_silent && self.unanswered_bytes > MAX_BYTES_FOR_SILENT
-    }
-
-    fn needs_probe(&self) -> bool {
-        self.is_silent || self.unconfirmed.is_some()
     }
 }
 

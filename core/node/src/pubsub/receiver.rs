@@ -1,15 +1,21 @@
-//! Serves each round at most once and in order, and notices one that it has missed.
+//! Serves each round at most once and in order, and notices one that it has missed, or a sender that has stopped.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
     HashMap, Instant, Timestamp, coverage,
-    pubsub::{Message, PubSubOp, RoundId},
+    placement::ShardMap,
+    pubsub::{Message, PubSubOp, RoundId, STEADY_ROUNDS},
     step::Output,
 };
 
+use super::heartbeat_interval;
+
 /// A sender that has been quiet for this long has no round left in the network, and may be forgotten.
 const SENDER_LIFETIME: Duration = Duration::from_secs(3600);
+/// A sender that so many checks in a row find silent may have died with messages. They are counted, and not
+/// timed, since this worker may stand still.
+const SILENT_CHECKS: u8 = 4;
 /// A missed round's age is measured by its sender's clock and counted back on ours. Each may be a tenth off,
 /// so the age is cut by this fraction, or the gap could seem to precede a subscription that it followed.
 const DRIFT_DIVISOR: u64 = 5;
@@ -30,6 +36,8 @@ struct Served {
     number: u64,
     outputs: Vec<Output>,
     at: Instant,
+    /// How many more checks may find its sender silent. Zero once it has been given up.
+    checks_left: u8,
 }
 
 #[derive(Default)]
@@ -41,9 +49,44 @@ pub(crate) struct Receiver {
     clocks: (Timestamp, Instant),
     /// When they last showed that the machine may have been suspended. No age can be counted back past that.
     woke_at: Instant,
+    /// When to look for silent senders, if any is still expected to speak.
+    check_at: Option<Instant>,
+    nodes: usize,
+    has_steady_rounds: bool,
 }
 
 impl Receiver {
+    pub fn set_map(&mut self, map: &ShardMap) {
+        self.nodes = map.members.len();
+        self.has_steady_rounds = map.cluster_version().allows(STEADY_ROUNDS);
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.check_at
+    }
+
+    #[inline]
+    pub fn tick(&mut self, now: Instant) {
+        if self.check_at.take_if(|at| *at <= now).is_some() {
+            self.check_senders(now);
+        }
+    }
+
+    fn check_senders(&mut self, now: Instant) {
+        let mut has_lost_one = false;
+        for sender in self.served.values_mut().filter(|it| it.checks_left > 0) {
+            sender.checks_left -= 1;
+            match sender.checks_left {
+                0 => has_lost_one = true,
+                _ => self.check_at = Some(now + heartbeat_interval(self.nodes)),
+            }
+        }
+        if has_lost_one && self.has_steady_rounds {
+            coverage::reached("a publisher has fallen silent");
+            self.subscribers.iter().for_each(|it| it.note_gap(now));
+        }
+    }
+
     #[inline]
     pub fn note_clocks(&mut self, reading: Timestamp, now: Instant) {
         let (before, then) = std::mem::replace(&mut self.clocks, (reading, now));
@@ -66,6 +109,8 @@ impl Receiver {
             self.served.retain(|_, served| now - served.at < SENDER_LIFETIME);
         }
         let latest = self.served.entry(id.sender).or_default();
+        latest.checks_left = SILENT_CHECKS;
+        self.check_at.get_or_insert(now + heartbeat_interval(self.nodes));
         if id.number > latest.number {
             if let Some((_, millis)) = unconfirmed.filter(|&(number, _)| number > latest.number) {
                 coverage::reached("a node has missed a published message");
@@ -110,6 +155,24 @@ mod tests {
             receiver.serve(RoundId { sender: 7, number }, &[], unconfirmed, Instant(5_000_001));
         }
         assert_eq!(*log.0.lock().unwrap(), ["served", "served", "gap at 1000001", "served"]);
+    }
+
+    #[test]
+    fn a_sender_that_stops_is_one_gap_unless_it_may_be_of_a_release_that_sends_no_heartbeats() {
+        for (has_steady_rounds, expected) in [(true, &["gap at 13000000000"][..]), (false, &[])] {
+            let log = Arc::new(Log::default());
+            let mut receiver = Receiver { has_steady_rounds, ..Receiver::default() };
+            receiver.subscribers = Some(log.clone());
+            for number in 1..30 {
+                let now = Instant(0) + Duration::from_secs(number);
+                receiver.tick(now);
+                if number < 10 {
+                    receiver.serve(RoundId { sender: 7, number }, &[], None, now);
+                }
+            }
+            assert_eq!(log.0.lock().unwrap()[9..], *expected);
+            assert_eq!(receiver.deadline(), None);
+        }
     }
 
     #[test]

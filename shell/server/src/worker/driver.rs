@@ -520,6 +520,7 @@ impl Dispatcher {
                 self.node.disk.sync_counts().track(&map, self.node.address_book.node);
                 self.update_addresses(map);
             }
+            Effect::Addresses(map) => self.update_addresses(map),
             Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),

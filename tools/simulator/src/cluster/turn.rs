@@ -196,7 +196,7 @@ impl Cluster {
                 }
                 self.events.push((self.now, index, event));
             }
-            Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
+            Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) | Effect::Addresses(_) => {}
             Effect::SyncCheckEnded => machine.disk.contents.unchecked_counts = None,
             Effect::CompareQuarantined(_, cuts) => machine.disk.contents.compare_quarantined(&cuts),
             Effect::DeleteQuarantined(cluster, cuts) => {

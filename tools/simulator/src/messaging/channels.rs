@@ -1,7 +1,7 @@
 //! Publishers send numbered messages: alone, in blocks and from scripts, of which some fail and some are
 //! resent. A subscriber gets only what succeeded, once and in order, and misses none unless it is closed.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use tallyport_model::{coverage, integer};
 
@@ -61,8 +61,6 @@ struct Subscriber {
     /// The first message that was sent after its subscription was confirmed.
     first: Option<usize>,
     received: Vec<usize>,
-    /// The messages that were in flight while a copy of its node ran, which may have taken them.
-    contested: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -88,7 +86,6 @@ impl Channels {
         if is_playing {
             self.reconnect(servers, run);
         }
-        self.note_contested(run);
         for (number, Publisher { connection, awaited }) in self.publishers.iter_mut().enumerate() {
             for reply in connection.take_replies() {
                 ensure!(!awaited.is_empty(), Answered, "nobody asked for {reply:?}");
@@ -119,7 +116,7 @@ impl Channels {
             }
         }
         let features = run.cluster.setup.features;
-        for Subscriber { connection, first, received, .. } in &mut self.subscribers {
+        for Subscriber { connection, first, received } in &mut self.subscribers {
             for reply in connection.take_replies() {
                 match &reply {
                     Reply::Array(parts) if let Some(Reply::Bulk(message)) = parts.last() => {
@@ -142,18 +139,6 @@ impl Channels {
         Ok(())
     }
 
-    fn note_contested(&mut self, run: &Run) {
-        let Some(twins) = run.duplicate.map(|it| [it.original, it.copy]) else { return };
-        if twins.iter().all(|&it| run.cluster.machines[it].process.is_some()) {
-            let in_flight = self.publishers.iter().flat_map(|it| it.awaited.iter().flatten());
-            for subscriber in &mut self.subscribers {
-                if twins.contains(&subscriber.connection.machine) {
-                    subscriber.contested.extend(in_flight.clone());
-                }
-            }
-        }
-    }
-
     fn reconnect(&mut self, servers: &mut Servers, run: &mut Run) {
         if self.publishers.iter().filter(|it| !it.connection.is_closed()).count() < CLIENTS {
             let new = servers
@@ -165,20 +150,15 @@ impl Channels {
             && let Some(connection) = servers.connect(run)
         {
             connection.send(run.rng.pick(&["SUBSCRIBE news", "PSUBSCRIBE n*s"]));
-            self.subscribers.push(Subscriber {
-                connection,
-                first: None,
-                received: Vec::new(),
-                contested: BTreeSet::new(),
-            });
+            self.subscribers.push(Subscriber { connection, first: None, received: Vec::new() });
         }
     }
 
     pub fn audit(&self) -> Verdict {
-        for Subscriber { connection, first, received, contested } in &self.subscribers {
+        for Subscriber { connection, first, received } in &self.subscribers {
             let refused = received.iter().find(|&&it| self.messages[it].was_refused());
             ensure!(refused.is_none(), NoEffect, "message {refused:?} was refused, and delivered");
-            for (number, publisher) in self.publishers.iter().enumerate() {
+            for number in 0..self.publishers.len() {
                 let is_own = |message: &usize| self.messages[*message].publisher == number;
                 let own = Vec::from_iter(received.iter().copied().filter(is_own));
                 ensure!(
@@ -186,11 +166,10 @@ impl Channels {
                     PipelineOrder,
                     "one publisher's messages came as {own:?}"
                 );
-                let is_whole = !connection.is_closed() && !publisher.connection.is_closed();
+                let is_whole = !connection.is_closed();
                 let end =
                     if is_whole { self.messages.len() } else { own.last().copied().unwrap_or(0) };
-                let mut owed =
-                    (first.unwrap_or(end)..end).filter(|it| is_own(it) && !contested.contains(it));
+                let mut owed = (first.unwrap_or(end)..end).filter(is_own);
                 let missed = owed.find(|it| {
                     self.messages[*it].was_published() && own.binary_search(it).is_err()
                 });

@@ -1,21 +1,11 @@
 //! The files that a move has left behind, or a clone, are started by mistake.
 
-use std::{
-    slice,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-};
+use std::slice;
 
 use tallyport_model::{
-    GroupId, Instant,
+    GroupId,
     placement::{AdminAnswer, AdminRequest},
-    pubsub::{Namespace, PubSubOp, Topic},
-    request::{Answer, Request},
-    step::Output,
 };
-use tallyport_node::Subscribers;
 
 use super::{
     cluster, cluster_with,
@@ -91,55 +81,6 @@ fn an_original_is_refused_by_a_follower_that_was_away_when_the_moved_disk_was_tr
             run.cluster.setup.tuning.placement.prefer_availability = prefers_availability;
         });
     }
-}
-
-/// Counts the messages that a node's subscribers get, and the gaps for which they are closed.
-#[derive(Default)]
-struct Heard(AtomicUsize);
-
-impl Subscribers for Heard {
-    fn serve(&self, ops: &[PubSubOp]) -> Option<Vec<Output>> {
-        self.0.fetch_add(ops.len(), Relaxed);
-        Some(vec![Output::Integer(1); ops.len()])
-    }
-
-    fn note_gap(&self, _: Instant) {
-        self.0.fetch_add(1, Relaxed);
-    }
-}
-
-/// An expected failure: journal/bugs/simulator/clone-takes-a-message.md says why.
-#[test]
-#[should_panic(expected = "is neither sent the message nor closed")]
-fn a_subscriber_hears_of_a_message_that_a_clone_of_its_node_has_taken() {
-    const CLONE: usize = 3;
-    let mut run = cluster_with(3, |setup| setup.spares = 1);
-    let heard = Arc::new(Heard::default());
-    let threads = &mut run.cluster.machines[2].process.as_mut().unwrap().threads;
-    threads.iter_mut().for_each(|it| it.worker.set_subscribers(heard.clone()));
-    let publish = |run: &mut Run| {
-        let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
-        let answer = run.call(0, Request::PubSub(vec![PubSubOp::Publish(topic, "x".into())]));
-        assert!(matches!(answer, Ok(Some(Answer::Snapshot { .. }))), "{answer:?}");
-    };
-    publish(&mut run);
-    assert_eq!(heard.0.load(Relaxed), 1);
-
-    let [original, clone] = run.cluster.machines.get_disjoint_mut([2, CLONE]).unwrap();
-    (clone.node, clone.disk.contents) = (original.node, original.disk.contents.clone());
-    (clone.address, clone.in_service) = (original.address, true);
-    (original.disk_spoiled, clone.disk_spoiled) = (true, true);
-    // Its replicas never get so far as to shut out the original's.
-    run.cluster.network.blocked.push((CLONE, Kind::Replication));
-    run.cluster.start(CLONE);
-    run.cut(millis(100), |_, to| to == 2);
-    run.pass(millis(20)).unwrap();
-    publish(&mut run);
-    run.cluster.crash(CLONE);
-    run.pass(seconds(5)).unwrap();
-    // A restart would have closed the subscriber, and dropped these references.
-    assert!(Arc::strong_count(&heard) > 1);
-    assert!(heard.0.load(Relaxed) > 1, "the subscriber is neither sent the message nor closed");
 }
 
 /// Moves a node to a new address, and later may start the files that it left behind, while the moved node

@@ -134,3 +134,26 @@ fn a_revoked_message_is_neither_sent_nor_sent_again() {
     assert!(harness.router.effects().all(|effect| !format!("{effect:?}").contains("forged")));
     assert_eq!(harness.publisher.waiting_bytes, 0);
 }
+
+#[test]
+fn every_node_is_told_that_it_has_missed_the_messages_of_a_transaction_in_doubt() {
+    for (answer, expected) in [(Answer::Unknown, NODES as usize), (Answer::Unavailable, 0)] {
+        let mut harness = Harness::new();
+        harness.ask(PubSubOp::Receivers);
+        harness.answer(0..NODES, |_| Output::Integer(1));
+        let Harness { publisher, router } = &mut harness;
+        let (served, topic) =
+            (publisher.id.number, Topic { namespace: Namespace::Channel, name: "news".into() });
+        let write = Box::new(Request::Write { steps: Vec::new(), idempotency_key: None });
+        let request = Request::Publishing(vec![PubSubOp::Publish(topic, "sold".into())], write);
+        publisher.submit(Ticket(2), request, router.now(), router);
+        publisher.answer(Ticket(2), answer, router);
+        harness.pass(1, 1);
+        let tells_of_gap = |effect: &Effect| {
+            matches!(effect, Effect::Send(envelope)
+                if matches!(&envelope.message, tallyport_model::Message::PubSub(message)
+                    if matches!(**message, Message::Round { unconfirmed: Some((number, _)), .. } if number > served)))
+        };
+        assert_eq!(harness.router.effects().filter(tells_of_gap).count(), expected);
+    }
+}
