@@ -14,7 +14,6 @@ mod batch;
 mod key_order;
 mod message_order;
 mod scripts;
-mod span_width;
 mod verify;
 
 use std::{
