@@ -52,6 +52,7 @@ pub(crate) struct ClientRoutes {
     me: Profile,
     map: Option<Arc<ShardMap>>,
     map_changed: Instant,
+    pub other_lister: Option<Arc<str>>,
     /// The peers whose processes seem to have ended, and when. Each is kept until a later message
     /// from it, or a later map, says more.
     exits: Vec<(NodeId, Instant)>,
@@ -63,15 +64,27 @@ pub(crate) struct ClientRoutes {
 impl ClientRoutes {
     pub fn new(config: &Config) -> ClientRoutes {
         let me = config.identity.profile(config.node, config.workers);
-        let (map, map_changed, exits, followed) = Default::default();
+        let (map, map_changed, other_lister, exits, followed) = Default::default();
         let (rounds, next_round) = Default::default();
         let watches_shards = config.index == 0 && !me.cluster_mode.is_empty();
-        ClientRoutes { watches_shards, rounds, next_round, me, map, map_changed, exits, followed }
+        ClientRoutes {
+            watches_shards,
+            rounds,
+            next_round,
+            me,
+            map,
+            map_changed,
+            other_lister,
+            exits,
+            followed,
+        }
     }
 
     pub fn set_map(&mut self, map: &Arc<ShardMap>, now: Instant) {
         self.exits.retain(|&(_, at)| now - at < EXIT_DELAY);
         (self.map, self.map_changed) = (Some(map.clone()), now);
+        let (lister, address) = map.lister(&self.me);
+        self.other_lister = (lister != self.me.id).then(|| address.into());
     }
 
     pub fn note_exit(&mut self, peer: NodeId, now: Instant) {

@@ -28,9 +28,7 @@ use crate::{
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
     },
-    commands::{
-        client::ClientsReply, history::feed::Consumer, listing_guard, pubsub::PubSubReply, scans,
-    },
+    commands::{client::ClientsReply, history::feed::Consumer, listing_guard, pubsub::PubSubReply},
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     plan::scripts::{Scripts, Setting},
@@ -70,9 +68,10 @@ pub struct Client {
     pub is_unordered: bool,
     /// Whether the connection came to the cluster-mode port.
     pub is_cluster_mode: bool,
-    /// Whether it has ever had a name for which `CLUSTER` shows this node alone. Lettuce renames the
+    /// Whether it has ever had a name for which `CLUSTER` shows one node alone. Lettuce renames the
     /// connections that fetch its map.
     pub sees_one_node: bool,
+    pub other_lister: listing_guard::OtherLister,
     /// Which shard owns which slots, as far as the node knows.
     pub slots: SlotMap,
     /// No more commands will run.
@@ -223,19 +222,12 @@ impl Client {
     }
 
     pub fn start_read_modify_write(&mut self, block: Block) -> Result {
-        let is_guarded = listing_guard::may_ask_other_masters(self)
-            && match &block.deferred[..] {
-                [only] if !block.open => {
-                    scans::starts_listing(self.command, only.arguments.borrow())
-                }
-                _ => block.starts_listing,
-            };
-        let call = if is_guarded { Call::Topology } else { Call::Moment };
         let has_script = block.has_script || multi::is_scripting(self.command);
         let mut scripts = has_script.then(|| Box::new(Scripts::new(self.setting_of(&block))));
         // Only a script that runs here shows which keys it reads.
         scripts.iter_mut().for_each(|it| it.run_here |= self.modes.tracks_next());
-        self.call(call, Awaited::ReadModifyWrite(Box::new(ReadModifyWrite::new(block, scripts))))
+        let read_modify_write = ReadModifyWrite::new(block, scripts, self.other_lister.clone());
+        self.call(Call::Moment, Awaited::ReadModifyWrite(Box::new(read_modify_write)))
     }
 
     fn setting_of(&self, block: &Block) -> Setting {

@@ -55,6 +55,7 @@ impl Error {
     pub fn may_pass(&self) -> bool {
         matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN, TOO_MUCH_SOURCE].contains(&&**text))
             || matches!(self, Error::Reply(text) if text.starts_with(tallyport_lua::COMPILE_ERROR))
+            || matches!(self, Error::Reply(text) if crate::commands::listing_guard::is_refusal(text))
             || self.is_denial()
     }
 

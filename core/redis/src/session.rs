@@ -153,6 +153,13 @@ impl Session {
         }
     }
 
+    /// Names the cluster-mode address that lists and counts all keys, unless it is this node's.
+    pub fn set_other_lister(&mut self, address: Option<&Arc<str>>) {
+        if self.client.is_cluster_mode && self.client.other_lister.as_ref() != address {
+            self.client.other_lister = address.cloned();
+        }
+    }
+
     /// Applies from the next call. The session ends if its user could no longer log in as it did.
     /// Returns whether the user has kept every right, so that its calls in flight may go on.
     pub fn change_policy(&mut self, policy: Arc<Policy>) -> bool {

@@ -8,9 +8,9 @@ use tallyport_model::{
     request::{Answer, Outcome, Request},
     step::Output,
 };
-use tallyport_redis::{Call, Response, Session};
+use tallyport_redis::{Call, Moment, Response, Session};
 
-/// The reply to a command that has asked the time, as a listing does before it reads.
+/// The reply to a command that has asked for a scan of keys.
 const LOOKED: &str = "ERR looked for keys";
 
 /// A connection to node 1.
@@ -30,11 +30,20 @@ impl Connection {
     /// Sends lines in one write, and returns the output with a space for each CRLF.
     fn send(&mut self, lines: &str) -> String {
         let session = &mut self.session;
+        let (lister, address) = self.topology.map.lister(&self.topology.me);
+        session.set_other_lister((lister != self.topology.me.id).then(|| address.into()).as_ref());
         session.receive(format!("{}\r\n", lines.replace("; ", "\r\n")).as_bytes(), Instant(0));
         while let Some((id, call)) = session.poll(Instant(0)) {
             let response = match call {
                 Call::Topology => Response::Topology(Some(self.topology.clone())),
-                Call::Moment => Response::Refused(LOOKED.into()),
+                Call::Moment => Response::Moment(Moment {
+                    now: Instant(0),
+                    wall: Timestamp(1),
+                    agreed: None,
+                    serial: 0,
+                }),
+                Call::Request(request) if is_key_scan(&request) => Response::Refused(LOOKED.into()),
+                Call::InfoFields if session.wants_key_count() => Response::Refused(LOOKED.into()),
                 Call::InfoFields => Response::InfoFields(Vec::new()),
                 Call::Request(request) => Response::Answer(answer(request)),
                 other => panic!("{other:?}"),
@@ -47,11 +56,19 @@ impl Connection {
     }
 }
 
+fn is_key_scan(request: &Request) -> bool {
+    match request {
+        Request::Continuation { request, .. } => is_key_scan(request),
+        request => matches!(request, Request::KeyScan(_)),
+    }
+}
+
 fn answer(request: Request) -> Answer {
     match request {
         Request::Read(steps) | Request::MergedRead(steps) => {
             Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil; steps.len()] }
         }
+        Request::Peek { .. } => Answer::NoOutcome,
         Request::Continuation { request, .. } => answer(*request),
         _ => Answer::Final(Outcome::Committed { outputs: Vec::new(), memo: Default::default() }),
     }
@@ -101,7 +118,9 @@ fn cluster_describes_each_shard_with_its_leader_first() {
     let (first, second) = ("*4 $4 host :1 $40 n1 *0", "*4 $4 host :2 $40 n2 *0");
     assert_eq!(
         send("CLUSTER SLOTS"),
-        format!("*2 *4 :0 :8191 {second} {first} *4 :8192 :16383 {first} {second}")
+        format!(
+            "*3 *4 :0 :0 {first} {second} *4 :1 :8191 {second} {first} *4 :8192 :16383 {first} {second}"
+        )
     );
     assert!(send("CLUSTER NODES").contains(
         " n1 host:1@0 myself,master - 0 0 7 connected 8192-16383\nn2 host:2@0 master - 0 0 7 connected 0-8191"
@@ -144,7 +163,7 @@ fn a_connection_cannot_be_left_while_its_next_commands_depend_on_it() {
 }
 
 #[test]
-fn every_leader_but_the_first_is_named_as_a_replica_before_it_is_named_as_a_master() {
+fn every_leader_but_the_lister_is_named_as_a_replica_before_it_is_named_as_a_master() {
     let mut connection = Connection::new(true);
     let first = Arc::make_mut(&mut connection.topology.map).groups.get_mut(&GroupId(0)).unwrap();
     Arc::make_mut(first).target.remove(0);
@@ -152,13 +171,21 @@ fn every_leader_but_the_first_is_named_as_a_replica_before_it_is_named_as_a_mast
     assert_eq!(
         connection.send("CLUSTER SLOTS").replace(&"0".repeat(39), "n"),
         format!(
-            "*3 *4 :0 :0 {second} {first} *3 :1 :8191 {second} *4 :8192 :16383 {first} {second}"
+            "*3 *4 :0 :0 {first} {second} *3 :1 :8191 {second} *4 :8192 :16383 {first} {second}"
         )
     );
 }
 
-const LISTINGS: [&str; 5] =
-    ["DBSIZE", "KEYS *", "SCAN 0", "SCAN 00 COUNT 5", "MULTI; GET a; DBSIZE; EXEC"];
+const LISTINGS: [&str; 8] = [
+    "DBSIZE",
+    "KEYS *",
+    "SCAN 0",
+    "SCAN 00 COUNT 5",
+    "MULTI; GET a; DBSIZE; EXEC",
+    "MULTI; TXID id; DBSIZE; EXEC",
+    "EVAL \"return redis.call('DBSIZE')\" 0",
+    "MULTI; TXID id; EVAL \"return redis.pcall('KEYS', '*')\" 0; EXEC",
+];
 
 /// A connection to node 2, whose address is not the lowest.
 fn to_second_node(is_cluster_mode: bool) -> Connection {
@@ -191,19 +218,34 @@ fn only_one_of_a_clients_masters_lists_the_keys() {
     }
 }
 
+#[test]
+fn a_program_that_asks_every_master_by_hand_gets_each_key_once() {
+    for greeting in ["CLIENT SETINFO LIB-NAME redis-py", "CLUSTER SLOTS; CLIENT SETNAME all-keys"] {
+        for lines in LISTINGS.map(|listing| format!("{greeting}; {listing}")) {
+            assert!(is_listed(Connection::new(true), &lines), "{lines}");
+            assert!(!is_listed(to_second_node(true), &lines), "{lines}");
+        }
+    }
+}
+
+#[test]
+fn only_one_master_counts_the_keys_for_info() {
+    let is_counted = |mut connection: Connection| connection.send("INFO").contains(LOOKED);
+    assert!(is_counted(Connection::new(true)) && is_counted(to_second_node(false)));
+    assert!(!is_counted(to_second_node(true)));
+}
+
 /// An expected failure: journal/decisions/listing-in-cluster-mode.md says why.
 #[test]
 #[should_panic(expected = "two masters each list all keys")]
-fn a_program_that_asks_every_master_by_hand_gets_each_key_once() {
-    let is_listed_twice = |greeting| {
-        let lines = format!("{greeting}; KEYS *");
-        is_listed(Connection::new(true), &lines) && is_listed(to_second_node(true), &lines)
-    };
-    let greetings = ["CLIENT SETINFO LIB-NAME redis-py", "CLUSTER SLOTS; CLIENT SETNAME all-keys"];
-    assert!(!greetings.into_iter().any(is_listed_twice), "two masters each list all keys");
+fn keys_are_listed_once_though_the_lowest_address_leaves_between_two_questions() {
+    assert!(is_listed(Connection::new(true), "KEYS *"));
+    let mut heir = to_second_node(true);
+    Arc::make_mut(&mut heir.topology.map).members.remove(&NodeId(1));
+    assert!(!is_listed(heir, "KEYS *"), "two masters each list all keys");
 }
 
-/// An expected failure, for the same reason.
+/// An expected failure, which the same page explains.
 #[test]
 #[should_panic(expected = "a client with its default settings is refused")]
 fn no_master_refuses_a_listing_from_a_client_with_its_default_settings() {
@@ -216,31 +258,33 @@ fn no_master_refuses_a_listing_from_a_client_with_its_default_settings() {
 }
 
 #[test]
-fn any_node_lists_the_keys_for_a_client_that_has_one_master() {
+fn a_name_asks_for_a_map_of_one_node_which_is_the_lister_unless_that_is_down() {
     for (greeting, has_one_master) in [
         ("CLIENT SETNAME all-keys", true),
         ("HELLO 2 SETNAME audit-all-keys", true),
         ("CLIENT SETNAME all-keys; CLIENT SETNAME other", true),
-        ("CLIENT SETINFO LIB-NAME redis-py(django)", true),
-        ("CLIENT SETINFO LIB-NAME ioredis", false),
         ("CLIENT SETNAME other", false),
         ("CLIENT SETNAME all-keys; RESET", false),
     ] {
-        for lines in LISTINGS.map(|listing| format!("{greeting}; {listing}")) {
-            assert_eq!(is_listed(to_second_node(true), &lines), has_one_master, "{lines}");
-        }
+        let nodes = to_second_node(true).send(&format!("{greeting}; CLUSTER NODES"));
+        assert!(nodes.contains("host:1") && nodes.contains("host:2") != has_one_master, "{nodes}");
+    }
+    let mut survivor = to_second_node(true);
+    survivor.topology.leaders.fill(NodeId(2));
+    assert!(survivor.send("CLUSTER SLOTS").starts_with("*2 *4 :0 :8191 *4 $4 host :2"));
+    assert!(!survivor.send("CLIENT SETNAME all-keys; CLUSTER NODES").contains("host:1"));
+}
+
+#[test]
+fn a_cursor_is_good_on_any_node_and_so_is_what_counts_nothing() {
+    for line in ["SCAN 7", "RANDOMKEY", "FLUSHALL"] {
+        assert!(is_listed(to_second_node(true), line), "{line}");
     }
 }
 
 #[test]
-fn a_cursor_and_a_block_with_an_id_are_good_on_any_node() {
-    assert!(is_listed(to_second_node(true), "SCAN 7"));
-    assert!(is_listed(to_second_node(true), "MULTI; TXID id; DBSIZE; EXEC"));
-}
-
-#[test]
-fn a_client_named_all_keys_is_shown_this_node_alone() {
-    let mut connection = Connection::new(true);
+fn a_client_named_all_keys_is_shown_the_lister_alone() {
+    let mut connection = to_second_node(true);
     connection.send("CLIENT SETNAME all-keys");
     let mut send = |line| connection.send(line).replace(&"0".repeat(39), "n");
     let me = "*4 $4 host :1 $40 n1 *0";

@@ -85,6 +85,7 @@ impl<S: Stream> Clients<S> {
         if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
             self.slots = slots.clone();
         }
+        self.other_lister = worker.other_lister();
         self.is_congested = worker.is_congested();
         let mut given = false;
         if let Some(info) = self.key_count.release(now) {
@@ -202,6 +203,7 @@ impl<S: Stream> Clients<S> {
         let room = self.room_for_blocks();
         let connection = &mut self.connections[key];
         connection.session.set_slots(&self.slots);
+        connection.session.set_other_lister(self.other_lister.as_ref());
         connection.session.limit_async(self.max_requests);
         connection.session.limit_block_growth(room);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));

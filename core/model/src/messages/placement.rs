@@ -25,7 +25,7 @@ pub use properties::{Properties, Property};
 use serde::{Deserialize, Serialize};
 pub use settings::{DEFAULT_REPLICAS, Setting};
 pub use splits::{PendingSplit, Splits};
-pub use topology::Topology;
+pub use topology::{Topology, host_and_port};
 
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId, Slot,

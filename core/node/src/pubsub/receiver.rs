@@ -119,7 +119,7 @@ impl Receiver {
                 subscribers.note_gap(missed_at.max(self.woke_at));
             }
             let Some(outputs) = subscribers.serve(ops) else { return Some(Message::Busy(id)) };
-            *latest = Served { number: id.number, outputs, at: now };
+            *latest = Served { number: id.number, outputs, at: now, checks_left: SILENT_CHECKS };
         }
         (id.number == latest.number).then(|| Message::Served(id, latest.outputs.clone()))
     }

@@ -14,7 +14,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    commands::{pubsub, scans},
+    commands::pubsub,
     error::{Error, Limit, Result},
     limits::MAX_BLOCK_COMMANDS,
     plan::{Compile, Fingerprint, Plan},
@@ -38,8 +38,6 @@ pub struct Block {
     pub watch_was_invalid: bool,
     /// One of its commands is a write, even if that turns out to have nothing to do.
     pub has_write: bool,
-    /// One of its commands lists all keys, and it has no ID, for which any node must give one reply.
-    pub starts_listing: bool,
     /// One of its commands runs or names a script.
     pub has_script: bool,
     /// The channels on which its commands publish.
@@ -137,7 +135,6 @@ impl Block {
         match compile(arguments, &mut self.plan) {
             Err(Error::Deferred) => {
                 self.plan.steps.truncate(place);
-                self.starts_listing |= self.id.is_none() && scans::starts_listing(name, arguments);
                 if let Some(namespace) = pubsub::published_in(name) {
                     self.channels.push(pubsub::topic(namespace, &arguments[0])?);
                 }

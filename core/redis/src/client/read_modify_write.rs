@@ -23,6 +23,7 @@ use crate::{
         multi::{Block, Exec},
         time_order::{Stage, TimeOrder},
     },
+    commands::listing_guard::OtherLister,
     error::{Error, Result, is_not_final},
     plan::{
         Plan,
@@ -92,11 +93,16 @@ pub struct ReadModifyWrite {
     questions: u32,
     /// A command's number and its question, during the same check.
     postponed: Option<Box<(usize, Request)>>,
+    other_lister: OtherLister,
 }
 
 impl ReadModifyWrite {
     /// It must first be resumed with the time.
-    pub fn new(block: Block, scripts: Option<Box<Scripts>>) -> ReadModifyWrite {
+    pub fn new(
+        block: Block,
+        scripts: Option<Box<Scripts>>,
+        other_lister: OtherLister,
+    ) -> ReadModifyWrite {
         ReadModifyWrite {
             block,
             plan: Plan::default(),
@@ -114,6 +120,7 @@ impl ReadModifyWrite {
             refusal: None,
             questions: 0,
             postponed: None,
+            other_lister,
         }
     }
 
@@ -339,6 +346,7 @@ impl ReadModifyWrite {
         let told =
             Moment { wall: agreed.map_or(moment.wall, |it| moment.wall.corrected(it)), ..moment };
         let mut read_phase = Box::new(ReadPhase::new(told, seed, self.block.open, draws_first));
+        read_phase.other_lister = self.other_lister.clone();
         if let Some(earlier) = &mut self.plan.read_phase {
             read_phase.publications.receivers = std::mem::take(&mut earlier.publications.receivers);
             read_phase.publications.stamp = earlier.publications.stamp;

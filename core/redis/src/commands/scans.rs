@@ -15,6 +15,7 @@ use super::{
         Command, Keys,
         Run::{Read, Write},
     },
+    listing_guard::require_lister,
     random_key, snapshots,
 };
 use crate::{
@@ -78,14 +79,6 @@ impl Options<'_> {
 
 pub(super) fn parse_cursor(word: &[u8]) -> Result<u64> {
     Ok(str::from_utf8(word).ok().and_then(|text| text.parse().ok()).ok_or("ERR invalid cursor")?)
-}
-
-/// Whether this command lists or counts all keys, or begins to.
-pub fn starts_listing(name: &str, arguments: Arguments) -> bool {
-    match name {
-        "scan" => Options::parse(arguments).is_ok_and(|options| options.cursor == Some(0)),
-        _ => matches!(name, "keys" | "dbsize"),
-    }
 }
 
 /// The cursor, the count and the pattern that follow a collection's key.
@@ -156,6 +149,10 @@ pub(super) fn list(
 fn scan(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let Options { cursor, pattern, count, kind } = Options::parse(arguments)?;
     let from = Cursor(cursor.unwrap_or(u32::MAX).min(Cursor::LIMIT - 1));
+    // A scan that has begun is one listing, wherever it goes on.
+    if from == Cursor(0) {
+        require_lister(plan)?;
+    }
     let key_scan = candidates(from, count.unwrap_or(DEFAULT_KEYS), plan)?;
     // No key has a type that Tallyport lacks.
     let (kind, next) = (kind.map(collections::type_code), key_scan.next.map_or(0, |next| next.0));
@@ -166,10 +163,12 @@ fn scan(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 fn keys(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let pattern = &arguments[0];
     Pattern::new(pattern)?;
+    require_lister(plan)?;
     Ok(ReplyFormat::Listing(Box::new(list(Cursor(0), everything(plan)?, pattern, plan)?)))
 }
 
 fn dbsize(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    require_lister(plan)?;
     let key_scan = plan.key_scan(Scope::Count)?;
     if key_scan.shards.is_empty() {
         return Ok(ReplyFormat::Integer(key_scan.others as i64));

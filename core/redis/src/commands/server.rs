@@ -127,9 +127,10 @@ fn is_wanted(section: &str, wanted: &[Blob]) -> bool {
     wanted.is_empty() || [section, "all", "default", "everything"].into_iter().any(is_named)
 }
 
-/// Only a user that may send `DBSIZE` is shown the count.
+/// Only a connection that may send `DBSIZE` is shown the count.
 pub fn wants_key_count(client: &Client) -> bool {
     matches!(&client.awaited, Some(Awaited::Info(wanted)) if is_wanted("keyspace", wanted))
+        && client.other_lister.is_none()
         && client.access.permit(&Call::Request(Request::KeyScan(Scope::Count))).is_ok()
 }
 

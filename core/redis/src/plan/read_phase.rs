@@ -14,6 +14,7 @@ use tallyport_model::{
 use super::{publications::Publications, scripts::Scripts, seed::Seed};
 use crate::{
     api::Moment,
+    commands::listing_guard::OtherLister,
     error::{Error, Result},
 };
 
@@ -31,6 +32,7 @@ pub struct ReadPhase {
     /// For a command that a script has called, the keys that may be written before its own steps.
     pub written_earlier: Vec<Blob>,
     pub publications: Publications,
+    pub other_lister: OtherLister,
     /// What the current command has been told, and how much of that it has asked for on this run.
     answers: Vec<Answer>,
     asked: usize,
@@ -52,6 +54,7 @@ impl ReadPhase {
             scripts: None,
             written_earlier: Vec::new(),
             publications: Publications::default(),
+            other_lister: None,
             answers: Vec::new(),
             asked: 0,
             answer_bytes: 0,

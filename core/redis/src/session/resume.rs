@@ -8,10 +8,7 @@ use tallyport_model::{
 use crate::{
     api::{Call, Response, SlowLogResponse},
     client::{Awaited, Client, read_modify_write::Next},
-    commands::{
-        acl, client, cluster, connection, history, listing_guard, pubsub, server, slowlog,
-        snapshots,
-    },
+    commands::{acl, client, cluster, connection, history, pubsub, server, slowlog, snapshots},
     error::{Limit, Result},
     reply::{
         ReplyFormat,
@@ -65,10 +62,6 @@ impl Client {
             (Awaited::SetUser, Response::UsersEdited { .. }) => replies.ok(),
             (Awaited::DeleteUsers, Response::UsersEdited { removed }) => {
                 replies.integer(removed as i64);
-            }
-            (listing @ Awaited::ReadModifyWrite(_), Response::Topology(topology)) => {
-                listing_guard::require_lowest_address(topology.as_deref())?;
-                self.call(Call::Moment, listing)?;
             }
             (Awaited::ReadModifyWrite(read_modify_write), response) => {
                 self.carry_on(read_modify_write.resume(response)?)?

@@ -32,7 +32,6 @@ const MAX_TURNS: usize = 100_000;
 const DRIVES_PER_MOVE: usize = 5;
 
 pub struct Connection {
-    pub machine: usize,
     peer: Peer,
     partial_reply: Vec<u8>,
 }
@@ -91,7 +90,7 @@ impl Servers {
         let (id, waited) = (run.rng.bits(), Duration::ZERO);
         let new = NewConnection { socket, address: None, id, is_cluster_mode: false, waited };
         server.tables[worker].accept(new);
-        Some(Connection { machine, peer, partial_reply: Vec::new() })
+        Some(Connection { peer, partial_reply: Vec::new() })
     }
 
     pub fn drive(&mut self, run: &mut Run) -> Verdict {

@@ -13,8 +13,7 @@ use super::{
 };
 use crate::{
     faults::single::write,
-    network::Kind,
-    rng::{millis, seconds},
+    rng::seconds,
     run::Run,
 };
 

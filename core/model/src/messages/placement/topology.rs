@@ -19,12 +19,16 @@ pub struct Topology {
     pub exited: Vec<NodeId>,
 }
 
+/// Splits an address. Redis writes an IPv6 host without brackets.
+pub fn host_and_port(address: &str) -> (&str, u16) {
+    let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
+    (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
+}
+
 impl Topology {
     /// Every node that has a cluster-mode port, with its address. This node is first.
     pub fn addresses(&self) -> impl Iterator<Item = (NodeId, &str)> {
-        let others = self.map.members.keys().copied().filter(|&node| node != self.me.id);
-        let others = others.filter_map(|node| Some((node, self.map.cluster_mode_address(node)?)));
-        std::iter::once((self.me.id, &*self.me.cluster_mode)).chain(others)
+        self.map.cluster_mode_addresses(&self.me)
     }
 
     /// Those of them that seem to be up. A node that is down soon leads nothing. So may one that is
@@ -37,5 +41,23 @@ impl Topology {
                 || leaders.contains(node)
                 || has_few_shards && !self.exited.contains(node)
         })
+    }
+}
+
+impl ShardMap {
+    fn cluster_mode_addresses<'a>(
+        &'a self,
+        me: &'a Profile,
+    ) -> impl Iterator<Item = (NodeId, &'a str)> {
+        let others = self.members.keys().copied().filter(|&node| node != me.id);
+        let others = others.filter_map(|node| Some((node, self.cluster_mode_address(node)?)));
+        std::iter::once((me.id, &*me.cluster_mode)).chain(others)
+    }
+
+    /// The one node that lists keys on the cluster-mode port, and its address, which is the lowest.
+    /// A node that is down still counts, or two could answer one client as it failed or returned.
+    pub fn lister<'a>(&'a self, me: &'a Profile) -> (NodeId, &'a str) {
+        let lowest = self.cluster_mode_addresses(me).min_by_key(|it| host_and_port(it.1));
+        lowest.expect("this node is among them")
     }
 }

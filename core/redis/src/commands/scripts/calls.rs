@@ -23,7 +23,7 @@ use crate::{
     client::multi::is_scripting,
     commands::{
         command::{Keys, Run},
-        pubsub,
+        listing_guard, pubsub,
         table::TABLE,
     },
     error::{Error, Limit, NO_AGREED_TIME, NO_ID, Result},
@@ -66,6 +66,8 @@ pub struct Surroundings<'a> {
     pub receivers: Option<&'a BTreeMap<Topic, i64>>,
     /// Whether it must not [read ahead](read_ahead).
     pub forbids_guesses: bool,
+    /// A leader need not know, since it leaves every listing to the session.
+    pub other_lister: listing_guard::OtherLister,
 }
 
 /// What a run has done besides its steps.
@@ -278,6 +280,7 @@ impl Calls<'_, '_> {
         let moment = Moment { now: Instant(0), wall, agreed, serial: 0 };
         let mut read_phase =
             Box::new(ReadPhase::new(moment, Seed(seed).nth(self.count), true, true));
+        read_phase.other_lister = self.surroundings.other_lister.clone();
         // A listing must know of the keys that the script and its block have written.
         if keys == Keys::None && !self.surroundings.key_scans.is_empty() {
             let of_block = self.surroundings.written_keys;
@@ -298,6 +301,9 @@ impl Calls<'_, '_> {
                 Err(Error::Deferred) => plan.steps.clear(),
                 Err(error) if error == NO_AGREED_TIME.into() => {
                     return Err(self.stop(ScriptEnd::NeedsTime));
+                }
+                Err(Error::Reply(text)) if listing_guard::is_refusal(&text) => {
+                    return Err(self.stop(ScriptEnd::Forbidden(text.into())));
                 }
                 Err(error) => return Err(error),
             }

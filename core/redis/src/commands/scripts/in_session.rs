@@ -35,7 +35,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let is_listing =
         plan.scripts()?.snapshots.get(&position).is_some_and(|it| !it.key_scans.is_empty());
     let written_keys = if is_listing { plan.written_keys() } else { Vec::new() };
-    let ReadPhase { scripts, publications, has_told_time, .. } =
+    let ReadPhase { scripts, publications, has_told_time, other_lister, .. } =
         plan.read_phase.as_deref_mut().ok_or(Error::Deferred)?;
     let scripts = scripts.as_deref_mut().ok_or(Error::Deferred)?;
     if scripts.allowance > SHORT_SCRIPT_WORK && !scripts.has_time {
@@ -56,6 +56,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         written_keys: &written_keys,
         receivers: Some(&publications.receivers),
         forbids_guesses: snapshot.forbids_guesses,
+        other_lister: other_lister.clone(),
     };
     let (Expansion { mut steps, end }, side_effects) =
         calls::expand(script, position, &mut work_left, try_step, surroundings);
