@@ -15,6 +15,19 @@ A resend gets the same outcome as the copy that committed, so each copy stamps i
 
 At first a subscription was charged only for its name. A pattern compiles to 32 bytes for each of its own, so a node's 1,024 patterns could have held 128 MiB unseen.
 
+## Silence is not health
+
+At first a node closed its subscribers only when a publisher told it of a round that it had not answered. So it missed [a message that its clone took](../bugs/simulator/clone-takes-a-message.md), and [those of a publisher that died](../bugs/connections/messages-lost-in-silence.md).
+
+| how a node knows that it has had every message | |
+|---|---|
+| The planner confirms each node's run, and subscribers are closed when that lapses. | They would all be closed while the map has no majority, and a dead publisher would go unnoticed. Not built. |
+| A node with subscribers polls every worker of every node. | It needs new messages, and links to nodes that never publish. Not built. |
+| **A worker that has sent one round keeps sending them, and each names its last message.** | Chosen. It needs no new message. A node closes its subscribers if it lacks that round, or after four checks in a row without any. |
+
+Such a worker sends up to 32 empty rounds a second for the rest of its life, so the interval is a second for every 32 nodes. Stopping its node closes all subscribers, even if nothing was lost, and so does each `UNKNOWN` for a transaction that publishes, whatever their channels.
+The last release falls silent when it is idle, so silence closes nobody until the upgrade is finalized.
+
 ## Measurements
 
 Three nodes of a `quick` build, Redis 7.0.15 and their clients shared two cores of a busy machine, so these are rough. Each was run three times, in turn. Fifty callers published, and one subscriber listened on another node.

@@ -6,8 +6,8 @@ What must hold: a subscriber on any node gets every message or is closed, but fo
 PUBLISH and PUBSUB count the whole cluster's subscribers (N13).
 
 Cause: that of stalled_disk_freezes_routes. The first growth changes the sick node's replicas, so it publishes no later
-map (`publish_if_harmless`, core/placement/src/local_map_store.rs). Its publisher sends only to the members of the
-published map (`set_map`, core/node/src/pubsub/publisher.rs), so the newcomer is never told of a round or of a gap.
+map (`publish_if_harmless`, core/placement/src/local_map_store.rs). A publisher that sent only to the members of the
+published map would never tell the newcomer of a round or of a gap (`set_members`, core/node/src/pubsub/publisher.rs).
 
 The control has the same hanging disk, but it begins to hang only after all the nodes have joined.
 """

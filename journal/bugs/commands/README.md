@@ -21,6 +21,7 @@
 | [half-in-keyspace](half-in-keyspace.md) | With no fault, `DBSIZE`, `KEYS`, `FLUSHALL` and keys that expire together each showed half of a transaction. |
 | [large-block-starves-in-session](large-block-starves-in-session.md) | This bug is open: a block whose scripts just outweigh a thread's cache gets `OVERLOADED` while others write its key. |
 | [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
+| [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [lost-shard-stops-loaded-scripts](lost-shard-stops-loaded-scripts.md) | Every search for a script needed the shard that counts flushes. |
 | [pipelined-scripts-draw-alike](pipelined-scripts-draw-alike.md) | Scripts across shards that started in one turn of one connection had one seed. |
 | [popped-member-stays](popped-member-stays.md) | A member that was popped from a large sorted set kept its score, if the cache shed its row while the request waited for a lock. |

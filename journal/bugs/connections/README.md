@@ -41,6 +41,7 @@
 | [linger-drops-replies](linger-drops-replies.md) | A node closed a socket that still held replies once its client had taken none for two seconds. |
 | [lone-pipeline-refused](lone-pipeline-refused.md) | An idle cluster took its only client for many callers, and refused much of its pipeline. |
 | [lost-node-stays-named](lost-node-stays-named.md) | This bug is partly open: while the shard map has no majority, a node with no replica of a healthy shard sends cluster-mode clients to that shard's old leader that has frozen or lost power. |
+| [messages-lost-in-silence](messages-lost-in-silence.md) | A subscriber missed messages and was not closed if their publisher's node died, or if their transaction got `UNKNOWN` and then committed. |
 | [moved-after-failure](moved-after-failure.md) | A `MOVED` could follow a write that had taken effect behind a failed command, so a client that resent its whole pipeline ran the two out of order. |
 | [moved-after-setting](moved-after-setting.md) | A command was answered `MOVED` although its connection had changed a setting or a user, so a client that resends whole pipelines could make that change again, over a newer one. |
 | [moved-pipeline](moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
@@ -49,6 +50,7 @@
 | [overtaken-redirect](overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
 | [paused-bursts](paused-bursts.md) | After a standstill a node read every connection's burst at once, and answered some up to 15 seconds later. |
 | [pipeline-gap](pipeline-gap.md) | When a disk that several shards shared stalled for 2.8 seconds, some writes of a batch were dropped and later ones took effect, though no shard was lost. |
+| [pipeline-gap-in-outage](pipeline-gap-in-outage.md) | This bug is fixed for pipelines of up to 128 commands, and open for longer ones: a shard drops its part of a batch, and the rest takes effect. |
 | [pipelined-locate](pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [pipelines-paid-twice](pipelines-paid-twice.md) | A healthy node hung up on long pipelines, or stopped reading them, and stock clients sent their committed writes again. |
 | [pop-after-hang-up](pop-after-hang-up.md) | A blocking pop with over 64 KiB of input behind it never noticed that its client had gone, and took an element that then reached nobody. |
@@ -58,6 +60,7 @@
 | [proxied-wide-commands-paid-twice](proxied-wide-commands-paid-twice.md) | This bug is open: a pipeline whose every command is one TLS record passes for many callers after a standstill. |
 | [publish-to-silent-zone-memory](publish-to-silent-zone-memory.md) | Every round went to every silent node too, and each link kept 8 MiB of copies. |
 | [published-out-of-order](published-out-of-order.md) | The messages of one connection's scripts came in the order in which their shards answered. |
+| [publisher-never-heard](publisher-never-heard.md) | This bug is open: a node publishes while it cannot reach another that is not expecting it, and then dies, so the other's subscribers are not closed. |
 | [quit-after-pause](quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
 | [read-before-moved](read-before-moved.md) | A `TXN` was answered `MOVED` although a read and then a write had run before it, so a client that resends whole pipelines got a read that saw the later write. |
 | [redirect-after-unordered](redirect-after-unordered.md) | A read that was sent while its connection was `UNORDERED` did not stop a later `MOVED`, although the writes after `CLIENT UNORDERED OFF` are ordered behind it. |
@@ -83,7 +86,7 @@
 | [stale-for-minutes](stale-for-minutes.md) | After a pause, a busy connection that was never quiet had its writes without IDs refused without end. |
 | [stale-for-ticks](stale-for-ticks.md) | After a pause, a connection that sends 32 commands or more at once, over four times a second, is refused until it has taken 64 MiB of replies. This bug is open. |
 | [stalled-disk-hangs-pipeline](stalled-disk-hangs-pipeline.md) | This bug is open: input that waits on the disk is not read back, or refused, while that disk hangs. |
-| [stalled-disk-hides-subscribers](stalled-disk-hides-subscribers.md) | This bug is open: a node that cannot save a shard map sends no message to the nodes that have joined since. |
+| [stalled-disk-hides-subscribers](stalled-disk-hides-subscribers.md) | A node that could not save a shard map sent no message to the nodes that had joined since. |
 | [stop-drops-replies](stop-drops-replies.md) | A node closed sockets that still had input, so its kernel reset them and dropped the replies that it had yet to send. |
 | [stray-txid-poisons-pool](stray-txid-poisons-pool.md) | The refusal of a block's tail began at any client's misplaced `TXID`, and lasted after the connection had gone back to its pool. |
 | [stream-after-pause](stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |

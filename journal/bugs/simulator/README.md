@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [checks-that-weakened](checks-that-weakened.md) | Several checks asked less than at `fd0a86f8`, although no line of some of them had changed. |
+| [clone-takes-a-message](clone-takes-a-message.md) | A running clone could take a published message from its original's subscribers, which are now closed. |
 | [first-seeds](first-seeds.md) | This is the list of bugs that have been fixed, oldest first. Each has its symptom, its cause, its fix and the test that guards against it. Known bugs lists those that are open. |
 | [frozen-test-too-early](frozen-test-too-early.md) | The test of the packages beside a frozen node could count trades from before the freeze, and so expect the callers to have left before they had any reason to. |
 | [open-seeds](open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
@@ -14,7 +15,6 @@
 | [operator-shuns-a-new-disk](operator-shuns-a-new-disk.md) | The simulated operator would not trust a new node on a machine that had once had an old disk. |
 | [operator-loses-a-second-disk](operator-loses-a-second-disk.md) | The simulated operator wiped a trusted disk before the node that it had fenced was replaced. |
 | [bound-on-time-falls](bound-on-time-falls.md) | The check of a restarted script's lifetimes missed that a node's bound on the time can fall. |
-| [clone-takes-a-message](clone-takes-a-message.md) | A running clone can take a published message from its original's subscribers, which the check and the reference now allow. |
 | [number-in-another-key](number-in-another-key.md) | The check of the filtered feed took a number in another key for a message, and so saw a repeat. |
 | [reserved-keys-count](reserved-keys-count.md) | The check forbade a later expiry in a read of one key, although that read reserved others too. |
 | [last-campaign](last-campaign.md) | Fresh seeds on the finished code found a wait that needs `recover`, a recovery that was safely refused, and needless `UNKNOWN`s at splits. |

@@ -1,11 +1,11 @@
 # A clone took the message that its original's subscriber was owed
 
-In seed 7000066 of `f63cc927`, a subscriber missed a message and was not closed. Its node and a copy of that node were both running.
+A running clone could take a published message from its original's subscribers, which are now closed.
 
-**The cause.** A publisher sends each round to every node once, and one answer under a node's name confirms it. If the clone answers, the original hears nothing, and no later round need come to show it the gap.
+**Who found it.** The simulator, in seed 7000066 of `f63cc927`. A subscriber missed a message and was not closed, while its node and a copy of that node were both running.
 
-**What changed.** The product did not. The reference lists this among the losses of which a subscriber is not told. The check is narrower: it does not owe such a subscriber what was in flight while both ran. It still forbids repeats, disorder and the messages of failed transactions.
+**The cause.** One answer under a node's name confirmed a round. If the clone answered, the original heard nothing, and no later round needed to come.
 
-**What would narrow it.** Each round could name the last one that published anything, whoever confirmed it. That helps only if a later round comes, and a node that has restarted would close subscribers for a message from before they came. It was not built.
+**The fix.** [Rounds never stop](../../decisions/pubsub.md#silence-is-not-health), and each names the last that published anything, whoever confirmed it. Each process compares that with what it has served itself. The gap is dated, so a node that has restarted closes no subscriber that came much later.
 
-The test `a_subscriber_hears_of_a_message_that_a_clone_of_its_node_has_taken` is expected to fail.
+**The tests** are `a_subscriber_hears_of_a_message_that_a_clone_of_its_node_has_taken`, and the simulator's check of subscribers, which had been narrowed for clones and no longer is.
