@@ -320,7 +320,7 @@ fn a_batch_ties_a_command_whose_keys_a_split_has_parted_since() {
         format!("DEL {a} {b}|"),
         format!("MULTI|DEL {a}|SET {b} 1|EXEC|"),
     ] {
-        let mut harness = Harness::new(&format!("SET {far} 1|{command}").repeat(20));
+        let mut harness = Harness::new(&format!("SET {far} 1|{command}").repeat(600));
         harness.session.set_slots(&before);
         let mut batches = 0;
         while let Some((id, request, _)) = harness.poll() {
@@ -352,7 +352,7 @@ fn a_short_pipeline_shares_no_transaction_for_which_a_lost_shard_could_hold_keys
         }
         harness.session.respond(id, Response::Answer(success(&request)));
     }
-    assert_eq!(widest, 7);
+    assert_eq!(widest, 3);
 }
 
 #[test]

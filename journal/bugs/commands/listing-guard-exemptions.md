@@ -4,7 +4,7 @@ A client's name, its library, a script, an ID and `INFO` each got round the rule
 
 **Who found it.** The first two were known limits of the guard. An independent model's review of the code suspected the other three.
 
-**How it showed.** Three masters of 100 keys counted 300 between them, in each of the five ways.
+**How it showed.** Three masters of 100 keys counted 300 between them for a script. Tests of a session had the name, the library and the ID answered by a second master, and the manual warned of `INFO`.
 
 **The cause.** The guard guessed from a connection's name and library that it had only one master, and knew a listing by the name of the outermost command.
 

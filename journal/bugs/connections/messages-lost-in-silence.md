@@ -4,7 +4,7 @@ A subscriber missed messages and was not closed if their publisher's node died, 
 
 **Who found it.** An independent model's reading of the manual, which listed both as losses by design.
 
-**How it showed.** In `tools/defects/subscriber_is_told.py`, a block sells an item and publishes that while its shard's followers are paused. The item was sold, and the subscriber waited for ever.
+**How it showed.** In `tools/defects/subscriber_is_told.py`, a block sells an item and publishes that while its shard's followers are paused. The block got `UNKNOWN`, and the subscriber was neither sent anything nor closed.
 
 **The cause.** A node learned of a gap only from a living publisher that knew of it.
 

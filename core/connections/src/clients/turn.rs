@@ -28,6 +28,11 @@ pub trait Host {
 
     /// Starts a call in the turn that began at `now`.
     fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route;
+
+    /// The cluster-mode address that lists and counts all keys, unless it is this node's.
+    fn other_lister(&self, worker: &Worker) -> Option<std::sync::Arc<str>> {
+        worker.other_lister()
+    }
 }
 
 /// What has become of a call.
@@ -85,7 +90,7 @@ impl<S: Stream> Clients<S> {
         if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
             self.slots = slots.clone();
         }
-        self.other_lister = worker.other_lister();
+        self.other_lister = host.other_lister(worker);
         self.is_congested = worker.is_congested();
         let mut given = false;
         if let Some(info) = self.key_count.release(now) {

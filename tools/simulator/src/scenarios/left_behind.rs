@@ -11,11 +11,7 @@ use super::{
     cluster, cluster_with,
     trusted_disks::{is_committed, is_present, reboot},
 };
-use crate::{
-    faults::single::write,
-    rng::seconds,
-    run::Run,
-};
+use crate::{faults::single::write, rng::seconds, run::Run};
 
 /// Machine 2 moves, and commits a key with 0 while 1 is cut off. Then 0 dies, and the original of 2
 /// meets 1. Returns how many of the original's replicas wait for an operator.

@@ -266,6 +266,11 @@ impl Host for Recorder<'_> {
         self.now
     }
 
+    /// Every listing runs, so that it is judged.
+    fn other_lister(&self, _: &Worker) -> Option<std::sync::Arc<str>> {
+        None
+    }
+
     fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
         let (key, ends) = origin.commands().expect("no simulated client takes a snapshot");
         let client = self.open.values().find(|it| it.key() == Some(key)).expect("it is open");
@@ -277,13 +282,6 @@ impl Host for Recorder<'_> {
                 client.open_exchanges().for_each(|it| self.history.note_told(it, latest));
                 let (wall, agreed, serial) = (self.wall, self.agreed, self.rng.bits());
                 Route::Answered(Response::Moment(Moment { now, wall, agreed, serial }))
-            }
-            // With no other members, a node has the lowest address, so every listing runs and is judged.
-            Call::Topology => {
-                Route::Answered(Response::Topology(worker.topology(now).map(|mut it| {
-                    std::sync::Arc::make_mut(&mut it.map).members.clear();
-                    Box::new(it)
-                })))
             }
             Call::Request(request) => {
                 let inner = match &request {
