@@ -83,7 +83,7 @@ impl Servers {
     /// A connection to any worker of any node, unless none is running.
     pub fn connect(&mut self, run: &mut Run) -> Option<Connection> {
         let chosen = run.rng.below(self.0.len().max(1));
-        let (&machine, server) = self.0.iter_mut().nth(chosen)?;
+        let server = self.0.values_mut().nth(chosen)?;
         let (worker, (socket, peer)) = (run.rng.below(server.tables.len()), pipe::open(1 << 20));
         server.load.connections[worker].fetch_add(1, Relaxed);
         server.highest_key = server.highest_key.max(server.tables[worker].next_key());

@@ -271,7 +271,7 @@ impl Host for Recorder<'_> {
         None
     }
 
-    fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
+    fn start(&mut self, call: Call, origin: Origin, _: &Worker, now: Instant) -> Route {
         let (key, ends) = origin.commands().expect("no simulated client takes a snapshot");
         let client = self.open.values().find(|it| it.key() == Some(key)).expect("it is open");
         let (exchanges, latest) =
