@@ -9,7 +9,7 @@ This bug is fixed for pipelines of up to 128 commands, and open for longer ones:
 **The cause.** A participant [drops its loose keys](../transactions/long-hostage.md) when the anchor is silent and somebody wants them, and the anchor commits its own part when it returns.
 
 **The fix for short pipelines.** They [spanned shards only for speed](../../decisions/short-pipelines.md). Each of their batches now stays within one shard, and begins when the one before it has been answered, so there is no part to drop. The narrowing of batches, and the coordinator's reports of contention, are gone.
-A write that gets `UNKNOWN` can still fail or land late while the pipeline goes on, as the interface says. `no_shard_may_drop_its_part_of_a_short_pipeline` fails without the fix.
+A write that gets `UNKNOWN` can still fail or land late while the pipeline goes on, as the interface says. The test is `no_shard_may_drop_its_part_of_a_short_pipeline`.
 
 **The cost.** Pipelines of 16 and 256 scattered writes had been measured at 2.3 to 7 times as fast across shards. Where a commit takes over 20 ms, the end of a pipeline of 128 is refused for lack of time.
 
