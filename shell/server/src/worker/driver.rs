@@ -485,7 +485,6 @@ impl Dispatcher {
                 self.times.finish(ticket, &answer, now);
                 clients.respond(ticket, Response::Answer(answer));
             }
-            Effect::Contended(ticket) => clients.note_contention(ticket),
             Effect::Slow(ticket, stages) => self.times.note_stages(ticket, stages),
             Effect::Located(ticket, found) => {
                 let location = found.map(|found| Location {
@@ -520,6 +519,7 @@ impl Dispatcher {
                 self.node.disk.sync_counts().track(&map, self.node.address_book.node);
                 self.update_addresses(map);
             }
+            Effect::Addresses(map) => self.update_addresses(map),
             Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),

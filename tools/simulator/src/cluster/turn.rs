@@ -131,10 +131,6 @@ impl Cluster {
                 self.history.hear(call as usize, answer, self.now);
                 self.notices.push_back(Notice::Ended(call as usize));
             }
-            Effect::Contended(_) if self.unchecked_answers.is_some() => {}
-            Effect::Contended(Ticket(call)) => {
-                self.history.calls[call as usize].is_contended = true
-            }
             Effect::Located(..) => unreachable!("no client asks where a key is"),
             Effect::Admin(ticket, answer) => {
                 say!(self, "m{index} admin answer {answer:?}");
@@ -196,7 +192,7 @@ impl Cluster {
                 }
                 self.events.push((self.now, index, event));
             }
-            Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
+            Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) | Effect::Addresses(_) => {}
             Effect::SyncCheckEnded => machine.disk.contents.unchecked_counts = None,
             Effect::CompareQuarantined(_, cuts) => machine.disk.contents.compare_quarantined(&cuts),
             Effect::DeleteQuarantined(cluster, cuts) => {
