@@ -1,16 +1,17 @@
 """A cluster's only node acknowledges 1,000 writes of different keys, one at a time, and is killed. One bit flips in
-the value of the tenth. After `salvage` and `recover`, the 990 later writes are gone too, though their checksums pass.
-`salvage` does count them as lost, and keeps the old files, but no command reads them from there.
+the value of the tenth. After `salvage` and `recover`, every other write must be served, or else be in the listing that
+`salvage` names, with its whole value. None that follows the lost one may be served, since it may build on that one.
 
-Promise (P206; docs/runbook/damaged-disk.md): `salvage` "keeps every write whose checksum passes".
-
-Cause: `Replica::from_log` (shell/storage/src/salvage.rs) ends a shard's log before its first missing entry. Later
-entries may build on that one, so they cannot simply be applied, but they could be set aside and listed.
+`Replica::from_log` (shell/storage/src/salvage.rs) ended a shard's log before its first missing entry, and no command
+read the 990 later writes from the old files.
 The control flips no bit."""
 
+import ast
 import os
+import re
 import subprocess
 import time
+from pathlib import Path
 
 from rig import BINARY, CONTROL, Cluster, judge, require
 from standbys import set_up
@@ -33,7 +34,13 @@ def check():
         time.sleep(2)
         cluster.command("recover", "--accept-data-loss")
         set_up(20, cluster.stuck_shards, "after the salvage")
-        missing = cluster.client().insist("MGET", *written).count(None)
+        values = cluster.client().insist("MGET", *written)
+        require(not any(values[9:]) or all(values), "a write is served without an earlier one")
+        found = dict(zip(written, values))
+        for listing in re.findall(r"listed in (\S+)\.$", said, re.MULTILINE):
+            for key, value in re.findall(r'^SET "([^"]+)" (".*")$', Path(listing).read_text(), re.MULTILINE):
+                found[key] = ast.literal_eval("b" + value)
+        missing = sum(found[key] != value for key, value in written.items())
         require(missing <= 1, f"one flipped bit has cost {missing} of 1000 writes; salvage said {said[:45]!r}")
 
 

@@ -29,6 +29,13 @@ pub fn run(Args { dir }: Args) -> Result<()> {
             (_, false) => println!("{name}: at least its last {lost} log entries are lost"),
         }
     }
+    if let Some(listing) = &salvaged.listing {
+        println!(
+            "Some of those entries are sound, but may build on a damaged one, so they are not \
+             applied. Their writes are listed in {}.",
+            listing.display()
+        );
+    }
     match salvaged.lost_writes {
         Some(0) => {}
         Some(lost) => println!(

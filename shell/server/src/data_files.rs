@@ -262,7 +262,11 @@ fn reason_to_keep(dir: &Path) -> Result<Option<String>> {
 
 /// Rebuilds the damaged log of a node that is not running, from all that can still be read.
 pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
-    Ok(storage::salvage(&storage::Config::new(dir, SALVAGE_MEMORY, 1))?)
+    let describe = tallyport_node::describe_entry;
+    Ok(storage::salvage(&storage::Config {
+        describe,
+        ..storage::Config::new(dir, SALVAGE_MEMORY, 1)
+    })?)
 }
 
 /// Deletes on a thread of its own, since that may take long. What is left is tried at the next start.

@@ -33,6 +33,7 @@ mod fs_util;
 mod history_reader;
 mod last_run;
 mod layout;
+mod listing;
 mod log;
 mod maintenance;
 mod migration;

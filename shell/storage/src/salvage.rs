@@ -3,6 +3,8 @@
 //! Only an operator does this, to the last copy of some shards. Each replica keeps its rows, and the
 //! entries that carry on from them up to the first that is lost. That may leave it older than what
 //! it has acknowledged, so no evidence covers it, and it must ask its peers before it takes part.
+//!
+//! Sound entries after a lost one may build on it, so they are listed for the operator and not applied.
 
 use std::{
     fs,
@@ -23,6 +25,7 @@ use crate::{
     engine::Engine,
     fs_util,
     layout::{CONTENTS, ENGINE, LOG},
+    listing::Listing,
     log::{self, Files, SurvivingState},
     migration,
     notifier::Notifier,
@@ -36,6 +39,8 @@ const NEW_LOG: &str = "log.salvaged";
 pub struct Salvaged {
     /// The directory as it was before. Nothing ever deletes it.
     pub original: PathBuf,
+    /// The file that lists the sound writes which follow a lost entry, if there are any.
+    pub listing: Option<PathBuf>,
     /// Each replica, with how many entries at its log's end are known to be lost.
     pub replicas: Vec<(GroupId, u64)>,
     /// How many synced writes are missing from the log's end, or `None` if `WITNESS` cannot say.
@@ -78,7 +83,9 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     }
     replicas.extend(stored.into_iter().map(|(group, rows)| Replica::from_rows(group, rows)));
     let losses = replicas.iter().map(|replica| (replica.group, replica.lost)).collect();
+    let mut stranded = Vec::new();
     for replica in &mut replicas {
+        stranded.extend(replica.stranded.drain(..).map(|entry| (replica.group, entry)));
         let may_have_lost = replica.lost > 0 || has_lost_records || lost_writes != Some(0);
         replica.record.verification.is_rolled_back |= may_have_lost;
         replica.record.verification.is_salvaged = true;
@@ -94,11 +101,17 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     log::create(config, &new_path, files, (directory.secret(), sync_seq), Some(node), logs)?;
 
     let original = keep_original(&config.dir)?;
+    let mut listing = Listing::new(config, &original);
+    for (group, entry) in stranded.iter().filter(|(group, _)| *group != GroupId::MAP) {
+        listing.add(*group, entry)?;
+    }
+    let listing = listing.finish()?;
+    fs_util::sync_directory(&original)?;
     renameat_with(CWD, &new_path, CWD, &path, RenameFlags::EXCHANGE)
         .map_err(std::io::Error::from)?;
     fs_util::sync_directory(&config.dir)?;
     fs::remove_dir_all(new_path)?;
-    Ok(Salvaged { original, replicas: losses, lost_writes, has_lost_records })
+    Ok(Salvaged { original, listing, replicas: losses, lost_writes, has_lost_records })
 }
 
 struct Replica {
@@ -106,6 +119,8 @@ struct Replica {
     record: ReplicaRecord,
     entries: Vec<Entry>,
     lost: u64,
+    /// Those of the lost entries that are sound.
+    stranded: Vec<Entry>,
 }
 
 impl Replica {
@@ -117,13 +132,12 @@ impl Replica {
         rows: Option<Applied>,
         surviving: &SurvivingState,
     ) -> Replica {
-        let entries_after = |start: Position| -> Vec<Entry> {
-            let entry = |index| {
-                let term = record.terms.iter().rfind(|run| run.index <= index)?.term;
-                surviving.entries.get(&(group, Position { term, index })).cloned()
-            };
-            (start.index + 1..=last).map_while(entry).collect()
+        let entry = |index| {
+            let term = record.terms.iter().rfind(|run| run.index <= index)?.term;
+            surviving.entries.get(&(group, Position { term, index })).cloned()
         };
+        let entries_after =
+            |start: Position| -> Vec<Entry> { (start.index + 1..=last).map_while(entry).collect() };
         let mut start = record.terms.first().copied().unwrap_or_default();
         let mut entries = entries_after(start);
         // Entries that are lost do not matter if the rows hold their effects.
@@ -133,6 +147,7 @@ impl Replica {
             record.initial_voters.clear();
         }
         let end = start.index + entries.len() as u64;
+        let stranded = (end + 1..=last).filter_map(entry).collect();
         record.terms.retain(|run| (start.index + 1..=end).contains(&run.index));
         record.terms.insert(0, start);
         record.verification.evidence = None;
@@ -140,7 +155,7 @@ impl Replica {
         if record.term < start.term {
             (record.term, record.vote) = (start.term, None);
         }
-        Replica { group, record, entries, lost: last.saturating_sub(end) }
+        Replica { group, record, entries, lost: last.saturating_sub(end), stranded }
     }
 
     /// Makes a replica from rows whose every record in the log is lost.
@@ -155,7 +170,7 @@ impl Replica {
             initial_voters: Vec::new(),
             verification: Default::default(),
         };
-        Replica { group, record, entries: Vec::new(), lost: 0 }
+        Replica { group, record, entries: Vec::new(), lost: 0, stranded: Vec::new() }
     }
 }
 

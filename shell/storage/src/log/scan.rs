@@ -75,9 +75,14 @@ pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
             let is_ours = |write: &Write| {
                 extension == ".rewrite" || memchr::memmem::find(write.items, secret).is_some()
             };
-            let (mut at, signature) = (0, signature(&bytes, number));
+            // The header that says which signature is in use may itself be damaged. A file without one is
+            // never recycled, so no leftovers pass either way.
+            let (mut at, signatures) = (0, [number as u32, 0]);
             while at < bytes.len() {
-                let write = Write::parse(&bytes[at..], signature).filter(is_ours);
+                let write = signatures
+                    .iter()
+                    .find_map(|&it| Write::parse(&bytes[at..], it))
+                    .filter(is_ours);
                 at += write.as_ref().map_or(1, |write| write.length);
                 write.into_iter().for_each(|write| surviving.absorb(write, secret));
             }

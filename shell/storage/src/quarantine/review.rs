@@ -2,21 +2,20 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
-    io::{self, Write},
+    fs, io,
     path::PathBuf,
     sync::{Arc, Mutex},
 };
 
 use tallyport_model::{
     ClusterId, GroupId,
-    disk::{Applied, Cut, Entry, EntryKind, RecoveredReplica, ShardCuts},
+    disk::{Applied, Cut, Entry, RecoveredReplica, ShardCuts},
 };
 
-use super::{LOST_WRITES, has_diverged, list, mark_diverged};
+use super::{has_diverged, list, mark_diverged};
 use crate::{
-    Config, OpenError, config::Access, engine::Engine, log, migration, notifier::Notifier,
-    set_aside, space::Space,
+    Config, OpenError, config::Access, engine::Engine, listing::Listing, log, migration,
+    notifier::Notifier, set_aside, space::Space,
 };
 
 /// Ends the name of a set that is being deleted, whose remains would otherwise be kept as unreadable.
@@ -135,28 +134,19 @@ fn write_out(
     log: &log::Log,
     cuts: &ShardCuts,
 ) -> Result<BTreeSet<(GroupId, u64)>, OpenError> {
-    let (mut file, mut cuts_of_writes) = (None, BTreeSet::new());
+    let (mut listing, mut cuts_of_writes) = (Listing::new(config, &config.dir), BTreeSet::new());
     for (&group, cuts) in cuts {
         for index in log.indexes_after(group, 0) {
             let entry = log.fetch(group, index..=index, 0)?.pop();
-            let is_left_out = |it: &Entry| {
-                it.kind == EntryKind::Rows && cuts.iter().any(|cut| cut.leaves_out(it.position))
-            };
+            let is_left_out = |it: &Entry| cuts.iter().any(|cut| cut.leaves_out(it.position));
             let Some(entry) = entry.filter(is_left_out) else { continue };
-            let mut text = String::new();
-            (config.describe)(&entry.body, &mut |line| text += &format!("{line}\n"));
-            if !text.is_empty() {
-                let file = match &mut file {
-                    Some(file) => file,
-                    none => none.insert(fs::File::create(config.dir.join(LOST_WRITES))?),
-                };
-                write!(file, "# entry {index} of shard {}\n{text}", group.0)?;
+            if listing.add(group, &entry)? {
                 let passed = cuts.iter().filter(|cut| cut.leaves_out(entry.position));
                 cuts_of_writes.extend(passed.map(|cut| (group, cut.term)));
             }
         }
     }
-    file.map(|file| file.sync_all()).transpose()?;
+    listing.finish()?;
     Ok(cuts_of_writes)
 }
 

@@ -99,6 +99,19 @@ fn a_file_that_a_crash_left_empty_is_read_once_it_has_been_written() {
 }
 
 #[test]
+fn a_file_that_a_crash_left_empty_is_read_though_its_header_is_damaged() {
+    let dir = closed_disk(40);
+    begin_log_file(dir.path(), &[]);
+    append(&mut Harness::open(dir.path()), 1, vec![entry(1, ENTRIES + 1, 40)]);
+    let newest = files(dir.path(), "raftlog").into_iter().max().unwrap();
+    let mut bytes = fs::read(&newest).unwrap();
+    bytes[3] ^= 1;
+    fs::write(newest, bytes).unwrap();
+    assert_eq!(salvage(&config(dir.path())).unwrap().lost_writes, Some(0));
+    assert_eq!(Harness::open(dir.path()).fetch(1, 1, ENTRIES + 1).len() as u64, ENTRIES + 1);
+}
+
+#[test]
 fn the_files_after_a_missing_one_are_read_and_the_original_is_kept() {
     let (size, dir) = (70 << 10, closed_disk(70 << 10));
     let logs = files(dir.path(), "raftlog");
