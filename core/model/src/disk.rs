@@ -25,7 +25,7 @@ use crate::{
     last_run::{LastRun, RebootTicket},
     replication::KnownIncarnations,
     rows::{Query, Row},
-    sync_clock::SyncClock,
+    sync_clock::{SyncClock, SyncCounts},
 };
 
 /// A position in a group's log.
@@ -546,8 +546,12 @@ pub struct Recovered {
     pub last_run: Option<LastRun>,
     /// The machine remembers that the last run ended with the files as they are, here or in another place.
     pub is_latest: bool,
-    /// The clock of the log's last write, with this run begun.
+    /// The clock of the log's last write.
     pub sync_clock: SyncClock,
+    /// The clock of this run, which goes on from that one.
+    pub sync_counts: std::sync::Arc<SyncCounts>,
+    /// An operator has taken these files as they are, whatever the other nodes' files hold.
+    pub is_accepted: bool,
     /// A run has stopped as [`Stop::Staggered`], and no operator has accepted the files since.
     pub is_staggered: bool,
     /// The sync clock's counts at the last start without evidence, unless the check of those has ended.

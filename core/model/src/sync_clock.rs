@@ -4,16 +4,17 @@
 //! node knows, and each such write stores them. So a disk that holds the effect of another node's write
 //! also holds that write's count, by whatever path the cause came.
 
+mod counts;
+
 use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, NodeId, Timestamp};
+pub use self::counts::{PAGED_COUNTS, Stamp, SyncCounts};
+use crate::{GroupId, NodeId};
 
-/// A disk remembers how this many of its runs ended.
-const KEPT_GAPS: usize = 32;
-/// A run's counts begin at least this far above the last run's, even if the wall clock has gone back.
-const MIN_GAP: u64 = 1 << 28;
+/// What a disk that has no clock asks about, in place of a count. Only evidence shows that no write is lost.
+pub const ANY_WRITE: u64 = u64::MAX;
 
 /// What `status` says on a node that refuses such disks, and so names neither its cluster nor itself.
 pub const STAGGERED: &str = "the nodes' files may be COPIES FROM DIFFERENT MOMENTS, which would hold \
@@ -29,19 +30,12 @@ pub struct SyncClock {
 }
 
 impl SyncClock {
-    /// Begins a run of `node`, and returns the count of its first write. That is the wall time, and so
-    /// is above the counts of any runs that the disk has forgotten.
-    pub fn begin_run(&mut self, node: NodeId, wall: Timestamp) -> u64 {
-        let next = self.counts.get(&node).map_or(0, |last| last + 1);
-        let first = wall.0.max(next + MIN_GAP);
-        self.gaps.drain(..(self.gaps.len() + 1).saturating_sub(KEPT_GAPS));
-        self.gaps.push(next..first);
-        first
-    }
-
-    /// Whether this disk lacks the write that its node once announced with this count.
-    pub fn has_lost(&self, count: u64) -> bool {
-        self.gaps.iter().any(|gap| gap.contains(&count))
+    /// Becomes the clock of the write that has this stamp.
+    pub fn store(&mut self, stamp: Stamp) {
+        self.counts = stamp.counts.into_iter().collect();
+        if let Some(gaps) = stamp.gaps {
+            self.gaps = gaps;
+        }
     }
 }
 
@@ -52,7 +46,7 @@ pub enum Message {
     Query {
         /// Tells the answers for this run from those for an earlier one.
         nonce: u64,
-        /// The receiver's count on the sender's disk.
+        /// The receiver's count on the sender's disk, or [`ANY_WRITE`].
         count: Option<u64>,
         /// If that disk has no clock, its commit index in each group that the two share.
         commits: Vec<(GroupId, u64)>,

@@ -14,6 +14,7 @@ use crate::placement::{Property, ShardMap};
 pub const GATES: &[Gate] = &[
     crate::step::UNTOLD_TIME,
     crate::wall_time::KERNELS,
+    crate::sync_clock::PAGED_COUNTS,
     crate::backup::standby::FENCED_SETTINGS,
     crate::backup::standby::GAPLESS_FILL,
     crate::users::RECENT_EDITIONS,

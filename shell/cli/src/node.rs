@@ -106,7 +106,8 @@ pub struct Args {
     #[arg(long, value_name = "NAME", value_parser = values::optional_name)]
     new_cluster: Option<String>,
     /// Start a cluster even if its files may have been copied at different moments.
-    /// If they were, it holds parts of transactions, so coins can have been made or lost
+    /// If they were, it holds parts of transactions, so coins can have been made or lost. Files that prove
+    /// to be such copies are accepted only after a start that has refused them
     #[arg(long)]
     accept_partial_transactions: bool,
     /// How log lines are written, on standard error

@@ -1,11 +1,19 @@
-//! Makes `--accept-partial-transactions` count for one start, so that a flag which is left in a unit or
-//! a file of settings accepts no later copies.
+//! Decides what `--accept-partial-transactions` accepts, so that a flag which is left in a unit or a file
+//! of settings accepts no later copies.
+//!
+//! The flag counts only if the last start was not given it. A snapshot may be from before its first use, so
+//! it overrules the sync clock only for files that the last start held back, or for a `--new-cluster`.
 
 use std::{
     fs::{self, File},
     io,
     path::Path,
 };
+
+use tallyport_model::disk::Recovered;
+use tallyport_storage::Disk;
+
+use crate::Config;
 
 /// Present in a data directory whose last start was given the flag.
 const ACCEPTED: &str = "ACCEPTED";
@@ -26,8 +34,35 @@ pub(crate) fn is_in_force(dir: &Path, is_given: bool) -> io::Result<bool> {
     Ok(is_given)
 }
 
+/// Whether this process takes its files as they are. That is decided when it first opens them, so it never
+/// accepts a refusal of its own.
+#[derive(Default)]
+pub(crate) struct Acceptance(Option<bool>);
+
+impl Acceptance {
+    /// Accepts the files, or else begins the check of their clock.
+    pub(crate) fn apply(
+        &mut self,
+        config: &Config,
+        disk: &Disk,
+        found: &mut Recovered,
+    ) -> io::Result<()> {
+        let is_given = config.accepts_partial_transactions;
+        let is_meant = is_given && (config.new_cluster.is_some() || disk.was_held_back(found)?);
+        found.is_accepted = *self.0.get_or_insert(is_meant);
+        // This comes first, or after a crash the check that begins here would pass for an earlier refusal.
+        if is_given {
+            use_up(&config.dir)?;
+        }
+        match found.is_accepted {
+            true => disk.accept_partial_transactions(),
+            false => disk.begin_sync_check(found),
+        }
+    }
+}
+
 /// Records that this start has used the flag.
-pub(crate) fn use_up(dir: &Path) -> io::Result<()> {
+fn use_up(dir: &Path) -> io::Result<()> {
     File::create(dir.join(ACCEPTED))?;
     File::open(dir)?.sync_all()
 }

@@ -70,7 +70,8 @@ pub fn run(config: &Config) -> Result<()> {
     let config = &Config { accepts_partial_transactions, ..config.clone() };
     let mut acceptor = Acceptor::open(config)?;
     let mut files = DataFiles::new(config);
-    while let Some(stop) = lifecycle::run_once(config, &mut files, &mut acceptor)?
+    let mut acceptance = acceptance::Acceptance::default();
+    while let Some(stop) = lifecycle::run_once(config, &mut files, &mut acceptor, &mut acceptance)?
         && files.prepare_restart(stop)?
     {}
     tracing::info!("stopped");

@@ -52,10 +52,11 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Opens the disk, starts every thread, and waits until the node stops. Returns why it stopped, or
 /// `None` if the process must exit at once.
-pub fn run_once(
+pub(crate) fn run_once(
     config: &Config,
     files: &mut DataFiles,
     acceptor: &mut Acceptor,
+    acceptance: &mut acceptance::Acceptance,
 ) -> Result<Option<Stop>> {
     let shares = Shares::of(config.memory);
     let receivers: Result<Vec<_>, _> =
@@ -74,11 +75,7 @@ pub fn run_once(
         tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
     let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
     let run = begin_run(&disk, &recovered, has_moved);
-    match config.accepts_partial_transactions {
-        true => disk.accept_partial_transactions().and_then(|()| acceptance::use_up(&config.dir)),
-        false => disk.begin_sync_check(&mut recovered),
-    }
-    .context("cannot write to --dir")?;
+    acceptance.apply(config, &disk, &mut recovered).context("cannot write to --dir")?;
     let tls_handshaker = MailboxReceiver::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let (clients, spool_jobs) = ClientLoad::new(config.threads, shares.clients);

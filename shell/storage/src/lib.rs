@@ -75,7 +75,6 @@ pub use crate::{
     evidence::default_run_dir,
     fresh_marker::discard_if_unused,
     salvage::{Salvaged, salvage},
-    sync_clock::SyncCounts,
 };
 use crate::{
     directory::Directory, engine::Engine, error::DiskError, evidence::EvidenceFile, log::Log,
@@ -153,7 +152,7 @@ struct Shared {
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
     holds_lost_writes: AtomicBool,
-    sync_counts: Arc<SyncCounts>,
+    sync_counts: Arc<tallyport_model::sync_clock::SyncCounts>,
     /// The run that is to be sealed when the disk closes.
     seal: std::sync::OnceLock<(LastRun, Option<RebootTicket>)>,
     /// An error says why there is none.

@@ -24,7 +24,7 @@ pub(crate) use self::{
     files::Files,
     replay::{create, recover, recover_with},
     scan::{SurvivingState, scan},
-    stamp::Stamper,
+    stamp::begin_run,
     writer::{Job, Writer},
 };
 use crate::error::DiskError;

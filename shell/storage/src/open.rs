@@ -13,7 +13,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    Config, OpenError, Shared, SyncCounts,
+    Config, OpenError, Shared,
     config::Access,
     engine::Engine,
     evidence::EvidenceFile,
@@ -43,7 +43,7 @@ pub(crate) fn recover(
         let engine = Engine::open(config, &directory, space.clone(), Access::ReadOnly)?;
         replicas(&writer, &mut engine.flushed()?)?;
     }
-    let (log, mut writer, node) = log::recover(config, &directory, files(Access::ReadWrite))?;
+    let (log, writer, node) = log::recover(config, &directory, files(Access::ReadWrite))?;
     let engine = Engine::open(config, &directory, space.clone(), Access::ReadWrite)?;
     let mut stored = engine.flushed()?;
     let mut replicas = replicas(&writer, &mut stored)?;
@@ -78,11 +78,11 @@ pub(crate) fn recover(
         !file.evidence.is_rolled_back
             && (file.evidence.id == last.evidence || originals.contains(&last.evidence))
     });
-    let sync_clock;
-    (writer.stamper, sync_clock) = log::Stamper::begin(&log, directory.node())?;
-    let sync_counts = Arc::new(SyncCounts::new(directory.node(), sync_clock.counts.clone()));
+    let (sync_clock, sync_counts) = log::begin_run(&log, directory.node())?;
+    let sync_counts = Arc::new(sync_counts);
     let recovered = Recovered {
         sync_clock,
+        sync_counts: sync_counts.clone(),
         is_staggered: crate::sync_clock::is_staggered(&config.dir, directory.node())?,
         last_run,
         is_latest,

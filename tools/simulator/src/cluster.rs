@@ -574,8 +574,8 @@ impl Cluster {
             let owner = usize::from(process.owner(envelope.from.endpoint));
             process.threads[owner].worker.note_bulk_transfer();
         }
-        let counts = &self.machines[from].disk.sync_clock.counts;
-        let sync_counts: Vec<_> = counts.iter().map(|(&node, &count)| (node, count)).collect();
+        let counts = self.machines[from].disk.sync_counts.iter();
+        let sync_counts: Vec<_> = counts.map(|(_, node, count)| (node, count)).collect();
         if let Some(metered) = &mut self.network.metered {
             metered.send(
                 (from, to),

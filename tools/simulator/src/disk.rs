@@ -16,7 +16,7 @@ use tallyport_model::{
     },
     last_run::{LastRun, RebootTicket, Seal},
     rows::{Query, Row},
-    sync_clock::SyncClock,
+    sync_clock::{SyncClock, SyncCounts},
 };
 
 pub use self::engine::Rows;
@@ -187,7 +187,7 @@ pub struct Disk {
     /// What the machine remembers of each node's disk, until it loses power.
     pub last_marks: BTreeMap<NodeId, LastSyncSeq>,
     /// The running node's clock, which each append stores.
-    pub sync_clock: SyncClock,
+    pub sync_counts: std::sync::Arc<SyncCounts>,
     /// The node for which the disk is open.
     owner: Option<NodeId>,
     log_queue: VecDeque<(Time, DiskRequest)>,
@@ -213,7 +213,7 @@ impl Disk {
             profile,
             contents: Contents::default(),
             last_marks: BTreeMap::new(),
-            sync_clock: SyncClock::default(),
+            sync_counts: SyncCounts::begin(NodeId(0), &SyncClock::default(), Timestamp(0)).into(),
             owner: None,
             log_queue: VecDeque::new(),
             engine_queue: VecDeque::new(),
@@ -401,17 +401,14 @@ impl Disk {
 
     /// Begins a run of the node for which the disk has been opened.
     pub fn begin_run(&mut self, owner: NodeId, wall: Timestamp) -> SyncClock {
-        self.sync_clock = self.contents.log.sync_clock.clone();
-        self.sync_clock.begin_run(owner, wall);
-        self.sync_clock.clone()
+        let stored = self.contents.log.sync_clock.clone();
+        self.sync_counts = SyncCounts::begin(owner, &stored, wall).into();
+        stored
     }
 
     /// Learns the counts that a packet carries.
     pub fn hear(&mut self, counts: &[(NodeId, u64)]) {
-        for &(node, count) in counts {
-            let known = self.sync_clock.counts.entry(node).or_default();
-            *known = count.max(*known);
-        }
+        counts.iter().for_each(|&(node, count)| self.sync_counts.hear(node, count));
     }
 
     /// Seals the disk, which has been closed. A ticket takes the place of the evidence.
@@ -454,11 +451,9 @@ impl Disk {
             DiskRequest::Replica { group, replica, work: DiskOp::Append(append) } => {
                 let done = DiskCompletion::Appended { write: append.write, sync_seq };
                 log.append(group, append);
-                if let Some((owner, gap)) = self.owner.zip(self.sync_clock.gaps.last()) {
-                    let count = self.sync_clock.counts.entry(owner).or_default();
-                    *count = gap.end.max(*count + 1);
-                    log.sync_clock.clone_from(&self.sync_clock);
-                }
+                let stamp = self.sync_counts.stamp();
+                self.sync_counts.synced(stamp.count);
+                log.sync_clock.store(stamp);
                 Some(DiskEvent::Replica { group, replica, done })
             }
             DiskRequest::Replica { group, .. } => {

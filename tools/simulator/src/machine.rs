@@ -189,6 +189,7 @@ impl Machine {
         }
         let mut recovered = Recovered { condition: self.condition, ..self.disk.recover(self.node) };
         recovered.sync_clock = self.disk.begin_run(self.node, wall);
+        recovered.sync_counts = self.disk.sync_counts.clone();
         recovered.is_staggered = self.disk.contents.is_staggered;
         if !recovered.has_evidence() {
             self.disk.contents.unchecked_counts = Some(recovered.sync_clock.counts.clone());

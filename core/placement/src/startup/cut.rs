@@ -15,7 +15,8 @@ use tallyport_model::{
 
 const REMEDY: &str = "restore a backup, or stop every node of the original before you copy any; if \
     these are the nodes' own latest files, or you accept that coins may have been made or lost, start \
-    each node with --accept-partial-transactions";
+    each node with --accept-partial-transactions, after deleting the file ACCEPTED in its directory if \
+    it has that flag already";
 
 /// What an operator is told of copies that are refused for this reason.
 pub(super) fn advice(why: &str) -> String {

@@ -3,7 +3,7 @@
 //! After a power cut every disk has all that it ever announced. Snapshots from different moments do
 //! not: a later one may hold one shard's part of a transaction, where the earlier ones lack another's.
 //! That other part was committed by a majority, whose counts are in the later disk's
-//! [`SyncClock`]. So a node that starts without evidence asks the others about those counts, and serves
+//! [`SyncCounts`]. So a node that starts without evidence asks the others about those counts, and serves
 //! nothing if most nodes of some group have lost theirs. The nodes that remain form a consistent cut.
 //!
 //! A group whose nodes do not answer must not stop the others. So the node waits only briefly, goes on
@@ -17,17 +17,18 @@ use tallyport_model::{
     disk::Recovered,
     event::Event,
     placement::{AdminAnswer, Assignment, ShardMap},
-    sync_clock::{Loss, Message, SyncClock},
+    sync_clock::{ANY_WRITE, Loss, Message, SyncCounts},
 };
 
 use super::cut;
-use crate::{Identity, Tuning, status};
+use crate::{Tuning, status};
 
-/// How long the replicas wait for nodes that do not answer.
+/// How long the replicas wait for the other nodes, once no more of them answer.
 const WAIT: Duration = Duration::from_millis(500);
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
-/// Among more nodes than this, no question is sent that could have only one answer. Each costs a dial.
-const FEW_NODES: usize = 64;
+/// A round asks this many nodes, or more if it would otherwise take over [`ROUNDS`] to ask them all.
+const ASKED_AT_ONCE: usize = 64;
+const ROUNDS: usize = 4;
 /// How long `status` repeats another node's refusal.
 const NOTICE_TTL: Duration = Duration::from_secs(1);
 
@@ -58,8 +59,12 @@ enum Stage {
 pub struct SyncCheck {
     node: NodeId,
     nonce: u64,
-    /// As it was when the node started.
-    clock: SyncClock,
+    /// The counts on which the disk depends.
+    counts: BTreeMap<NodeId, u64>,
+    own_writes: Arc<SyncCounts>,
+    /// The log is from a release that kept no clock.
+    is_unclocked: bool,
+    is_accepted: bool,
     /// Each replica's commit index and last index at that time, unless it was blank.
     logs: BTreeMap<GroupId, (u64, u64)>,
     has_evidence: bool,
@@ -72,6 +77,8 @@ pub struct SyncCheck {
     first_map: Option<Arc<ShardMap>>,
     map: Option<Arc<ShardMap>>,
     answers: BTreeMap<NodeId, Loss>,
+    /// The next round begins after this node.
+    last_asked: NodeId,
     stage: Stage,
     /// `None` once no further answer could be against the disk.
     next_round: Option<Instant>,
@@ -84,7 +91,6 @@ impl SyncCheck {
     /// Starts from what was found on the disk. `nonce` must differ for each start.
     pub fn new(
         node: NodeId,
-        identity: &Identity,
         disk: &Recovered,
         nonce: u64,
         tuning: &Tuning,
@@ -93,10 +99,9 @@ impl SyncCheck {
         let records = || disk.replicas.iter().map(|replica| &replica.record.verification);
         let has_evidence = disk.has_evidence();
         let is_known_old = disk.evidence.is_rolled_back || records().any(|it| it.is_rolled_back);
-        let must_wait =
-            !identity.accepts_partial_transactions && (!has_evidence || disk.is_staggered);
+        let must_wait = !disk.is_accepted && (!has_evidence || disk.is_staggered);
         let unchecked = disk.unchecked_counts.as_ref();
-        let must_ask = must_wait || unchecked.is_some() && !identity.accepts_partial_transactions;
+        let must_ask = must_wait || unchecked.is_some() && !disk.is_accepted;
         let counts = unchecked.unwrap_or(&disk.sync_clock.counts).clone();
         let logs = disk.replicas.iter().filter_map(|replica| {
             let applied = replica.applied.as_ref().map(|rows| rows.position.index);
@@ -107,7 +112,13 @@ impl SyncCheck {
         SyncCheck {
             node,
             nonce,
-            clock: SyncClock { counts, gaps: disk.sync_clock.gaps.clone() },
+            // A salvage keeps no clock either, but `recover` then looks for parts of transactions.
+            is_unclocked: counts.is_empty()
+                && logs.clone().next().is_some()
+                && !records().any(|it| it.is_salvaged),
+            counts,
+            own_writes: disk.sync_counts.clone(),
+            is_accepted: disk.is_accepted,
             logs: logs.collect(),
             has_evidence,
             is_known_old,
@@ -116,6 +127,7 @@ impl SyncCheck {
             first_map: None,
             map: None,
             answers: BTreeMap::from([(node, Loss::default())]),
+            last_asked: node,
             stage: if must_wait { Stage::Waiting(now + WAIT) } else { Stage::Open },
             next_round: must_ask.then_some(now),
             notice: None,
@@ -158,10 +170,16 @@ impl SyncCheck {
         self.next_round = Some(now + ASK_INTERVAL);
         self.judge(now);
         let Some(map) = self.map.clone() else { return };
-        for (&peer, member) in &map.members {
-            if peer != self.node && !member.role.is_gone() {
-                self.ask(peer);
-            }
+        let has_business = |peer| self.is_refusing() || !self.is_settled(peer);
+        let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
+        let peers =
+            members.map(|(&peer, _)| peer).filter(|&it| it != self.node && has_business(it));
+        let mut peers: Vec<_> = peers.collect();
+        let asked = peers.partition_point(|&peer| peer <= self.last_asked);
+        peers.rotate_left(asked);
+        for peer in peers.into_iter().take(ASKED_AT_ONCE.max(map.members.len().div_ceil(ROUNDS))) {
+            self.ask(peer);
+            self.last_asked = peer;
         }
     }
 
@@ -172,18 +190,22 @@ impl SyncCheck {
             Message::Query { nonce, count, commits, is_known_old } => {
                 // No group goes on from disks that are known to be old. They wait for an operator, who
                 // may know the asker's to be current and must be able to say so.
-                let loss = match self.is_known_old && !is_known_old && !self.is_separating {
+                let is_left_out = self.is_known_old && !is_known_old && !self.is_separating;
+                let loss = match is_left_out || self.is_accepted {
                     true => Loss::default(),
                     false => self.loss(count, &commits),
                 };
-                self.effects.push(Effect::Send(from, Message::Response { nonce, loss }));
-                // It has just started, and must be judged before its replicas can elect a leader.
+                // It has just started, and must be judged before the answer lets its replicas run.
                 if self.next_round.is_some() && !self.answers.contains_key(&from) {
                     self.ask(from);
                 }
+                self.effects.push(Effect::Send(from, Message::Response { nonce, loss }));
             }
             Message::Response { nonce, loss } if nonce == self.nonce => {
-                self.answers.insert(from, loss);
+                let is_first = self.answers.insert(from, loss).is_none();
+                if is_first && let Stage::Waiting(until) = &mut self.stage {
+                    *until = now + WAIT;
+                }
                 self.judge(now);
             }
             Message::Response { .. } => {}
@@ -208,9 +230,15 @@ impl SyncCheck {
 
     fn advice(&self, node: NodeId) -> String {
         let address = self.map.as_ref().and_then(|map| map.profile(node)).map_or("", |it| &it.peer);
-        cut::advice(&format!(
-            "the node at {address} has heard of writes that other nodes' files no longer have"
-        ))
+        let why = match self.is_unclocked {
+            true => "has files of a release that did not record which writes they depend on",
+            false => "has heard of writes that other nodes' files no longer have",
+        };
+        cut::advice(&format!("the node at {address} {why}"))
+    }
+
+    fn is_settled(&self, peer: NodeId) -> bool {
+        self.answers.get(&peer) == Some(&Loss::default())
     }
 
     /// Asks a peer, unless it has already said that it has lost nothing.
@@ -218,15 +246,17 @@ impl SyncCheck {
         if self.is_refusing() {
             self.effects.push(Effect::Send(peer, Message::Refusing));
         }
-        let is_settled = self.answers.get(&peer) == Some(&Loss::default());
-        let Some(map) = self.map.as_ref().filter(|_| !is_settled) else { return };
-        let shared = map.replicas_on(peer).take_while(|_| self.clock.counts.is_empty());
-        let commits = shared.filter_map(|(group, _)| Some((group, self.logs.get(&group)?.0)));
-        let count = self.clock.counts.get(&peer).copied();
-        let commits: Vec<_> = commits.collect();
-        if map.members.len() > FEW_NODES && count.is_none() && commits.is_empty() {
-            self.answers.insert(peer, Loss::default());
-            return;
+        let Some(map) = self.map.as_ref().filter(|_| !self.is_settled(peer)) else { return };
+        let groups = || map.replicas_on(peer).map(|(group, _)| group);
+        let (mut count, mut commits) = (self.counts.get(&peer).copied(), Vec::new());
+        if self.counts.is_empty() {
+            commits.extend(groups().filter_map(|group| Some((group, self.logs.get(&group)?.0))));
+        }
+        // Commit indexes say nothing of a shard that this node does not hold.
+        if self.is_unclocked
+            && groups().any(|it| it != GroupId::MAP && !self.logs.contains_key(&it))
+        {
+            count = Some(ANY_WRITE);
         }
         let query =
             Message::Query { nonce: self.nonce, count, commits, is_known_old: self.is_known_old };
@@ -238,7 +268,10 @@ impl SyncCheck {
             self.logs.get(group).is_some_and(|(_, last)| last < commit)
         };
         Loss {
-            has_lost_write: count.is_some_and(|count| self.clock.has_lost(count)),
+            has_lost_write: count.is_some_and(|count| match count {
+                ANY_WRITE => !self.has_evidence,
+                _ => self.own_writes.has_lost(count),
+            }),
             behind_in: commits.iter().filter(is_behind).map(|&(group, _)| group).collect(),
         }
     }
@@ -247,7 +280,8 @@ impl SyncCheck {
         if self.next_round.is_none() {
             return;
         }
-        if self.is_staggered || self.has_any_group_lost(false) {
+        let is_any_lost = self.answers.values().any(|loss| *loss != Loss::default());
+        if self.is_staggered || is_any_lost && self.has_any_group_lost(false) {
             self.refuse();
         } else if !self.has_any_group_lost(true) {
             (self.stage, self.next_round) = (Stage::Open, None);
@@ -299,47 +333,6 @@ impl SyncCheck {
                     }
                 },
             );
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tallyport_model::{
-        ClusterId,
-        placement::{Member, Profile, Role},
-    };
-
-    use super::*;
-
-    #[test]
-    fn in_a_large_cluster_only_the_nodes_whose_counts_are_known_are_asked() {
-        for (nodes, expected) in [(64, 63), (1000, 2)] {
-            let member = |id| {
-                let (client, cluster_mode, peer, zone) = Default::default();
-                let profile = Profile { id, client, cluster_mode, peer, zone, workers: 1 };
-                (id, Arc::new(Member { profile, role: Role::Active }))
-            };
-            let (lineage, properties, groups, users) = Default::default();
-            let map = ShardMap {
-                cluster: ClusterId(1),
-                version: 1,
-                stamp: 0,
-                lineage,
-                properties,
-                shards: 0,
-                members: (0..nodes).map(NodeId).map(member).collect(),
-                groups,
-                users,
-            };
-            let (mut disk, now) = (Recovered::default(), Instant(0));
-            disk.sync_clock.counts.extend([(NodeId(1), 7), (NodeId(2), 7)]);
-            let mut check =
-                SyncCheck::new(NodeId(0), &Identity::default(), &disk, 1, &Tuning::default(), now);
-            check.set_map(Arc::new(map), now);
-            (1..nodes).for_each(|peer| check.ask(NodeId(peer)));
-            assert_eq!(check.effects().count(), expected);
-            assert_eq!(check.answers.len() + expected, nodes as usize);
         }
     }
 }

@@ -229,11 +229,24 @@ impl Outbound {
     }
 
     fn seal_as(&mut self, kind: Kind, cluster: Option<ClusterId>) {
-        let Some(start) = self.open.take() else { return };
-        let (mut kind, end) = (kind as u8, self.bytes.len());
-        self.gossip.iter_mut().for_each(|gossip| gossip.append_to(&mut self.bytes));
+        let Some(mut start) = self.open.take() else { return };
+        let mut end = self.bytes.len();
+        while self.gossip.as_mut().is_some_and(|gossip| !gossip.append_to(&mut self.bytes)) {
+            // Every count must come before the payload, which therefore moves to the next frame.
+            let payload: Vec<_> = self.bytes.drain(start + HEADER_BYTES..end).collect();
+            self.finish(start, start + HEADER_BYTES, Kind::Messages, cluster);
+            start = self.bytes.len();
+            self.bytes.extend([0; HEADER_BYTES].into_iter().chain(payload));
+            end = self.bytes.len();
+        }
+        self.finish(start, end, kind, cluster);
+    }
+
+    /// Fills in the header of the last frame, which is at `start`. Its gossip begins at `end`.
+    fn finish(&mut self, start: usize, end: usize, kind: Kind, cluster: Option<ClusterId>) {
+        let mut kind = kind as u8;
         if self.bytes.len() > end {
-            let length = u16::try_from(self.bytes.len() - end).expect("there are only 256 counts");
+            let length = u16::try_from(self.bytes.len() - end).expect("the sender stops in time");
             self.bytes.extend_from_slice(&length.to_le_bytes());
             kind |= HAS_GOSSIP;
         }

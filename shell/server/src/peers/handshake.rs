@@ -18,9 +18,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     ClusterId, HashMap, NodeId, codec,
+    sync_clock::SyncCounts,
     version::{ClusterVersion, Version},
 };
-use tallyport_storage::SyncCounts;
 
 use super::{
     DialBudget, Lane, LinkError,
@@ -120,7 +120,7 @@ impl AddressBook {
             page_budget,
             dial_budget: DialBudget::default(),
             names: KnownNames::default(),
-            sync_counts: Arc::new(SyncCounts::new(node, [])),
+            sync_counts: Arc::default(),
         }
     }
 

@@ -517,7 +517,7 @@ impl Dispatcher {
                 self.supersede_other_directories(map.cluster);
                 self.node.events.set_map(map.clone());
                 self.node.address_book.set_version(map.cluster_version());
-                self.node.disk.sync_counts().track(&map, self.node.address_book.node);
+                self.node.disk.sync_counts().track(&map);
                 self.update_addresses(map);
             }
             Effect::Users(users) => self.node.authenticator.update(&users),

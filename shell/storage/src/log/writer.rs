@@ -16,10 +16,11 @@ use tallyport_model::{
 };
 
 use super::{
-    Header, Log, NODE, RECORD, SPARE_RECORD, Stamper, Stored, Trailer, digest, files::TRIM_PERIODS,
+    Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest, files::TRIM_PERIODS,
+    stamp::stamp,
 };
 use crate::{
-    Requester, Shared, SyncCounts, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
+    Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
     notifier::Notifier, quarantine, queue::Queue, send,
 };
 
@@ -57,7 +58,6 @@ pub(crate) struct Writer {
     /// write after the one that saves it, and into each trim period.
     node: Option<Bytes>,
     is_spare_due: bool,
-    pub stamper: Stamper,
 }
 
 impl Writer {
@@ -75,7 +75,6 @@ impl Writer {
             must_mark_diverged: false,
             node: None,
             is_spare_due: false,
-            stamper: Stamper::default(),
         }
     }
 
@@ -180,12 +179,11 @@ impl Writer {
         }
         // A node saves its record before it has compared its clock with the others', which must not change that.
         let has_append = events.iter().any(|event| matches!(event, DiskEvent::Replica { .. }));
-        let (counts, node) = (&shared.sync_counts, shared.directory.node());
-        let count =
-            has_append.then(|| self.stamper.stamp(&mut self.batch, counts, node)).transpose()?;
+        let counts = &shared.sync_counts;
+        let count = has_append.then(|| stamp(&mut self.batch, counts)).transpose()?;
         let began = Instant::now();
         self.commit(&shared.log, &shared.notifier)?;
-        count.into_iter().for_each(|count| counts.raise(SyncCounts::OWN, count));
+        count.into_iter().for_each(|count| counts.synced(count));
         let took = began.elapsed();
         shared.log.sync_durations.observe(took.as_secs_f64());
         self.was_last_write_slow = took >= SLOW_WRITE;

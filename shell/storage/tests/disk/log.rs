@@ -291,7 +291,7 @@ fn a_disk_stores_the_counts_that_it_has_heard_and_knows_which_of_its_own_it_lack
     let heard = append(&mut harness, 1) + 10;
     counts.raise(0, heard);
     let kept = append(&mut harness, 2);
-    assert_eq!(kept, heard + 1);
+    assert!(kept > heard && counts.has_lost(heard));
     // Saving the node's record leaves the stored clock alone.
     counts.raise(0, kept + 10);
     harness.disk.submit([DiskRequest::SaveNode { save: 1, record: "node".into() }]);
@@ -304,8 +304,8 @@ fn a_disk_stores_the_counts_that_it_has_heard_and_knows_which_of_its_own_it_lack
     let later = append(&mut copy, 3);
     copy.disk.set_staggered(true).unwrap();
     drop(copy);
-    let Recovered { sync_clock, is_staggered, .. } = Harness::open(image.path()).recovered.clone();
-    assert_eq!([kept, lost, later].map(|count| sync_clock.has_lost(count)), [false, true, false]);
+    let Recovered { sync_counts, is_staggered, .. } = Harness::open(image.path()).recovered.clone();
+    assert_eq!([kept, lost, later].map(|count| sync_counts.has_lost(count)), [false, true, false]);
     assert!(is_staggered);
 }
 

@@ -182,6 +182,7 @@ impl Cluster {
             }
             Effect::Map(map) => {
                 process.map = Some(map.clone());
+                machine.disk.sync_counts.track(&map);
                 return self.compare_map(index, map);
             }
             Effect::Event(event) => {

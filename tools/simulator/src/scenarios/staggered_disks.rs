@@ -7,7 +7,7 @@ use tallyport_model::{
 };
 
 use super::{
-    SHARDS, cluster,
+    SHARDS, cluster, cluster_with,
     recoveries::{Command, lose},
 };
 use crate::{
@@ -92,6 +92,70 @@ fn a_shard_whose_replicas_were_all_copied_just_before_a_transaction_is_found() {
 }
 
 #[test]
+fn among_seventy_nodes_a_shard_that_shares_no_node_with_the_early_one_is_refused() {
+    let mut run = cluster_with(70, |setup| setup.workers = [1, 1]);
+    let map = run.cluster.map.clone().unwrap();
+    let homes = |run: &Run, group| -> Vec<_> {
+        map.nodes_of(group).into_iter().map(|node| run.cluster.home(node)).collect()
+    };
+    let is_apart = |&group: &GroupId| {
+        map.nodes_of(group).into_iter().all(|it| map.replicas_on(it).count() == 1)
+    };
+    let apart: Vec<_> = (0..SHARDS).map(GroupId).filter(is_apart).collect();
+    let before = run.disks();
+    let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
+    run.retry_until_final(write(&keys)).unwrap();
+    run.commit_on_every_shard().unwrap();
+    let (disks, early) = ([before, run.disks()], homes(&run, apart[0]));
+    run.restore(&disks, &early);
+    run.start_all(0..70);
+    for machine in homes(&run, GroupId((apart[0].0 + 1) % SHARDS)) {
+        let answer = run.ask(machine, AdminRequest::Status).unwrap();
+        let Some(AdminAnswer::Status(status)) = answer else { panic!("{answer:?}") };
+        assert!(status.verdict.contains("DIFFERENT MOMENTS"), "m{machine}: {}", status.verdict);
+    }
+    assert!(matches!(run.call(early[0], read(&keys)).unwrap(), None | Some(Answer::Unavailable)));
+}
+
+/// Nine nodes lose power after a transaction on every shard, and six return. The other three hold one
+/// shard, whose disks are from before the transaction if `is_staggered`. Returns what a read then finds of
+/// the transaction's write to a shard of the six. They cannot tell the two cases apart.
+fn read_beside_a_silent_shard(is_staggered: bool) -> Option<Answer> {
+    let mut run = cluster(9);
+    let map = run.cluster.map.clone().unwrap();
+    let overlap = |one, other| {
+        map.nodes_of(one).into_iter().filter(|it| map.nodes_of(other).contains(it)).count()
+    };
+    let shards = || (0..SHARDS).map(GroupId);
+    let silent = shards().min_by_key(|&it| overlap(it, GroupId::MAP)).unwrap();
+    let alive = shards().position(|it| overlap(it, silent) == 0).unwrap();
+    let gone: Vec<_> = map.nodes_of(silent).into_iter().map(|it| run.cluster.home(it)).collect();
+    let keys: Vec<_> = shards().map(|shard| run.unused_key(shard)).collect();
+    let before = run.disks();
+    run.retry_until_final(write(&keys)).unwrap();
+    run.commit_on_every_shard().unwrap();
+    let disks = [before, run.disks()];
+    run.restore(&disks, if is_staggered { &gone } else { &[] });
+    let back: Vec<_> = (0..9).filter(|it| !gone.contains(it)).collect();
+    run.start_all(back.clone());
+    run.call(back[0], read(&keys[alive..=alive])).unwrap()
+}
+
+#[test]
+fn after_a_power_cut_a_shard_whose_nodes_never_return_stops_no_other() {
+    let answer = read_beside_a_silent_shard(false);
+    assert!(matches!(answer, Some(Answer::Snapshot { .. })), "{answer:?}");
+}
+
+/// An expected failure: journal/bugs/old-disks/staggered-out-of-reach.md says why.
+#[test]
+#[should_panic(expected = "part of a transaction is served")]
+fn later_disks_serve_nothing_while_the_earlier_ones_are_out_of_reach() {
+    let answer = read_beside_a_silent_shard(true);
+    assert!(!matches!(answer, Some(Answer::Snapshot { .. })), "part of a transaction is served");
+}
+
+#[test]
 fn a_later_disk_that_has_started_alone_stops_when_the_earlier_ones_come() {
     let mut run = cluster(3);
     let disks = run.around_a_transaction();
@@ -119,9 +183,7 @@ fn disks_that_have_no_clock_are_compared_by_their_logs() {
     run.commit_on_every_shard().unwrap();
 }
 
-/// An expected failure: journal/bugs/old-disks/staggered-volumes.md says why.
 #[test]
-#[should_panic(expected = "part of a transaction is served")]
 fn disks_that_have_no_clock_serve_no_part_of_the_one_transaction_between_them() {
     let mut run = cluster(9);
     let nodes = run.cluster.map.as_ref().unwrap().nodes_of(GroupId(0));

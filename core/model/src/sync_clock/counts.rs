@@ -1,0 +1,246 @@
+//! A running node's [`SyncClock`], which its links, its log's writer and its check share.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    ops::Range,
+    sync::{
+        Mutex, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use super::SyncClock;
+use crate::{
+    NodeId, Timestamp,
+    placement::ShardMap,
+    version::{Gate, Version},
+};
+
+/// From this version on, a link passes on the counts of more than one page of slots.
+pub const PAGED_COUNTS: Gate = Gate { version: Version(2), forms: &[] };
+
+/// A disk remembers exactly how this many of its runs ended. Earlier runs count as lost.
+const KEPT_GAPS: usize = 1024;
+/// A gap is at least this wide, so that it covers the rest of a run that was lost.
+const MIN_GAP: u64 = 1 << 28;
+const PAGE: usize = 1 << u8::BITS;
+
+/// The highest known count of each node's synced writes, each in a slot that it keeps for the whole run.
+///
+/// Every count that is heard is kept, whether or not the map names its node yet. It is raised before any
+/// message that depends on it is handed to another thread, so the hand-over orders the two.
+pub struct SyncCounts {
+    pages: [OnceLock<Box<[OnceLock<Slot>; PAGE]>>; PAGE],
+    /// Locked only when a link first mentions a node.
+    numbers: Mutex<BTreeMap<NodeId, u16>>,
+    own: Mutex<OwnWrites>,
+    is_paged: AtomicBool,
+}
+
+struct Slot {
+    node: NodeId,
+    count: AtomicU64,
+    was_member: AtomicBool,
+    has_left: AtomicBool,
+}
+
+#[derive(Default)]
+struct OwnWrites {
+    next: u64,
+    gaps: Vec<Range<u64>>,
+    has_unstored_gap: bool,
+}
+
+impl OwnWrites {
+    fn skip_to(&mut self, next: u64) {
+        self.gaps.push(self.next..next);
+        if self.gaps.len() > KEPT_GAPS {
+            self.gaps[0].start = self.gaps.remove(0).start;
+        }
+        (self.next, self.has_unstored_gap) = (next, true);
+    }
+}
+
+/// What one write to the replicas' logs stores.
+pub struct Stamp {
+    /// The write's own count. Nobody may hear it until the write is [synced](SyncCounts::synced).
+    pub count: u64,
+    /// Every known count, with that one.
+    pub counts: Vec<(NodeId, u64)>,
+    /// All of the disk's [gaps](SyncClock::gaps), if they have changed.
+    pub gaps: Option<Vec<Range<u64>>>,
+}
+
+impl SyncCounts {
+    const OWN: u16 = 0;
+
+    /// Begins a run of `node`, whose disk holds `stored`. Its counts begin at the wall time, and so are
+    /// usually above those of any runs that the disk has forgotten.
+    pub fn begin(node: NodeId, stored: &SyncClock, wall: Timestamp) -> SyncCounts {
+        let next = stored.counts.get(&node).map_or(0, |last| last + 1);
+        let mut own = OwnWrites { next, gaps: stored.gaps.clone(), has_unstored_gap: false };
+        own.skip_to(wall.0.max(next + MIN_GAP));
+        let counts = SyncCounts { own: Mutex::new(own), ..SyncCounts::default() };
+        counts.slot_for(node);
+        stored.counts.iter().for_each(|(&node, &count)| counts.hear(node, count));
+        counts.slots().for_each(|(_, slot)| slot.was_member.store(true, Relaxed));
+        counts
+    }
+
+    /// The slot of a node's count. If all 65,536 are taken, whatever depends on the count must be dropped.
+    pub fn slot_for(&self, node: NodeId) -> Option<u16> {
+        let mut numbers = self.numbers.lock().expect("not poisoned");
+        if let Some(&number) = numbers.get(&node) {
+            return Some(number);
+        }
+        let number = u16::try_from(numbers.len()).ok()?;
+        let (count, was_member, has_left) = Default::default();
+        self.place(number).get_or_init(|| Slot { node, count, was_member, has_left });
+        numbers.insert(node, number);
+        Some(number)
+    }
+
+    fn place(&self, number: u16) -> &OnceLock<Slot> {
+        let [page, slot] = number.to_be_bytes().map(usize::from);
+        &self.pages[page].get_or_init(|| Box::new([const { OnceLock::new() }; PAGE]))[slot]
+    }
+
+    fn slots(&self) -> impl Iterator<Item = (u16, &Slot)> {
+        let places = self.pages.iter().map_while(OnceLock::get).flat_map(|page| page.iter());
+        (0..=u16::MAX).zip(places.map_while(OnceLock::get))
+    }
+
+    /// Forgets the counts of the nodes that have left this map.
+    pub fn track(&self, map: &ShardMap) {
+        self.is_paged.fetch_or(map.cluster_version().allows(PAGED_COUNTS), Relaxed);
+        for (_, slot) in self.slots().filter(|&(number, _)| number != SyncCounts::OWN) {
+            let is_member = map.members.contains_key(&slot.node);
+            let was_member = slot.was_member.fetch_or(is_member, Relaxed);
+            slot.has_left.store(was_member && !is_member, Relaxed);
+        }
+    }
+
+    /// Learns of a count. Most are known already, and then the cache line stays shared.
+    pub fn raise(&self, slot: u16, count: u64) {
+        if let Some(slot) = self.place(slot).get().filter(|it| count > it.count.load(Relaxed)) {
+            slot.has_left.store(false, Relaxed);
+            slot.count.fetch_max(count, Relaxed);
+        }
+    }
+
+    /// Learns of a count whose slot is not at hand.
+    pub fn hear(&self, node: NodeId, count: u64) {
+        self.slot_for(node).into_iter().for_each(|slot| self.raise(slot, count));
+    }
+
+    fn known(&self) -> impl Iterator<Item = (u16, NodeId, u64)> {
+        let kept = self.slots().filter(|(_, slot)| !slot.has_left.load(Relaxed));
+        let counts = kept.map(|(number, slot)| (number, slot.node, slot.count.load(Relaxed)));
+        counts.filter(|&(.., count)| count > 0)
+    }
+
+    /// Each count that the links pass on, after its slot and its node.
+    pub fn iter(&self) -> impl Iterator<Item = (u16, NodeId, u64)> {
+        let is_paged = self.is_paged.load(Relaxed);
+        self.known().take_while(move |&(slot, ..)| is_paged || usize::from(slot) < PAGE)
+    }
+
+    /// Counts a write.
+    pub fn stamp(&self) -> Stamp {
+        let slot = self.place(SyncCounts::OWN).get().expect("a run has begun");
+        let mut own = self.own.lock().expect("not poisoned");
+        // The others know a count of a lost run, which began at a later wall time than this one.
+        let heard = slot.count.load(Relaxed);
+        if heard >= own.next {
+            own.skip_to(heard + MIN_GAP);
+        }
+        let count = own.next;
+        own.next += 1;
+        let gaps = std::mem::take(&mut own.has_unstored_gap).then(|| own.gaps.clone());
+        drop(own);
+        let others = self.known().filter(|&(number, ..)| number != SyncCounts::OWN);
+        let counts = others.map(|(_, node, count)| (node, count)).chain([(slot.node, count)]);
+        Stamp { count, counts: counts.collect(), gaps }
+    }
+
+    /// Lets the links pass on the count of a write that has been synced.
+    pub fn synced(&self, count: u64) {
+        self.raise(SyncCounts::OWN, count);
+    }
+
+    /// Whether this disk lacks the write that its node once announced with this count.
+    pub fn has_lost(&self, count: u64) -> bool {
+        let own = self.own.lock().expect("not poisoned");
+        count >= own.next || own.gaps.iter().any(|gap| gap.contains(&count))
+    }
+}
+
+/// The counts of a node that has no disk.
+impl Default for SyncCounts {
+    fn default() -> SyncCounts {
+        let (numbers, own, is_paged) = Default::default();
+        SyncCounts { pages: [const { OnceLock::new() }; PAGE], numbers, own, is_paged }
+    }
+}
+
+impl fmt::Debug for SyncCounts {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_list().entries(self.known()).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: NodeId = NodeId(1);
+
+    fn write(counts: &SyncCounts, disk: &mut SyncClock) -> u64 {
+        let stamp = counts.stamp();
+        let count = stamp.count;
+        disk.store(stamp);
+        counts.synced(count);
+        count
+    }
+
+    fn run(disk: &SyncClock, wall: u64) -> SyncCounts {
+        SyncCounts::begin(NODE, disk, Timestamp(wall << 40))
+    }
+
+    #[test]
+    fn a_lost_run_is_known_though_the_wall_clock_is_behind_its_start() {
+        let mut disk = SyncClock::default();
+        let kept = write(&run(&disk, 1), &mut disk);
+        let lost = write(&run(&disk, 9), &mut disk.clone());
+        let restored = run(&disk, 2);
+        let before = write(&restored, &mut disk);
+        assert!(restored.has_lost(lost));
+        restored.hear(NODE, lost);
+        let after = write(&restored, &mut disk);
+        for counts in [restored, run(&disk, 3)] {
+            let verdicts = [kept, before, after, lost, lost + 5].map(|it| counts.has_lost(it));
+            assert_eq!(verdicts, [false, false, false, true, true]);
+        }
+    }
+
+    #[test]
+    fn no_number_of_restarts_hides_a_lost_write() {
+        let mut disk = SyncClock::default();
+        let kept = write(&run(&disk, 1), &mut disk);
+        for restarts in 2..2 * KEPT_GAPS {
+            let counts = run(&disk, 1);
+            assert!(counts.has_lost(kept + 1));
+            assert_eq!(counts.has_lost(kept), restarts > KEPT_GAPS);
+            write(&counts, &mut disk);
+        }
+        assert_eq!(disk.gaps.len(), KEPT_GAPS);
+    }
+
+    #[test]
+    fn every_count_that_is_heard_is_stored_though_no_map_names_its_node() {
+        let counts = run(&SyncClock::default(), 1);
+        (2..=1000).for_each(|node| counts.hear(NodeId(node), 7));
+        assert_eq!(counts.stamp().counts.len(), 1000);
+    }
+}
