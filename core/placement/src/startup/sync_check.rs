@@ -287,7 +287,7 @@ impl SyncCheck {
             (self.stage, self.next_round) = (Stage::Open, None);
             self.effects.push(Effect::Ended);
         } else if matches!(self.stage, Stage::Waiting(until) if now >= until) {
-            self.refuse();
+            self.stage = Stage::Open;
         }
     }
 
