@@ -1,7 +1,7 @@
 # A vector clock of synced writes
 
 **Conclusion.** Every write of a replica stores how far the node has heard each node's synced log go, directly or through others. A node that starts without evidence serves nothing if most nodes of some group have lost those writes.
-That tells snapshots of different moments from a power cut, at any address, for about 0.1% of the CPU on three nodes. It is incomplete above 64 nodes and for the files of `fd0a86f8`. [The manual](../../docs/internals/restarts.md#disks-from-different-moments) has the rules.
+That tells snapshots of different moments from a power cut, at any address, for about 0.1% of the CPU on three nodes. It holds at any size, but is incomplete for the files of earlier releases. [The manual](../../docs/internals/restarts.md#disks-from-different-moments) has the rules.
 
 ## The problem
 
@@ -20,12 +20,13 @@ A node judges only itself. So no clock is sent at a start, and a stray copy cann
 | option | verdict |
 |---|---|
 | Scan the logs for torn transactions, as `recover` does. | Argued. It costs a trade nothing and reads old files. But every power cut would wait for a scan of every log, and trimmed logs hide the answer. |
-| Have each shard log the latest commit that it shares with each other shard. | Argued. It is exact at any size, but adds a row for each partner to most entries, and leaders would have to be elected and then kept from serving. It is the design to try for more than 64 nodes. |
+| Have each shard log the latest commit that it shares with each other shard. | Argued. It is exact at any size, but adds a row for each partner to most entries, and leaders would have to be elected and then kept from serving. It is the design to try if the full clock costs too much. |
 | Store only what a node has heard directly. | Argued. A coordinator passes on a cause without writing, and a follower hears only its leader. |
 | Put the clock in each envelope. | Argued. Envelopes may be lost, so each would need the whole clock. |
 | **Put the rises at the end of each frame.** | Built. A link loses no frame, so a count that has risen takes two bytes. |
 | Call each disk that has lost a write rolled back. | Argued. One old disk in a power cut would then stop its shards, which recover by themselves. |
-| Wait until every group has answered. | Argued. A dead shard would stop all the others after a power cut. |
+| Wait until every group has answered. | [Tried](../bugs/old-disks/staggered-out-of-reach.md). A dead shard stopped all the others after a power cut. |
+| Above 64 nodes, keep only the neighbours' counts. | Built, and [taken out](../bugs/old-disks/staggered-among-many.md). It missed every trade between two cells. |
 
 ## The cost
 
@@ -40,10 +41,11 @@ That is within the noise. In a profile the clock's own functions had 0.11% of th
 
 ## What it leaves
 
-- **No node can tell** while the later disks cannot reach the earlier ones. A later node then has the same disk, and hears the same silence, as after a power cut that the others did not survive, in which case it must serve. It asks every 100 ms, so the two sides can serve together for about that long when they meet.
-- **Above 64 nodes** a node keeps only its neighbours' counts, and **a log of `fd0a86f8`** has only commit indexes. Both miss sets of nodes that share no shard and were each copied at one moment. The logs could often tell, so this stays a known bug.
+- **No node can tell** while the later disks cannot reach the earlier ones. A later node then has the same disk, and hears the same silence, as after a power cut that the others did not survive, in which case it must serve. It asks every 100 ms, or every 400 ms if hundreds are silent, so the two sides can serve together for about that long when they meet.
+- **Earlier releases stored less.** Above 64 nodes, 0.2.0 kept only its neighbours' counts, and its links carry at most 256. To refuse all such files would stop a rolling upgrade in which each machine reboots.
+- **A log of `fd0a86f8`** has only commit indexes, which lag a little, for the shards that it holds. A salvaged log is judged by those alone.
+- A second reboot while a question is open asks about the counts as they are then. A node judges by the groups in its own map, which may be behind a move.
 - Disks that know that they are old admit no loss to one that does not. Their shards wait for an operator already, who must be able to run `trust-disk` on a current node that has rebooted.
-- A node learns another's count only once its map names that member. A disk remembers the ends of 32 runs. A restore under a wall clock that is behind the start of a lost run misses that run.
 
 ## How it was checked
 

@@ -2,6 +2,7 @@
 
 | bug | |
 |---|---|
+| [accepted-before-first-use](accepted-before-first-use.md) | A snapshot that was older than the first use of `--accept-partial-transactions` had no sign of that use, so a leftover flag turned its check off. |
 | [accepted-claim](accepted-claim.md) | A rebooted replica with a slow link to a leader that was leaving claimed for as long as writes went on, since acceptances told that leader of each claim first, so they now pass on the number below a claim. |
 | [accepted-for-ever](accepted-for-ever.md) | `accept-partial-transactions` turned the check off at every start, so a line left in a file let half a trade through long afterwards. |
 | [advice-after-restart](advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
@@ -53,6 +54,8 @@
 | [snapshot-hides-witness](snapshot-hides-witness.md) | An old disk that had taken a snapshot's membership but not yet its rows stopped counting a demoted witness and could elect an old log, so it now compares witnesses with the voters that its own log has reached. |
 | [sole-heir-crashes](sole-heir-crashes.md) | This bug is open: if a shard's only replica is being moved, and the new node's process crashes after it has caught up and before it has recorded its evidence, the shard waits for `trust-disk` although both nodes run and both disks are sound. |
 | [sole-voter-in-change](sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
+| [staggered-among-many](staggered-among-many.md) | The check of the disks took a count that it lacked for a write that was not lost, so more than 64 nodes served half a trade. |
+| [staggered-out-of-reach](staggered-out-of-reach.md) | This bug is open: a node cannot tell silent nodes with earlier snapshots from nodes that a power cut has destroyed, and in the second case it must serve. |
 | [staggered-then-restarted](staggered-then-restarted.md) | A node kept its open question only in memory, so after a restart it never learnt that late nodes were from an earlier moment. |
 | [staggered-volumes](staggered-volumes.md) | Volumes that were copied at different moments started as a healthy cluster with parts of transactions, so a copied cluster now starts by itself only if its disks show that they form one cut. |
 | [trusted-after-move](trusted-after-move.md) | If a shard had moved in the history that its trusted disks lacked, that history could go on, and the trusted disks were then deleted as leftovers, so a replica whose fork its group never saw now stops as diverged. |

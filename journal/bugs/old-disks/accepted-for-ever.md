@@ -14,4 +14,4 @@
 
 **Wrong guesses.** To refuse the setting in a file would miss a flag left in a unit. To have the flag name its refusal would break the documented command.
 
-**The cost.** A node that restarts in the middle of a move needs the file deleted. A snapshot from before the flag was first used lacks the file, so a leftover flag still accepts that one.
+**The cost.** A node that restarts in the middle of a move needs the file deleted. A snapshot from before the flag was first used lacks the file, which took [a second fix](accepted-before-first-use.md).

@@ -8,7 +8,7 @@ Volumes that were copied at different moments started as a healthy cluster with 
 
 **The fix, its cost and the wrong guesses** are in [seals](../../decisions/seals.md#copies-of-a-whole-cluster).
 
-**Seals left three cases:** snapshots at their old addresses, copies that start seconds apart with `--new-cluster`, and the files of `fd0a86f8`. A [vector clock](../../decisions/sync-clock.md) refuses the first two among up to 64 nodes, and commit indexes refuse most of the third. [What is left](../../decisions/sync-clock.md#what-it-leaves) is still open, and `disks_that_have_no_clock_serve_no_part_of_the_one_transaction_between_them` is expected to fail.
+**Seals left three cases:** snapshots at their old addresses, copies that start seconds apart with `--new-cluster`, and the files of `fd0a86f8`. A [vector clock](../../decisions/sync-clock.md) refuses them, [at any size](staggered-among-many.md). The design says [what is left](../../decisions/sync-clock.md#what-it-leaves).
 Their tests are `staggered_in_place`, `staggered_latecomers` and the simulator's `staggered_disks.rs`. Without the clock the first made a healthy cluster of 7,782 of 8,000 coins, and the second a cluster that was neither healthy nor said why.
 
 **The tests of seals** are `tools/defects/staggered_volumes.py`, and those in [`cut.rs`](../../../core/placement/src/startup/cut.rs). The mutants are `cut_ran_again` and `cut_unsealed`.

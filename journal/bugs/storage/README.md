@@ -33,7 +33,7 @@
 | [no-descriptors](no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [overlooked-log-file](overlooked-log-file.md) | If asking for a log file's status failed at a start, the node went on without that file, and called its disk damaged or lost its last write, but it now stops with an I/O error. |
 | [power-cut-reused-log-file](power-cut-reused-log-file.md) | A file was overwritten before its new name was durable, so the next start called the directory damaged, and the folder is now synced first. |
-| [salvage-drops-sound-writes](salvage-drops-sound-writes.md) | `salvage` ends a shard's log at its first damaged entry, so later writes whose checksums pass are lost too, and this is still open. |
+| [salvage-drops-sound-writes](salvage-drops-sound-writes.md) | `salvage` ended a shard's log at its first damaged entry, and no command could read the sound writes after it, which it now lists. |
 | [scrub-misses-its-period](scrub-misses-its-period.md) | The scrub was charged for whole names, of which tables store only a part, so a pass over collections outlasted its period. |
 | [scrub-skips-table-ends](scrub-skips-table-ends.md) | Damage to a table's footer or to the manifest went unseen until the next start, so it could gather on every replica. |
 | [stalled-disk-hang](stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |

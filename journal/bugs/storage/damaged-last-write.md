@@ -13,3 +13,6 @@ Without a power cut, `WITNESS` is still in the page cache and the loss is report
 
 **What is left.** The commit is lost if that write is damaged on every node that holds it, or if an operator trusts the disk while the other holder is away. The first is a majority of bad disks, and the second is the stated risk of `trust-disk`.
 A damaged last write and a torn one can be the same bytes, so telling them apart would take a second sync before every acknowledgement.
+
+**On a real node.** A lone node acknowledged a write and lost power, with `WITNESS` from just before, and a bit of that write was flipped. It served nothing until `trust-disk`, and then lacked the write. With the later `WITNESS` it reported damage.
+In a second run the power fails during that write's sync, the device leaves the same bytes, and nothing was acknowledged. No reader of the disk can tell the two apart, and the second is a plain power cut. The same holds for `salvage`, which says so.

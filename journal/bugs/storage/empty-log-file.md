@@ -15,4 +15,6 @@ Our own reader knew only the second, so it saw no write in that file. Once the l
 
 **Wrong guesses.** None. The first start after the crash always succeeds, so a test must write on into another file and start again.
 
-**The cost.** None. If the header of such a file is itself damaged, `salvage` still skips the file, as it does a missing one.
+**The cost.** None.
+
+**A damaged header.** `salvage` still skipped such a file if its header was damaged, as an independent model's review noted. It now tries each write with the file's number and without. `a_file_that_a_crash_left_empty_is_read_though_its_header_is_damaged` failed before that.
