@@ -36,7 +36,7 @@ def check():
         set_up(20, cluster.stuck_shards, "after the salvage")
         values = cluster.client().insist("MGET", *written)
         require(not any(values[9:]) or all(values), "a write is served without an earlier one")
-        found = dict(zip(written, values))
+        found = {key: values[number] for number, key in enumerate(written)}
         for listing in re.findall(r"listed in (\S+)\.$", said, re.MULTILINE):
             for key, value in re.findall(r'^SET "([^"]+)" (".*")$', Path(listing).read_text(), re.MULTILINE):
                 found[key] = ast.literal_eval("b" + value)
