@@ -15,6 +15,6 @@ A full disk answers `UNAVAILABLE disk full`. If it refused the `SADD` and took t
 - A backup's manifest is written after the files that it names, and each file has a checksum.
 
 **What was ruled out by trying.** The script `restore_on_full_disk` fills three volumes in turn: the source's, down to its reserve and then to the last byte, under writes, deletes and a continuous backup; that of a second backup; and the target's in the middle of each restore, after which the target is killed.
-Some commands failed, as they should. No read of a half-restored node gave a wrong value, and both backups then restored all 3,000 keys as they had been acknowledged, in three runs of three.
+Some commands failed, as they should. No read of a half-restored node gave a wrong value, and both backups then restored all 3,000 keys as they had been acknowledged, in three runs of three. A fourth run, after a review had listed the case again, lost nothing either.
 
 **Wrong guesses.** The first script restored 24 MB, which was over before the volume had filled. It says so as a failure of its set-up, and restores 90 MB.
