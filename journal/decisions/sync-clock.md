@@ -37,7 +37,16 @@ Three nodes had one core each on a busy machine, and ran `peak` at 3,000 trades 
 | before | 766, 735, 848 | 20.9, 50.7, 12.7 |
 | with the clock | 736, 791, 861 | 27.3, 16.3, 10.4 |
 
-That is within the noise. In a profile the clock's own functions had 0.11% of the samples, which leaves out raft-engine's time for one more record in each write. Larger clusters were not measured. At 64 nodes a frame would grow by about 130 bytes, and a write by about 1.2 KB.
+That is within the noise. In a profile the clock's own functions had 0.11% of the samples, which leaves out raft-engine's time for one more record in each write.
+
+The cost grows with the cluster. On three cores of a busy machine, 72 nodes made 1,500 trades from 30 clients, so that few trades shared a frame or a sync. Each build ran once.
+
+| clock | µs of CPU a trade | bytes sent | bytes logged |
+|---|---|---|---|
+| neighbours only | 6,226 | 7,178 | 1,266 |
+| every node | 8,060 | 11,681 | 12,813 |
+
+Larger clusters were not measured. At 400 nodes a sync would carry 7.6 KB of counts, a frame up to about 1 KB, and each link would keep about 9 KB in memory. A node that starts without evidence dials every member.
 
 ## What it leaves
 
