@@ -15,6 +15,7 @@ pub const GATES: &[Gate] = &[
     crate::step::UNTOLD_TIME,
     crate::wall_time::KERNELS,
     crate::pubsub::STEADY_ROUNDS,
+    crate::sync_clock::PAGED_COUNTS,
     crate::backup::standby::FENCED_SETTINGS,
     crate::backup::standby::GAPLESS_FILL,
     crate::users::RECENT_EDITIONS,
