@@ -127,7 +127,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [hanging-up](decisions/hanging-up.md) | Which connections a node ends after a standstill, and why some must stay refused. |
 | [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
 | [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |
-| [short-pipelines](decisions/short-pipelines.md) | Short pipelines of writes spanned shards, until that was undone for their order. And larger pages for `SCAN`. |
+| [short-pipelines](decisions/short-pipelines.md) | Short pipelines of writes span shards, in batches that narrow when they meet. And larger pages for `SCAN`. |
 | [pipelines](decisions/pipelines.md) | Many callers on one connection: overlapping commands with IDs, and committing plain writes in groups. |
 
 | clusters | |

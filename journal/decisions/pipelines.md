@@ -1,6 +1,6 @@
 # Many callers on one connection
 
-**Conclusion.** Commands with IDs overlap unless they share a key, and plain writes commit in batches, which [span shards in a long pipeline](../bugs/connections/resent-pipeline.md), and [hold no keys for a lost one](../bugs/transactions/long-hostage.md). One connection then carries 0.85 to 1.12 times the trades of 64 connections.
+**Conclusion.** Commands with IDs overlap unless they share a key, and plain writes commit in batches, which [span shards](short-pipelines.md), and [hold no keys for a lost one](../bugs/transactions/long-hostage.md). One connection then carries 0.85 to 1.12 times the trades of 64 connections.
 A connection that many callers share should send `CLIENT UNORDERED ON`, which keeps one caller's hot key or lost shard from holding up the others.
 
 ## The problem

@@ -1,7 +1,5 @@
 # Short pipelines span shards
 
-This was undone, but for the pages of `SCAN`, because such a batch can leave [a gap in its pipeline](../bugs/connections/pipeline-gap-in-outage.md).
-
 **Conclusion.** Any pipeline's plain writes share a transaction across shards when that saves rounds, and a connection narrows those batches while they meet other transactions.
 Pipelines of 16 and 256 scattered writes run 2.3 to 7 times as fast. Those on a few hot keys gain nothing, and lose while a new connection finds that out.
 
@@ -16,7 +14,7 @@ A short pipeline uses those same batches. They take three rounds, so they are us
 A command that itself names several shards still goes alone, since a batch would tie its keys to an anchor that it never named.
 
 Spanning with no limit is a disaster where keys repeat, as the table shows. Fifty batches of 256 among 100,000 keys each meet half of the others, so they run one after another, and wound each other.
-So the coordinator tells the session when a batch has waited for a lock or been tried again, and the session narrows the next.
+So the coordinator tells the session when a batch has waited for a lock or been tried again, and the session [narrows the next](../../core/redis/src/session/pipeline/span_width.rs).
 Judging by a batch's latency would have needed no new effect, but cannot tell a conflict from a busy disk, for which wider batches are the cure. That was argued, not built.
 
 ## Figures

@@ -330,6 +330,14 @@ impl<S: Stream> Clients<S> {
         }
     }
 
+    /// Takes an [`Effect::Contended`](tallyport_node::Effect::Contended).
+    pub fn note_contention(&mut self, ticket: Ticket) {
+        let connection = self.connections.get_mut(key_of(ticket));
+        if let Some(connection) = connection.filter(|it| it.calls.contains_key(&ticket)) {
+            connection.session.note_contention();
+        }
+    }
+
     /// Gives a response to its session. If the client has gone, releases any snapshot pinned for it.
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
         self.large_requests.release(ticket);

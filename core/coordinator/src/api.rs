@@ -61,6 +61,8 @@ pub enum Effect {
         /// Where the request's time went.
         stages: StageTimes,
     },
+    /// Comes just before the answer to a batch of writes across shards that has met another transaction.
+    Contended(Ticket),
     /// Records an event in the node's log.
     Event(Event),
 }

@@ -573,6 +573,7 @@ impl Coordinator {
 
     /// Answers a call and its copies, and removes every trace of it.
     fn finish(&mut self, index: usize, answer: Answer, now: Instant) {
+        self.report_if_contended(index, now);
         self.report_if_slow(index, now);
         let call = self.calls.remove(index);
         let has_run =

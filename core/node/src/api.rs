@@ -139,6 +139,8 @@ pub enum Effect {
     Answer(Ticket, Answer),
     /// Comes just before the answer to a request that reached the worker's slow threshold.
     Slow(Ticket, StageTimes),
+    /// Comes just before the answer to a batch of writes across shards that has met another transaction.
+    Contended(Ticket),
     /// The answer to an [`Input::Admin`].
     Admin(Ticket, AdminAnswer),
     /// The answer to an [`Input::Locate`], which is `None` until the node belongs to a cluster.

@@ -314,6 +314,7 @@ impl CoordinatorHost {
                 coordinator::Effect::Slow { ticket, stages } => {
                     router.emit(Effect::Slow(ticket, stages))
                 }
+                coordinator::Effect::Contended(ticket) => router.emit(Effect::Contended(ticket)),
                 coordinator::Effect::Event(event) => router.record(event),
                 coordinator::Effect::Answer { ticket, answer } => {
                     self.congestion.note_answer(ticket);

@@ -320,7 +320,7 @@ fn a_batch_ties_a_command_whose_keys_a_split_has_parted_since() {
         format!("DEL {a} {b}|"),
         format!("MULTI|DEL {a}|SET {b} 1|EXEC|"),
     ] {
-        let mut harness = Harness::new(&format!("SET {far} 1|{command}").repeat(600));
+        let mut harness = Harness::new(&format!("SET {far} 1|{command}").repeat(20));
         harness.session.set_slots(&before);
         let mut batches = 0;
         while let Some((id, request, _)) = harness.poll() {
@@ -347,12 +347,17 @@ fn a_short_pipeline_shares_no_transaction_for_which_a_lost_shard_could_hold_keys
             let commands = harness.session.commands_of(id).len();
             let mut shards = steps.iter().map(|step| Slot::of(&step.key).shard(16));
             let first = shards.next();
-            assert!(commands == 1 || shards.all(|shard| Some(shard) == first), "{request:?}");
+            let is_loose = matches!(&request, Request::MergedWrite { ties, .. } if tied_keys(ties, 16).is_empty())
+                && steps.len() == commands;
+            assert!(
+                commands == 1 || is_loose || shards.all(|shard| Some(shard) == first),
+                "{request:?}"
+            );
             widest = commands.max(widest);
         }
         harness.session.respond(id, Response::Answer(success(&request)));
     }
-    assert_eq!(widest, 3);
+    assert_eq!(widest, 7);
 }
 
 #[test]
@@ -709,20 +714,51 @@ fn replies_that_are_untaken_for_only_a_moment_give_no_time_to_those_behind_a_fai
     }
 }
 
-#[test]
-fn no_shard_may_drop_its_part_of_a_short_pipeline() {
-    let mut harness = Harness::new("");
+/// Answers a whole pipeline, and returns how many commands each request had.
+fn widths(harness: &mut Harness, commands: &str, meets_others: bool) -> Vec<usize> {
     harness.session.set_slots(&SlotMap::even(16));
-    for pairs in [8, 8, 64, 64] {
-        harness.send(&"DEL a|DEL b|".repeat(pairs));
-        let mut requests = 0;
-        while let Some((id, request, _)) = harness.poll() {
-            assert!(matches!(request, Request::Write { .. }), "{request:?}");
-            assert!(harness.poll().is_none(), "a write has passed an earlier one");
-            harness.session.respond(id, Response::Answer(success(&request)));
-            requests += 1;
+    harness.send(commands);
+    let mut widths = Vec::new();
+    while let Some((id, request, _)) = harness.poll() {
+        if let Request::MergedWrite { ties, .. } = &request {
+            assert!(tied_keys(ties, 16).is_empty(), "{request:?}");
+            if meets_others {
+                harness.session.note_contention();
+            }
         }
-        assert_eq!(requests, 2 * pairs);
-        harness.take_replies();
+        widths.push(harness.session.commands_of(id).len());
+        harness.session.respond(id, Response::Answer(success(&request)));
     }
+    harness.take_replies();
+    widths
+}
+
+#[test]
+fn a_short_pipeline_spans_shards_if_that_saves_rounds_and_ties_no_keys() {
+    let harness = &mut Harness::new("");
+    let scattered = "DEL a|DEL b|".repeat(8);
+    assert_eq!(widths(harness, &scattered, false), [1, 1, 4, 8, 1, 1]);
+    assert_eq!(widths(harness, &scattered, false), [16]);
+    assert_eq!(widths(harness, "DEL a|DEL a|DEL b|DEL c|", false), [2, 1, 1]);
+    assert_eq!(widths(harness, &format!("{scattered}DEL c d|{scattered}"), false), [16, 1, 16]);
+}
+
+#[test]
+fn batches_that_meet_others_narrow_until_they_stay_in_one_shard_and_widen_again_later() {
+    let harness = &mut Harness::new("");
+    let (scattered, together) = ("DEL a|DEL b|".repeat(8), "DEL a|".repeat(16));
+    widths(harness, &scattered, false);
+    assert_eq!(widths(harness, &scattered, true), [16]);
+    assert_eq!(widths(harness, &scattered, true), [11, 5]);
+    assert_eq!(widths(harness, &scattered, true), [1; 16]);
+    assert_eq!(widths(harness, &together, true), [16]);
+    (0..10).for_each(|_| drop(widths(harness, &scattered, false)));
+    assert_eq!(widths(harness, &scattered, false), [16]);
+}
+
+#[test]
+fn a_pipeline_of_hot_keys_tries_to_span_shards_ever_more_seldom() {
+    let (harness, scattered) = (&mut Harness::new(""), "DEL a|DEL b|".repeat(8));
+    let batches = (0..100).flat_map(|_| widths(harness, &scattered, true));
+    assert_eq!(batches.filter(|&width| width > 1).count(), 6);
 }

@@ -52,7 +52,7 @@
 | [overtaken-redirect](overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
 | [paused-bursts](paused-bursts.md) | After a standstill a node read every connection's burst at once, and answered some up to 15 seconds later. |
 | [pipeline-gap](pipeline-gap.md) | When a disk that several shards shared stalled for 2.8 seconds, some writes of a batch were dropped and later ones took effect, though no shard was lost. |
-| [pipeline-gap-in-outage](pipeline-gap-in-outage.md) | This bug is fixed for pipelines of up to 128 commands, and open for longer ones: a shard drops its part of a batch, and the rest takes effect. |
+| [pipeline-gap-in-outage](pipeline-gap-in-outage.md) | This bug is open, after three attempts: a shard drops its part of a batch, and the rest takes effect. |
 | [pipelined-locate](pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [pipelines-paid-twice](pipelines-paid-twice.md) | A healthy node hung up on long pipelines, or stopped reading them, and stock clients sent their committed writes again. |
 | [pop-after-hang-up](pop-after-hang-up.md) | A blocking pop with over 64 KiB of input behind it never noticed that its client had gone, and took an element that then reached nobody. |
@@ -77,7 +77,7 @@
 | [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restores-close-connections](restores-close-connections.md) | Commands that compiled to megabytes joined their pipelines unchecked, until the node closed connections to free memory. |
 | [scripts-share-draws](scripts-share-draws.md) | Under `CLIENT UNORDERED ON`, scripts across shards shared a seed, and a place in the queue of a hot key. |
-| [slow-tail-runs-alone](slow-tail-runs-alone.md) | The hold on a Lettuce connection's first write ended after a second, even while a command was arriving. |
+| [slow-tail-runs-alone](slow-tail-runs-alone.md) | This bug is open: the hold on a Lettuce connection's first write ends after a second, even while a command is arriving. |
 | [split-tears-batched-block](split-tears-batched-block.md) | Blocks that waited out the pause of a split were half applied, so each payee was paid and no payer was charged. |
 | [split-tears-block](split-tears-block.md) | A split that parted the keys of a batched command left both halves loose, so one shard could drop its half while the other applied its own, and a sword was duplicated. |
 | [stale-after-handshake](stale-after-handshake.md) | A healthy node refused the first writes of a client that had taken two seconds over its TLS handshake, and said that it had stood still. |

@@ -1,7 +1,7 @@
 # A lost shard held the keys of unrelated pipelined writes
 
 Pipelined writes without IDs shared one transaction across shards, so the loss of its anchor blocked keys on healthy shards that had each been written alone.
-The fix below holds for short pipelines. [Long ones span shards again](long-hostage.md), in a way that holds no such key.
+The fix below is superseded: [all pipelines span shards again](../../decisions/short-pipelines.md), in a way that holds no such key.
 
 **How it showed.** Eight connections pipelined single-key `INCR`s while two of five nodes died, and 150 keys on healthy shards could not be read until a node was back. `tools/defects/shared_hostage.py` shows it.
 

@@ -52,6 +52,8 @@ pub struct Call {
     pub ties: Option<Ties>,
     /// If it has committed with scripts: its steps, with those replaced by what they mean.
     pub expanded: OnceCell<Vec<Step>>,
+    /// Whether its coordinator has reported that it met another transaction.
+    pub is_contended: bool,
     /// What its label held before it was marked.
     memo: Blob,
 }
@@ -326,6 +328,7 @@ impl History {
             machine: None,
             heard,
             expiry,
+            is_contended: false,
             exchanges,
             may_be_too_large,
             reserves_other_keys,

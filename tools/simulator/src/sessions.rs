@@ -77,6 +77,9 @@ impl Connections {
         let (Some(table), Some(answer)) = (self.tables.get_mut(&number), answer) else {
             return Some(Ok(()));
         };
+        if cluster.history.calls[call].is_contended {
+            table.clients.note_contention(ticket);
+        }
         table.clients.respond(ticket, Response::Answer(answer));
         Some(self.drive(number, cluster, rng))
     }

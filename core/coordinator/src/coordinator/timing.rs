@@ -13,6 +13,15 @@ impl Coordinator {
         self.slow_threshold = threshold;
     }
 
+    pub(super) fn report_if_contended(&mut self, index: usize, now: Instant) {
+        if let Call { ticket, task: Task::Write(write), timer, .. } = &self.calls[index]
+            && write.is_batch()
+            && (write.retries > 0 || !timer.times_until(now).get(RequestStage::Lock).is_zero())
+        {
+            self.context.effects.push(Effect::Contended(*ticket));
+        }
+    }
+
     pub(super) fn report_if_slow(&mut self, index: usize, now: Instant) {
         let Call { ticket, submitted, timer, .. } = &self.calls[index];
         if self.slow_threshold.is_some_and(|threshold| now - *submitted >= threshold) {

@@ -194,6 +194,11 @@ impl Session {
         }
     }
 
+    /// Says that its batch of writes across shards, which is about to be answered, has had to wait for a lock.
+    pub fn note_contention(&mut self) {
+        self.pipeline.note_contention();
+    }
+
     /// Answers a call that [`Session::poll`] has returned.
     pub fn respond(&mut self, id: CallId, response: Response) {
         use Answer::{Overloaded, Unavailable, Unknown};

@@ -14,6 +14,7 @@ mod batch;
 mod key_order;
 mod message_order;
 mod scripts;
+mod span_width;
 mod verify;
 
 use std::{

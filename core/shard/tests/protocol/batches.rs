@@ -42,19 +42,6 @@ fn a_lost_anchor_holds_no_loose_key_of_a_batch() {
     assert_eq!(harness.run("GET a, GET b, GET c"), "1 15 10");
 }
 
-/// An expected failure: journal/bugs/connections/pipeline-gap-in-outage.md says why.
-#[test]
-#[should_panic(expected = "a later write stands without an earlier one")]
-fn a_batch_has_no_gap_after_its_anchor_has_returned() {
-    let mut harness = Harness::new();
-    commit_and_lose_anchor(&mut harness, BATCH);
-    harness.pass(STRANDED_MILLIS);
-    harness.run("GET b");
-    harness.allow(Resolve);
-    harness.allow(Status);
-    assert_eq!(harness.run("GET b, GET a"), "1 1", "a later write stands without an earlier one");
-}
-
 #[test]
 fn a_batch_is_whole_if_only_its_coordinator_and_its_leaders_fail() {
     let mut harness = Harness::new();
@@ -215,4 +202,29 @@ fn a_pin_shows_a_dropped_part_as_readers_do() {
     harness.pass(STRANDED_MILLIS);
     assert_eq!([harness.run("PIN"), harness.run("PINNED GET a, GET b")], ["pinned", "1 10"]);
     harness.kill_coordinator();
+}
+
+#[test]
+fn only_a_batch_that_has_waited_for_a_lock_is_reported_as_contended() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run(BATCH), "ok");
+    let holder = harness.prepare("SET a 2, SET b 2");
+    let waiting = [BATCH, "SET b 3, SET a 3"].map(|line| harness.send(line));
+    harness.pass(5);
+    harness.decide(&holder);
+    assert_eq!(waiting.map(|ticket| harness.wait(ticket)), ["ok"; 2]);
+    assert_eq!(harness.contended, waiting[..1]);
+}
+
+/// An expected failure: journal/bugs/connections/pipeline-gap-in-outage.md says why.
+#[test]
+#[should_panic(expected = "a later write stands without an earlier one")]
+fn a_batch_has_no_gap_after_its_anchor_has_returned() {
+    let mut harness = Harness::new();
+    commit_and_lose_anchor(&mut harness, BATCH);
+    harness.pass(STRANDED_MILLIS);
+    harness.run("GET b");
+    harness.allow(Resolve);
+    harness.allow(Status);
+    assert_eq!(harness.run("GET b, GET a"), "1 1", "a later write stands without an earlier one");
 }

@@ -186,6 +186,8 @@ pub struct Cluster<const BATCHES_READS: bool> {
     pub follower_ack: Option<LeaderAck>,
     /// What every shard's worker reports.
     pub pressure: Pressure,
+    /// The batches of writes that were reported to have met other transactions.
+    pub contended: Vec<Ticket>,
 }
 
 impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
@@ -218,6 +220,7 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
             nodes: vec![NODE],
             follower_ack: Some(FOLLOWER_ACK),
             pressure: Pressure(0),
+            contended: Vec::new(),
         };
         for (shard, range) in SlotMap::even(SHARDS).ranges() {
             harness.shards[usize::from(shard.0)].leader.set_range(range);
@@ -549,6 +552,7 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
                         to: to.endpoint,
                         message: Message::Shard(message),
                     }),
+                    coordinator::Effect::Contended(ticket) => self.contended.push(ticket),
                     coordinator::Effect::Event(_) | coordinator::Effect::Slow { .. } => {}
                     coordinator::Effect::Answer { ticket, answer } => {
                         if let Answer::Snapshot { at, .. } = answer {

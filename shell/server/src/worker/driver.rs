@@ -485,6 +485,7 @@ impl Dispatcher {
                 self.times.finish(ticket, &answer, now);
                 clients.respond(ticket, Response::Answer(answer));
             }
+            Effect::Contended(ticket) => clients.note_contention(ticket),
             Effect::Slow(ticket, stages) => self.times.note_stages(ticket, stages),
             Effect::Located(ticket, found) => {
                 let location = found.map(|found| Location {

@@ -72,6 +72,10 @@ impl Write {
         Write { batch: Some(Box::new(Batch { ties, ..Batch::default() })), ..self }
     }
 
+    pub fn is_batch(&self) -> bool {
+        self.batch.is_some()
+    }
+
     /// Participants report unasked, unless a message is lost or a leader changes.
     pub(super) fn await_parts(
         &mut self,

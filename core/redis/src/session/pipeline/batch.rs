@@ -5,12 +5,13 @@
 //! batches, so that an error is only ever reported by a command that went alone. The exception is a
 //! transaction whose outcome is unknown, which must never be tried again.
 //!
-//! A transaction takes in only commands that name one and the same shard, so no part of it can be lost,
-//! unless the pipeline is long. At one round of consensus for each write, that would outlast its client's
-//! timeout, and some clients would send it all again. A batch that spans shards is a [`Request::MergedWrite`],
+//! A batch of writes spans shards where that saves rounds of consensus. It is then a [`Request::MergedWrite`],
 //! so that a lost shard holds only the *tied* keys, which are those of commands that themselves write across
 //! shards. A shard may drop its other keys, and the commands on those have then failed.
 //! The session names only each command's keys. Its own slots may be outdated, and decide only what goes together.
+//!
+//! Such a batch is [kept narrow enough](super::span_width) not to meet others, and ties no keys, unless its
+//! pipeline is *pressed*: so long that it might outlast its client's timeout, and be sent all over again.
 //!
 //! Trying commands alone is too slow for a connection that keeps sending some for a lost shard. So
 //! when a batch is unavailable, the node is first asked which shards are lost. The commands that
@@ -32,7 +33,10 @@ use tallyport_model::{
     step::{Op, Output, Reason, Step},
 };
 
-use super::{Entry, Pipeline, Source, id_and_steps};
+use super::{
+    Entry, Pipeline, Source, id_and_steps,
+    span_width::{MIN_ROUNDS_APART, SpanWidth},
+};
 use crate::{
     api::{Response, Sequence},
     client::{Awaited, Client},
@@ -45,22 +49,21 @@ use crate::{
 
 /// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
 const MAX_FAILING_KEYS: usize = 16;
-/// A long pipeline goes shard by shard until one of its commands has waited this long, or until this
+/// A long pipeline is pressed once one of its commands has waited this long, or this
 /// long after it first filled the queue.
 const MAX_WAIT_APART: Duration = Duration::from_millis(500);
 /// A batch that spans shards takes a third round, so it must carry more to finish its pipeline as soon.
 /// Any more would make it a large write.
 const MAX_SPANNING_BYTES: usize = 2 * BUFFER_BYTES;
-/// A pipeline with more commands queued than this spans shards at once.
+/// A pipeline with more commands queued than this is pressed at once.
 const MAX_QUEUED_APART: Threshold = Threshold::new(BULK_LOAD_DEPTH, 1);
 
 pub struct Batching {
     /// Which shard owns which slots.
     slots: SlotMap,
-    /// Whether the pipeline has been long since it was last idle, and whether its transactions may
-    /// therefore span shards by now.
+    /// Whether the pipeline has been long since it was last idle, and whether it is pressed by now.
     is_long: bool,
-    may_span_shards: bool,
+    is_pressed: bool,
     /// When it first filled the queue. The commands behind that wait unseen, in the socket.
     filled_at: Option<Instant>,
     /// How many of the first plain commands are in flight, and whether as a transaction.
@@ -72,6 +75,7 @@ pub struct Batching {
     /// The same for writes, except that it at most doubles with each commit, and that a failure puts
     /// it back to one. So commands that often fail are not often tried twice.
     write_width: usize,
+    span_width: SpanWidth,
     retry: Option<Retry>,
     /// The first key of the command that is in flight alone.
     lone_key: Option<Blob>,
@@ -96,12 +100,13 @@ impl Default for Batching {
         Batching {
             slots: SlotMap::default(),
             is_long: false,
-            may_span_shards: false,
+            is_pressed: false,
             filled_at: None,
             in_flight: 0,
             is_write: false,
             read_width: 1,
             write_width: 1,
+            span_width: SpanWidth::default(),
             retry: None,
             lone_key: None,
             failing_keys: VecDeque::new(),
@@ -122,23 +127,29 @@ impl Pipeline {
         }
     }
 
-    /// Decides whether transactions may span shards. `backlog` is the bytes that cannot be queued yet.
+    /// Decides whether the pipeline is pressed. `backlog` is the bytes that cannot be queued yet.
     /// A short pipeline gets no extra time, and so is answered in 3 seconds without that. A shared
     /// connection that is falling behind would be refused for less than the cluster can take.
     pub fn note_length(&mut self, backlog: usize, is_falling_behind: bool, now: Instant) {
         let oldest = self.plain_entries().next().map(|entry| entry.source.read_at);
         let (queued, is_full, batching) = (self.plain.len(), self.is_full(), &mut self.batching);
         if queued == 0 && backlog == 0 {
-            (batching.is_long, batching.may_span_shards, batching.filled_at) = (false, false, None);
+            (batching.is_long, batching.is_pressed, batching.filled_at) = (false, false, None);
         }
         batching.is_long |= queued > PROMPT_RUN || queued > 1 && backlog > LONG_BACKLOG_BYTES;
         if batching.is_long && is_full {
             batching.filled_at.get_or_insert(now);
         }
         let waiting_since = oldest.into_iter().chain(batching.filled_at).min();
-        batching.may_span_shards |= queued > MAX_QUEUED_APART.get()
+        batching.is_pressed |= queued > MAX_QUEUED_APART.get()
             || queued > 1 && is_falling_behind
             || batching.is_long && waiting_since.is_some_and(|since| since + MAX_WAIT_APART <= now);
+    }
+
+    /// The batch in flight spans shards, and has had to wait for another transaction.
+    pub fn note_contention(&mut self) {
+        coverage::reached("a batch that spans shards has met another transaction");
+        self.batching.span_width.note_wait();
     }
 
     /// How many commands the batch in flight has.
@@ -239,6 +250,9 @@ impl Pipeline {
         if count == 1 {
             let Some(last) = self.continue_scripts(client, self.plain[0], response) else { return };
             response = last;
+        }
+        if is_write {
+            self.batching.span_width.note_end(count);
         }
         let (is_unavailable, is_overloaded) = (
             response == Response::Answer(Answer::Unavailable),
@@ -341,12 +355,9 @@ impl Pipeline {
             Some(Retry::Survivors { count }) => width.min(count),
             _ => width,
         };
-        let shard_of = |key: &Blob| self.batching.slots.owner_of_key(key);
-        let home = self.plain_entries().next().and_then(Entry::first_key).map(shard_of);
-        let is_home =
-            |step: &Step| self.batching.may_span_shards || Some(shard_of(&step.key)) == home;
-        let may_span = is_write && self.batching.may_span_shards;
-        let max_bytes = if may_span { MAX_SPANNING_BYTES } else { BUFFER_BYTES };
+        let is_pressed = is_write && self.batching.is_pressed;
+        let max_bytes = if is_pressed { MAX_SPANNING_BYTES } else { BUFFER_BYTES };
+        let width = if is_write && !is_pressed { self.unpressed_width(width) } else { width };
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(width).zip(1..) {
             steps += entry.steps().len();
@@ -359,7 +370,6 @@ impl Pipeline {
                 || entry.blockers > 0
                 || self.goes_alone(entry)
                 || entry.is_write() && !is_write
-                || is_write && !entry.steps().iter().all(is_home)
             {
                 break;
             }
@@ -367,7 +377,30 @@ impl Pipeline {
                 count = length;
             }
         }
-        if may_span { self.without_torn_writes(count) } else { count }
+        if is_pressed { self.without_torn_writes(count) } else { count }
+    }
+
+    /// How many of the first `most` commands may share a transaction, if the pipeline is not pressed.
+    /// Each names one shard. They all name the same, unless they would take many rounds apart.
+    fn unpressed_width(&self, most: usize) -> usize {
+        let Batching { slots, span_width, .. } = &self.batching;
+        let (mut last, mut rounds, mut at_home, mut spanning) = (None, 0, 0, 0);
+        for (entry, length) in self.plain_entries().take(most).zip(1..) {
+            let shard = entry.first_key().map(|key| slots.owner_of_key(key)).or(last);
+            rounds += usize::from(std::mem::replace(&mut last, shard) != shard);
+            if entry.blockers > 0
+                || self.goes_alone(entry)
+                || entry.steps().len() > 1 && self.spans_shards(entry.steps().iter())
+                || rounds > 1 && length > span_width.get()
+            {
+                break;
+            } else if rounds <= 1 {
+                at_home = length;
+            } else if rounds >= MIN_ROUNDS_APART && entry.is_write() {
+                spanning = length;
+            }
+        }
+        at_home.max(spanning)
     }
 
     /// Refuses those of the first `count` commands that name a lost shard, and returns whether any do.
