@@ -12,7 +12,7 @@ use std::{
 
 use tallyport_model::{
     GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, coverage, placement::ShardMap,
-    quorum_recovery::Inspection, replication::TERMS_PER_GENERATION,
+    quorum_recovery::Inspection, replication::TERMS_PER_GENERATION, split::FROZEN_ROWS,
 };
 use tallyport_shard::SplitOrder;
 
@@ -49,6 +49,7 @@ impl Division {
                 may_cut: child.0 <= map.shards,
                 is_done: pending.is_none(),
                 was_rebuilt: pending.is_some_and(|it| rebuilt_in > Some(it.generation.into())),
+                may_freeze: map.cluster_version().allows(FROZEN_ROWS),
             });
         }
         self.map = Some(map.clone());

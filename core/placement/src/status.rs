@@ -7,6 +7,7 @@
 mod can_stop;
 pub(crate) mod readiness;
 pub(crate) mod requests;
+mod splits;
 mod summary;
 mod verdict;
 mod zones;
@@ -26,6 +27,7 @@ use tallyport_model::{
 };
 
 use self::{
+    splits::SplitReports,
     summary::{Responses, StatusSummary},
     verdict::verdict,
 };
@@ -147,12 +149,19 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     let replicas_needed = |assignment: &Assignment| assignment.replicas_needed().max(possible);
 
     // The shards, and how many more failures the weakest of them tolerates.
-    let split_of =
-        |shard| summary.leader(shard).map(|(_, leading)| leading.split).unwrap_or_default();
+    let splits = SplitReports { map, summary: &summary };
+    let split_of = |shard| splits.of(shard);
     let known = map.pending_splits().flat_map(|(child, it)| [child, it.split.parent]);
     let slots = map.slots_with(known.map(|shard| split_of(shard).shards).max().unwrap_or(0));
-    for (child, pending) in map.pending_splits().filter(|(child, _)| child.0 >= slots.shard_count())
-    {
+    for (child, pending) in map.pending_splits() {
+        let (Split { parent, at }, is_cut) = (pending.split, child.0 < slots.shard_count());
+        if !is_cut || splits.awaits_handover(child) {
+            let stage = split_of(parent).stage;
+            status.splitting.push(SplittingShard { shard: parent.0, at: at.0, stage });
+        }
+        if is_cut {
+            continue;
+        }
         // No key depends on its group yet, but one that loses its majority holds up every later split.
         let assignment = &map.groups[&child];
         let is_whole = summary.leader(child).is_some_and(|(_, it)| {
@@ -167,14 +176,8 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
         if !is_whole {
             status.shards.moving += 1;
         }
-        let Split { parent, at } = pending.split;
-        status.splitting.push(SplittingShard {
-            shard: parent.0,
-            at: at.0,
-            stage: split_of(parent).stage,
-        });
     }
-    let mut shards = Vec::new();
+    let (mut shards, mut held_by_splits) = (Vec::new(), 0);
     for (&group, assignment) in map.groups.range(..GroupId(slots.shard_count())) {
         let index_of = |node: &NodeId| indexes.get(node).copied();
         let mut shard = ShardDetail {
@@ -203,6 +206,10 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
                 let leader = map.profile(leader).map(|it| it.client.clone()).unwrap_or_default();
                 let why = cause.describe().into();
                 status.stalled.push(StalledShard { shard: group.0, leader, cause, why });
+            }
+            if splits.keeps_from_serving(group) {
+                (shard.condition, spare) = (Condition::Unavailable, 0);
+                held_by_splits += 1;
             }
             (shard.leader, shard.requests) = (index_of(&leader), leading.requests);
             status.restoring = status.restoring.into_iter().chain(leading.restoring).min();
@@ -249,6 +256,9 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     status.maintenance = map.maintenance().is_some();
     zones::note_zones(map, &summary, &mut status);
     status.verdict = verdict(&status, map_is_whole);
+    if held_by_splits > 0 {
+        status.verdict += &format!("; {held_by_splits} will not serve until a split has ended");
+    }
     if let Some(cause) = map_stall {
         status.verdict +=
             &format!("; the shard map's group commits nothing ({})", cause.describe());

@@ -197,6 +197,7 @@ impl Leader {
                 RecordRow::Epochs => leader.history.epochs.recover(row, clock),
                 RecordRow::Ownership => leader.splitter.recover_ownership(row),
                 RecordRow::Handover => leader.splitter.recover_handover(row),
+                RecordRow::Frozen => leader.splitter.recover_frozen(row),
                 RecordRow::SplitProgress => Ok(()),
                 RecordRow::Backups => leader.history.backups.recover(row),
                 RecordRow::Emptied(attempt) => leader.intents.recover_emptied(attempt, row),

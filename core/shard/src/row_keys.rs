@@ -16,6 +16,7 @@
 //! 0 31                         the handover of its last split, until the child has it
 //! 0 32                         how many keys a split's half has gained, while they are counted
 //! 0 33                         how much of its rows a child has, until it is a shard
+//! 0 35                         the slots whose rows a parent keeps until its child serves
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
@@ -69,6 +70,7 @@ pub const TALLY: &[u8] = &[LEDGER, 32];
 pub const RECEIVED: &[u8] = &[LEDGER, 33];
 /// No shard has this row. Its deletion says that the next intent to be deleted has gone to a child.
 pub const CARRIED: &[u8] = &[LEDGER, 34];
+pub const FROZEN: &[u8] = &[LEDGER, 35];
 /// This row never exists. Its deletion marks the place in the log where an intent's resolution begins.
 /// It is a name for the attempt zero, so every other reader of the log passes over it.
 pub const RESOLUTION: &[u8] = &[LEDGER, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -111,6 +113,7 @@ pub enum RecordRow {
     Page(u64),
     Ownership,
     Handover,
+    Frozen,
     /// A row that only a split which is under way reads.
     SplitProgress,
 }
@@ -137,6 +140,7 @@ impl RecordRow {
             BACKUPS => Ok(RecordRow::Backups),
             OWNERSHIP => Ok(RecordRow::Ownership),
             HANDOVER => Ok(RecordRow::Handover),
+            FROZEN => Ok(RecordRow::Frozen),
             TALLY | RECEIVED | CARRIED => Ok(RecordRow::SplitProgress),
             [LEDGER, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
             [LEDGER, INTENT, rest @ .., 0] if rest.len() == 16 => {

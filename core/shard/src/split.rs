@@ -10,6 +10,7 @@
 //! | [`rows`] | which rows go to the child |
 //! | [`count`], [`copy`] | counting the child's keys, and sending it its rows and their changes |
 //! | [`parent`] | when to begin and when to cut, and the cut itself |
+//! | [`handover`] | from the cut until the child serves, while the parent keeps the rows frozen |
 //! | [`screen`] | the messages that still come to the parent for the child's slots |
 //! | [`child`] | the leader of a group that is not yet a shard |
 //! | [`load_sample`] | where a shard's requests fall |
@@ -17,10 +18,13 @@
 pub mod child;
 mod copy;
 mod count;
+mod handover;
 mod load_sample;
 mod parent;
 pub mod rows;
 mod screen;
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
@@ -47,6 +51,8 @@ pub struct SplitOrder {
     pub is_done: bool,
     /// Whether a recovery has rebuilt the parent since the split began.
     pub was_rebuilt: bool,
+    /// Whether the cluster's version allows [`FROZEN_ROWS`](tallyport_model::split::FROZEN_ROWS).
+    pub may_freeze: bool,
 }
 
 /// The splits that a shard's own log has made. A shard that has had no part in any has no such row.
@@ -123,6 +129,10 @@ pub struct Splitter {
     /// [`Ownership::shards`] until that batch has committed.
     shards_before_cut: u16,
     owed: Option<Owed>,
+    /// The slots whose rows it has given away, and keeps for as long as it owes their handover.
+    frozen: Option<Range<Slot>>,
+    /// See [`SplitOrder::may_freeze`].
+    may_freeze: bool,
     /// When a child is next asked whether it serves.
     next_question: Instant,
     /// The intents that went with that cut, each with the slot by which it is known.
@@ -136,6 +146,7 @@ pub struct Splitter {
 /// A handover that the child has not acknowledged.
 struct Owed {
     handover: Handover,
+    logged_in: BatchId,
     sent: Option<(Address, Instant)>,
 }
 
@@ -154,7 +165,17 @@ impl Splitter {
     }
 
     pub fn recover_handover(&mut self, row: &[u8]) -> Result<(), Malformed> {
-        codec::decode(row).map(|handover| self.owed = Some(Owed { handover, sent: None }))
+        let handover = codec::decode(row)?;
+        self.owed = Some(Owed { handover, logged_in: BatchId::NONE, sent: None });
+        Ok(())
+    }
+
+    pub fn recover_frozen(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        codec::decode(row).map(|(first, end)| self.frozen = Some(Slot(first)..Slot(end)))
+    }
+
+    pub fn has_frozen_rows(&self) -> bool {
+        self.frozen.is_some()
     }
 }
 

@@ -35,6 +35,7 @@ fn the_names_of_rows_match_their_golden_bytes() {
         ("the chunks received", row_keys::RECEIVED.into()),
         ("a split's tally", row_keys::TALLY.into()),
         ("the mark of a carried intent", row_keys::CARRIED.into()),
+        ("the mark of frozen rows", row_keys::FROZEN.into()),
     ];
     tallyport_golden::check_bytes("shard::row_keys", samples);
 }

@@ -102,6 +102,7 @@ impl Standby {
             | RecordRow::Backups
             | RecordRow::Ownership
             | RecordRow::Handover
+            | RecordRow::Frozen
             | RecordRow::SplitProgress
             | RecordRow::Intent(_)
             | RecordRow::Emptied(_) => {

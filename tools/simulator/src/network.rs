@@ -75,7 +75,9 @@ impl Kind {
             Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
             Message::Coordinator(ToCoordinator::LeaderAck { .. }) => Kind::LeaderAck,
             Message::Shard(ToShard::Split(message)) => match **message {
-                split::Message::Handover(_) | split::Message::Serving => Kind::Handover,
+                split::Message::Handover(_)
+                | split::Message::Offer(_)
+                | split::Message::Serving => Kind::Handover,
                 _ => Kind::SplitCopy,
             },
             Message::Shard(_)

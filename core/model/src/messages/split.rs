@@ -8,16 +8,34 @@
 //!   │ logs the cut: the slots are gone, and the handover is a row
 //!   │─────────Handover────────────────►│ logs the last chunks and the open intents, and serves
 //!   │◄────────Serving──────────────────│
+//!   │ deletes the rows of those slots
 //! ```
 //!
 //! The *cut* is the one entry at which the slots change hands. A leader that fails before it leaves
 //! only a copy to begin again, and any leader after it can send the handover. Every message may be
 //! lost, late or repeated.
+//!
+//! A recovery can leave the child without the copy that the handover builds on. So the parent keeps
+//! its rows, frozen, until the child serves, and copies them again if the child refuses the handover.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Slot;
+use crate::{
+    Slot,
+    version::{Gate, Version},
+};
+
+/// Whether a parent keeps its child's rows until the child serves.
+pub const FROZEN_ROWS: Gate = Gate {
+    version: Version(2),
+    forms: &[
+        "model::messages::split::Message::Offer",
+        "model::messages::split::Message::Refused",
+        "model::messages::split::Message::OnlySettings",
+        "model::messages::split::Stage::InDoubt",
+    ],
+};
 
 /// Names one try at the copy. A child drops what it has for a later one, and ignores earlier ones.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,7 +82,7 @@ pub struct Progress {
 pub enum Message {
     /// To the child.
     Chunk(Session, Chunk),
-    /// To the child, once the cut has committed.
+    /// To the child, once a cut has committed that deleted the parent's rows.
     Handover(Handover),
     /// To a child that a recovery has taken back to before a handover which the parent has since
     /// deleted. The child is to serve with what it has. It has the term of the parent's leader.
@@ -75,6 +93,12 @@ pub enum Message {
     Progress(Progress),
     /// To the parent: the child has committed its handover.
     Serving,
+    /// As [`Message::Handover`], from a parent that still has the rows.
+    Offer(Handover),
+    /// To the parent: the child lacks the copy on which the offer of this session builds.
+    Refused(Session),
+    /// As [`Message::NothingLeft`], with [changes](crate::rows::Changes) that write the parent's settings.
+    OnlySettings(u64, Bytes),
 }
 
 /// What a shard's leader reports about splits.
@@ -84,7 +108,7 @@ pub struct SplitReport {
     pub shards: u16,
     /// The slot before which about half of its recent requests fall, if any slot divides them.
     pub load_median: Option<Slot>,
-    /// How far it has come with a split that it has been told to make.
+    /// How far it has come with a split that it has been told to make, until it hears that the child serves.
     pub stage: Option<Stage>,
 }
 
@@ -102,6 +126,8 @@ pub enum Stage {
     AwaitingTurn,
     /// An open transaction has keys in both halves.
     AwaitingTransactions,
+    /// The parent has been rebuilt, and serves nobody until it knows whether it has lost its cut.
+    InDoubt,
 }
 
 impl Stage {
@@ -113,6 +139,7 @@ impl Stage {
             Stage::AwaitingBackup => "waiting for a backup's snapshot or a restore to finish",
             Stage::AwaitingTurn => "waiting for an earlier split to finish",
             Stage::AwaitingTransactions => "waiting for transactions that span both halves",
+            Stage::InDoubt => "serving nobody until it hears from the new shard",
         }
     }
 }

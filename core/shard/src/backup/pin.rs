@@ -56,6 +56,8 @@ pub const MAX_HOLD_BACK: Duration = Duration::from_millis(700);
 pub struct Pins {
     held: BTreeMap<PinId, PinEntry>,
     views_opened: u64,
+    /// The slot from which on the shard has given all away, though the engine may still have their rows.
+    pub end: Option<Slot>,
     /// The last batch for which the load of a backup's page waits. No view closes before that load.
     pub loads_await: BatchId,
     /// The requests that wait for the pins that are being made. Each sweep wakes them.
@@ -94,6 +96,8 @@ pub struct PinnedSnapshot {
     pub patch: BTreeMap<Blob, Option<Blob>>,
     pub key_count: u64,
     pub retention_cutoff: UnixMillis,
+    /// What [`Pins::end`] was. A snapshot from before a cut still has the child's keys.
+    pub end: Option<Slot>,
 }
 
 impl Pins {
@@ -280,7 +284,7 @@ impl Pins {
             self.release(id, ctx);
             return ctx.outbox.send(caller.reply(ControlResponse::Lost));
         };
-        held.state = PinState::Ready(frozen);
+        held.state = PinState::Ready(PinnedSnapshot { end: self.end, ..frozen });
         self.hold_versions(ctx.cache);
         ctx.outbox.send(caller.reply(ControlResponse::Done));
     }
@@ -362,6 +366,6 @@ impl PinnedSnapshot {
                 patch.insert(Blob::new(&row_keys::field(&head, &field)), value);
             }
         }
-        Some(PinnedSnapshot { view, patch, key_count, retention_cutoff })
+        Some(PinnedSnapshot { view, patch, key_count, retention_cutoff, end: None })
     }
 }

@@ -134,7 +134,8 @@ impl Scans {
         let heads =
             data.filter_map(|(name, row)| row.as_ref().and(row_keys::parse_head(name).ok()));
         let found = heads.map(|(cursor, key)| (cursor, key.into())).collect();
-        self.start(Scan::new(caller, Some(pin), from, count, found), Some(frozen.view), outbox);
+        let scan = Scan { end: frozen.end, ..Scan::new(caller, Some(pin), from, count, found) };
+        self.start(scan, Some(frozen.view), outbox);
     }
 
     fn start(&mut self, scan: Scan, view: Option<u64>, outbox: &mut Outbox) {

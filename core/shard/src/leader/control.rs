@@ -250,7 +250,9 @@ impl Leader {
                 Ok(())
             }
             LoadFor::RestoreInspection => {
+                // A restore's check would count frozen rows, and a child that is given them would get its mark.
                 let is_idle = self.intents.is_empty()
+                    && !self.splitter.has_frozen_rows()
                     && self.jobs.is_empty()
                     && self.readers.is_empty()
                     && self.scans.is_empty();

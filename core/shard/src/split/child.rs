@@ -110,14 +110,18 @@ impl Child {
                 }
                 self.log_chunks_in_order();
             }
-            Message::Handover(Handover { session, chunks }) if session >= self.received.session => {
-                let next = self.received.chunks;
-                if session == self.received.session && chunks.iter().any(|it| it.number == next) {
-                    chunks.into_iter().filter(|it| it.number >= next).for_each(|it| self.log(it));
-                    self.last_batch = Some(self.outbox.open_batch());
-                } else {
-                    self.finish_alone(clock);
-                }
+            Message::Handover(handover) | Message::Offer(handover) if self.can_take(&handover) => {
+                let (next, chunks) = (self.received.chunks, handover.chunks.into_iter());
+                chunks.filter(|it| it.number >= next).for_each(|it| self.log(it));
+                self.last_batch = Some(self.outbox.open_batch());
+            }
+            Message::Offer(offer) => self.outbox.send(send(from, Message::Refused(offer.session))),
+            Message::Handover(handover) if handover.session >= self.received.session => {
+                self.finish_alone(clock)
+            }
+            Message::OnlySettings(term, settings) if term >= self.received.session.term => {
+                self.finish_alone(clock);
+                Changes::decode(&settings).flatten().for_each(|change| self.outbox.log(change));
             }
             Message::NothingLeft(term) if term >= self.received.session.term => {
                 self.finish_alone(clock)
@@ -127,6 +131,12 @@ impl Child {
             _ => return,
         }
         self.parent = Some(from);
+    }
+
+    /// Whether the handover goes on from the copy that the group has.
+    fn can_take(&self, handover: &Handover) -> bool {
+        let Received { session, chunks: next, .. } = self.received;
+        handover.session == session && handover.chunks.iter().any(|it| it.number == next)
     }
 
     fn begin(&mut self, session: Session) {

@@ -70,6 +70,8 @@ pub struct Transfer {
     resends: u32,
     /// When the last chunk was sent that left every replica of the child with a whole copy.
     whole_at: Option<Instant>,
+    /// Whether the child has committed a whole copy.
+    pub has_arrived: bool,
     pub next_poll: Instant,
     /// Whether the child serves already, so that its keys need only be counted.
     pub is_needless: bool,
@@ -101,6 +103,7 @@ impl Transfer {
             progressed_at: now,
             resends: 0,
             whole_at: None,
+            has_arrived: false,
             next_poll: now,
             is_needless: false,
         }
@@ -150,13 +153,12 @@ impl Transfer {
     fn select<'a>(&mut self, all: impl Iterator<Item = Change<'a>>, bytes: usize) -> Vec<Bytes> {
         let (mut pieces, mut piece) = (Vec::new(), Changes::default());
         for change in all {
-            let (row, change) = match change {
+            let change = match change {
                 // A page may have brought the row already.
-                Change::Create { row, value } => (row, Change::Put { row, value }),
-                Change::Put { row, .. } | Change::Delete { row } => (row, change),
-                Change::DeleteAll { prefix } => (prefix, change),
+                Change::Create { row, value } => Change::Put { row, value },
+                other => other,
             };
-            if rows::is_copied(row, &self.slots) {
+            if rows::is_copied(rows::name_in(change), &self.slots) {
                 piece.push(change);
                 pieces.extend((piece.size() >= bytes).then(|| piece.take()));
             }
@@ -200,6 +202,7 @@ impl Transfer {
         while let Some((sent_at, chunk)) = self.unacknowledged.pop_front_if(is_logged) {
             self.lag -= chunk.changes.len();
             (self.progressed_at, self.resends) = (now, 0);
+            self.has_arrived |= chunk.keys.is_some();
             self.whole_at = chunk.keys.and(progress.is_replicated.then_some(sent_at));
         }
         progress.chunks > 0

@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Clock, Endpoint, GroupId, HashSet, Instant, Slot, SlotRange, Threshold,
+    Address, Clock, Endpoint, GroupId, HashSet, Instant, Slot, SlotRange, Threshold,
     codec::Malformed,
     coverage,
     event::Event,
@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 
 use super::{
-    Owed, Ownership, SplitLoad, SplitOrder,
+    Ownership, SplitLoad, SplitOrder,
     copy::Transfer,
     rows::{self, Walk},
     send,
@@ -45,6 +45,7 @@ impl Leader {
         self.cache.census.note_split(cut_at);
         if let Some(end) = ownership.end() {
             self.txn_records.disown_copies(end, &mut self.outbox);
+            self.pins.end = Some(end);
         }
     }
 
@@ -64,6 +65,7 @@ impl Leader {
     /// Takes the splits that a later map asks for.
     pub fn order_splits(&mut self, orders: &[SplitOrder]) {
         let splitter = &mut self.splitter;
+        splitter.may_freeze = orders.iter().any(|it| it.may_freeze);
         let is_uncut = |it: &&SplitOrder| !splitter.ownership.has_given_away(it.at);
         splitter.orders = orders.iter().filter(is_uncut).copied().collect();
     }
@@ -85,12 +87,18 @@ impl Leader {
     }
 
     pub(crate) fn split_report(&self, now: Instant) -> SplitReport {
-        let stage = || self.split_obstacle(now).unwrap_or(Stage::AwaitingTransactions);
+        let stage = || match self.splitter.may_freeze && !self.splitter.doubted.is_empty() {
+            true => Stage::InDoubt,
+            false if self.splitter.has_frozen_rows() && self.splitter.transfer.is_some() => {
+                Stage::Copying
+            }
+            false => self.split_obstacle(now).unwrap_or(Stage::AwaitingTransactions),
+        };
         let owned = self.range.first..self.owned_end();
         SplitReport {
             shards: self.shards(),
             load_median: self.splitter.load_sample.median(owned),
-            stage: (!self.splitter.orders.is_empty()).then(stage),
+            stage: (!self.splitter.orders.is_empty() || self.splitter.owed.is_some()).then(stage),
         }
     }
 
@@ -109,49 +117,65 @@ impl Leader {
         let is_next = splitter.orders.first().is_some_and(|order| order.child == sender);
         let is_last = splitter.ownership.children.last().is_some_and(|it| it.0 == sender);
         match message {
-            Message::Chunk(..) | Message::Handover(_) | Message::NothingLeft(_) | Message::Ask => {
-                self.outbox.send(send(from, Message::Serving));
-            }
+            Message::Chunk(..)
+            | Message::Handover(_)
+            | Message::Offer(_)
+            | Message::NothingLeft(_)
+            | Message::OnlySettings(..)
+            | Message::Ask => self.outbox.send(send(from, Message::Serving)),
             Message::Progress(progress) if is_next => self.note_progress(from, progress, clock),
-            Message::Progress(_) if is_last && splitter.owed.is_some() => {
-                self.send_handover(from, clock.now());
+            Message::Progress(progress) if is_last && splitter.owed.is_some() => {
+                self.note_progress_after_cut(from, progress, clock);
             }
             Message::Progress(_) => {
                 if splitter.ownership.children.iter().any(|it| it.0 == sender) {
-                    self.outbox.send_after(
-                        splitter.cut_in,
-                        send(from, Message::NothingLeft(splitter.term)),
-                    );
+                    self.say_nothing_is_left(from, clock);
                 }
             }
-            Message::Serving if is_last => {
-                if splitter.owed.take().is_some() {
-                    self.outbox.log(Change::Delete { row: row_keys::HANDOVER });
-                }
-            }
+            Message::Refused(session) if is_last => self.note_refusal(from, session, clock.now()),
+            Message::Serving if is_last => self.note_serving(),
             Message::Serving if is_next => {
                 coverage::reached("split: a parent finds that it has lost its cut");
                 splitter.doubted.retain(|&it| it != sender);
                 splitter.doubted.push(sender);
-                self.begin_transfer(from, clock.now());
-                self.splitter.transfer.iter_mut().for_each(|it| it.note_needless(clock.now()));
+                if self.begin_next_split(from, clock.now()) {
+                    self.splitter.transfer.iter_mut().for_each(|it| it.note_needless(clock.now()));
+                }
             }
-            Message::Serving => {}
+            Message::Serving | Message::Refused(_) => {}
         }
     }
 
-    fn begin_transfer(&mut self, child: Address, now: Instant) {
-        let slots = self.splitter.orders[0].at..self.owned_end();
+    /// Returns whether the next split has a transfer, which it cannot while the last is owed its handover.
+    fn begin_next_split(&mut self, child: Address, now: Instant) -> bool {
+        let is_free = self.splitter.owed.is_none();
+        if is_free {
+            self.begin_transfer(self.splitter.orders[0].at..self.owned_end(), child, now);
+        }
+        is_free
+    }
+
+    pub(super) fn begin_transfer(&mut self, slots: Range<Slot>, child: Address, now: Instant) {
         let splitter = &mut self.splitter;
-        if splitter.transfer.is_none() && splitter.owed.is_none() {
+        if splitter.transfer.is_none() {
             splitter.sessions += 1;
             let session = Session { term: splitter.term, count: splitter.sessions };
             splitter.transfer = Some(Transfer::begin(session, slots, child, now, context!(self)));
         }
     }
 
+    pub(super) fn give_up_transfer(&mut self) {
+        if let Some(mut transfer) = self.splitter.transfer.take() {
+            coverage::reached("split: a copy is given up");
+            transfer.count.close(context!(self));
+            self.cache.tally = None;
+        }
+    }
+
     fn note_progress(&mut self, from: Address, progress: Progress, clock: &mut Clock) {
-        self.begin_transfer(from, clock.now());
+        if !self.begin_next_split(from, clock.now()) {
+            return;
+        }
         let (order, splitter) = (self.splitter.orders[0], &mut self.splitter);
         let Some(transfer) = &mut splitter.transfer else { return };
         // The child does not serve, and can no longer take the handover of an earlier session.
@@ -159,16 +183,6 @@ impl Leader {
             splitter.doubted.retain(|&it| it != order.child);
         }
         self.advance_transfer(clock);
-    }
-
-    /// The child's leader reports every so often until it serves, and each report draws the handover.
-    fn send_handover(&mut self, to: Address, now: Instant) {
-        let Some(Owed { handover, sent }) = &mut self.splitter.owed else { return };
-        if sent.is_none_or(|(last, at)| last != to || now - at >= self.tuning.resend) {
-            *sent = Some((to, now));
-            self.outbox
-                .send_after(self.splitter.cut_in, send(to, Message::Handover(handover.clone())));
-        }
     }
 
     /// The child that this shard must hear from, although it says nothing by itself once it serves.
@@ -253,16 +267,17 @@ impl Leader {
         }
     }
 
-    fn advance_transfer(&mut self, clock: &mut Clock) {
+    pub(super) fn advance_transfer(&mut self, clock: &mut Clock) {
         let (now, ctx) = (clock.now(), context!(self));
-        if let Some(mut failed) = self.splitter.transfer.take_if(|it| it.has_failed(now, ctx)) {
-            coverage::reached("split: a copy is given up");
-            failed.count.close(ctx);
-            ctx.cache.tally = None;
+        if self.splitter.transfer.as_ref().is_some_and(|it| it.has_failed(now, ctx)) {
+            return self.give_up_transfer();
         }
         let Some(transfer) = &mut self.splitter.transfer else { return };
         transfer.poll(now, ctx);
         let slots = transfer.slots.clone();
+        if self.splitter.has_frozen_rows() {
+            return self.renew_handover(now);
+        }
         if self.split_obstacle(now).is_some() || self.batch_is_full() {
             return;
         }
@@ -322,12 +337,16 @@ impl Leader {
         self.txn_records.write_child_ledger(at, cut_at, keys, &mut ledger);
         self.history.write_child_ledger(cut_at, &mut ledger);
         let (to, is_needless) = (transfer.child, transfer.is_needless);
+        let freezes = self.splitter.may_freeze && !is_needless;
+        if freezes {
+            self.freeze_rows(slots.clone());
+        }
         if !is_needless {
             let handover = transfer.finish(ledger.take_batch(), &self.outbox, &self.cache);
-            self.outbox.put(row_keys::HANDOVER, &handover);
-            self.splitter.owed = Some(Owed { handover, sent: None });
-            self.splitter.next_question = clock.now() + self.tuning.resend;
-            self.send_handover(to, clock.now());
+            self.owe(handover, to, clock.now());
+        }
+        if !freezes {
+            self.delete_rows(slots);
         }
 
         // The parent forgets them in the same entry.
@@ -338,10 +357,9 @@ impl Leader {
         self.cache.key_count = self.cache.key_count.saturating_sub(keys);
         self.cache.tally = None;
         self.cache.census.note_split(cut_at);
-        rows::delete_slots(&slots, &mut self.outbox);
+        self.pins.end = Some(at);
         splitter.ownership.children.push((child, at));
-        (splitter.ownership.cut_at, splitter.ownership.sweep_from) =
-            (cut_at, Some(Blob::default()));
+        splitter.ownership.cut_at = cut_at;
         splitter.doubted.retain(|&it| it != child);
         splitter.closing = Default::default();
         self.outbox.put(row_keys::OWNERSHIP, &splitter.ownership);

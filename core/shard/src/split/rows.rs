@@ -26,6 +26,14 @@ pub fn slot_of(row: &[u8]) -> Option<Slot> {
     }
 }
 
+/// The row that a change is to, or the prefix of its rows.
+pub fn name_in(change: Change<'_>) -> &[u8] {
+    match change {
+        Change::Create { row, .. } | Change::Put { row, .. } | Change::Delete { row } => row,
+        Change::DeleteAll { prefix } => prefix,
+    }
+}
+
 /// Whether a child that takes these slots is to have the row as it is.
 pub fn is_copied(row: &[u8], slots: &Range<Slot>) -> bool {
     if !row.starts_with(row_keys::TXN_RECORDS) {
@@ -45,6 +53,7 @@ pub fn is_copied(row: &[u8], slots: &Range<Slot>) -> bool {
         | RecordRow::Page(_)
         | RecordRow::Ownership
         | RecordRow::Handover
+        | RecordRow::Frozen
         | RecordRow::SplitProgress => false,
     })
 }

@@ -68,6 +68,11 @@ impl ReceiptGc {
         codec::decode(row).map(|logged| self.logged = logged)
     }
 
+    /// Gives a split's child this period and this cutoff, so that it runs no ID that was retired here.
+    pub fn write_child_ledger(&self, ledger: &mut Outbox) {
+        ledger.put(row_keys::RETENTION, &Logged { resume: None, ..self.logged });
+    }
+
     pub fn retention_cutoff(&self) -> UnixMillis {
         self.logged.retention_cutoff
     }

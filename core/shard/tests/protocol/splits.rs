@@ -33,7 +33,14 @@ fn address(group: GroupId) -> Address {
 fn order_split(harness: &mut Harness, parent: char, was_rebuilt: bool) {
     let range = SlotMap::even(SHARDS).range(group(parent)).unwrap();
     let at = Slot(range.first.0 + 1);
-    let order = SplitOrder { child: CHILD, at, may_cut: false, is_done: false, was_rebuilt };
+    let order = SplitOrder {
+        child: CHILD,
+        at,
+        may_cut: false,
+        is_done: false,
+        was_rebuilt,
+        may_freeze: true,
+    };
     harness.shard(parent).leader.begin_splits(group(parent), &[order]);
 }
 
@@ -174,7 +181,14 @@ fn revive_a_cut(is_copied_again: bool) {
     let mut harness = Harness::new();
     let mut copy = Copy::make_whole(&mut harness);
     let at = Slot(SlotMap::even(SHARDS).range(group('d')).unwrap().first.0 + 1);
-    let order = SplitOrder { child: CHILD, at, may_cut: true, is_done: false, was_rebuilt: false };
+    let order = SplitOrder {
+        child: CHILD,
+        at,
+        may_cut: true,
+        is_done: false,
+        was_rebuilt: false,
+        may_freeze: true,
+    };
     harness.shard('d').leader.order_splits(&[order]);
     harness.pass(200);
     let parent = harness.shard('d');
@@ -192,9 +206,7 @@ fn revive_a_cut(is_copied_again: bool) {
     harness.fail_over('d');
 }
 
-/// An expected failure: journal/bugs/recovery/revived-cut.md says why.
 #[test]
-#[should_panic(expected = "a child that was copied again never serves")]
 fn a_child_serves_although_a_second_recovery_has_revived_a_cut_that_the_first_lacked() {
     revive_a_cut(false);
     revive_a_cut(true);
