@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, ClusterId, GroupId, NodeId, ReplicaId,
     last_run::{LastRun, RebootTicket},
+    placement::{HistoryId, InheritedShards},
     replication::KnownIncarnations,
     rows::{Query, Row},
     sync_clock::SyncClock,
@@ -338,8 +339,42 @@ pub enum DiskOp {
     Drop,
 }
 
-/// The cuts of every shard that has any. If there are some, the first unused number has [`Cut::NO_SHARD`].
-pub type ShardCuts = BTreeMap<GroupId, Vec<Cut>>;
+/// What the cluster has gone on without, by which a node's earlier files are judged.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ShardCuts {
+    /// The cuts of every shard that has any. If there are some, the first unused number has [`Cut::NO_SHARD`].
+    pub by_shard: BTreeMap<GroupId, Vec<Cut>>,
+    /// Where the shards end instead for files from an earlier history.
+    pub inherited: InheritedShards,
+}
+
+impl ShardCuts {
+    /// Whether the cluster has gone on without nothing.
+    pub fn is_empty(&self) -> bool {
+        *self == ShardCuts::default()
+    }
+
+    /// Each shard's cuts, for files that have these groups and were written in `history`.
+    pub fn for_files(
+        &self,
+        groups: impl Iterator<Item = GroupId>,
+        history: HistoryId,
+    ) -> BTreeMap<GroupId, Vec<Cut>> {
+        let unused = self.by_shard.last_key_value().filter(|(_, it)| **it == [Cut::NO_SHARD]);
+        let first_lost = self.inherited.first_lost(history).or(unused.map(|(&shard, _)| shard));
+        let is_lost =
+            |it: &GroupId| first_lost.is_some_and(|first| (first..GroupId::MAP).contains(it));
+        let mut cuts = self.by_shard.clone();
+        cuts.extend(groups.filter(is_lost).map(|shard| (shard, vec![Cut::NO_SHARD])));
+        cuts
+    }
+}
+
+impl<const N: usize> From<[(GroupId, Vec<Cut>); N]> for ShardCuts {
+    fn from(cuts: [(GroupId, Vec<Cut>); N]) -> ShardCuts {
+        ShardCuts { by_shard: cuts.into(), ..ShardCuts::default() }
+    }
+}
 
 /// One atomic, synced write to a replica's log. Its parts apply in the order of the fields.
 #[derive(Debug, Clone)]

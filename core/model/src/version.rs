@@ -13,6 +13,7 @@ use crate::placement::{Property, ShardMap};
 /// Every gate. "Changing a format" in CONTRIBUTING.md says how to add one.
 pub const GATES: &[Gate] = &[
     crate::split::FROZEN_ROWS,
+    crate::placement::INHERITED_SHARDS,
     crate::step::UNTOLD_TIME,
     crate::wall_time::KERNELS,
     crate::backup::standby::FENCED_SETTINGS,

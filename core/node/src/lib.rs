@@ -57,6 +57,7 @@ pub use leader_acks::AckTable;
 pub use pubsub::Subscribers;
 pub use tallyport_coordinator::Latency;
 pub use tallyport_model::disk::Stop;
+pub use tallyport_placement::history_in;
 pub use tallyport_shard::{Counters as ShardCounters, describe as describe_entry};
 pub use worker::Worker;
 pub use worker_message::WorkerMessage;

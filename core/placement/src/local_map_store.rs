@@ -22,7 +22,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     consistency::Consistency,
     event::Event,
-    placement::{Claim, Role, ShardMap},
+    placement::{Claim, HistoryId, Role, ShardMap},
     users::Enforced,
     verify,
     version::Version,
@@ -40,6 +40,12 @@ const NEXT_FORM: &[u8] = b"next release";
 /// The cluster version that a release must speak in order to start from this record.
 pub fn required_version(record: Option<&[u8]>) -> Version {
     take_required(&mut record.unwrap_or_default()).unwrap_or_default()
+}
+
+/// The history of the map in this record, or none if it has no map that can be read.
+pub fn history_in(record: Option<&[u8]>) -> HistoryId {
+    let map = Record::decode(record).ok().and_then(|record| record.map);
+    map.map_or(HistoryId::NONE, |map| map.lineage.current())
 }
 
 fn take_required(record: &mut &[u8]) -> Result<Version, Malformed> {

@@ -265,10 +265,16 @@ pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
     Ok(storage::salvage(&storage::Config::new(dir, SALVAGE_MEMORY, 1))?)
 }
 
-/// Deletes on a thread of its own, since that may take long. What is left is tried at the next start.
-pub fn delete_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
+fn review_config(dir: &Path) -> storage::Config {
     let mut config = storage::Config::new(dir, SALVAGE_MEMORY, 1);
     config.describe = tallyport_node::describe_entry;
+    config.history_in = tallyport_node::history_in;
+    config
+}
+
+/// Deletes on a thread of its own, since that may take long. What is left is tried at the next start.
+pub fn delete_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
+    let config = review_config(dir);
     let delete = move || match quarantine::review::delete(&config, cluster, &cuts) {
         Ok(sets) => sets.iter().for_each(|set| {
             tracing::info!("deleted {}, which the cluster no longer needs", set.display());
@@ -280,8 +286,7 @@ pub fn delete_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
 
 /// Compares on a thread of its own too. If that fails, it is done again before anything is deleted.
 pub fn compare_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
-    let mut config = storage::Config::new(dir, SALVAGE_MEMORY, 1);
-    config.describe = tallyport_node::describe_entry;
+    let config = review_config(dir);
     let compare = move || {
         if let Err(error) = quarantine::review::compare(&config, cluster, &cuts) {
             tracing::warn!("cannot compare the files in quarantine with the cuts: {error}");
@@ -341,7 +346,7 @@ mod tests {
             Some(format!("{} {IS_UNCLEARED}", set.display()))
         );
         let config = storage::Config::new(&dir, SALVAGE_MEMORY, 1);
-        quarantine::review::delete(&config, ClusterId(7), &ShardCuts::new()).unwrap();
+        quarantine::review::delete(&config, ClusterId(7), &ShardCuts::default()).unwrap();
         assert_eq!(reason_to_keep(&dir).unwrap(), None);
         _ = fs::remove_dir_all(dir);
     }

@@ -7,6 +7,8 @@ use std::{
     time::Duration,
 };
 
+use tallyport_model::placement::HistoryId;
+
 pub(crate) const MIB: u64 = 1 << 20;
 
 const MEMORY_PER_FETCHER: usize = 96 << 20;
@@ -59,6 +61,8 @@ pub struct Config {
     pub damage_count: Arc<AtomicU64>,
     /// Gives the lines of text that stand for an entry's body when it is [set aside](crate::set_aside).
     pub describe: fn(&[u8], Lines),
+    /// Gives the history that a node's record is in.
+    pub history_in: fn(Option<&[u8]>) -> HistoryId,
 }
 
 impl Config {
@@ -76,6 +80,7 @@ impl Config {
             is_damaged: false,
             scrub_period: Duration::ZERO,
             damage_count: Arc::default(),
+            history_in: |_| HistoryId::NONE,
             describe: |body, line| line(format_args!("{}", body.escape_ascii())),
         }
     }

@@ -126,8 +126,14 @@ impl Contents {
 
     /// Sets aside the entries in the quarantine that these cuts leave out.
     pub fn compare_quarantined(&mut self, cuts: &ShardCuts) {
-        for (group, log) in self.earlier_logs.iter().flat_map(|log| &log.replicas) {
-            for Entry { position, body, .. } in &log.entries {
+        for log in &self.earlier_logs {
+            let history = tallyport_node::history_in(log.node.as_deref());
+            let cuts = cuts.for_files(log.replicas.keys().copied(), history);
+            let entries = log
+                .replicas
+                .iter()
+                .flat_map(|(group, it)| it.entries.iter().map(move |entry| (group, entry)));
+            for (group, Entry { position, body, .. }) in entries {
                 if cuts.get(group).into_iter().flatten().any(|cut| cut.leaves_out(*position)) {
                     self.set_aside.insert((*group, *position), body.clone());
                 }

@@ -33,7 +33,8 @@ pub const FROZEN_ROWS: Gate = Gate {
         "model::messages::split::Message::Offer",
         "model::messages::split::Message::Refused",
         "model::messages::split::Message::OnlySettings",
-        "model::messages::split::Stage::InDoubt",
+        "model::messages::split::Stage::in_doubt",
+        "shard::row_keys::the mark of frozen rows",
     ],
 };
 

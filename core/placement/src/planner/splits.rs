@@ -184,7 +184,7 @@ impl Planner {
 }
 
 fn planned_shards(map: &ShardMap) -> usize {
-    usize::from(map.shards) + map.splits().pending.len()
+    map.planned_shards().into()
 }
 
 fn is_splitting(map: &ShardMap, shard: GroupId) -> bool {

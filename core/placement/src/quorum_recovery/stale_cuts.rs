@@ -1,5 +1,8 @@
 //! Leaving out of a rebuild a split's cut that is proved never to have committed.
 //!
+//! This is done only at cluster version 1, whose cuts delete the parent's rows. With
+//! [frozen rows](tallyport_model::split::FROZEN_ROWS), any cut may be kept.
+//!
 //! A deposed leader's log may end with a cut that its successor lacked. If the successor has begun the copy
 //! again, the child refuses that cut's handover. A rebuild that committed the cut would delete the parent's
 //! rows, and the child would never serve them.

@@ -112,10 +112,10 @@ impl RedundancyCheck {
             && let Some(map) = map
         {
             let shards = map.groups.range(..GroupId::MAP).filter(|(_, it)| !it.cuts.is_empty());
-            let mut cuts: ShardCuts = shards.map(|(&group, it)| (group, it.cuts.clone())).collect();
+            let by_shard = shards.map(|(&group, it)| (group, it.cuts.clone())).collect();
+            let mut cuts = ShardCuts { by_shard, inherited: map.inherited_shards() };
             if !cuts.is_empty() {
-                let unused = GroupId(map.groups.range(..GroupId::MAP).count() as u16);
-                cuts.insert(unused, vec![Cut::NO_SHARD]);
+                cuts.by_shard.insert(GroupId(map.planned_shards()), vec![Cut::NO_SHARD]);
             }
             if redundancy >= enough {
                 self.quarantined.retain(|&other| other != cluster);

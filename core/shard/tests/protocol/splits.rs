@@ -1,12 +1,16 @@
 //! What a recovery can leave of a split: a parent that may have lost its cut, and a child that has lost
 //! the end of its log. Each parent gives away all but its first slot, and no sender knows of the child.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Endpoint, GroupId, NodeId, Slot, SlotMap,
+    Address, Blob, Endpoint, GroupId, NodeId, Slot, SlotMap, Timestamp,
+    backup::Export,
+    control::{ControlRequest, Pin, PinId},
+    key_scan::{Cursor, Scope},
+    protocol::{RequestId, ToCoordinator, ToShard},
     replication::TERMS_PER_GENERATION,
-    rows::{Change, Changes, MAX_ENTRY_BYTES},
+    rows::{Change, Changes, MAX_ENTRY_BYTES, names::Prefix},
     split::{Chunk, Message, Session},
 };
 use tallyport_shard::{Child, Effect, Leader, SplitOrder};
@@ -29,19 +33,14 @@ fn address(group: GroupId) -> Address {
     Address { node: NodeId(1), endpoint: Endpoint::Group(group) }
 }
 
+fn order_for(parent: char, was_rebuilt: bool) -> SplitOrder {
+    let at = Slot(SlotMap::even(SHARDS).range(group(parent)).unwrap().first.0 + 1);
+    SplitOrder { child: CHILD, at, may_cut: false, is_done: false, was_rebuilt, may_freeze: true }
+}
+
 /// Asks for a split that never gets its turn to be cut. A successor has no such order.
 fn order_split(harness: &mut Harness, parent: char, was_rebuilt: bool) {
-    let range = SlotMap::even(SHARDS).range(group(parent)).unwrap();
-    let at = Slot(range.first.0 + 1);
-    let order = SplitOrder {
-        child: CHILD,
-        at,
-        may_cut: false,
-        is_done: false,
-        was_rebuilt,
-        may_freeze: true,
-    };
-    harness.shard(parent).leader.begin_splits(group(parent), &[order]);
+    harness.shard(parent).leader.begin_splits(group(parent), &[order_for(parent, was_rebuilt)]);
 }
 
 #[test]
@@ -175,39 +174,174 @@ fn chunks_that_do_not_fit_one_entry_are_logged_in_several() {
     assert!(sizes.len() == 3 && sizes.iter().all(|&it| it <= MAX_ENTRY_BYTES), "{sizes:?}");
 }
 
-/// A leader logs a cut, and is heard again only once a recovery has rebuilt the parent from its log.
-/// Meanwhile an earlier recovery may have rebuilt the parent without the cut, and begun another copy.
-fn revive_a_cut(is_copied_again: bool) {
-    let mut harness = Harness::new();
-    let mut copy = Copy::make_whole(&mut harness);
-    let at = Slot(SlotMap::even(SHARDS).range(group('d')).unwrap().first.0 + 1);
-    let order = SplitOrder {
-        child: CHILD,
-        at,
-        may_cut: true,
-        is_done: false,
-        was_rebuilt: false,
-        may_freeze: true,
-    };
-    harness.shard('d').leader.order_splits(&[order]);
-    harness.pass(200);
-    let parent = harness.shard('d');
-    assert_eq!(parent.leader.shards(), SHARDS + 1);
-    parent.to_child.clear();
-    if is_copied_again {
+impl Copy {
+    /// Lets the parent cut, and loses its handover.
+    fn cut(&self, harness: &mut Harness, may_freeze: bool) {
+        let order = SplitOrder { may_cut: true, may_freeze, ..order_for('d', false) };
+        harness.shard('d').leader.order_splits(&[order]);
+        harness.pass(200);
+        assert_eq!(harness.shard('d').leader.shards(), SHARDS + 1);
+        harness.shard('d').to_child.clear();
+    }
+
+    /// A leader that lacks the cut begins another copy. A recovery then revives the cut.
+    fn begin_again(&mut self, harness: &mut Harness) {
+        let parent = harness.shard('d');
         let chunk = Chunk { number: 0, changes: Changes::default().take(), keys: None };
         let message = Message::Chunk(Session { term: TERMS_PER_GENERATION, count: 1 }, chunk);
-        copy.child.receive(address(group('d')), message, true, &mut parent.clock);
+        self.child.receive(address(group('d')), message, true, &mut parent.clock);
+        elect_parent(harness, 2 * TERMS_PER_GENERATION);
     }
-    parent.leader.set_term(2 * TERMS_PER_GENERATION);
-    copy.pass(&mut harness, 3000);
-    let which = if is_copied_again { "copied again" } else { "copied once" };
-    assert!(copy.child.finished_after().is_some(), "a child that was {which} never serves");
+
+    /// Returns the rows with which the child serves.
+    fn finish(&mut self, harness: &mut Harness) -> Rows {
+        self.pass(harness, 3000);
+        assert!(self.child.finished_after().is_some(), "the child never serves");
+        self.states.last().unwrap().clone()
+    }
+}
+
+fn elect_parent(harness: &mut Harness, term: u64) {
     harness.fail_over('d');
+    order_split(harness, 'd', true);
+    harness.shard('d').leader.set_term(term);
+}
+
+/// The rows of keys, of receipts and of expiries.
+fn contents(rows: &Rows) -> Rows {
+    let is_content = |name: &Blob| {
+        matches!(Prefix::of(name), Some(Prefix::Data | Prefix::Receipts | Prefix::Expiries))
+    };
+    rows.clone().into_iter().filter(|(name, _)| is_content(name)).collect()
 }
 
 #[test]
 fn a_child_serves_although_a_second_recovery_has_revived_a_cut_that_the_first_lacked() {
-    revive_a_cut(false);
-    revive_a_cut(true);
+    // The parent's leader changes again at each stage of the new copy.
+    for fails_after in [0, 2, 5, 10, 20, 50, 100, 110, 120, 130, 200] {
+        let mut harness = Harness::new();
+        assert_eq!(harness.run("ID d7, SET d1.sword +3, SET d2 x, EXPIRE d2"), "ok");
+        let mut copy = Copy::make_whole(&mut harness);
+        assert_eq!(harness.run("SET d new"), "ok");
+        let before = contents(&harness.shard('d').committed_rows());
+        copy.cut(&mut harness, true);
+        copy.begin_again(&mut harness);
+        copy.pass(&mut harness, fails_after);
+        if copy.child.finished_after().is_none() {
+            elect_parent(&mut harness, 3 * TERMS_PER_GENERATION);
+        }
+        assert_eq!(contents(&copy.finish(&mut harness)), before);
+        assert_eq!(contents(&harness.shard('d').committed_rows()), Rows::new());
+        harness.fail_over('d');
+    }
+}
+
+#[test]
+fn a_child_that_is_copied_again_gets_the_intents_that_the_cut_carried() {
+    let mut harness = Harness::new();
+    let mut copy = Copy::make_whole(&mut harness);
+    harness.prepare("SET a 1, SET d 1");
+    harness.kill_coordinator();
+    copy.cut(&mut harness, true);
+    copy.begin_again(&mut harness);
+    let ledger = Leader::txn_records_query().answer(&copy.finish(&mut harness));
+    let clock = &mut harness.shard('d').clock;
+    let child = Leader::new(ledger, Default::default(), 1, clock).unwrap();
+    assert_eq!((child.report(clock.now()).open_intents, child.shards()), (1, SHARDS + 1));
+    harness.fail_over('d');
+}
+
+#[test]
+fn until_the_upgrade_is_finalized_a_cut_deletes_its_rows_and_sends_the_older_handover() {
+    let mut harness = Harness::new();
+    let mut copy = Copy::make_whole(&mut harness);
+    let before = contents(&harness.shard('d').committed_rows());
+    copy.cut(&mut harness, false);
+    assert_eq!(contents(&harness.shard('d').committed_rows()), Rows::new());
+    while harness.shard('d').to_child.is_empty() {
+        copy.pass(&mut harness, 1);
+        harness.pass(1);
+    }
+    assert!(matches!(harness.shard('d').to_child[..], [Message::Handover(_)]));
+    assert_eq!(contents(&copy.finish(&mut harness)), before);
+    harness.fail_over('d');
+}
+
+#[test]
+fn a_child_that_has_lost_its_copy_and_its_handover_is_given_its_parents_settings() {
+    const RETENTION: &[u8] = &[Prefix::Ledger as u8, 3];
+    const HISTORY: &[u8] = &[Prefix::Ledger as u8, 9];
+    let mut harness = Harness::new();
+    harness.run("RETAIN 3600");
+    let mut copy = Copy::make_whole(&mut harness);
+    copy.cut(&mut harness, true);
+    let served = copy.finish(&mut harness);
+
+    copy.states.truncate(1);
+    let ledger = Leader::txn_records_query().answer(&copy.states[0]);
+    copy.child = Child::new(CHILD, Slot(0), &ledger).unwrap();
+    let rebuilt = copy.finish(&mut harness);
+    for row in [RETENTION, HISTORY].map(Blob::new) {
+        assert_eq!(rebuilt.get(&row), Some(&served[&row]));
+    }
+    harness.rebuild_empty('d');
+    harness.run("RETAIN 0");
+}
+
+/// Gives the parent a message from a coordinator that knows of the split, and returns the answer.
+#[track_caller]
+fn ask_parent(harness: &mut Harness, message: ToShard) -> ToCoordinator {
+    let (parent, mut effects) = (harness.shard('d'), Vec::new());
+    let from = Address { node: NodeId(9), endpoint: Endpoint::Coordinator(0) };
+    parent.leader.receive(from, message, &mut parent.clock);
+    for _ in 0..300 {
+        harness.now = harness.now + Duration::from_millis(1);
+        let now = harness.now;
+        harness.shard('d').clock.advance(now);
+        while harness.shard('d').turn(&mut effects) {}
+    }
+    let answer = |effect| match effect {
+        Effect::Reply { to, message } if to == from => Some(message),
+        _ => None,
+    };
+    effects.into_iter().find_map(answer).expect("the parent answers")
+}
+
+#[test]
+fn frozen_rows_are_neither_counted_nor_listed_nor_backed_up_nor_expired_nor_served() {
+    let mut harness = Harness::new();
+    let soon = harness.shard('d').clock.wall_reached() + 2000;
+    assert_eq!(harness.run(&format!("ID d7, SET d2 x, EXPIRE d2 {soon}")), "ok");
+    let mut copy = Copy::make_whole(&mut harness);
+    let before = contents(&harness.shard('d').committed_rows());
+    assert!(before.keys().any(|name| Prefix::of(name) == Some(Prefix::Expiries)));
+    copy.cut(&mut harness, true);
+    for term in [1, 2] {
+        harness.pass(3000);
+        assert_eq!(contents(&harness.shard('d').committed_rows()), before);
+        assert!(["Unavailable", "Overloaded"].contains(&&*harness.run("GET d")));
+
+        let request_id = RequestId { issued_at: Timestamp(1), incarnation: 1 };
+        let id = PinId(request_id);
+        let control = |it| ToShard::Control { request_id, control: Box::new(it) };
+        ask_parent(&mut harness, control(ControlRequest::OpenPin(id)));
+        let at = harness.shard('d').clock.issue();
+        let pin = Pin { id, at, expired_through: None, shards: SHARDS + 1 };
+        ask_parent(&mut harness, control(ControlRequest::FixPin(pin)));
+        let scope = Scope::Names { from: Cursor(0), count: 100 };
+        let pinned = [scope, Scope::Count].map(|it| control(ControlRequest::KeyScan(pin, it)));
+        for scan in pinned.into_iter().chain([ToShard::KeyScan { request_id, scope }]) {
+            let answer = ask_parent(&mut harness, scan);
+            let ToCoordinator::KeysScanned { key_scan, .. } = answer else { panic!("{answer:?}") };
+            assert_eq!((key_scan.names, key_scan.others, key_scan.next), (Vec::new(), 0, None));
+        }
+        let export =
+            Export { backup: 1, bookmark: Default::default(), excluded: Default::default() };
+        let [_, page] = [(); 2]
+            .map(|()| ask_parent(&mut harness, control(ControlRequest::Export(export.clone()))));
+        assert!(format!("{page:?}").contains("entries: []"), "{page:?}");
+        elect_parent(&mut harness, term);
+    }
+    assert_eq!(contents(&copy.finish(&mut harness)), before);
+    harness.fail_over('d');
 }

@@ -1,7 +1,7 @@
 //! Decides which sets in the quarantine may be deleted, by comparing their logs with the shards' cuts.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     io::{self, Write},
     path::PathBuf,
@@ -76,13 +76,9 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
     let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
     let space = Arc::new(Space::new(config, notifier.clone()));
     let files = log::Files::new(config, space.clone(), notifier, Access::ReadOnly);
-    let (log, writer, _) = log::recover(config, &directory, files)?;
-    let mut cuts = cuts.clone();
-    if let Some((&unused, _)) = cuts.last_key_value().filter(|(_, it)| **it == [Cut::NO_SHARD]) {
-        let unknown = writer.headers().range(unused..GroupId::MAP);
-        cuts.extend(unknown.map(|(&group, _)| (group, vec![Cut::NO_SHARD])));
-    }
-    let cuts = &cuts;
+    let (log, writer, record) = log::recover(config, &directory, files)?;
+    let history = (config.history_in)(record.as_deref());
+    let cuts = &cuts.for_files(writer.headers().keys().copied(), history);
     // Nothing else can read this log if the engine does not open. The files are kept if this fails.
     let cuts_of_writes = write_out(config, &log, cuts)?;
     // Entries were probably acknowledged if they are known to be committed, or the source to be old.
@@ -133,7 +129,7 @@ fn found(group: GroupId, header: &log::Header, applied: Option<Applied>) -> Reco
 fn write_out(
     config: &Config,
     log: &log::Log,
-    cuts: &ShardCuts,
+    cuts: &BTreeMap<GroupId, Vec<Cut>>,
 ) -> Result<BTreeSet<(GroupId, u64)>, OpenError> {
     let (mut file, mut cuts_of_writes) = (None, BTreeSet::new());
     for (&group, cuts) in cuts {
@@ -172,7 +168,7 @@ mod tests {
         let diverged = quarantine::set_aside(dir.path(), cluster).unwrap();
         let ordinary = quarantine::set_aside(dir.path(), cluster).unwrap();
         let config = Config::new(dir.path(), 64 << 20, 1);
-        assert_eq!(delete(&config, cluster, &ShardCuts::new()).unwrap(), [ordinary]);
+        assert_eq!(delete(&config, cluster, &ShardCuts::default()).unwrap(), [ordinary]);
         assert!(diverged.exists());
         assert_eq!(set_aside::list(dir.path()).unwrap(), [diverged]);
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{ClusterId, GroupId, disk::*};
+use tallyport_model::{disk::ShardCuts, placement::HistoryId};
 use tallyport_storage::{Config, quarantine, set_aside};
 
 use crate::harness::*;
@@ -65,7 +66,8 @@ fn assert_quarantine_is_judged(is_compared_first: bool) {
         }
         let set = quarantine::set_aside(dir.path(), cluster).unwrap();
         let cut = cut_at.map(|index| Cut { term: 1 << 20, last: Position { term: 1, index } });
-        let cuts = cut.map(|cut| (GroupId(1), vec![cut])).into_iter().collect();
+        let by_shard = cut.map(|cut| (GroupId(1), vec![cut])).into_iter().collect();
+        let cuts = ShardCuts { by_shard, ..ShardCuts::default() };
         let mut config = Config::new(dir.path(), 64 << 20, 1);
         config.describe = |_, add| add(format_args!("a write"));
         if is_compared_first {
@@ -328,6 +330,17 @@ fn unchecked_counts_outlast_starts_with_evidence_until_the_check_ends() {
 
 #[test]
 fn every_write_of_the_shards_that_the_map_lacks_is_listed() {
+    expect_all_but_the_first_shard_listed([(GroupId(1), vec![Cut::NO_SHARD])].into());
+}
+
+#[test]
+fn every_write_of_a_lost_shard_is_listed_although_its_number_has_been_given_out_again() {
+    let mut cuts = ShardCuts::from([(GroupId(4), vec![Cut::NO_SHARD])]);
+    cuts.inherited.0 = vec![(HistoryId::FIRST, 1), (HistoryId(2), 2)];
+    expect_all_but_the_first_shard_listed(cuts);
+}
+
+fn expect_all_but_the_first_shard_listed(cuts: ShardCuts) {
     let (dir, cluster) = (scratch(), ClusterId(7));
     let mut harness = Harness::open(dir.path());
     for group in [0, 1, 3, GroupId::MAP.0] {
@@ -337,7 +350,7 @@ fn every_write_of_the_shards_that_the_map_lacks_is_listed() {
     quarantine::set_aside(dir.path(), cluster).unwrap();
     let mut config = Config::new(dir.path(), 64 << 20, 1);
     config.describe = |_, add| add(format_args!("a write"));
-    let cuts = [(GroupId(1), vec![Cut::NO_SHARD])].into();
+    config.history_in = |_| HistoryId::FIRST;
     quarantine::review::delete(&config, cluster, &cuts).unwrap();
     let kept = set_aside::list(dir.path()).unwrap();
     let text = std::fs::read_to_string(kept[0].join("lost-writes.txt")).unwrap();

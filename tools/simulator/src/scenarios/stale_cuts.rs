@@ -3,18 +3,23 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, GroupId, Slot,
+    Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp,
     disk::Cut,
     placement::AdminRequest,
+    protocol::ToShard,
     quorum_recovery::{PartState, RecoveryReport},
     request::Request,
+    split::{self, Chunk, Session},
 };
+use tallyport_node::Input;
 
 use super::{
     cluster,
     recoveries::{Command, is_present, lose},
+    trusted_disks::reboot,
 };
 use crate::{
+    network::Kind,
     rng::{millis, seconds},
     run::Run,
     steps::set,
@@ -59,6 +64,36 @@ impl Split {
         self.run.cluster.now - began
     }
 
+    /// The leader logs a cut that reaches nobody. Returns its machine, whose replica stays isolated.
+    fn strand_cut(&mut self, until_cut: Duration) -> usize {
+        self.run.pass(until_cut - STEP).unwrap();
+        let leader = self.leader().unwrap();
+        self.run.cluster.network.isolated_replicas.push((leader, PARENT));
+        self.await_cut();
+        leader
+    }
+
+    /// As [`Split::strand_cut`], and then the successor copies all again. No handover gets through.
+    fn outdate_cut(&mut self) -> usize {
+        let stranded = self.strand_cut(Split::begin().await_cut());
+        self.block(Kind::Handover);
+        self.run.pass(seconds(4)).unwrap();
+        stranded
+    }
+
+    fn block(&mut self, kind: Kind) {
+        self.run.cluster.network.blocked.extend((0..3).map(|machine| (machine, kind)));
+    }
+
+    fn expect_every_key(&mut self) {
+        let run = &mut self.run;
+        run.cluster.network.blocked.clear();
+        assert!(self.keys.iter().all(|key| is_present(run, key)), "an old key is lost");
+        run.pass(seconds(5)).unwrap();
+        assert!(!run.cluster.is_splitting());
+        assert!(self.keys.iter().all(|key| is_present(run, key)), "the split has lost a key");
+    }
+
     /// Loses the other two machines, and expects every old key after the recovery. Returns the listing, and
     /// the place in the parent's log from which it went on.
     fn recover_from(&mut self, survivor: usize) -> (RecoveryReport, Cut) {
@@ -68,11 +103,8 @@ impl Split {
         let mut command = Command::new(run, survivor, &lost);
         let report = command.list(run);
         command.finish(run);
-        assert!(self.keys.iter().all(|key| is_present(run, key)), "an old key is lost");
-        run.pass(seconds(5)).unwrap();
-        assert!(!run.cluster.is_splitting());
-        assert!(self.keys.iter().all(|key| is_present(run, key)), "the split has lost a key");
-        let cut = run.cluster.map.as_ref().unwrap().groups[&PARENT].cuts[0];
+        self.expect_every_key();
+        let cut = self.run.cluster.map.as_ref().unwrap().groups[&PARENT].cuts[0];
         assert_eq!(report.shards[0].last_entry, cut.last.index);
         (report, cut)
     }
@@ -81,13 +113,10 @@ impl Split {
 /// The majority is lost at each stage of the successor's copy, from before it begins until after its own cut.
 #[test]
 fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_than_its_copy() {
-    let (until_cut, mut discarded) = (Split::begin().await_cut(), 0);
+    let until_cut = Split::begin().await_cut();
     for delay in (0..=800).step_by(25) {
         let mut split = Split::begin();
-        split.run.pass(until_cut - STEP).unwrap();
-        let leader = split.leader().unwrap();
-        split.run.cluster.network.isolated_replicas.push((leader, PARENT));
-        split.await_cut();
+        let leader = split.strand_cut(until_cut);
 
         // The parent anchors a trade, which only the successor can commit.
         let run = &mut split.run;
@@ -105,7 +134,7 @@ fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_
         }
         split.run.pass(millis(delay)).unwrap();
         let (report, cut) = split.recover_from(leader);
-        discarded += usize::from(cut.discards_tail());
+        assert!(!cut.discards_tail(), "the survivor's log is not kept whole, at {delay} ms");
 
         let mut parts = report.transactions.iter().flat_map(|it| &it.parts);
         let is_listed = parts.any(|it| it.shard == PARENT.0 && it.state == PartState::Applied);
@@ -114,7 +143,6 @@ fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_
         let is_whole = is_applied == is_present(&mut split.run, &other);
         assert!(is_whole || !report.transactions.is_empty(), "a half is not listed, at {delay} ms");
     }
-    assert!(discarded > 0);
 }
 
 /// The majority is lost at each step from the logging of the cut until the child serves.
@@ -128,4 +156,85 @@ fn a_recovery_keeps_a_cut_that_may_have_committed() {
         let (_, cut) = split.recover_from((leader + place) % 3);
         assert!(!cut.discards_tail());
     }
+}
+
+#[test]
+fn a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first_lacked() {
+    let mut split = Split::begin();
+    let stranded = split.strand_cut(Split::begin().await_cut());
+    let [source, absent] = [1, 2].map(|it| (stranded + it) % 3);
+    split.block(Kind::SplitCopy);
+    let run = &mut split.run;
+    run.pass(seconds(4)).unwrap();
+    lose(run, &[absent]);
+    [stranded, source].into_iter().for_each(|machine| reboot(run, machine));
+    run.pass(seconds(4)).unwrap();
+    assert!([stranded, source].into_iter().all(|machine| run.trust_disk(machine).unwrap()));
+
+    run.cluster.network.blocked.clear();
+    split.block(Kind::Handover);
+    split.run.pass(seconds(2)).unwrap();
+    let run = &mut split.run;
+    lose(run, &[source]);
+    run.cluster.network.isolated_replicas.clear();
+    let mut command = Command::new(run, stranded, &[source, absent]);
+    command.list(run);
+    command.finish(run);
+    split.expect_every_key();
+}
+
+#[test]
+fn a_child_keeps_its_keys_although_a_lost_leaders_copy_reaches_it_only_after_the_listing() {
+    let mut split = Split::begin();
+    let stranded = split.strand_cut(Split::begin().await_cut());
+    [Kind::SplitCopy, Kind::Handover].into_iter().for_each(|kind| split.block(kind));
+    let (run, lost) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
+    run.pass(seconds(4)).unwrap();
+    let (successor, status) = run.cluster.leaders().remove(&PARENT).unwrap();
+    lose(run, &lost);
+    run.cluster.network.isolated_replicas.clear();
+    let mut command = Command::new(run, stranded, &lost);
+    command.list(run);
+    command.finish(run);
+
+    let chunk = Chunk { number: 0, changes: Default::default(), keys: None };
+    let chunk = split::Message::Chunk(Session { term: status.term, count: 1 }, chunk);
+    let node = run.cluster.machines[stranded].node;
+    let [from, to] =
+        [PARENT, GroupId(super::SHARDS)].map(|it| Address { node, endpoint: Endpoint::Group(it) });
+    let late =
+        Envelope::new(from, to, Timestamp(0), Message::Shard(ToShard::Split(Box::new(chunk))));
+    assert_ne!(successor, stranded);
+    run.cluster.post(stranded, to.endpoint.worker(2), Input::Envelope(late));
+    run.pass(seconds(1)).unwrap();
+    split.expect_every_key();
+}
+
+#[test]
+fn a_child_keeps_its_keys_although_trusted_old_disks_revive_a_cut() {
+    let mut split = Split::begin();
+    let old_disks =
+        Vec::from_iter(split.run.cluster.machines.iter().map(|it| it.disk.contents.clone()));
+    let stranded = split.outdate_cut();
+    let (run, [old, absent]) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
+    lose(run, &[old, absent]);
+    let machine = &mut run.cluster.machines[old];
+    (machine.disk.contents, machine.disk_spoiled) = (old_disks[old].clone(), true);
+    [stranded, old].into_iter().for_each(|machine| reboot(run, machine));
+    run.cluster.network.isolated_replicas.clear();
+    run.pass(seconds(4)).unwrap();
+    assert!([stranded, old].into_iter().all(|machine| run.trust_disk(machine).unwrap()));
+    split.expect_every_key();
+}
+
+#[test]
+fn status_is_not_healthy_while_a_child_awaits_its_handover() {
+    let mut split = Split::begin();
+    split.block(Kind::Handover);
+    split.run.pass(seconds(3)).unwrap();
+    let status = split.run.status();
+    assert!(!status.healthy && status.shards.unavailable == 1, "{}", status.verdict);
+    assert_eq!(status.splitting.len(), 1);
+    split.expect_every_key();
+    assert!(split.run.status().healthy);
 }

@@ -26,6 +26,8 @@ pub enum Property {
     Maintenance(u32),
     /// Which tables the latest editions of the users were.
     RecentEditions(crate::users::RecentEditions),
+    /// How many shards the cluster took over from each earlier history.
+    InheritedShards(super::InheritedShards),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.

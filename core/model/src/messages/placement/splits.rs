@@ -5,8 +5,34 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Property, ShardMap};
-use crate::{GroupId, SlotMap, Split};
+use super::{HistoryId, Property, ShardMap};
+use crate::{
+    GroupId, SlotMap, Split,
+    version::{Gate, Version},
+};
+
+/// Whether the map keeps [`InheritedShards`].
+pub const INHERITED_SHARDS: Gate = Gate {
+    version: Version(2),
+    forms: &[
+        "model::messages::placement::splits::InheritedShards",
+        "model::messages::placement::properties::Property::InheritedShards",
+    ],
+};
+
+/// How many shards, pending ones included, the cluster took over from each earlier [history](HistoryId).
+///
+/// A recovery from old maps loses the later splits, and their numbers are given out again. So a shard
+/// with a higher number in that history's files is another shard, however alike the two splits are.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritedShards(pub Vec<(HistoryId, u16)>);
+
+impl InheritedShards {
+    /// The first of a history's shards that the cluster does not have, if that is recorded.
+    pub fn first_lost(&self, history: HistoryId) -> Option<GroupId> {
+        self.0.iter().find(|it| it.0 == history).map(|it| GroupId(it.1))
+    }
+}
 
 /// Every split that the cluster has begun. None is ever withdrawn.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,10 +88,38 @@ impl ShardMap {
         SlotMap::after(self.shards.checked_sub(done.len().try_into().ok()?)?, splits)
     }
 
-    /// Whether it was formed with as many shards as `earlier`, and has begun all of that one's splits.
+    /// Whether it was formed with as many shards as `earlier`, and has that one's very splits.
     pub fn has_groups_of(&self, earlier: &ShardMap) -> bool {
+        let first_lost = self.inherited_shards().first_lost(earlier.lineage.current());
         let earlier = earlier.slots_with(u16::MAX);
-        self.try_slots_with(u16::MAX).is_some_and(|it| it.as_of(earlier.shard_count()) == earlier)
+        first_lost.is_none_or(|it| earlier.shard_count() <= it.0)
+            && self
+                .try_slots_with(u16::MAX)
+                .is_some_and(|it| it.as_of(earlier.shard_count()) == earlier)
+    }
+
+    /// How many shards there are once every pending split has ended.
+    pub fn planned_shards(&self) -> u16 {
+        self.shards + self.splits().pending.len() as u16
+    }
+
+    /// What the cluster took over from its earlier histories.
+    pub fn inherited_shards(&self) -> InheritedShards {
+        let found = self.properties.find(|property| match property {
+            Property::InheritedShards(inherited) => Some(inherited.clone()),
+            _ => None,
+        });
+        found.unwrap_or_default()
+    }
+
+    /// The same for a history that begins from this map, if the cluster's version allows that.
+    pub fn bequest(&self) -> Option<Property> {
+        let mut inherited = self.inherited_shards();
+        inherited.0.retain(|&(history, _)| self.lineage.includes(history));
+        inherited.0.push((self.lineage.current(), self.planned_shards()));
+        self.cluster_version()
+            .allows(INHERITED_SHARDS)
+            .then_some(Property::InheritedShards(inherited))
     }
 
     /// Brings [`ShardMap::shards`] up to date with the groups and the pending splits.
