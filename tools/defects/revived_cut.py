@@ -93,10 +93,13 @@ class Stranding(FarCluster, Copied):
         eventually(60, leaderless, "after trust-disk")
 
     def recover_from(self, survivor: int) -> None:
-        self.stop(*(set(self.processes) - {survivor}))
+        lost = [node for node in self.processes if node != survivor]
+        self.stop(*lost)
         self.ids = {}
-        lost = ",".join(self.address(node) for node in NODES if node != survivor)
-        done = self.command("recover", "--lost", lost, "--accept-data-loss", via=survivor, timeout=120)
+        self.recover_without(lost, via=survivor)
+
+    def recover_without(self, lost: list[int], via: int) -> None:
+        done = self.command("recover", "--lost", ",".join(map(self.address, lost)), "--accept-data-loss", via=via, timeout=120)
         if done.returncode:
             raise SetUpFailed(f"recover said {done.stdout.strip()[-200:]!r}")
 
@@ -116,7 +119,9 @@ def two_rebuilds(cluster: Stranding, first: int, second: int, third: int) -> Non
     """The copy that follows the first rebuild stalls after its first entry."""
     cluster.switch_off(*NODES)
     cluster.awaits_new_copy = True
-    cluster.trust(first, third)
+    cluster.start(first, third)
+    time.sleep(2)
+    cluster.recover_without([second], via=third)
     end = time.monotonic() + 60
     while not (cluster.has_new_copy or CONTROL):
         if time.monotonic() > end:

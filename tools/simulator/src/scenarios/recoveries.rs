@@ -95,7 +95,7 @@ impl Command {
     }
 
     /// Asks until the answer is not to wait, or until `stops`, or for so many tenths of a second.
-    fn poll(&self, run: &mut Run, polls: usize, stops: impl Fn(&Run) -> bool) -> AdminAnswer {
+    pub(super) fn poll(&self, run: &mut Run, polls: usize, stops: impl Fn(&Run) -> bool) -> AdminAnswer {
         let mut answer = AdminAnswer::Waiting(String::new());
         for _ in 0..polls {
             if !matches!(answer, AdminAnswer::Waiting(_)) || stops(run) {
@@ -126,7 +126,7 @@ pub(super) fn lose(run: &mut Run, lost: &[usize]) {
     lost.iter().for_each(|&machine| run.cluster.crash(machine));
 }
 
-fn has_the_instruction(run: &Run, machine: usize) -> bool {
+pub(super) fn has_the_instruction(run: &Run, machine: usize) -> bool {
     let map = run.cluster.machines[machine].process.as_ref().and_then(|it| it.map.as_ref());
     map.is_some_and(|map| map.groups.values().any(|group| group.rebuild.is_some()))
 }

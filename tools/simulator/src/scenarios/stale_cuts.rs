@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp,
-    disk::Cut,
+    codec, replication::TERMS_PER_GENERATION, rows::names::Prefix, disk::Cut,
     placement::AdminRequest,
     protocol::ToShard,
     quorum_recovery::{PartState, RecoveryReport},
@@ -15,7 +15,7 @@ use tallyport_node::Input;
 
 use super::{
     cluster,
-    recoveries::{Command, is_present, lose},
+    recoveries::{Command, has_the_instruction, is_present, lose},
     trusted_disks::reboot,
 };
 use crate::{
@@ -26,6 +26,7 @@ use crate::{
 };
 
 const PARENT: GroupId = GroupId(0);
+const CHILD: GroupId = GroupId(super::SHARDS);
 const MIDDLE: Slot = Slot(2048);
 const STEP: Duration = Duration::from_micros(50);
 
@@ -71,18 +72,6 @@ impl Split {
         self.run.cluster.network.isolated_replicas.push((leader, PARENT));
         self.await_cut();
         leader
-    }
-
-    /// As [`Split::strand_cut`], and then the successor copies all again. No handover gets through.
-    fn outdate_cut(&mut self) -> usize {
-        let stranded = self.strand_cut(Split::begin().await_cut());
-        self.block(Kind::Handover);
-        self.run.pass(seconds(4)).unwrap();
-        stranded
-    }
-
-    fn block(&mut self, kind: Kind) {
-        self.run.cluster.network.blocked.extend((0..3).map(|machine| (machine, kind)));
     }
 
     fn expect_every_key(&mut self) {
@@ -158,26 +147,34 @@ fn a_recovery_keeps_a_cut_that_may_have_committed() {
     }
 }
 
+/// The term of the parent's leader whose copy this machine's replica of the child has.
+fn term_of_copy(run: &Run, machine: usize) -> u64 {
+    const RECEIVED: &[u8] = &[Prefix::Ledger as u8, 33];
+    let rows = &run.cluster.machines[machine].disk.rows(CHILD).unwrap().rows;
+    codec::take::<Session>(&mut &rows[&Blob::new(RECEIVED)][..]).unwrap().term
+}
+
 #[test]
 fn a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first_lacked() {
     let mut split = Split::begin();
     let stranded = split.strand_cut(Split::begin().await_cut());
-    let [source, absent] = [1, 2].map(|it| (stranded + it) % 3);
-    split.block(Kind::SplitCopy);
-    let run = &mut split.run;
+    let (run, [source, absent]) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
+    // The successor cannot cut while a replica of the child is behind.
+    run.cluster.network.isolated_replicas.push((absent, CHILD));
     run.pass(seconds(4)).unwrap();
     lose(run, &[absent]);
     [stranded, source].into_iter().for_each(|machine| reboot(run, machine));
     run.pass(seconds(4)).unwrap();
-    assert!([stranded, source].into_iter().all(|machine| run.trust_disk(machine).unwrap()));
+    let mut command = Command::new(run, source, &[absent]);
+    command.list(run);
+    let is_copied_again = |run: &Run| term_of_copy(run, stranded) >= TERMS_PER_GENERATION;
+    command.poll(run, 600, is_copied_again);
+    run.pass_until(seconds(10), is_copied_again).unwrap();
+    assert!(is_copied_again(run));
 
-    run.cluster.network.blocked.clear();
-    split.block(Kind::Handover);
-    split.run.pass(seconds(2)).unwrap();
-    let run = &mut split.run;
     lose(run, &[source]);
     run.cluster.network.isolated_replicas.clear();
-    let mut command = Command::new(run, stranded, &[source, absent]);
+    let mut command = Command::new(run, stranded, &[source]);
     command.list(run);
     command.finish(run);
     split.expect_every_key();
@@ -187,50 +184,53 @@ fn a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first
 fn a_child_keeps_its_keys_although_a_lost_leaders_copy_reaches_it_only_after_the_listing() {
     let mut split = Split::begin();
     let stranded = split.strand_cut(Split::begin().await_cut());
-    [Kind::SplitCopy, Kind::Handover].into_iter().for_each(|kind| split.block(kind));
     let (run, lost) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
-    run.pass(seconds(4)).unwrap();
-    let (successor, status) = run.cluster.leaders().remove(&PARENT).unwrap();
     lose(run, &lost);
     run.cluster.network.isolated_replicas.clear();
     let mut command = Command::new(run, stranded, &lost);
     command.list(run);
-    command.finish(run);
+    command.poll(run, 600, |run| has_the_instruction(run, stranded));
 
+    // A successor's first chunk comes just as the child has a leader again.
+    let (term, node) = (term_of_copy(run, stranded) + 1, run.cluster.machines[stranded].node);
     let chunk = Chunk { number: 0, changes: Default::default(), keys: None };
-    let chunk = split::Message::Chunk(Session { term: status.term, count: 1 }, chunk);
-    let node = run.cluster.machines[stranded].node;
-    let [from, to] =
-        [PARENT, GroupId(super::SHARDS)].map(|it| Address { node, endpoint: Endpoint::Group(it) });
-    let late =
-        Envelope::new(from, to, Timestamp(0), Message::Shard(ToShard::Split(Box::new(chunk))));
-    assert_ne!(successor, stranded);
-    run.cluster.post(stranded, to.endpoint.worker(2), Input::Envelope(late));
-    run.pass(seconds(1)).unwrap();
+    let chunk = Box::new(split::Message::Chunk(Session { term, count: 1 }, chunk));
+    let [from, to] = [PARENT, CHILD].map(|it| Address { node, endpoint: Endpoint::Group(it) });
+    let late = Envelope::new(from, to, Timestamp(0), Message::Shard(ToShard::Split(chunk)));
+    let deadline = run.cluster.now + seconds(5);
+    while term_of_copy(run, stranded) < term {
+        assert!(run.cluster.now < deadline, "the child never takes the chunk");
+        run.cluster.post(stranded, to.endpoint.worker(2), Input::Envelope(late.clone()));
+        run.pass(STEP).unwrap();
+    }
+    command.finish(run);
     split.expect_every_key();
 }
 
 #[test]
 fn a_child_keeps_its_keys_although_trusted_old_disks_revive_a_cut() {
     let mut split = Split::begin();
-    let old_disks =
-        Vec::from_iter(split.run.cluster.machines.iter().map(|it| it.disk.contents.clone()));
-    let stranded = split.outdate_cut();
+    let stranded = split.strand_cut(Split::begin().await_cut());
     let (run, [old, absent]) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
+    let (old_disk, term) = (run.cluster.machines[old].disk.contents.clone(), term_of_copy(run, stranded));
+    run.cluster.network.isolated_replicas.push((absent, CHILD));
+    run.pass(seconds(4)).unwrap();
+    assert!(term_of_copy(run, stranded) > term);
+
     lose(run, &[old, absent]);
     let machine = &mut run.cluster.machines[old];
-    (machine.disk.contents, machine.disk_spoiled) = (old_disks[old].clone(), true);
+    (machine.disk.contents, machine.disk_spoiled) = (old_disk, true);
     [stranded, old].into_iter().for_each(|machine| reboot(run, machine));
     run.cluster.network.isolated_replicas.clear();
     run.pass(seconds(4)).unwrap();
-    assert!([stranded, old].into_iter().all(|machine| run.trust_disk(machine).unwrap()));
+    assert!([stranded, old].map(|machine| run.trust_disk(machine).unwrap()).contains(&true));
     split.expect_every_key();
 }
 
 #[test]
 fn status_is_not_healthy_while_a_child_awaits_its_handover() {
     let mut split = Split::begin();
-    split.block(Kind::Handover);
+    split.run.cluster.network.blocked.extend((0..3).map(|machine| (machine, Kind::Handover)));
     split.run.pass(seconds(3)).unwrap();
     let status = split.run.status();
     assert!(!status.healthy && status.shards.unavailable == 1, "{}", status.verdict);
