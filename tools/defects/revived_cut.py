@@ -61,8 +61,8 @@ class Stranding(FarCluster, Copied):
                 self.cutters.append(sender)
             if sender in self.cutters or receiver in self.cutters:
                 payload = payload.replace(start + SHARD_0, start + NO_SHARD)
-            if self.has_new_copy:
-                start = ids[sender] + SHARD_1 + ids[receiver]
+            for shard in (SHARD_0, SHARD_1) if self.has_new_copy else ():
+                start = ids[sender] + shard + ids[receiver]
                 payload = payload.replace(start + SHARD_1, start + NO_SHARD)
         if self.awaits_new_copy and DROP_COPY in payload:
             self.has_new_copy = True

@@ -14,6 +14,7 @@ use tallyport_model::{
     quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
     replication::TERMS_PER_GENERATION,
     split::Session,
+    version::{ClusterVersion, Version},
 };
 
 use super::*;
@@ -531,4 +532,39 @@ fn other_users_are_switched_off_only_if_no_survivor_can_vouch_for_them() {
         let enabled = users.map(|it| ["default", "leaver"].map(|name| it.by_name[name].enabled));
         assert_eq!(enabled, is_suspended.then_some([true, false]));
     }
+}
+
+/// Whether a node's map fits one that a recovery has made from before its split, and that has split alike.
+fn is_lost_split_taken_for_its_twin(version: Version) -> bool {
+    let split_again = |mut map: ShardMap| {
+        let split = Split { parent: GroupId(0), at: Slot(100) };
+        map.groups.insert(GroupId(map.shards), map.groups[&GroupId(0)].clone());
+        map.properties.set(Property::Splits(Splits { done: vec![split], pending: Vec::new() }));
+        map.count_shards();
+        map
+    };
+    let mut script = Script::with_shards(2, &[3, 4, 5]);
+    script.healthy.clear();
+    Arc::make_mut(&mut script.map)
+        .properties
+        .set(Property::ClusterVersion(ClusterVersion::at(version)));
+    script.listing(&[3, 4, 5]);
+    script.ask(&[3, 4, 5], true);
+    let (old, plan) = (&*script.map, script.proposed.unwrap());
+    let recovered = recovered_map(old, &plan, plan::map_founder(&plan).unwrap(), 7).unwrap();
+    let recovered = split_again(recovered);
+    assert!(recovered.has_groups_of(old));
+    recovered.has_groups_of(&split_again(old.clone()))
+}
+
+#[test]
+fn a_split_that_a_recovery_lost_is_not_taken_for_a_later_one_at_the_same_slot() {
+    assert!(!is_lost_split_taken_for_its_twin(Version::NEWEST));
+}
+
+/// An expected failure: journal/bugs/old-disks/new-shards-of-two-histories.md says why.
+#[test]
+#[should_panic(expected = "they pass for one shard")]
+fn a_lost_split_is_told_from_its_twin_before_the_upgrade_is_finalized() {
+    assert!(!is_lost_split_taken_for_its_twin(Version::FIRST), "they pass for one shard");
 }

@@ -11,7 +11,7 @@ use tallyport_model::{
     protocol::{RequestId, ToCoordinator, ToShard},
     replication::TERMS_PER_GENERATION,
     rows::{Change, Changes, MAX_ENTRY_BYTES, names::Prefix},
-    split::{Chunk, Message, Session},
+    split::{Chunk, Message, Session, Stage},
 };
 use tallyport_shard::{Child, Effect, Leader, SplitOrder};
 
@@ -264,6 +264,25 @@ fn until_the_upgrade_is_finalized_a_cut_deletes_its_rows_and_sends_the_older_han
     }
     assert!(matches!(harness.shard('d').to_child[..], [Message::Handover(_)]));
     assert_eq!(contents(&copy.finish(&mut harness)), before);
+    harness.fail_over('d');
+}
+
+/// An expected failure: journal/bugs/recovery/revived-cut.md says why.
+#[test]
+#[should_panic(expected = "the child never serves")]
+fn a_child_serves_although_a_cut_from_before_the_upgrade_was_finalized_is_revived() {
+    let mut harness = Harness::new();
+    let mut copy = Copy::make_whole(&mut harness);
+    copy.cut(&mut harness, false);
+    copy.begin_again(&mut harness);
+    copy.finish(&mut harness);
+}
+
+#[test]
+fn a_parent_that_may_have_lost_its_cut_reports_that_it_serves_nobody() {
+    let mut harness = Harness::new();
+    order_split(&mut harness, 'd', true);
+    assert_eq!(harness.report('d').split.stage, Some(Stage::InDoubt));
     harness.fail_over('d');
 }
 

@@ -95,7 +95,12 @@ impl Command {
     }
 
     /// Asks until the answer is not to wait, or until `stops`, or for so many tenths of a second.
-    pub(super) fn poll(&self, run: &mut Run, polls: usize, stops: impl Fn(&Run) -> bool) -> AdminAnswer {
+    pub(super) fn poll(
+        &self,
+        run: &mut Run,
+        polls: usize,
+        stops: impl Fn(&Run) -> bool,
+    ) -> AdminAnswer {
         let mut answer = AdminAnswer::Waiting(String::new());
         for _ in 0..polls {
             if !matches!(answer, AdminAnswer::Waiting(_)) || stops(run) {

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp,
-    codec, replication::TERMS_PER_GENERATION, rows::names::Prefix, disk::Cut,
+    Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp, codec,
+    disk::Cut,
     placement::AdminRequest,
     protocol::ToShard,
     quorum_recovery::{PartState, RecoveryReport},
+    replication::TERMS_PER_GENERATION,
     request::Request,
+    rows::names::Prefix,
     split::{self, Chunk, Session},
 };
 use tallyport_node::Input;
@@ -212,7 +214,8 @@ fn a_child_keeps_its_keys_although_trusted_old_disks_revive_a_cut() {
     let mut split = Split::begin();
     let stranded = split.strand_cut(Split::begin().await_cut());
     let (run, [old, absent]) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
-    let (old_disk, term) = (run.cluster.machines[old].disk.contents.clone(), term_of_copy(run, stranded));
+    let (old_disk, term) =
+        (run.cluster.machines[old].disk.contents.clone(), term_of_copy(run, stranded));
     run.cluster.network.isolated_replicas.push((absent, CHILD));
     run.pass(seconds(4)).unwrap();
     assert!(term_of_copy(run, stranded) > term);
