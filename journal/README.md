@@ -17,6 +17,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [rolling-upgrades](decisions/rolling-upgrades.md) | One cluster version that rises in two steps, and a test that insists on gates. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
 | [splits](decisions/splits.md) | How a shard is divided while it serves. |
+| [frozen-rows](decisions/frozen-rows.md) | Why a parent keeps its rows until its child serves. |
 | [growth-runs](decisions/growth-runs.md) | On real processes a crowd, a large split and a lost zone met their aims, and growth and repair missed theirs. |
 | [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
 | [sorted-sets](decisions/sorted-sets.md) | A counted B+ tree of rows, so that ranks do not scan and pops meet no deleted rows. |

@@ -1,7 +1,7 @@
 # Shards split by a copy through the new shard's log
 
 **Conclusion.** The new shard (the child) is an ordinary, empty Raft group on its parent's nodes. The parent's leader streams rows and changes into the child's log while it serves. One entry of the parent's log, the cut, then gives the slots away and holds all that the child still lacks.
-The child builds its leader from its rows, as after an election. Replication, the engine's format and the rules for old disks are unchanged.
+The parent [keeps those rows frozen](frozen-rows.md) until the child serves. The child builds its leader from its rows, as after an election. Replication, the engine's format and the rules for old disks are unchanged.
 
 **The problem.** The number of shards was fixed at `init`, so a cluster could not grow past it or divide a busy range.
 

@@ -1,8 +1,8 @@
 # `recover` could revive a cut that the child no longer accepted
 
-**Fixed for one recovery during a split,** which now ends the survivor's log before a cut that the child's session proves uncommitted. [Three narrower cases](#what-is-left) are open.
+**Fixed at cluster version 2,** where the parent [keeps its rows until the child serves](#the-second-fix). The first fix, which is described first, is used only [until an upgrade is finalized](#what-is-left).
 
-Where the cut is revived, the new shard's keys get `UNAVAILABLE` for ever, and no command brings them back from the survivors, so confirmed data is lost unless there is a backup or a lost disk can be read. No client gets a wrong answer, but the listing gives no warning, and `status` says that all shards serve and lists no split.
+Where a cut that deleted the rows is revived, the new shard's keys get `UNAVAILABLE` for ever, and no command brings them back from the survivors, so confirmed data is lost unless there is a backup or a lost disk can be read. No client gets a wrong answer, but the listing gives no warning, and [`status` gave none](split-hidden-from-status.md).
 
 **How it shows.** In disaster 13002390 of `b0d99276`, the leader of shard 1 logged a split's cut while it was falling behind, and was deposed before that committed. Its successor began the copy again, in a later session. Then the successor and one other node were lost. The child kept its majority, and the deposed leader was the parent's only survivor. `recover` rebuilt the parent from that log, cut and all, and reported success.
 
@@ -40,12 +40,32 @@ That is one seed, and no real nodes. The simulator has no `--new-cluster`, so in
 
 In that scenario and in the seed, the discarded tail is the cut's entry alone. Four tries at putting a trade's commit behind the cut did not get it into the deposed leader's log, for a reason that is not known. So a longer tail is tested only in Raft, and no test would notice an audit that read past the cut.
 
-## What is left
+## What the first fix left
 
-These are argued, and no seed has shown them. The listing warns of none.
+A review of that fix argued these, and no seed has shown them.
 
-- A first rebuild goes on without the cut and begins another copy. A second, before that split ends, has only a replica with the old cut. The cut may have committed, so it is kept. `a_child_serves_although_a_second_recovery_has_revived_a_cut_that_the_first_lacked` stages the parent's leader and the child in that state, and is expected to fail.
+- A first rebuild goes on without the cut and begins another copy. A second, before that split ends, has only a replica with the old cut. The cut may have committed, so it is kept. `a_child_serves_although_a_second_recovery_has_revived_a_cut_that_the_first_lacked` stages the parent's leader and the child in that state.
 - `trust-disk` does not look for such a cut. Among a majority of current disks, one has the successor's entries and is chosen, so this takes trusted disks that are old.
 - The child's session is read once. A successor's first chunk that arrives after that, over 4 seconds late or from a "lost" node that still runs, is missed.
 
 A review of the code found two more things. `recover` now waits for an unfinished child's leader to write its log, so a stalled disk there holds it up until that leader hands over. And at a shard's 33rd rebuild, the shard map merged its first cut into the next, whose mark then excused the wrong term from the check for a diverged log. It now merges into the first cut that has no mark, if any has none.
+
+## The second fix
+
+All six options above assume that the cut deletes. The cause is that each side destroyed its copy before the other was known to have one. The cut now only [freezes the rows](../../decisions/frozen-rows.md), and the parent copies them again if the child refuses the handover. `recover` then keeps every log whole.
+
+| trigger | test in the simulator, which gets `UNAVAILABLE` for a minute with the gate shut |
+|---|---|
+| two rebuilds | `a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first_lacked` |
+| a late copy | `a_child_keeps_its_keys_although_a_lost_leaders_copy_reaches_it_only_after_the_listing` |
+| `trust-disk` | `a_child_keeps_its_keys_although_trusted_old_disks_revive_a_cut` |
+
+`tools/defects/revived_cut.py` strands cuts on real processes, through proxies that lose one group's Raft messages. With `6122aa01`, two rebuilds and an old disk each left the keys unavailable. The late copy is staged only in the simulator.
+
+**What went wrong.** The first three scenarios passed without the fix. They blocked kinds of message, which does nothing within a machine, and a child often shares its parent's. They now wait until the child's disk shows the later session.
+A first rebuild by `trust-disk` begins no copy while the stranded replica is cut off, since it waits for its second voter. So both rebuilds are by `recover`.
+
+## What is left
+
+A cut that is logged at cluster version 1 still deletes its rows, and has all three triggers. If the upgrade is finalized between such a cut and its revival, one recovery is enough. A leader of 0.2.0 would never delete frozen rows, and would list them in snapshots and count them in its next split.
+`a_child_serves_although_a_cut_from_before_the_upgrade_was_finalized_is_revived` is the expected failure.

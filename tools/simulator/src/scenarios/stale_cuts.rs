@@ -12,11 +12,12 @@ use tallyport_model::{
     request::Request,
     rows::names::Prefix,
     split::{self, Chunk, Session},
+    version::Version,
 };
 use tallyport_node::Input;
 
 use super::{
-    cluster,
+    cluster_with,
     recoveries::{Command, has_the_instruction, is_present, lose},
     trusted_disks::reboot,
 };
@@ -40,7 +41,11 @@ struct Split {
 
 impl Split {
     fn begin() -> Split {
-        let mut run = cluster(3);
+        Split::begin_at(Version::NEWEST)
+    }
+
+    fn begin_at(version: Version) -> Split {
+        let mut run = cluster_with(3, |setup| setup.version = version);
         let keys = Vec::from_iter((0..20).map(|_| run.unused_key(PARENT)));
         assert!(keys.iter().any(|key| Slot::of(key) >= MIDDLE));
         for key in &keys {
@@ -101,12 +106,21 @@ impl Split {
     }
 }
 
-/// The majority is lost at each stage of the successor's copy, from before it begins until after its own cut.
 #[test]
 fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_than_its_copy() {
-    let until_cut = Split::begin().await_cut();
+    assert_eq!(count_discarded_cuts(Version::NEWEST), 0);
+}
+
+#[test]
+fn until_the_upgrade_is_finalized_a_recovery_leaves_out_a_cut_that_is_older_than_the_copy() {
+    assert!(count_discarded_cuts(Version::FIRST) > 0);
+}
+
+/// The majority is lost at each stage of the successor's copy, from before it begins until after its own cut.
+fn count_discarded_cuts(version: Version) -> usize {
+    let (until_cut, mut discarded) = (Split::begin_at(version).await_cut(), 0);
     for delay in (0..=800).step_by(25) {
-        let mut split = Split::begin();
+        let mut split = Split::begin_at(version);
         let leader = split.strand_cut(until_cut);
 
         // The parent anchors a trade, which only the successor can commit.
@@ -125,7 +139,7 @@ fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_
         }
         split.run.pass(millis(delay)).unwrap();
         let (report, cut) = split.recover_from(leader);
-        assert!(!cut.discards_tail(), "the survivor's log is not kept whole, at {delay} ms");
+        discarded += usize::from(cut.discards_tail());
 
         let mut parts = report.transactions.iter().flat_map(|it| &it.parts);
         let is_listed = parts.any(|it| it.shard == PARENT.0 && it.state == PartState::Applied);
@@ -134,6 +148,7 @@ fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_
         let is_whole = is_applied == is_present(&mut split.run, &other);
         assert!(is_whole || !report.transactions.is_empty(), "a half is not listed, at {delay} ms");
     }
+    discarded
 }
 
 /// The majority is lost at each step from the logging of the cut until the child serves.
