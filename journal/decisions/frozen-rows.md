@@ -31,3 +31,7 @@ Every range that a shard reads from its engine was checked.
 **The cost.** The rows take their space for one more round trip, or for as long as the child cannot serve. Each pass over the expiry index reads the overdue frozen rows again. A second copy is as long as the first, and its keys are unavailable meanwhile. None of this was measured.
 
 If every replica of the parent is lost before the child serves, the keys of both halves are lost, as the listing says of a shard with no survivor.
+
+## How it was tried
+
+None of 1,500 disasters and 1,000 ordinary seeds copied frozen rows again, so only the scenarios reach that path. A trial build therefore had the child refuse every other session's handover. It made a second copy in 128 of 250 ordinary seeds and in 209 of 400 disasters, and all of them passed.
