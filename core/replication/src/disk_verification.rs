@@ -224,9 +224,10 @@ impl Recovery {
 
     /// From now on, the silence ends only if the group has got a leader without us.
     pub fn hold_for_rebuild(&mut self, ctx: &mut Context) {
-        if self.silent && ctx.raft.vote != VOTE_FOR_REBUILD {
+        if self.silent {
             ctx.raft.vote = VOTE_FOR_REBUILD;
-            // One that still leads will say so again.
+            // One that still leads will say so again. An answer that is on its way shows nothing.
+            self.nonce = ctx.rng.u64(..);
             for response in self.witnesses.values_mut() {
                 response.take_if(|witness| witness.leads);
             }

@@ -2,9 +2,9 @@
 
 use tallyport_model::{
     GroupId, Instant,
-    disk::{Applied, DiskOp, DiskRequest, Position, RecoveredReplica, ReplicaRecord},
+    disk::{Applied, DiskOp, DiskRequest, Evidence, Position, RecoveredReplica, ReplicaRecord},
     placement::Participation,
-    replication::TERMS_PER_GENERATION,
+    replication::{Body, Message, TERMS_PER_GENERATION},
 };
 use tallyport_replication::{Effect, Group, Tuning};
 
@@ -296,6 +296,35 @@ fn neither_time_nor_a_restart_ends_the_hold_for_a_rebuild() {
         harness.within(2000, |harness| harness.is_settled());
         harness.write(1);
     }
+}
+
+#[test]
+fn nor_does_an_answer_that_a_former_leader_gave_before_the_hold() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.kill(2);
+    harness.delays_ms.insert((0, 1), 3000);
+    harness.reboot(1);
+    harness.run(100);
+    let is_from_leader = |it: &&Message| {
+        matches!(&it.body, Body::RecoveryResponse { state, .. } if state.accepted.is_some())
+    };
+    let late = harness.messages_on_the_way().find(is_from_leader).unwrap().clone();
+    harness.delays_ms.clear();
+    harness.lose_messages();
+    harness.restart(0);
+    harness.run(3000);
+
+    harness.group(1).hold_for_rebuild();
+    // But for the hold, its seal would now end the wait.
+    harness.group(1).honour_seal(Evidence::default().id);
+    harness.run(1000);
+    assert_eq!(harness.leader(), None);
+    harness.group(1).receive(replica(0).node(), late);
+    harness.run(3000);
+    assert_eq!(harness.leader(), None, "a leader was elected under the plan");
+    harness.rebuild_from(&[0, 1]);
+    harness.within(2000, |harness| harness.is_settled());
 }
 
 #[test]
