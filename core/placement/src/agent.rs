@@ -404,6 +404,9 @@ impl Agent {
         }
         if let Some(map) = self.local_map_store.published() {
             self.status_requests.tick(map, now, &mut self.out);
+            if self.recoveries.obstacle(map, now).is_some() {
+                self.recoveries.trust.put_off(now);
+            }
             self.recoveries.trust.tick(map, &mut self.heartbeater, now, &mut self.out);
             if local_map_store::has_left(map, self.out.me.id) {
                 self.exit_at.get_or_insert(now + EXIT_DELAY);

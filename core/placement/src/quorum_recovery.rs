@@ -122,7 +122,7 @@ impl Recoveries {
         Recoveries { runs: Vec::new(), trust, holding_back: BTreeMap::new() }
     }
 
-    /// The refusal of every command while a member holds back. Its silence would pass for its loss, and
+    /// The refusal of every recovery while a member holds back. Its silence would pass for its loss, and
     /// it has writes that the others lack.
     pub fn obstacle(&self, map: &ShardMap, now: Instant) -> Option<AdminAnswer> {
         let running = self.holding_back.iter().filter(|&(_, &at)| now - at < HOLDING_BACK_TTL);
@@ -325,7 +325,7 @@ impl Run {
         };
         let mut plan =
             plan::choose(map, lost, &groups, &self.survivors, &self.poll, false, self.id);
-        plan::suspend_doubtful_users(&mut plan, user, map, &self.poll);
+        plan::suspend_doubtful_users(&mut plan, user, map, &self.survivors, &self.poll);
         let rebuilt = plan::rebuilds(&plan).filter(|(group, _)| *group != GroupId::MAP);
         let rebuilt: Vec<_> = rebuilt.map(|(group, rebuild)| (group, rebuild.source)).collect();
         if !rebuilt.is_empty() && self.round < FIRST_AUDIT_ROUND {

@@ -243,17 +243,23 @@ pub(super) fn map_founder(plan: &RecoveryPlan) -> Option<NodeId> {
 }
 
 /// Switches off everyone but `user`, if the map restarts from copies that may have missed a deletion.
+/// A disk that is neither verified nor trusted may be of any age.
 pub(super) fn suspend_doubtful_users(
     plan: &mut RecoveryPlan,
     user: &str,
     map: &ShardMap,
+    survivors: &Survivors,
     poll: &Poll,
 ) {
-    let is_not_old = |node| {
-        let replicas = poll.report(node).map(|report| &report.replicas);
-        replicas.is_some_and(|all| all.iter().all(|it| it.doubt != Some(DiskDoubt::RolledBack)))
+    let survivors = survivors_of(survivors, GroupId::MAP);
+    let is_current = |node| {
+        let votes = survivors.iter().any(|it| it.replica.node() == node && it.votes_from.is_some());
+        poll.report(node).is_some_and(|report| {
+            (votes || report.is_trusted)
+                && report.replicas.iter().all(|it| it.doubt != Some(DiskDoubt::RolledBack))
+        })
     };
-    if map_founder(plan).is_some() && !map.has_witness_of_users(is_not_old) {
+    if map_founder(plan).is_some() && !map.has_witness_of_users(is_current) {
         plan.users = map.users.without_all_but(user).map(Arc::new);
     }
 }

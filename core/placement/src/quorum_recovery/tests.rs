@@ -520,8 +520,11 @@ fn a_log_that_passed_a_forgotten_cut_is_not_excused_by_a_later_discarded_tail() 
 
 #[test]
 fn other_users_are_switched_off_only_if_no_survivor_can_vouch_for_them() {
-    for (lost, is_suspended) in [(&[3, 4, 5][..], true), (&[4, 5], false)] {
+    for (lost, unverified, is_suspended) in
+        [(&[3, 4, 5][..], None, true), (&[4, 5], None, false), (&[4, 5], Some(3), true)]
+    {
         let mut script = Script::without(lost);
+        script.verifying.extend(unverified);
         let users = Arc::make_mut(&mut Arc::make_mut(&mut script.map).users);
         let user = Arc::new(tallyport_model::users::User { enabled: true, ..Default::default() });
         users.by_name.extend(["default", "leaver"].map(|name| (name.into(), user.clone())));

@@ -173,10 +173,15 @@ impl Trust {
             Err(AdminAnswer::Refused(_)) => None,
             Err(progress) => return attempt.run.answer = progress,
         };
-        (self.attempt, self.next_attempt) = (None, now + RETRY_DELAY);
+        self.put_off(now);
         if let Some(command) = &mut self.command {
             command.outcome = outcome.or(command.outcome.take());
         }
+    }
+
+    /// Ends the attempt, if there is one. The word stands, so another follows.
+    pub fn put_off(&mut self, now: Instant) {
+        (self.attempt, self.next_attempt) = (None, now + RETRY_DELAY);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -263,7 +268,7 @@ impl Attempt {
         }
         let has_absentees = self.fencing.as_ref().is_some_and(|it| !it.nodes.is_empty());
         if let Some(user) = self.user.as_ref().filter(|_| has_absentees) {
-            plan::suspend_doubtful_users(&mut plan, user, map, &run.poll);
+            plan::suspend_doubtful_users(&mut plan, user, map, &run.survivors, &run.poll);
             self.has_suspended_users = plan.users.is_some();
         }
         Err(run.accept(Arc::new(plan), map))
