@@ -1,7 +1,7 @@
 //! A vector clock of the nodes' synced log writes, by which disks from different moments are found.
 //!
-//! Each node counts its synced writes to the replicas' logs. The links pass on all the counts that a
-//! node knows, and each such write stores them. So a disk that holds the effect of another node's write
+//! Each node counts its synced writes of log entries. The links pass on all the counts that a
+//! node knows, and each write of a replica stores them. So a disk that holds the effect of another node's write
 //! also holds that write's count, by whatever path the cause came.
 
 mod counts;
@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::counts::{PAGED_COUNTS, Stamp, SyncCounts};
+pub use self::counts::{LostWrite, PAGED_COUNTS, Stamp, SyncCounts};
 use crate::{GroupId, NodeId};
 
 /// What a disk that has no clock asks about, in place of a count. Only evidence shows that no write is lost.

@@ -4,6 +4,7 @@
 //! *touched* when it gets input or its timer falls due, and a turn costs nothing for the others.
 
 mod log_budget;
+mod lost_writes;
 #[cfg(test)]
 mod tests;
 
@@ -26,7 +27,7 @@ use tallyport_model::{
 use tallyport_placement::{PlacementView, ReplicaAssignment, RunStatus};
 use tallyport_replication::{Group, Identity};
 
-use self::log_budget::LogBudget;
+use self::{log_budget::LogBudget, lost_writes::LostWrites};
 use crate::{
     Effect, QuickLoad, context::WorkerContext, replica::Replica, router::Router,
     worker_message::WorkerReport,
@@ -45,6 +46,7 @@ pub(crate) struct ReplicaSet {
     /// Each slot's `timer`, in the order in which they fall due.
     timers: BTreeSet<(Instant, GroupId)>,
     evidence: Evidence,
+    lost_writes: LostWrites,
     fingerprint: Fingerprint,
     peer_address: String,
     /// The node has run before this start, so its disk may have forgotten founding a group.
@@ -88,6 +90,7 @@ impl ReplicaSet {
             touched: Vec::new(),
             timers: BTreeSet::new(),
             evidence: recovered.evidence,
+            lost_writes: LostWrites::new(recovered),
             fingerprint: recovered.fingerprint,
             peer_address,
             has_run_before: recovered.node.is_some(),
@@ -122,7 +125,10 @@ impl ReplicaSet {
         message: replication::Message,
     ) {
         let Some(slot) = self.running.get_mut(&group) else { return };
-        slot.touch(group, &mut self.touched);
+        let replica = slot.touch(group, &mut self.touched);
+        if self.lost_writes.prove_rollback(&message.body) {
+            replica.raft.note_rolled_back();
+        }
         slot.within_budget(&mut self.log_budget, |replica| {
             replica.receive_raft_message(from, message)
         });
@@ -191,6 +197,7 @@ impl ReplicaSet {
             .replica_assignments
             .iter()
             .filter(|wanted| ctx.router.owns(Endpoint::Group(wanted.group)));
+        self.lost_writes.set_map(&view.map);
         // Work out which replicas are wanted.
         self.check_cuts(view);
         let mut diverged = self.diverged();
@@ -367,6 +374,7 @@ impl ReplicaSet {
         self.is_run_unrecorded |= status == RunStatus::Unrecorded;
         self.is_run_unrecorded &= status != RunStatus::Recorded;
         ctx.is_run_witnessed |= self.is_run_unrecorded;
+        self.lost_writes.is_run_witnessed = ctx.is_run_witnessed;
         for (&group, slot) in &mut self.running {
             let raft = &mut slot.touch(group, &mut self.touched).raft;
             match status {

@@ -247,7 +247,13 @@ impl Recovery {
     }
 
     pub fn note_superseded(&mut self) {
-        (self.is_superseded, self.is_sealed) = (true, false);
+        self.is_superseded = true;
+        self.give_up_evidence();
+    }
+
+    /// From now on only a claim ends the silence.
+    pub fn give_up_evidence(&mut self) {
+        self.is_sealed = false;
     }
 
     /// Whether nothing has yet spoken for the disk.

@@ -574,8 +574,11 @@ impl Cluster {
             let owner = usize::from(process.owner(envelope.from.endpoint));
             process.threads[owner].worker.note_bulk_transfer();
         }
-        let counts = self.machines[from].disk.sync_counts.iter();
-        let sync_counts: Vec<_> = counts.map(|(_, node, count)| (node, count)).collect();
+        let (counts, mut sync_counts) = (&self.machines[from].disk.sync_counts, Vec::new());
+        for (slot, of, count) in counts.iter() {
+            sync_counts.extend((Some(of) == node).then(|| (of, counts.former_count(slot))));
+            sync_counts.push((of, count));
+        }
         if let Some(metered) = &mut self.network.metered {
             metered.send(
                 (from, to),

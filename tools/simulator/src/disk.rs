@@ -450,8 +450,8 @@ impl Disk {
             }
             DiskRequest::Replica { group, replica, work: DiskOp::Append(append) } => {
                 let done = DiskCompletion::Appended { write: append.write, sync_seq };
+                let stamp = self.sync_counts.stamp(!append.entries.is_empty());
                 log.append(group, append);
-                let stamp = self.sync_counts.stamp();
                 self.sync_counts.synced(stamp.count);
                 log.sync_clock.store(stamp);
                 Some(DiskEvent::Replica { group, replica, done })

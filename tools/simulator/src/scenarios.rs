@@ -10,6 +10,7 @@ mod full_disks;
 mod left_behind;
 mod links;
 mod loose_keys;
+mod lost_writes;
 mod maintenance;
 mod memory;
 mod moves;

@@ -35,18 +35,36 @@ pub struct SyncCounts {
     /// Locked only when a link first mentions a node.
     numbers: Mutex<BTreeMap<NodeId, u16>>,
     own: Mutex<OwnWrites>,
+    /// The counts between the disk's last and this run's first.
+    opening_gap: Range<u64>,
+    /// By [`LostWrite`].
+    heard_losses: [AtomicBool; 3],
     is_paged: AtomicBool,
+}
+
+/// When a node made a write that its disk no longer has. Only runs that wrote entries count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LostWrite {
+    /// Before the disk's last run, so the disk was rolled back before an earlier start.
+    BeforeLastRun,
+    /// In that run, so the disk was copied while it ran.
+    InLastRun,
+    /// In a run that the disk knows nothing of.
+    InLaterRun,
 }
 
 struct Slot {
     node: NodeId,
     count: AtomicU64,
+    /// What was known before the count last crossed a gap.
+    former_count: AtomicU64,
     was_member: AtomicBool,
     has_left: AtomicBool,
 }
 
 #[derive(Default)]
 struct OwnWrites {
+    last: u64,
     next: u64,
     gaps: Vec<Range<u64>>,
     has_unstored_gap: bool,
@@ -78,10 +96,12 @@ impl SyncCounts {
     /// Begins a run of `node`, whose disk holds `stored`. Its counts begin at the wall time, and so are
     /// usually above those of any runs that the disk has forgotten.
     pub fn begin(node: NodeId, stored: &SyncClock, wall: Timestamp) -> SyncCounts {
-        let next = stored.counts.get(&node).map_or(0, |last| last + 1);
-        let mut own = OwnWrites { next, gaps: stored.gaps.clone(), has_unstored_gap: false };
-        own.skip_to(wall.0.max(next + MIN_GAP));
-        let counts = SyncCounts { own: Mutex::new(own), ..SyncCounts::default() };
+        let last = stored.counts.get(&node).copied().unwrap_or(0);
+        let next = last + 1;
+        let mut own = OwnWrites { last, next, gaps: stored.gaps.clone(), has_unstored_gap: false };
+        let opening_gap = next..wall.0.max(next + MIN_GAP);
+        own.skip_to(opening_gap.end);
+        let counts = SyncCounts { own: Mutex::new(own), opening_gap, ..SyncCounts::default() };
         counts.slot_for(node);
         stored.counts.iter().for_each(|(&node, &count)| counts.hear(node, count));
         counts.slots().for_each(|(_, slot)| slot.was_member.store(true, Relaxed));
@@ -95,8 +115,8 @@ impl SyncCounts {
             return Some(number);
         }
         let number = u16::try_from(numbers.len()).ok()?;
-        let (count, was_member, has_left) = Default::default();
-        self.place(number).get_or_init(|| Slot { node, count, was_member, has_left });
+        let (count, former_count, was_member, has_left) = Default::default();
+        self.place(number).get_or_init(|| Slot { node, count, former_count, was_member, has_left });
         numbers.insert(node, number);
         Some(number)
     }
@@ -123,10 +143,35 @@ impl SyncCounts {
 
     /// Learns of a count. Most are known already, and then the cache line stays shared.
     pub fn raise(&self, slot: u16, count: u64) {
-        if let Some(slot) = self.place(slot).get().filter(|it| count > it.count.load(Relaxed)) {
+        let is_own = slot == SyncCounts::OWN;
+        let Some(slot) = self.place(slot).get() else { return };
+        let known = slot.count.load(Relaxed);
+        if is_own && !(self.opening_gap.end..=known).contains(&count) && self.has_lost(count) {
+            let lost = match count.checked_sub(self.opening_gap.start) {
+                None => LostWrite::BeforeLastRun,
+                Some(..MIN_GAP) => LostWrite::InLastRun,
+                Some(_) => LostWrite::InLaterRun,
+            };
+            self.heard_losses[lost as usize].store(true, Relaxed);
+        }
+        if count > known {
+            if count - known > MIN_GAP {
+                slot.former_count.fetch_max(known, Relaxed);
+            }
             slot.has_left.store(false, Relaxed);
             slot.count.fetch_max(count, Relaxed);
         }
+    }
+
+    /// The last count that was heard of a node before its latest run, or zero. A link to that node passes
+    /// it on first, since the latest count would hide that the node has lost this write.
+    pub fn former_count(&self, slot: u16) -> u64 {
+        self.place(slot).get().map_or(0, |slot| slot.former_count.load(Relaxed))
+    }
+
+    /// Whether some node has told this one of such a write.
+    pub fn has_heard_of(&self, lost: LostWrite) -> bool {
+        self.heard_losses[lost as usize].load(Relaxed)
     }
 
     /// Learns of a count whose slot is not at hand.
@@ -146,8 +191,9 @@ impl SyncCounts {
         self.known().take_while(move |&(slot, ..)| is_paged || usize::from(slot) < PAGE)
     }
 
-    /// Counts a write.
-    pub fn stamp(&self) -> Stamp {
+    /// Stamps a write, which gets a new count only if it has entries. So an old disk whose replicas all
+    /// stay silent leaves no trace in the others' clocks, and the right one can be put back.
+    pub fn stamp(&self, has_entries: bool) -> Stamp {
         let slot = self.place(SyncCounts::OWN).get().expect("a run has begun");
         let mut own = self.own.lock().expect("not poisoned");
         // The others know a count of a lost run, which began at a later wall time than this one.
@@ -155,9 +201,12 @@ impl SyncCounts {
         if heard >= own.next {
             own.skip_to(heard + MIN_GAP);
         }
-        let count = own.next;
-        own.next += 1;
-        let gaps = std::mem::take(&mut own.has_unstored_gap).then(|| own.gaps.clone());
+        let mut gaps = None;
+        if has_entries {
+            (own.last, own.next) = (own.next, own.next + 1);
+            gaps = std::mem::take(&mut own.has_unstored_gap).then(|| own.gaps.clone());
+        }
+        let count = own.last;
         drop(own);
         let others = self.known().filter(|&(number, ..)| number != SyncCounts::OWN);
         let counts = others.map(|(_, node, count)| (node, count)).chain([(slot.node, count)]);
@@ -179,8 +228,15 @@ impl SyncCounts {
 /// The counts of a node that has no disk.
 impl Default for SyncCounts {
     fn default() -> SyncCounts {
-        let (numbers, own, is_paged) = Default::default();
-        SyncCounts { pages: [const { OnceLock::new() }; PAGE], numbers, own, is_paged }
+        let (numbers, own, opening_gap, heard_losses, is_paged) = Default::default();
+        SyncCounts {
+            pages: [const { OnceLock::new() }; PAGE],
+            numbers,
+            own,
+            opening_gap,
+            heard_losses,
+            is_paged,
+        }
     }
 }
 
@@ -197,7 +253,7 @@ mod tests {
     const NODE: NodeId = NodeId(1);
 
     fn write(counts: &SyncCounts, disk: &mut SyncClock) -> u64 {
-        let stamp = counts.stamp();
+        let stamp = counts.stamp(true);
         let count = stamp.count;
         disk.store(stamp);
         counts.synced(count);
@@ -225,6 +281,29 @@ mod tests {
     }
 
     #[test]
+    fn a_node_notes_when_it_made_the_lost_writes_that_it_hears_of() {
+        use LostWrite::{BeforeLastRun, InLastRun, InLaterRun};
+        let mut disk = SyncClock::default();
+        let [first, last] = [1, 2].map(|wall| write(&run(&disk, wall), &mut disk));
+        let later = write(&run(&disk, 3), &mut disk.clone());
+        disk.store(run(&disk, 4).stamp(false));
+        for (count, expected) in [
+            (first, None),
+            (last, None),
+            (first + 1, Some(BeforeLastRun)),
+            (last + 1, Some(InLastRun)),
+            (later, Some(InLaterRun)),
+        ] {
+            let counts = run(&disk, 5);
+            write(&counts, &mut disk.clone());
+            counts.hear(NODE, count);
+            for lost in [BeforeLastRun, InLastRun, InLaterRun] {
+                assert_eq!(counts.has_heard_of(lost), Some(lost) == expected, "{expected:?}");
+            }
+        }
+    }
+
+    #[test]
     fn no_number_of_restarts_hides_a_lost_write() {
         let mut disk = SyncClock::default();
         let kept = write(&run(&disk, 1), &mut disk);
@@ -241,6 +320,6 @@ mod tests {
     fn every_count_that_is_heard_is_stored_though_no_map_names_its_node() {
         let counts = run(&SyncClock::default(), 1);
         (2..=1000).for_each(|node| counts.hear(NodeId(node), 7));
-        assert_eq!(counts.stamp().counts.len(), 1000);
+        assert_eq!(counts.stamp(true).counts.len(), 1000);
     }
 }

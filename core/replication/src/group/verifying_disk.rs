@@ -75,6 +75,20 @@ impl Group {
         }
     }
 
+    /// Another node has heard of a write that this disk lacks. If nothing has spoken for the replica yet,
+    /// it records that, since the others may have forgotten by its next start.
+    pub fn note_rolled_back(&mut self) {
+        if let Some(recovery) = self.disk_status.recovery_mut().filter(|it| it.is_unverified())
+            && !std::mem::replace(&mut self.is_rolled_back, true)
+        {
+            coverage::reached("replication: another node has heard of a write that the disk lacks");
+            recovery.doubt();
+            recovery.give_up_evidence();
+            self.writer.mark_record_stale();
+            self.write(Discard::Nothing);
+        }
+    }
+
     /// The node's last run, which had this evidence, stopped cleanly and left the disk as it is now. No
     /// other copy of the disk will be told so, and none has that evidence and will be let use it.
     pub fn honour_seal(&mut self, evidence: u64) {

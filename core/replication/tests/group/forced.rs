@@ -306,9 +306,7 @@ fn nor_does_an_answer_that_a_former_leader_gave_before_the_hold() {
     harness.delays_ms.insert((0, 1), 3000);
     harness.reboot(1);
     harness.run(100);
-    let is_from_leader = |it: &&Message| {
-        matches!(&it.body, Body::RecoveryResponse { state, .. } if state.accepted.is_some())
-    };
+    let is_from_leader = |it: &&Message| matches!(&it.body, Body::RecoveryResponse { state, .. } if state.accepted.is_some());
     let late = harness.messages_on_the_way().find(is_from_leader).unwrap().clone();
     harness.delays_ms.clear();
     harness.lose_messages();

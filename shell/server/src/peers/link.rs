@@ -103,7 +103,7 @@ impl Link {
             outbound: SendQueue::new(
                 address_book
                     .greet(to, lane)
-                    .with_gossip(GossipSender::new(address_book.sync_counts.clone())),
+                    .with_gossip(GossipSender::new(address_book.sync_counts.clone(), to)),
                 address_book.page_budget.clone(),
             ),
             inbound_memory: address_book.frame_budget.empty_reservation(),

@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use tallyport_model::{
+    NodeId,
     codec::{self, Malformed},
     sync_clock::SyncCounts,
 };
@@ -17,13 +18,14 @@ const FULL_BYTES: usize = u16::MAX as usize - 64;
 
 pub struct GossipSender {
     counts: Arc<SyncCounts>,
+    peer: Option<NodeId>,
     /// By slot.
     sent: Vec<u64>,
 }
 
 impl GossipSender {
-    pub fn new(counts: Arc<SyncCounts>) -> GossipSender {
-        GossipSender { counts, sent: Vec::new() }
+    pub fn new(counts: Arc<SyncCounts>, peer: Option<NodeId>) -> GossipSender {
+        GossipSender { counts, peer, sent: Vec::new() }
     }
 
     /// Returns whether all that has risen fitted in the frame.
@@ -33,16 +35,20 @@ impl GossipSender {
             if frame.len() - start > FULL_BYTES {
                 return false;
             }
-            let sent = std::mem::replace(at(&mut self.sent, slot), count);
+            let former = if Some(node) == self.peer { self.counts.former_count(slot) } else { 0 };
+            let sent = at(&mut self.sent, slot);
             let [page, slot] = slot.to_be_bytes();
-            if count > sent {
+            for count in [former, count] {
+                if count <= *sent {
+                    continue;
+                }
                 if std::mem::replace(&mut open_page, page) != page {
                     codec::encode_into(&(page, 0u64), frame);
                 }
-                codec::encode_into(&(slot, count - sent), frame);
-            }
-            if sent == 0 {
-                codec::encode_into(&node, frame);
+                codec::encode_into(&(slot, count - *sent), frame);
+                if std::mem::replace(sent, count) == 0 {
+                    codec::encode_into(&node, frame);
+                }
             }
         }
         true
@@ -91,7 +97,7 @@ fn at<T: Default>(slots: &mut Vec<T>, slot: u16) -> &mut T {
 #[cfg(test)]
 mod tests {
     use tallyport_model::{
-        ClusterId, NodeId, Timestamp,
+        ClusterId, Timestamp,
         placement::{Property, ShardMap},
         sync_clock::SyncClock,
         version::{ClusterVersion, Version},
@@ -106,7 +112,8 @@ mod tests {
 
     /// Sends a frame at each call, and returns the size of its gossip.
     fn link(from: &Arc<SyncCounts>, to: &Arc<SyncCounts>) -> impl FnMut() -> usize {
-        let mut outbound = Outbound::default().with_gossip(GossipSender::new(from.clone()));
+        let mut outbound =
+            Outbound::default().with_gossip(GossipSender::new(from.clone(), Some(NodeId(2))));
         let mut receiver = GossipReceiver::default();
         move || {
             let (mut size, mut payload) = (0, Vec::new());
@@ -133,7 +140,7 @@ mod tests {
         let cluster = Some(ClusterId(9));
         let counts = counts_of(1);
         counts.raise(0, 300);
-        let mut frames = Outbound::default().with_gossip(GossipSender::new(counts));
+        let mut frames = Outbound::default().with_gossip(GossipSender::new(counts, None));
         frames.push(&7u8, cluster);
         frames.push_fragment(b"first", false, cluster);
         frames.push_fragment(b"last", true, cluster);
@@ -173,6 +180,16 @@ mod tests {
         from.raise(1000, 1 << 62);
         send();
         assert!(to.iter().eq(from.iter()));
+    }
+
+    #[test]
+    fn a_node_hears_of_its_lost_write_though_its_next_run_is_known_already() {
+        let [from, to] = [1, 2].map(counts_of);
+        let latest = to.stamp(true).count;
+        to.synced(latest);
+        [7, latest].into_iter().for_each(|count| from.hear(NodeId(2), count));
+        link(&from, &to)();
+        assert!(to.has_heard_of(tallyport_model::sync_clock::LostWrite::InLastRun));
     }
 
     #[test]

@@ -34,8 +34,12 @@ pub(crate) fn begin_run(log: &Log, node: NodeId) -> Result<(SyncClock, SyncCount
 }
 
 /// Adds the clock to a write. Returns the write's count, which nobody may hear until it is synced.
-pub(super) fn stamp(batch: &mut LogBatch, known: &SyncCounts) -> Result<u64, DiskError> {
-    let Stamp { count, counts, gaps } = known.stamp();
+pub(super) fn stamp(
+    batch: &mut LogBatch,
+    known: &SyncCounts,
+    has_entries: bool,
+) -> Result<u64, DiskError> {
+    let Stamp { count, counts, gaps } = known.stamp(has_entries);
     if let Some(gaps) = gaps {
         batch.put(NODE, GAPS.into(), codec::encode(&Gaps(gaps)))?;
     }

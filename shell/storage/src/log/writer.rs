@@ -160,8 +160,10 @@ impl Writer {
             self.batch.put(NODE, SPARE_RECORD.into(), node.to_vec())?;
         }
         let divisor = if self.was_last_write_slow { SLOW_WRITE_DIVISOR } else { WRITE_DIVISOR };
+        let mut has_entries = false;
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
+                has_entries |= matches!(&job, Job::Append(_, it) if !it.entries.is_empty());
                 events.extend(self.stage(job)?);
             }
             if self.batch.approximate_size() as u64 >= self.budget / divisor {
@@ -180,7 +182,7 @@ impl Writer {
         // A node saves its record before it has compared its clock with the others', which must not change that.
         let has_append = events.iter().any(|event| matches!(event, DiskEvent::Replica { .. }));
         let counts = &shared.sync_counts;
-        let count = has_append.then(|| stamp(&mut self.batch, counts)).transpose()?;
+        let count = has_append.then(|| stamp(&mut self.batch, counts, has_entries)).transpose()?;
         let began = Instant::now();
         self.commit(&shared.log, &shared.notifier)?;
         count.into_iter().for_each(|count| counts.synced(count));

@@ -18,7 +18,7 @@ use crate::{
 };
 
 impl Run {
-    fn disks(&self) -> Vec<Contents> {
+    pub(super) fn disks(&self) -> Vec<Contents> {
         self.cluster.machines.iter().map(|machine| machine.disk.contents.clone()).collect()
     }
 
@@ -43,7 +43,7 @@ impl Run {
         self.pass(seconds(1)).unwrap();
     }
 
-    fn start_all(&mut self, machines: impl IntoIterator<Item = usize>) {
+    pub(super) fn start_all(&mut self, machines: impl IntoIterator<Item = usize>) {
         machines.into_iter().for_each(|machine| self.cluster.start(machine));
         self.pass(seconds(5)).unwrap();
     }
@@ -249,6 +249,17 @@ fn a_node_that_holds_back_is_taken_neither_for_lost_nor_for_absent() {
         let Some(AdminAnswer::Refused(why)) = answer else { panic!("{answer:?}") };
         assert!(why.contains("is alive, and holds back"), "{why}");
     }
+}
+
+#[test]
+fn nor_do_nodes_that_prefer_availability_fence_it() {
+    let mut run = cluster(3);
+    let disks = run.around_a_transaction();
+    run.restore(&disks, &[1, 2]);
+    run.cluster.setup.tuning.placement.prefer_availability = true;
+    run.start_all(0..3);
+    run.pass(seconds(15)).unwrap();
+    run.check_refused();
 }
 
 #[test]
