@@ -40,7 +40,7 @@ use crate::{context::Context, incarnation::Incarnations, quorum};
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
 /// A replica waits for this many times `restart_timeout` to have its run recorded. Then it may claim
-/// without that, which costs it any evidence, and makes an old disk of any other copy.
+/// without that, which makes an old disk of any other copy.
 const AWAIT_RECORD_FOR: u32 = 2;
 /// Among this many voters, any majority that counts a replica has two others. So one may be missing
 /// from the witnesses of that replica's claim.
@@ -65,10 +65,14 @@ pub(crate) struct Recovery {
     /// Tells the answers to this round of questions from those to an earlier one.
     nonce: u64,
     began: Instant,
+    /// When the latest claim was made, or else `began`.
+    asked: Instant,
     /// When the questions were last repeated.
     repeated: Instant,
     /// The disk is known to be current, so the answers only decide who campaigns first.
     has_evidence: bool,
+    /// It had evidence until it claimed. That will do again if too few witnesses grant the claim.
+    had_evidence: bool,
     /// The disk is as a clean stop left it. That will do for evidence if too few witnesses answer.
     is_sealed: bool,
     /// The least that a witness must know of its own disk, for its answer to count.
@@ -105,8 +109,9 @@ pub(crate) enum NextStep {
     Wait,
     /// The machine's evidence covers the disk, so the recovery is over.
     FinishOnEvidence,
-    /// Too few witnesses respond, but the seal of a clean stop covers the disk.
-    FinishOnSeal,
+    /// Too few witnesses respond, but the seal of a clean stop covers the disk, or the evidence that it
+    /// had before its claim. The replica speaks under this incarnation.
+    FinishOnSeal(u64),
     /// Enough witnesses respond, so the replica may ask them for a new incarnation.
     Claim,
     /// Enough witnesses have granted a first claim. But an original may have helped to commit an entry
@@ -198,8 +203,10 @@ impl Recovery {
         Recovery {
             nonce: ctx.rng.u64(..),
             began: ctx.age,
+            asked: ctx.age,
             repeated: ctx.age,
             has_evidence,
+            had_evidence: false,
             is_sealed: false,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             is_superseded: false,
@@ -253,7 +260,7 @@ impl Recovery {
 
     /// From now on only a claim ends the silence.
     pub fn give_up_evidence(&mut self) {
-        self.is_sealed = false;
+        (self.had_evidence, self.is_sealed) = (false, false);
     }
 
     /// Whether nothing has yet spoken for the disk.
@@ -309,8 +316,8 @@ impl Recovery {
     /// Starts to ask for `incarnation`. Every response is discarded, since an earlier incarnation
     /// may be at work until the claim is granted.
     pub fn claim(&mut self, ctx: &mut Context, incarnation: u64, is_fenced: bool) {
-        self.claim = Some(incarnation);
-        (self.has_evidence, self.is_sealed) = (false, false);
+        (self.claim, self.asked) = (Some(incarnation), ctx.age);
+        self.had_evidence |= std::mem::take(&mut self.has_evidence);
         self.is_fenced = is_fenced;
         self.nonce = ctx.rng.u64(..);
         self.witnesses.values_mut().for_each(|response| *response = None);
@@ -374,11 +381,19 @@ impl Recovery {
                 Some(claim) if self.is_fenced => NextStep::ResumeAs(claim),
                 Some(_) => NextStep::ClaimAgain,
             }
-        } else if self.is_sealed && has_timed_out {
-            NextStep::FinishOnSeal
+        } else if self.may_do_without_witnesses(ctx) {
+            NextStep::FinishOnSeal(self.claim.unwrap_or(incarnations.own()))
         } else {
             NextStep::Wait
         }
+    }
+
+    /// A claim that nobody has refused takes nothing from a seal or from evidence. The witnesses that have
+    /// granted it refuse our old number, so we use the new one, if they make a majority with us.
+    fn may_do_without_witnesses(&self, ctx: &Context) -> bool {
+        (self.is_sealed || self.had_evidence && !ctx.tuning.is_run_unrecorded)
+            && ctx.age - self.asked >= ctx.tuning.restart_timeout
+            && (self.claim.is_none() || ctx.is_quorum_with(|id| self.has_granted(id)))
     }
 
     /// Whether a witness is fit to lead, and has a log that is as good as ours.
@@ -472,10 +487,9 @@ impl Recovery {
         let term = self.highest_term(ctx);
         let leaders = self.responses().filter(|witness| witness.term == term && witness.leads);
         let mut memberships = leaders.flat_map(|witness| &witness.membership);
-        let has_granted = |id| self.witnesses.get(&id).is_some_and(Option::is_some);
         let shut_out_original = |voters: &Vec<ReplicaId>| {
             !voters.contains(&ctx.replica)
-                || voters.iter().all(|&id| id == ctx.replica || has_granted(id))
+                || voters.iter().all(|&id| id == ctx.replica || self.has_granted(id))
         };
         memberships.any(|membership| {
             quorum::is_quorum(membership, |id| self.has_answered(id))
@@ -489,6 +503,11 @@ impl Recovery {
 
     fn responses(&self) -> impl Iterator<Item = &Response> {
         self.witnesses.values().flatten()
+    }
+
+    /// Whether it has responded to the present request, whatever is known of its own disk.
+    fn has_granted(&self, replica: ReplicaId) -> bool {
+        self.witnesses.get(&replica).is_some_and(Option::is_some)
     }
 
     fn has_answered(&self, replica: ReplicaId) -> bool {

@@ -70,7 +70,7 @@ pub struct Group {
 
     disk_status: DiskStatus,
     evidence: Evidence,
-    /// The evidence that covered the replica when it was found on the disk, until it claims.
+    /// The evidence that covered the replica when it was found on the disk, until a claim is refused.
     former_evidence: Option<u64>,
     /// The disk is known to have lost synced writes, and we have yet to make up for them.
     is_rolled_back: bool,

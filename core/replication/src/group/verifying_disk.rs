@@ -196,6 +196,9 @@ impl Group {
         }
         if recovery.is_claiming() && !state.granted {
             coverage::reached("replication: an incarnation was taken already");
+            // Another copy may have taken it.
+            recovery.give_up_evidence();
+            self.former_evidence = None;
             return self.claim_incarnation(false);
         }
 
@@ -208,7 +211,7 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery() else { return };
         match recovery.next_step(&self.ctx, &self.incarnations, self.knows_voters()) {
             NextStep::Wait => {}
-            NextStep::FinishOnEvidence | NextStep::FinishOnSeal | NextStep::ResumeAs(_)
+            NextStep::FinishOnEvidence | NextStep::FinishOnSeal(_) | NextStep::ResumeAs(_)
                 if recovery.is_held(&self.ctx) =>
             {
                 coverage::reached("replication: held for a rebuild")
@@ -217,9 +220,9 @@ impl Group {
                 self.end_silence(self.incarnations.own());
                 self.disk_status = DiskStatus::Verified;
             }
-            NextStep::FinishOnSeal => {
+            NextStep::FinishOnSeal(incarnation) => {
                 coverage::reached("replication: took part on the seal of a clean stop");
-                self.end_silence(self.incarnations.own());
+                self.end_silence(incarnation);
                 self.disk_status = DiskStatus::Verified;
                 self.writer.mark_record_stale();
             }
@@ -235,7 +238,6 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         let incarnation = self.incarnations.next(self.ctx.replica);
         recovery.claim(&mut self.ctx, incarnation, is_fenced);
-        self.former_evidence = None;
         self.raise_incarnation(self.ctx.replica, incarnation);
         self.ask_witnesses();
     }

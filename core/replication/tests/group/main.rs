@@ -14,3 +14,4 @@ mod leader_transfer;
 mod log_retention;
 mod scenarios;
 mod slow;
+mod stalled_claims;
