@@ -340,6 +340,15 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
                  done, {command}, which loses the acknowledged writes that no running node has"
             ),
         };
+        let is_old = |report: &NodeReport| doubt(report) == Some(DiskDoubt::RolledBack);
+        if let Some((old, _)) = nodes_with(Participation::Waiting).find(|(it, _)| is_old(it))
+            && !is_old(report)
+        {
+            status.verdict += &format!(
+                "; the disk of {} is KNOWN TO BE OLD, and can confirm no other",
+                old.profile.client
+            );
+        }
     }
     let unrecorded = reports.iter().filter(|it| doubt(it) == Some(DiskDoubt::Unrecorded)).count();
     if unrecorded > 0 && status.map.leader.is_none() {
