@@ -113,6 +113,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [old-disks](decisions/old-disks.md) | Evidence that a disk is current, incarnations, and why a short wait and a seal were not enough. |
 | [witnessed-runs](decisions/witnessed-runs.md) | The shard map's record of each node's runs, which refuses two old disks from five nodes up. |
 | [sync-clock](decisions/sync-clock.md) | A vector clock of synced writes, which tells snapshots of different moments from a power cut. |
+| [lost-writes](decisions/lost-writes.md) | A node that hears of a write which its disk lacks counts as rolled back. |
 | [seals](decisions/seals.md) | What a clean stop writes, so that a planned reboot serves beside a dead node and staggered copies of a cluster do not. |
 | [clone-search](decisions/clone-search.md) | A random search for lost commits among clones during changes of members, and which old bugs it finds. |
 | [replica-parts](decisions/replica-parts.md) | Breaking a Raft replica into parts, and the proof that its behaviour stayed the same. |

@@ -4,8 +4,7 @@ third, on its own disk, runs and tells them that they have lost writes. No ackno
 docs/reference/configuration.md says that the setting runs `trust-disk`, and docs/runbook/lost-nodes.md that this refuses "while a
 node holds back because the others' disks are from earlier moments". The setting does warn that restored disks can lose writes.
 
-Cause: `Recoveries::obstacle` is asked only for an operator's request (core/placement/src/agent/requests.rs:76), so the automatic
-trust takes the good node for absent. The control leaves the setting off."""
+The automatic trust must heed `Recoveries::obstacle`, or it takes the good node for absent. The control leaves the setting off."""
 
 import signal
 import time

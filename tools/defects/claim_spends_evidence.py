@@ -1,5 +1,5 @@
-"""One of five nodes restarts while another's disk hangs. The shards that those two share then stay down, although two
-of their three replicas run on sound and current disks. Even to switch the sick node off does not bring them back.
+"""One of five nodes restarts while another's disk hangs. The shards that those two share must serve, since two
+of their three replicas run on sound and current disks.
 
 Two kinds of restart are tried, each in its own cluster. One is a planned reboot: SIGUSR1, and an empty `--run-dir`.
 The other is a plain restart of the process, with its evidence, during which the shard map pauses for two seconds
@@ -8,11 +8,8 @@ The other is a plain restart of the process, with its evidence, during which the
 What must hold: every shard with a majority keeps serving, after a planned reboot too (P6-P9), and beside a dead node a
 restarted process or a planned reboot serves at once (P63, P127).
 
-Cause: a replica that starts claims a new incarnation if all other voters answer its first question (`next_step`,
-core/replication/src/disk_verification.rs). One with evidence does so too, if its run is not recorded within a second.
-The sick node answers that question, which needs no write. `Recovery::claim` then throws the seal and the evidence away,
-before any grant has come. The sick node's grant waits for its disk (`on_recovery_request`, group/verifying_disk.rs),
-and there is no way back. So the replica now needs the sick node's disk, or `trust-disk`.
+The sick node answers a replica's first question, which needs no write, so the replica claims. The grant never comes, and the
+replica must go on with its seal or its evidence (`may_do_without_witnesses`, core/replication/src/disk_verification.rs).
 
 In the control the sick node is killed instead of having its disk hang.
 """

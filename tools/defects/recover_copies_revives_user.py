@@ -1,12 +1,8 @@
 """As recover_old_disks_revives_user, but the two nodes get copies of their files back after a reboot, so they know only that they
-are copies. The third was down while an admin was deleted. `recover` rebuilds the map and switches nobody off, and the deleted
-admin can write. The control has no reboot, so the two know that their files are old.
+are copies. The third was down while an admin was deleted. After `recover` has rebuilt the map, that admin must not be able to
+write. The control has no reboot, so the two know that their files are old.
 
-Promise (docs/runbook/lost-nodes.md): "If no survivor can say which users have been deleted, the listing says that every user but
-yours is switched off."
-
-Cause: `is_not_old` in `suspend_doubtful_users` (core/placement/src/quorum_recovery/plan.rs) rules out only `DiskDoubt::RolledBack`.
-So a `Copied` disk, "which may be of any age", counts as a witness, although nobody has trusted it."""
+docs/runbook/lost-nodes.md promises that the other users are switched off if no verified or trusted disk can say who was deleted."""
 
 import shutil
 import signal

@@ -18,7 +18,7 @@
 | [private-key-in-log](private-key-in-log.md) | The PEM parser's error quoted the line that it could not read, and its errors are now replaced by fixed sentences. |
 | [queued-script-keeps-rights](queued-script-keeps-rights.md) | A user could hold a script back for as long as it liked, and then run it with rights that it had lost. |
 | [readable-data-files](readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
-| [recover-copies-revives-user](recover-copies-revives-user.md) | This bug is open: a disk that is known to be a copy counts as a witness of deletions. |
+| [recover-copies-revives-user](recover-copies-revives-user.md) | A disk of unknown age counted as a witness of deletions, and now only one that is verified or trusted does. |
 | [recover-old-disks-revives-user](recover-old-disks-revives-user.md) | `recover` doubted the users only if a node was named as lost, and now doubts them whenever the shard map restarts without a witness. |
 | [recover-revives-user](recover-revives-user.md) | A recovery restarted the shard map from a survivor that had missed a deletion, and only warned of it. |
 | [renewal-for-servers-only](renewal-for-servers-only.md) | A node checked its certificate only as a server's, and it now checks it as a client's too. |

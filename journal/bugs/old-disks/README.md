@@ -6,7 +6,7 @@
 | [accepted-for-ever](accepted-for-ever.md) | `accept-partial-transactions` turned the check off at every start, so a line left in a file let half a trade through long afterwards. |
 | [advice-after-restart](advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
 | [announced-claim](announced-claim.md) | A third replica announced the claims of two rebooted ones faster than their slow link carried them, so each refused the other's for ever, and a claim is now announced only once its number is in use. |
-| [claim-spends-evidence](claim-spends-evidence.md) | This bug is open: a restarted replica gives up its evidence before a sick witness has granted its claim, and then waits even after that node is switched off. |
+| [claim-spends-evidence](claim-spends-evidence.md) | A restarted replica gave up its seal or evidence for a claim that a hanging disk never granted, and now keeps them unless the claim is refused. |
 | [clone-among-five](clone-among-five.md) | Among five voters, a clone took part on the word of three, and the fourth could still lead with the original and one of those three, so now every other voter must grant a claim. |
 | [clone-beside-promotion](clone-beside-promotion.md) | A voter that a clone had not asked could count the original during a change of members, and commits were lost, so votes now carry the incarnations, and a replica that learns of one gives up what it had counted. |
 | [cloned-machine-id](cloned-machine-id.md) | Cloned machines share `/etc/machine-id`, so their leftovers could serve an old state; a machine's network card and firmware UUID now count too. |
@@ -17,12 +17,14 @@
 | [fenced-newcomer](fenced-newcomer.md) | A node that the map had admitted, but that had yet to receive it, ignored the news that it was fenced or lost, so it now heeds that without a map. |
 | [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
+| [heard-writes](heard-writes.md) | Only nodes that had rebooted compared their counts of writes, so a node now takes any count of its own that it lacks as proof that it was rolled back. |
 | [joint-change-ends-unaware](joint-change-ends-unaware.md) | A voter that had witnessed no claim could end a joint change without recording the clone's number, and then elect an old log with the original, so the numbers now go with all news of a commit, and are recorded first. |
 | [killed-and-rebooted](killed-and-rebooted.md) | After `trust-disk` on an old copy whose machine had rebooted, the last commits were overwritten with no `DIVERGED`, so a copy of the files now counts as a disk that may be old, and after a rollback in place the witness sets those writes aside. |
 | [killed-at-once](killed-at-once.md) | A replica that had not heard of its last commits let them be overwritten after `trust-disk`, so it now keeps its last entries and says `DIVERGED` if the trusted disk was known to be old. |
 | [killed-witness](killed-witness.md) | A replica that was killed forgot how much was committed and so could not say `DIVERGED`, and it now saves its commit index with every write, and once more when its log falls quiet. |
 | [known-rollbacks](known-rollbacks.md) | Two nodes logged that they had been rolled back and then voted on each other's word, so a replica that knows this is now no witness, and believes only disks that are known to be current. |
 | [lagging-witness](lagging-witness.md) | A witness that had missed a change of members hid a claim from a leaving leader, which committed an entry with a clone's original, so every acceptance now carries the incarnations. |
+| [late-answer-lifts-hold](late-answer-lifts-hold.md) | An answer from before the hold passed for proof that the group had a leader, so a hold now begins a new round of questions. |
 | [late-witness](late-witness.md) | A replica that was sent a snapshot, or had been replaced, never saw the entries that contradicted its own, so a group now remembers where it went on from a trusted disk and tells such replicas. |
 | [leaps-outrun-time](leaps-outrun-time.md) | The map's version leapt further than the terms did, so a node with a lost map could be shut out for good, and the version now leaps to the fork's term. |
 | [leftover-lowers-log](leftover-lowers-log.md) | An old disk must match the shortest log that each witness has reported, and that included reports from a disk that was known to be old, so now only answers that count are compared. |
@@ -45,6 +47,7 @@
 | [preferred-old-disk](preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
 | [proved-old-witness](proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
 | [restart-hides-witness](restart-hides-witness.md) | An old disk that restarted without rows took a snapshot's voters for those of its log and could elect an old log, so such a replica now counts every witness that names voters. |
+| [restart-without-map](restart-without-map.md) | This bug is open: from five nodes up, two replicas that restart together cannot use their evidence until the map has a majority. |
 | [restored-beside](restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
 | [second-leap](second-leap.md) | Leaps of terms could put two trusted histories in the wrong order, so there are no leaps any more, and histories have names and never merge. |
 | [set-aside-damages-log](set-aside-damages-log.md) | A turn that only set entries aside made a write that the next start took for damage, so a replaced node that had said `DIVERGED` lost its files when it was started again. |
