@@ -20,6 +20,7 @@
 - **An old disk's own run counted.** Its silent replicas write their records, so the right disk, when put back, would have lacked those writes. Only writes of entries now get a count.
 - **A refused disk still catches up in the map's group.** So where runs are recorded, the counts of a later run are left to the map to judge.
 - **A new run's count hides the lost one.** A node may hear it from a third. It therefore keeps the count from before the leap, and tells that to its owner first.
+- **The finding was always recorded.** Four snapshots from different moments then stayed down after the operator had accepted them, which `accepted_before_first_use` showed. It is now recorded only beside a current witness, and otherwise lasts for as long as some node tells of the write.
 
 ## The cost
 

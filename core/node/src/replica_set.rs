@@ -126,9 +126,7 @@ impl ReplicaSet {
     ) {
         let Some(slot) = self.running.get_mut(&group) else { return };
         let replica = slot.touch(group, &mut self.touched);
-        if self.lost_writes.prove_rollback(&message.body) {
-            replica.raft.note_rolled_back();
-        }
+        self.lost_writes.warn(&mut replica.raft, &message.body);
         slot.within_budget(&mut self.log_budget, |replica| {
             replica.receive_raft_message(from, message)
         });

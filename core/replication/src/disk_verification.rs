@@ -79,6 +79,8 @@ pub(crate) struct Recovery {
     required: Credibility,
     /// Another copy of this disk has taken part since, or a past that this one has lost.
     is_superseded: bool,
+    /// Another node has heard of a write that the disk lacks.
+    has_lost_write: bool,
     /// The disk knows that it has been moved or copied, so its original may yet run.
     has_moved: bool,
     /// The incarnation that we ask for, once a first round has shown that enough replicas answer.
@@ -210,6 +212,7 @@ impl Recovery {
             is_sealed: false,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             is_superseded: false,
+            has_lost_write: false,
             has_moved: false,
             claim: None,
             is_fenced: false,
@@ -256,6 +259,16 @@ impl Recovery {
     pub fn note_superseded(&mut self) {
         self.is_superseded = true;
         self.give_up_evidence();
+    }
+
+    pub fn note_lost_write(&mut self) {
+        self.has_lost_write = true;
+        self.doubt();
+        self.give_up_evidence();
+    }
+
+    pub fn has_lost_write(&self) -> bool {
+        self.has_lost_write
     }
 
     /// From now on only a claim ends the silence.

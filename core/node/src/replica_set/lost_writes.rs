@@ -12,6 +12,7 @@ use tallyport_model::{
     replication::{Body, Credibility},
     sync_clock::{LostWrite, SyncCounts},
 };
+use tallyport_replication::Group;
 
 /// Among this many nodes, each is a voter of every group.
 const ALL_ARE_WITNESSES: usize = 3;
@@ -45,23 +46,27 @@ impl LostWrites {
         self.has_bystanders = present.nth(ALL_ARE_WITNESSES).is_some();
     }
 
-    /// Whether a replica that is yet to be verified must count as rolled back before it takes this message.
-    pub fn prove_rollback(&self, message: &Body) -> bool {
-        let is_unjudged = match message {
-            // A witness that has rebooted compares the disks itself, and holds back if both others have
-            // lost writes. So three nodes get over a power cut with one old disk.
-            Body::RecoveryResponse { state, .. } => {
-                self.has_bystanders || state.credibility == Credibility::Current
-            }
-            Body::RecoveryRequest { .. } => self.has_bystanders,
-            _ => false,
+    /// Tells a replica of any loss, before it takes this message.
+    pub fn warn(&self, raft: &mut Group, message: &Body) {
+        let is_from_current_disk = match message {
+            Body::RecoveryResponse { state, .. } => state.credibility == Credibility::Current,
+            Body::RecoveryRequest { .. } => false,
+            _ => return,
         };
+        // A witness that has rebooted compares the disks itself, and holds back if both others have lost
+        // writes. So three nodes get over a power cut with one old disk. Nor is a loss recorded then,
+        // since the whole cluster may have been restored, and an operator may yet accept that.
+        if (is_from_current_disk || self.has_bystanders) && self.is_any_lost() {
+            raft.note_lost_write(is_from_current_disk);
+        }
+    }
+
+    fn is_any_lost(&self) -> bool {
         let has_lost = |write| self.counts.has_heard_of(write);
         // The map knows which later runs took part in a shard. One that it refused was an old disk's.
-        is_unjudged
+        (has_lost(LostWrite::InLastRun)
+            || has_lost(LostWrite::InLaterRun) && !self.is_run_witnessed
+            || has_lost(LostWrite::BeforeLastRun) && self.was_unverified)
             && !self.is_accepted
-            && (has_lost(LostWrite::InLastRun)
-                || has_lost(LostWrite::InLaterRun) && !self.is_run_witnessed
-                || has_lost(LostWrite::BeforeLastRun) && self.was_unverified)
     }
 }

@@ -50,7 +50,7 @@ impl Group {
             self.ctx.tuning.is_run_unrecorded && self.disk_status.recovery().is_some();
         let sites = self.ctx.tuning.site.zip(self.site);
         let is_copy = self.has_moved() && sites.is_some_and(|(now, then)| now.files != then.files);
-        self.is_rolled_back
+        self.is_known_old()
             .then_some(DiskDoubt::RolledBack)
             .or(is_copy.then_some(DiskDoubt::Copied))
             .or(self.has_moved().then_some(DiskDoubt::Moved))
@@ -75,25 +75,28 @@ impl Group {
         }
     }
 
-    /// Another node has heard of a write that this disk lacks. If nothing has spoken for the replica yet,
-    /// it records that, since the others may have forgotten by its next start.
-    pub fn note_rolled_back(&mut self) {
-        if let Some(recovery) = self.disk_status.recovery_mut().filter(|it| it.is_unverified())
-            && !std::mem::replace(&mut self.is_rolled_back, true)
-        {
-            coverage::reached("replication: another node has heard of a write that the disk lacks");
-            recovery.doubt();
-            recovery.give_up_evidence();
+    /// Another node has heard of a write that this disk lacks, so the replica counts as rolled back unless
+    /// something has spoken for it already. With `must_record`, it does so at later starts too.
+    pub fn note_lost_write(&mut self, must_record: bool) {
+        let recovery = self.disk_status.recovery_mut().filter(|it| it.is_unverified());
+        let Some(recovery) = recovery else { return };
+        coverage::reached("replication: another node has heard of a write that the disk lacks");
+        recovery.note_lost_write();
+        if must_record && !std::mem::replace(&mut self.is_rolled_back, true) {
             self.writer.mark_record_stale();
             self.write(Discard::Nothing);
         }
+    }
+
+    fn is_known_old(&self) -> bool {
+        self.is_rolled_back || self.disk_status.recovery().is_some_and(Recovery::has_lost_write)
     }
 
     /// The node's last run, which had this evidence, stopped cleanly and left the disk as it is now. No
     /// other copy of the disk will be told so, and none has that evidence and will be let use it.
     pub fn honour_seal(&mut self, evidence: u64) {
         if self.former_evidence == Some(evidence)
-            && !self.is_rolled_back
+            && !self.is_known_old()
             && let Some(recovery) = self.disk_status.recovery_mut()
         {
             recovery.note_sealed();
@@ -227,7 +230,7 @@ impl Group {
                 self.writer.mark_record_stale();
             }
             // The map has refused this disk, or will. If it took part, the right one could not be put back.
-            NextStep::Claim if self.is_rolled_back && self.ctx.tuning.is_run_unrecorded => {}
+            NextStep::Claim if self.is_known_old() && self.ctx.tuning.is_run_unrecorded => {}
             NextStep::Claim => self.claim_incarnation(false),
             NextStep::ClaimAgain => self.claim_incarnation(true),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
