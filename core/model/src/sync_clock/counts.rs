@@ -155,7 +155,8 @@ impl SyncCounts {
             self.heard_losses[lost as usize].store(true, Relaxed);
         }
         if count > known {
-            if count - known > MIN_GAP {
+            // The known count may be some way into the gap.
+            if count - known > MIN_GAP / 2 {
                 slot.former_count.fetch_max(known, Relaxed);
             }
             slot.has_left.store(false, Relaxed);
