@@ -22,7 +22,7 @@ After nine seconds of refusals, a connection is ended in these cases.
 | Its library is Lettuce, ioredis or node-redis. | These never resend a command that has had a reply, and the node answers all that it has read. |
 | It names no library, and its writes without IDs have only set keys or fields to given values. | At worst it sets the same values again. |
 
-The last row is a compromise, since a repeated `SET` can replace another client's value. It keeps serving the simple programs of `stale_for_good`, `stale_for_minutes` and `stale_for_hours`. redis-py and go-redis, which repeat whole pipelines, give their names by default, and so never meet it. Old releases of them that give no name can.
+The last row is a compromise, since a repeated `SET` can replace another client's value. It keeps serving the simple programs of `stale_for_good`, `stale_for_minutes` and `stale_for_hours`. redis-py and go-redis, which repeat whole pipelines, give their names by default, and so never meet it. Old releases of them that give no name can, so the row [does not apply while the input fills its link](../bugs/connections/nameless-sets-are-repeated.md).
 
 Two observations can put off a hang-up, and neither can cause one. One is that the client has no room for its replies.
 The other is that one of the three libraries is still filling its link, since it would send the rest of an abandoned backlog on its next connection, where that passes for new. A proxy that hands on whole commands hides this, so a program must still not let its library resend writes that it has given up.

@@ -40,7 +40,7 @@ def check():
 
         client = standby.client()
         period = client.insist("RETENTION")
-        wrong = [it for trade, reply in zip(trades, replies) if (it := client(*trade)) != reply]
+        wrong = [it for trade, reply in zip(trades, replies, strict=False) if (it := client(*trade)) != reply]
         require(not wrong, f"with a period of {period} s, {len(wrong)} of 20 IDs of under a minute get {wrong and brief(wrong[0])}")
 
 

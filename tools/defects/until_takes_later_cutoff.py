@@ -39,7 +39,7 @@ def check():
         done = new.command("restore", "--from", backup.folder, "--until", until, "--data-only")
         if done.returncode:
             raise SetUpFailed(done.stdout)
-        wrong = [it for id, was in zip(ids, outcomes) if (it := new.client()("OUTCOME", id)) != was]
+        wrong = [it for id, was in zip(ids, outcomes, strict=False) if (it := new.client()("OUTCOME", id)) != was]
         said = next(line for line in done.stdout.splitlines() if line.startswith("restored"))
         require(not wrong, f"it said `{said}`, but {len(wrong)} of 20 committed IDs get {wrong and brief(wrong[0])}")
 

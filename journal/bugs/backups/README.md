@@ -48,6 +48,7 @@
 | [s3-silent](s3-silent.md) | A backup ignored `SIGTERM` for as long as a request to a silent bucket lasted, so the wait for each request ends with the command's time. |
 | [s3-slow-upload](s3-slow-upload.md) | Each request had 30 seconds in all, and a transfer now has as long as its size needs. |
 | [stale-follower-rewrites-users](stale-follower-rewrites-users.md) | A `restore --follow` that woke after the promotion gave the cluster its old users and periods, and the cluster now refuses those. |
+| [standby-drops-common-patterns](standby-drops-common-patterns.md) | The rules that both sides give named each key pattern twice, and they now name it once. |
 | [standby-follows-ended-backup](standby-follows-ended-backup.md) | A supervisor's restart of the old follower made a planned promotion lose trades, and a standby now refuses to go back to an older backup. |
 | [standby-ignores-narrowing](standby-ignores-narrowing.md) | A follower took any rules without a password for opening the standby's own `default`, and it now takes those that only remove rights. |
 | [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
@@ -55,5 +56,6 @@
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
 | [standby-reopens-default](standby-reopens-default.md) | A follower took the operator's rules for `default` for a backup's, and the standby now remembers the very rules that a backup gave. |
 | [standby-retires-kept-outcomes](standby-retires-kept-outcomes.md) | A standby that lagged raised its cutoff by its own clock and an old period, and it now takes the cutoff only from checkpoints. |
+| [standby-revives-default-password](standby-revives-default-password.md) | Remembering the operator's rules put their old password back when the first cluster let strangers in, and the user is now switched off instead. |
 | [standby-stays-open](standby-stays-open.md) | A standby passed over `default` whenever its rules had `nopass`, and it now follows that user unless that would open what its operator has shut. |
 | [until-takes-later-cutoff](until-takes-later-cutoff.md) | `restore --until` could not undo a mistaken `RETENTION`, and it now takes the cutoff of the backup's first checkpoint. |

@@ -5,6 +5,7 @@
 | [async-read-not-invalidated](async-read-not-invalidated.md) | A key that was read with `ASYNC` was never invalidated, so a client's cache stayed stale, and a reply that was to be skipped was sent. |
 | [backlog-outlasts-refusal](backlog-outlasts-refusal.md) | A backlog expired nine seconds after a pause, so abandoned writes that took longer to arrive were run as if they were new. |
 | [block-behind-moved](block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
+| [callers-stay-on-cut-off-node](callers-stay-on-cut-off-node.md) | The new rule for hanging up kept most shared connections on a closed cluster-mode port, and the bug is still open for those that name no library. |
 | [channel-listing-is-partial](channel-listing-is-partial.md) | Merging the nodes' names took so long that healthy nodes counted as silent, and their channels were left out with no error. |
 | [crowded-backlog](crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
 | [cut-off-node-calls-back](cut-off-node-calls-back.md) | A node that was cut off named itself in its map again ten seconds after its clients had left, and now leaves itself out for as long as its replica has no leader. |
@@ -47,6 +48,7 @@
 | [moved-after-failure](moved-after-failure.md) | A `MOVED` could follow a write that had taken effect behind a failed command, so a client that resent its whole pipeline ran the two out of order. |
 | [moved-after-setting](moved-after-setting.md) | A command was answered `MOVED` although its connection had changed a setting or a user, so a client that resends whole pipelines could make that change again, over a newer one. |
 | [moved-pipeline](moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
+| [nameless-sets-are-repeated](nameless-sets-are-repeated.md) | The new rule for hanging up ended a slow pipeline of a client with no name, and it now spares one that fills its link. |
 | [overtaken-after-pause](overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |
 | [overtaken-on-the-wire](overtaken-on-the-wire.md) | A write that was delayed for over two seconds behind a `MOVED` got no reply, and could be sent again and run first. |
 | [overtaken-redirect](overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
@@ -91,6 +93,7 @@
 | [stalled-disk-hangs-pipeline](stalled-disk-hangs-pipeline.md) | Input that waited on the disk was not read back, or refused, while that disk hung on writes. |
 | [stalled-disk-hides-subscribers](stalled-disk-hides-subscribers.md) | A node that could not save a shard map sent no message to the nodes that had joined since. |
 | [stop-drops-replies](stop-drops-replies.md) | A node closed sockets that still had input, so its kernel reset them and dropped the replies that it had yet to send. |
+| [stray-discard-stops-writes](stray-discard-stops-writes.md) | The fix for reordered tails took a `DISCARD` after plain reads for the end of a tail, and it no longer does. |
 | [stray-txid-poisons-pool](stray-txid-poisons-pool.md) | The refusal of a block's tail began at any client's misplaced `TXID`, and lasted after the connection had gone back to its pool. |
 | [stream-after-pause](stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
 | [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | A stock cluster client that read and traded was never redirected, so it stayed with a node that was cut off. |

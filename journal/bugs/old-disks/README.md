@@ -30,7 +30,7 @@
 | [leaps-outrun-time](leaps-outrun-time.md) | The map's version leapt further than the terms did, so a node with a lost map could be shut out for good, and the version now leaps to the fork's term. |
 | [leftover-lowers-log](leftover-lowers-log.md) | An old disk must match the shortest log that each witness has reported, and that included reports from a disk that was known to be old, so now only answers that count are compared. |
 | [moved-demands-unwritten](moved-demands-unwritten.md) | A replica that had just moved supported no log shorter than one that its leader had reported from memory and then lost in a power cut, so three sound replicas elected nobody, and a grant now names only what was written with it. |
-| [new-shards-of-two-histories](new-shards-of-two-histories.md) | A replica of a shard that a lost split had made passed for one of a later shard with the same number. |
+| [new-shards-of-two-histories](new-shards-of-two-histories.md) | **Fixed,** unless the trusted disks are at cluster version 1. |
 | [old-disk-without-remedy](old-disk-without-remedy.md) | A node whose disk a shard found old before the shard map did was not told to put its latest disk back. |
 | [old-machines-in-turn](old-machines-in-turn.md) | A disk that was told that it had been superseded only asked again, as after a reboot, so two such disks and a node that was behind lost acknowledged writes, and such a disk now counts as known to be old. |
 | [old-machines-return](old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |

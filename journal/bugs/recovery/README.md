@@ -48,10 +48,10 @@
 | [recover-vouches-for-child](recover-vouches-for-child.md) | `tallyport recover` could list a write as applied although a split had since given its key to a rebuilt shard that lacked it. |
 | [recover-waits-for-child](recover-waits-for-child.md) | Open: `tallyport recover` waits 20 to 30 seconds for the child of a split that cannot finish, and afresh whenever its leader changes. |
 | [recover-waits-for-ever](recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
-| [revived-cut](revived-cut.md) | A recovery could revive a split's cut which the new shard no longer accepted, so that shard never served. The parent now keeps its rows until it does. |
-| [split-hidden-from-status](split-hidden-from-status.md) | `status` said that all shards served while a split kept one from serving. |
-| [split-loses-settings](split-loses-settings.md) | A new shard that a recovery took back to the middle of its copy lost the retention of outcomes and the settings of history. |
-| [split-suspicions](split-suspicions.md) | What came of four suspicions about splits and `recover` that were not fixed. |
+| [revived-cut](revived-cut.md) | **Fixed at cluster version 2,** where the parent keeps its rows until the child serves. The first fix, which is described first, is used only until an upgrade is finalized. |
+| [split-hidden-from-status](split-hidden-from-status.md) | **Who found it.** The simulator, with the revived cut. |
+| [split-loses-settings](split-loses-settings.md) | **Who found it.** An independent model's review of the code. |
+| [split-suspicions](split-suspicions.md) | An independent model's review of the code and of this journal raised these. The trials were tests of the protocol, and were not kept. |
 | [runbook-no-survivor](runbook-no-survivor.md) | For a shard with no survivor, the runbook said to copy its keys from a backup, which duplicates items. |
 | [salvage-understates](salvage-understates.md) | `tallyport salvage` counted losses only against the records that survived, and it now also reports the writes that are missing from the log's end, and any record that is lost from within it. |
 | [salvage-without-map](salvage-without-map.md) | A quiet node had a single copy of its own record, without which `tallyport salvage` gave up, so the log now always holds spare copies. |

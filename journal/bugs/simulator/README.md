@@ -18,4 +18,4 @@
 | [number-in-another-key](number-in-another-key.md) | The check of the filtered feed took a number in another key for a message, and so saw a repeat. |
 | [reserved-keys-count](reserved-keys-count.md) | The check forbade a later expiry in a read of one key, although that read reserved others too. |
 | [last-campaign](last-campaign.md) | Fresh seeds on the finished code found a wait that needs `recover`, a recovery that was safely refused, and needless `UNKNOWN`s at splits. |
-| [rows-of-removed-replica](rows-of-removed-replica.md) | The check of disasters took a removed replica's rows for a survivor. |
+| [rows-of-removed-replica](rows-of-removed-replica.md) | **Who found it.** Disaster 91000098, in a campaign on frozen rows. It fails in the same way with that gate shut. |

@@ -33,6 +33,8 @@ const WITHHOLDING_LOOKS: u8 = 8;
 const PATIENT_LOOKS: u8 = 36;
 /// Input that has filled its link is taken to do so for up to so many looks more.
 const FULL_LOOKS: u8 = 8;
+/// No kernels hold so many replies, so a client that has taken them reads while it sends.
+const UNREAD_REPLY_BYTES: u64 = 64 << 20;
 
 /// An *arrival* is what is read between two moments at which the socket is empty.
 #[derive(Default)]
@@ -45,6 +47,7 @@ pub(super) struct Backlog {
     quiet_looks: u8,
     /// It rises at each look that finds a command half received, as on a full link, and falls at any other.
     full_looks: u8,
+    bytes_out: u64,
     /// Whether the last look found replies that its client had no room for, as when it reads none until it has sent all.
     has_untaken_replies: bool,
 }
@@ -96,11 +99,16 @@ impl Backlog {
         }
     }
 
+    pub fn note_written(&mut self, bytes: usize) {
+        self.bytes_out += bytes as u64;
+    }
+
     /// Whether its client is being refused, has had its time to fall quiet, and can safely be made to connect again.
     pub fn is_endless(&self, session: &Session) -> bool {
+        let is_like_one_pipeline = self.full_looks > 0 && self.bytes_out <= UNREAD_REPLY_BYTES;
         self.looks >= PATIENT_LOOKS
             && session.has_refused_stale_input()
-            && session.may_be_cut_short()
+            && (session.may_be_cut_short() || session.repeats_only_values() && !is_like_one_pipeline)
             && !self.has_untaken_replies
             // Such a library would send the rest of a backlog on its next connection, where it passes for new.
             && !(session.resends_only_unanswered() && self.full_looks > 0)

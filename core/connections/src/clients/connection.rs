@@ -197,6 +197,7 @@ impl<S: Stream> Connection<S> {
     pub fn note_written(&mut self, bytes: usize, now: Instant) {
         if bytes > 0 {
             self.written_at = Some(now);
+            self.backlog.iter_mut().for_each(|backlog| backlog.note_written(bytes));
             self.linger.iter_mut().for_each(Linger::note_write);
         }
     }

@@ -3,8 +3,9 @@
 //! A client that loses its connection sends again what was unanswered, and some send their whole pipeline.
 //! So the node ends one only between pipelines, and answers all that it has read. The evidence for that is
 //! a second in which nothing arrives. A client that waits for each reply is made to give it, since the last
-//! byte of its reply is withheld meanwhile. A connection of many callers may never fall quiet. Any command will
-//! do as its last, but only if its client [would repeat nothing](Session::may_be_cut_short).
+//! byte of its reply is withheld meanwhile. A connection of many callers may never fall quiet. But such
+//! clients send again only what was unanswered, which the node has not read, so any command will do as its last.
+//! A connection that has written is taken for one only if [its library may be one](Session::may_multiplex).
 //!
 //! The connection then [lingers](super::linger), so that its client loses no reply.
 
@@ -30,7 +31,8 @@ impl Departure {
     /// Whether the node may stop reading here, when nothing has arrived for so long.
     pub fn may_end(&self, silence: Duration, session: &Session) -> bool {
         let is_quiet = silence >= QUIET && self.looks >= GRACE_LOOKS;
-        session.can_be_left() && (is_quiet || session.is_shared() && session.may_be_cut_short())
+        let is_safe = session.may_be_cut_short() || session.may_multiplex();
+        session.can_be_left() && (is_quiet || session.is_shared() && is_safe)
     }
 
     /// How much of its output to keep from the client, so that it falls quiet. The silence may have begun

@@ -94,7 +94,7 @@ impl Client {
             "txid" if self.tail == Tail::Handshake => self.tail = Tail::Within,
             "txid" if self.tail == Tail::Undecided => self.tail = Tail::Behind(None),
             "txn" | "watch" if self.is_new() => self.tail = Tail::Outside,
-            "discard" if self.is_new() || self.tail == Tail::Within => {
+            "discard" if matches!(self.tail, Tail::Handshake | Tail::Within) => {
                 self.tail = Tail::Behind(None)
             }
             "multi" | "discard" | "reset" => self.tail = Tail::Outside,

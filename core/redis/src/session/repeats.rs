@@ -11,6 +11,7 @@ use crate::api::Call;
 
 /// These libraries read replies while they send, and never resend a command that has had one.
 const RESEND_ONLY_UNANSWERED: [&str; 3] = ["Lettuce", "ioredis", "node-redis"];
+const RESEND_WHOLE_PIPELINES: [&str; 2] = ["redis-py", "go-redis"];
 
 /// The writes without IDs that a connection has begun.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,14 +34,25 @@ impl Written {
 impl Session {
     /// Whether it may be ended in what could be the middle of a pipeline, once all that was read is answered.
     pub fn may_be_cut_short(&self) -> bool {
-        self.written == Written::Nothing
-            || self.resends_only_unanswered()
-            // redis-py and go-redis, which repeat whole pipelines, give their names.
-            || self.written == Written::Values && self.client.library_name.is_empty()
+        self.written == Written::Nothing || self.resends_only_unanswered()
+    }
+
+    /// Whether it names no library, and would at worst set the same values again.
+    pub fn repeats_only_values(&self) -> bool {
+        self.written == Written::Values && self.client.library_name.is_empty()
+    }
+
+    /// Whether it names a library, and that is none of those that are known to repeat whole pipelines.
+    pub fn may_multiplex(&self) -> bool {
+        !self.client.library_name.is_empty() && !self.has_library_among(&RESEND_WHOLE_PIPELINES)
     }
 
     /// Whether its library is known to resend, at most, the commands that have had no reply.
     pub fn resends_only_unanswered(&self) -> bool {
-        RESEND_ONLY_UNANSWERED.iter().any(|it| self.client.library_name.starts_with(it.as_bytes()))
+        self.has_library_among(&RESEND_ONLY_UNANSWERED)
+    }
+
+    fn has_library_among(&self, names: &[&str]) -> bool {
+        names.iter().any(|it| self.client.library_name.starts_with(it.as_bytes()))
     }
 }

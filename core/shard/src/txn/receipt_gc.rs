@@ -165,7 +165,7 @@ impl ReceiptGc {
                 _ if follows => {}
                 // A standby can be promoted with a period, but before any checkpoint that has a cutoff.
                 0 => self.raise(goal, outbox),
-                cutoff => self.raise(goal.min(cutoff.saturating_add(reach)), outbox),
+                _ => self.raise(goal.min(self.retention_cutoff().saturating_add(reach)), outbox),
             }
         }
         if self.next_page.take_if(|due| *due <= now).is_some() {

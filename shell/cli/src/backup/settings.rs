@@ -128,7 +128,8 @@ impl Settings {
     /// Rules of `default` that no backup gave are the operator's. Returns whether they are new.
     fn note_chosen_default(&self, known: &mut Provenance) -> bool {
         let rules = self.rules(DEFAULT_USER);
-        !known.users.contains(&hash_of(DEFAULT_USER, rules))
+        let is_unnoted = known.chosen_default.is_empty() && lets_in(rules);
+        (is_unnoted || !known.users.contains(&hash_of(DEFAULT_USER, rules)))
             && std::mem::replace(&mut known.chosen_default, rules.into()) != rules
     }
 
@@ -159,7 +160,7 @@ impl Settings {
         let step_for = |name: &'a str| {
             let (old, backed_up) = (own.rules(name), self.rules(name));
             let new = match name {
-                DEFAULT_USER => rules_for_default(backed_up, &known.chosen_default),
+                DEFAULT_USER => rules_for_default(backed_up, &known.chosen_default, old),
                 _ => backed_up.into(),
             };
             // A `default` that lets strangers in must go if the first cluster has none.
@@ -265,9 +266,11 @@ mod tests {
             expect([("", open, Step::Delete), ("", "", Step::Matches), (OPEN, "", set(open))]);
         }
         let (locked, off) = ("on #hash ~* +@all", "off ~* +@all");
-        for (shut, back) in [("", Step::Delete), (locked, set(locked))] {
-            expect([(OPEN, shut, Step::Leave), (OFF, shut, set(off)), (OPEN, off, back)]);
+        for shut in ["", locked] {
+            expect([(OPEN, shut, Step::Leave), (OFF, shut, set(off)), (OPEN, off, Step::Leave)]);
         }
+        let renewed = "on #new ~* +@all";
+        expect([(renewed, locked, set(renewed)), (OPEN, renewed, set(off))]);
     }
 
     #[test]

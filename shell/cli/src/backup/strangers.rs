@@ -14,12 +14,14 @@ pub fn lets_in(rules: &str) -> bool {
     rules.starts_with(LETS_IN)
 }
 
-/// The rules for `default`, given the backup's and those that the cluster's operator last chose. Empty
-/// rules stand for no such user.
-pub fn rules_for_default(backup: &str, chosen: &str) -> String {
+/// The rules for `default`, given the backup's, those that the cluster's operator last chose, and those in
+/// force. Empty rules stand for no such user.
+pub fn rules_for_default(backup: &str, chosen: &str, in_force: &str) -> String {
     match (lets_in(backup), lets_in(chosen)) {
         (true, true) => common_rules(backup, chosen),
-        (true, false) => chosen.into(),
+        (true, false) if in_force == chosen || in_force.is_empty() => in_force.into(),
+        // The backup has dropped the passwords in force, and an earlier one replaced the operator's.
+        (true, false) => backup.replacen(LETS_IN, "off ", 1),
         (false, _) if chosen == OPEN || chosen == backup => backup.into(),
         // Switching it on must not let strangers in.
         (false, _) => backup.replacen("off nopass ", "off ", 1),
@@ -35,19 +37,20 @@ fn common_rules(one: &str, other: &str) -> String {
     } else if theirs.iter().all(|it| is_in(&ours, it)) {
         return other.into();
     }
-    let common = ours.iter().chain(&theirs).filter(|it| is_in(&ours, it) && is_in(&theirs, it));
+    let is_common = |grant: &Grant| is_in(&ours, grant) && is_in(&theirs, grant);
     let mut words = vec!["resetchannels".to_owned()];
-    for grant in common {
+    for grant in ours.iter().chain(&theirs).filter(|it| is_common(it)) {
         if let Grant::Names { reach, glob } = grant
-            && let word = format!("{reach}{glob}")
+            && let is_both = *reach != "&"
+            && ["%R~", "%W~"].iter().all(|reach| is_common(&Grant::Names { reach, glob }))
+            && let word = format!("{}{glob}", if is_both { "~" } else { reach })
             && !words.contains(&word)
         {
             words.push(word);
         }
     }
     words.truncate(MAX_PATTERNS);
-    let is_common = |it: &&str| [&ours, &theirs].iter().all(|held| is_in(held, &Grant::Right(it)));
-    match RIGHTS.into_iter().filter(is_common).collect::<Vec<_>>() {
+    match RIGHTS.into_iter().filter(|it| is_common(&Grant::Right(it))).collect::<Vec<_>>() {
         rights if rights == RIGHTS => words.push("+@all".into()),
         rights => words.extend(["-@all"].into_iter().chain(rights).map(String::from)),
     }
@@ -104,7 +107,7 @@ mod tests {
 
     fn common(backup: &str, chosen: &str) -> String {
         let [backup, chosen] = [backup, chosen].map(|it| format!("{LETS_IN}{it}"));
-        rules_for_default(&backup, &chosen).replacen(LETS_IN, "", 1)
+        rules_for_default(&backup, &chosen, &chosen).replacen(LETS_IN, "", 1)
     }
 
     #[test]
@@ -126,7 +129,7 @@ mod tests {
     fn rules_that_each_give_something_more_leave_what_both_give() {
         assert_eq!(
             common("~wallet:* ~price:* &* -@all +@read", "~wallet:eu:* %R~* &news +@all"),
-            "resetchannels %R~wallet:* %R~price:* %R~wallet:eu:* %W~wallet:eu:* &news -@all +@read"
+            "resetchannels %R~wallet:* %R~price:* ~wallet:eu:* &news -@all +@read"
         );
         assert_eq!(common("~a* +@all", "~*b &x +@all"), "resetchannels &x +@all");
     }
@@ -135,9 +138,9 @@ mod tests {
     fn no_backup_lets_in_strangers_whom_the_operator_has_shut_out() {
         let off = "off nopass ~* +@all";
         for shut in ["", off, "on #hash ~* +@all"] {
-            assert_eq!(rules_for_default(OPEN, shut), shut);
-            assert_eq!(rules_for_default(shut, OPEN), shut);
+            assert_eq!(rules_for_default(OPEN, shut, shut), shut);
+            assert_eq!(rules_for_default(shut, OPEN, OPEN), shut);
         }
-        assert_eq!(rules_for_default(off, ""), "off ~* +@all");
+        assert_eq!(rules_for_default(off, "", ""), "off ~* +@all");
     }
 }

@@ -122,15 +122,19 @@ fn many_callers_that_never_fall_quiet_are_sent_away_once_all_that_was_read_is_an
 
 #[test]
 fn a_pipeline_that_only_looks_like_many_callers_is_not_cut_short() {
-    let mut cut_off = CutOff::new(true);
-    for key in 0..100 {
-        cut_off.client.peer.send(format!("INCR {key}\r\n"));
-        cut_off.now = cut_off.now + Duration::from_millis(20);
-        cut_off.node.clients.note_time(cut_off.now);
-        cut_off.node.turn(cut_off.now);
-        assert!(!cut_off.has_ended());
+    for (library, is_ended) in [("\"\"", false), ("redis-py", false), ("rueidis", true)] {
+        let mut cut_off = CutOff::new(true);
+        cut_off.client.peer.send(format!("CLIENT SETINFO lib-name {library}\r\n"));
+        for key in 0..100 {
+            cut_off.client.peer.send(format!("INCR {key}\r\n"));
+            cut_off.now = cut_off.now + Duration::from_millis(20);
+            cut_off.node.clients.note_time(cut_off.now);
+            cut_off.node.turn(cut_off.now);
+            assert!(is_ended || !cut_off.has_ended());
+        }
+        assert_eq!(cut_off.has_ended(), is_ended);
+        assert!(cut_off.node.clients.connections[0].session.is_shared());
     }
-    assert!(cut_off.node.clients.connections[0].session.is_shared());
 }
 
 #[test]

@@ -285,7 +285,7 @@ fn any_other_is_made_to_connect_again_unless_it_would_then_resend_its_backlog() 
     ] {
         for (bytes, piece, millis) in SHAPES {
             let mut resumed = Resumed::after_write(library, write);
-            let would_resend_backlog = write.contains("INCR") && piece % bytes != 0;
+            let would_resend_backlog = !write.contains("TXN") && piece % bytes != 0;
             assert_ne!(
                 resumed.hangs_up_on(bytes, piece, millis),
                 would_resend_backlog,
