@@ -40,12 +40,10 @@ fn common_rules(one: &str, other: &str) -> String {
     let is_common = |grant: &Grant| is_in(&ours, grant) && is_in(&theirs, grant);
     let mut words = vec!["resetchannels".to_owned()];
     for grant in ours.iter().chain(&theirs).filter(|it| is_common(it)) {
-        if let Grant::Names { reach, glob } = grant
-            && let is_both = *reach != "&"
-            && ["%R~", "%W~"].iter().all(|reach| is_common(&Grant::Names { reach, glob }))
-            && let word = format!("{}{glob}", if is_both { "~" } else { reach })
-            && !words.contains(&word)
-        {
+        let Grant::Names { reach, glob } = *grant else { continue };
+        let is_both = ["%R~", "%W~"].iter().all(|reach| is_common(&Grant::Names { reach, glob }));
+        let word = format!("{}{glob}", if is_both && reach != "&" { "~" } else { reach });
+        if !words.contains(&word) {
             words.push(word);
         }
     }
