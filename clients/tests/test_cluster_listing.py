@@ -29,13 +29,13 @@ class Lister:
         command = PROGRAMS[program] + cluster.cluster_mode_hosts
         self.process = cluster.start(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
-    def is_answered(self, way, is_lister_down):
-        """Fails on any wrong answer. Only a client without the name may be refused, unless the lister is down."""
+    def is_answered(self, way):
+        """Fails on any wrong answer. An error is final only if it tells a client without the name what to do."""
         print(way, file=self.process.stdin, flush=True)
         line = self.process.stdout.readline()
         if line.startswith("error"):
             print(self.label, way, line[:200].strip())
-            return (self.may_be_refused or is_lister_down) and "connect with the client name all-keys" in line
+            return self.may_be_refused and "connect with the client name all-keys" in line
         assert sorted(line.split()) == RIGHT[way], f"{way} by {self.label}"
         return True
 
@@ -44,10 +44,10 @@ def start_listers(cluster, names):
     return [Lister(cluster, program, name) for program in PROGRAMS for name in names]
 
 
-def check(listers, is_lister_down=False):
+def check(listers):
     for lister in listers:
         for way in RIGHT:
-            eventually(lambda lister=lister, way=way: lister.is_answered(way, is_lister_down))
+            eventually(lambda lister=lister, way=way: lister.is_answered(way))
 
 
 def test_no_client_counts_a_key_twice_among_five_masters():
@@ -65,12 +65,10 @@ def test_maps_from_before_during_and_after_restarts_find_each_key_once():
         check(listers)
         cluster.kill(0)
         during = start_listers(cluster, ["all-keys"])
-        check(during, is_lister_down=True)
+        check(during)
         cluster.restart(0)
         for node in 1, 2:
             eventually(cluster.is_healthy)
             os.kill(cluster.pids[node], signal.SIGTERM)
             cluster.restart(node)
-        check(listers)
-        # Their maps may still be from when it was.
-        check(during, is_lister_down=True)
+        check(listers + during)

@@ -1,8 +1,8 @@
 # Listing all keys in cluster mode
 
-**Conclusion.** No node answers `SCAN`, `KEYS` or `DBSIZE` for part of the keys. On the cluster-mode port the node with the lowest address answers in full, and the others refuse with the remedy, whoever asks.
-A client named `all-keys` is shown that node alone, so all of its own ways of listing are exact. The aim was exact answers for every client with its default settings. That was reached for redis-py alone, and the others get an error where they got a wrong count.
-So `no_master_refuses_a_listing_from_a_client_with_its_default_settings` is expected to fail.
+**Conclusion.** No node answers `SCAN`, `KEYS` or `DBSIZE` for part of the keys. On the cluster-mode port it answers in full if it knows that none of its asker's other masters will, and otherwise refuses with the remedy.
+A client named `all-keys` is shown a cluster of one node, so all of its own ways of listing are exact. The aim was exact answers for every client with its default settings. That was reached for redis-py alone, and the others get an error where they got a wrong count.
+A program that asks each master by hand can still count a key many times, so `a_program_that_asks_every_master_by_hand_gets_each_key_once` is expected to fail. So is `no_master_refuses_a_listing_from_a_client_with_its_default_settings`.
 
 **The problem.** Every node has all keys, and a cluster client [adds up what its masters say](../bugs/commands/cluster-scan-counts-twice.md). This is how many of 200 keys each client found on five nodes, as scan / keys / dbsize:
 
@@ -44,12 +44,29 @@ Only the chosen one, and the first, were built.
 ## The details
 
 - **A name asks for it,** because all six clients have that setting and apply it to the connections that fetch their maps. ioredis adds a prefix on those, so only the name's end counts. Lettuce renames them, so the effect outlasts the name.
-- **The one master is the node with the lowest address,** with no replicas. While that is down it is the node that was asked, which serves all but listings. At first it always was, and any node answered a connection with the name, which [counted keys many times](../bugs/commands/listing-guard-exemptions.md) if the name came after the map.
+- **The one master is the node that was asked,** with no replicas. Any such map is right for ever. When that node dies, the client goes back to its seeds.
 - **The lowest address answers anybody.** Any two masters then include one that refuses, while a program that asks one node keeps an address where it works, as does a cluster of one node. A dead node keeps that duty, which moves only with the list of members and their addresses.
 - **Only cursor 0 is refused,** so a scan can still go on at any node. A block is not refused if its ID has an outcome, since a resend must get the first reply from any node.
-- **redis-py keeps its entry for slot 0,** which names the lowest address first. It alone routes to nodes that it takes for replicas, so it has one master and routing too.
+- **redis-py keeps its entry for slot 0,** and is known by `CLIENT SETINFO`. It alone routes to nodes that it takes for replicas, so it has one master and routing too.
+
+## Two attempts to end the exemptions
+
+**Only the lowest address answers, whoever asks** (`6d7ae844`). Maps had to lead redis-py and `all-keys` to that node, so they had to say whether it was up, which a node can only guess. Nobody could list while it was down or by a map from that time, and [three regressions](../bugs/commands/one-lister-for-all.md) followed. It was undone, except that scripts, IDs and `INFO` still follow their connection's rule.
+
+**Answer redis-py with `ASK` to the same node, and list only after `ASKING`.** Its cluster client follows that, and a plain connection does not. This was tried with `DBSIZE` from redis-py 8.1.0 against a stand-in server, and not built:
+
+| client | result |
+|---|---|
+| the cluster client | the right count |
+| a plain connection, even one that asks a single node | `AskError` |
+| the cluster client's own connection to its one master, from `get_redis_connection` | `AskError` |
+| the cluster client, with nodes that advertise `localhost`, or with `address_remap` | `AttributeError`, since it looks the node up by the address in the reply |
+
+The last two rows are correct programs, and a node cannot know the address by which its client knows it.
 
 ## What a node still cannot see
+
+A program can defeat this by hand. It can name its connections `all-keys` after it has fetched a map without the name, or read the masters itself and open a plain redis-py connection to each. Both look exactly like a program that asks one node, as does one that asks every ordinary port. [That bug is open](../bugs/commands/every-master-by-hand.md).
 
 A client with just two masters can be answered by both, if the lowest address passes from one to the other between its two questions. `keys_are_listed_once_though_the_lowest_address_leaves_between_two_questions` is expected to fail.
 The second node sees just what it would if a program asked it alone. So only refusing every listing on this port would end that, and no cluster client could then list keys at all. That was not built, since the interface says that the port serves the same commands.

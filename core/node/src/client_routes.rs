@@ -53,6 +53,8 @@ pub(crate) struct ClientRoutes {
     map: Option<Arc<ShardMap>>,
     map_changed: Instant,
     pub other_lister: Option<Arc<str>>,
+    /// The version of the map from which that comes, which may be newer than `map`.
+    lister_version: u64,
     /// The peers whose processes seem to have ended, and when. Each is kept until a later message
     /// from it, or a later map, says more.
     exits: Vec<(NodeId, Instant)>,
@@ -75,6 +77,7 @@ impl ClientRoutes {
             map,
             map_changed,
             other_lister,
+            lister_version: 0,
             exits,
             followed,
         }
@@ -83,8 +86,16 @@ impl ClientRoutes {
     pub fn set_map(&mut self, map: &Arc<ShardMap>, now: Instant) {
         self.exits.retain(|&(_, at)| now - at < EXIT_DELAY);
         (self.map, self.map_changed) = (Some(map.clone()), now);
-        let (lister, address) = map.lister(&self.me);
-        self.other_lister = (lister != self.me.id).then(|| address.into());
+        self.set_members(map);
+    }
+
+    /// Finds the lister by the newest map, even if the disk never saves that.
+    pub fn set_members(&mut self, map: &ShardMap) {
+        if map.version >= self.lister_version {
+            let (lister, address) = map.lister(&self.me);
+            self.other_lister = (lister != self.me.id).then(|| address.into());
+            self.lister_version = map.version;
+        }
     }
 
     pub fn note_exit(&mut self, peer: NodeId, now: Instant) {

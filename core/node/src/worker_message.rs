@@ -27,7 +27,7 @@ pub(crate) enum WorkerMessageKind {
 pub(crate) enum SupervisorCommand {
     /// Run the replicas of this view, and route by its map.
     Adopt(Arc<PlacementView>),
-    /// Send published messages to the members of this map, which may never be adopted.
+    /// Publish to the members of this map, and find the lister among them. It may never be adopted.
     Members(Arc<ShardMap>),
     /// Transfer every leadership, since the node is about to exit.
     Drain,

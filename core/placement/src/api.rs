@@ -88,7 +88,7 @@ pub enum Effect {
     /// Route by this from now on, and run exactly the replicas that it asks for.
     Publish(PlacementView),
     /// The members, or their addresses, have changed to those of this map, which may never be saved.
-    /// It says only where published messages must go.
+    /// It says only where published messages must go, and which node lists keys in cluster mode.
     Members(Arc<ShardMap>),
     /// Answers an operator's request.
     Answer {

@@ -338,8 +338,8 @@ fn peers(view: &PlacementView) -> BTreeSet<NodeId> {
     replicas.map(|replica| replica.node()).collect()
 }
 
-fn addresses(map: &ShardMap) -> impl Iterator<Item = (&NodeId, &String)> {
-    map.members.iter().map(|(node, member)| (node, &member.profile.peer))
+fn addresses(map: &ShardMap) -> impl Iterator<Item = (NodeId, &String, Option<&str>)> {
+    map.members.iter().map(|(&node, it)| (node, &it.profile.peer, map.cluster_mode_address(node)))
 }
 
 fn gone(map: &ShardMap) -> impl Iterator<Item = &NodeId> {

@@ -68,7 +68,7 @@ pub struct Client {
     pub is_unordered: bool,
     /// Whether the connection came to the cluster-mode port.
     pub is_cluster_mode: bool,
-    /// Whether it has ever had a name for which `CLUSTER` shows one node alone. Lettuce renames the
+    /// Whether it has ever had a name for which `CLUSTER` shows this node alone. Lettuce renames the
     /// connections that fetch its map.
     pub sees_one_node: bool,
     pub other_lister: listing_guard::OtherLister,
@@ -226,7 +226,8 @@ impl Client {
         let mut scripts = has_script.then(|| Box::new(Scripts::new(self.setting_of(&block))));
         // Only a script that runs here shows which keys it reads.
         scripts.iter_mut().for_each(|it| it.run_here |= self.modes.tracks_next());
-        let read_modify_write = ReadModifyWrite::new(block, scripts, self.other_lister.clone());
+        let read_modify_write =
+            ReadModifyWrite::new(block, scripts, listing_guard::other_lister(self));
         self.call(Call::Moment, Awaited::ReadModifyWrite(Box::new(read_modify_write)))
     }
 

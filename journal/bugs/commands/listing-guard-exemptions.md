@@ -8,8 +8,8 @@ A client's name, its library, a script, an ID and `INFO` each got round the rule
 
 **The cause.** The guard guessed from a connection's name and library that it had only one master, and knew a listing by the name of the outermost command.
 
-**The fix.** [Only the lowest address answers](../../decisions/listing-in-cluster-mode.md), whoever asks. `SCAN 0`, `KEYS` and `DBSIZE` check that as they are compiled, so blocks and scripts need no rule of their own. The refusal leaves an ID unused, and a resend of one that has an outcome still gets it from any node.
+**The fix.** `SCAN 0`, `KEYS` and `DBSIZE` check [their connection's rule](../../decisions/listing-in-cluster-mode.md) as they are compiled, so blocks and scripts need no rule of their own, and `INFO` checks it too. The refusal leaves an ID unused, and a resend of one that has an outcome still gets it from any node. The name and the library [are still open](every-master-by-hand.md).
 
-**The cost.** Nobody can list keys on this port while that node is down, or by a map from that time. Commands for slot 0 may take a hop more.
+**The cost.** A script that lists keys on this port needs the name `all-keys`, redis-py or the lowest address.
 
-**The tests** are `tools/defects/every_master_has_all_keys.py` and `a_program_that_asks_every_master_by_hand_gets_each_key_once`.
+**The tests** are `tools/defects/every_master_has_all_keys.py` and `only_one_of_a_clients_masters_lists_the_keys`.

@@ -46,7 +46,10 @@ impl Worker {
             SupervisorCommand::Reroute(peer, relays) => {
                 self.ctx.router.relay_table.set_relays(peer, relays)
             }
-            SupervisorCommand::Members(map) => self.ctx.coordinator_host.publisher.set_members(map),
+            SupervisorCommand::Members(map) => {
+                self.client_routes.set_members(&map);
+                self.ctx.coordinator_host.publisher.set_members(map);
+            }
             SupervisorCommand::Run(status) => {
                 self.replica_set.set_run_status(status, &mut self.ctx)
             }

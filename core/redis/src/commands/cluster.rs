@@ -67,21 +67,11 @@ fn joined(topology: Option<&Topology>) -> Result<&Topology> {
     Ok(topology.ok_or("UNAVAILABLE this node is not yet part of a cluster")?)
 }
 
-/// The node that lists keys, unless it seems to be down.
-fn live_lister(topology: &Topology) -> Option<(NodeId, &str)> {
-    let lister = topology.map.lister(&topology.me);
-    topology.live_nodes().find(|&node| node == lister)
-}
-
-/// The cluster as the node that lists keys would show it if it were the only one, or else as this node would.
-/// It has no replicas, since Jedis scans those too.
+/// The cluster as if this were its only node. It has no replicas, since Jedis scans those too.
 fn alone(topology: &Topology) -> Topology {
     let mut alone = topology.clone();
-    if let Some((node, address)) = live_lister(topology) {
-        (alone.me.id, alone.me.cluster_mode) = (node, address.into());
-    }
     Arc::make_mut(&mut alone.map).members.clear();
-    alone.leaders.fill(alone.me.id);
+    alone.leaders.fill(topology.me.id);
     alone
 }
 
@@ -129,7 +119,6 @@ impl ReplyCache {
 }
 
 fn write_reply(topology: &Topology, (format, protocol, sees_one_node): Variant) -> Vec<u8> {
-    let me = topology.me.id;
     let topology = if sees_one_node { &alone(topology) } else { topology };
     let replies = &mut Replies::default();
     replies.protocol = protocol;
@@ -138,7 +127,7 @@ fn write_reply(topology: &Topology, (format, protocol, sees_one_node): Variant) 
         TopologyFormat::Shards => shards(topology, replies),
         TopologyFormat::Nodes => replies.verbatim(&nodes(topology)),
         TopologyFormat::Info => replies.verbatim(&info(topology)),
-        TopologyFormat::MyId => replies.bulk(node_name(me)),
+        TopologyFormat::MyId => replies.bulk(node_name(topology.me.id)),
     }
     replies.take_back(0)
 }
@@ -175,14 +164,13 @@ fn slots(topology: &Topology, replies: &mut Replies) {
     }
 }
 
-/// The nodes to name in an entry for slot 0 alone, if it needs one: the node that lists keys, or else the
-/// slot's leader, and then all other leaders.
+/// The nodes to name in an entry for slot 0 alone, if it needs one: its leader, and then all other leaders.
 ///
-/// redis-py gives a node the role in which it is first named, and sends `SCAN` to each master.
-/// Only one node answers, so that client must find no other master.
+/// redis-py gives a node the role in which it is first named, and adds up what each master says to `SCAN`.
+/// Every node answers for all keys, so that client must find just one master.
 fn introduction(topology: &Topology, ranges: &[(GroupId, u16, u16)]) -> Vec<NodeId> {
     let leader = |shard: GroupId| topology.leaders[usize::from(shard.0)];
-    let first = live_lister(topology).map_or(leader(ranges[0].0), |(node, _)| node);
+    let first = leader(ranges[0].0);
     let mut named = HashSet::from_iter([first]);
     let has_second_master = ranges.iter().any(|&(shard, ..)| {
         let is_new = named.insert(leader(shard));
