@@ -1,44 +1,38 @@
-"""The node with the lowest cluster-mode address has a disk whose syncs hang, and goes on serving. Two nodes join, and
-later one with a still lower address. Twenty seconds on, only one node may count the keys, and so a sum over all nodes must
-be right. In the control the disk hangs only after all have joined.
+"""The node with the lowest cluster-mode address has a disk whose syncs hang, and goes on serving. A user is added, which
+that node must save before it publishes another map. Then a node with a still lower address joins. Soon only that one may
+count the keys. In the control no disk hangs.
 
-docs/clients.md: only the node whose address sorts lowest answers DBSIZE. The known exception is a change of that address
-between a client's two questions, and here it changed long before.
+Cause: `other_lister` (core/node/src/client_routes.rs) followed only the published map."""
 
-Cause: that of stalled_disk_freezes_routes. `other_lister` (core/node/src/client_routes.rs) follows only the published
-map, though the publisher now takes its members from one that is not saved."""
+from listings import ClusterMode
+from rig import CONTROL, eventually, failed, judge
+from sick_disk import SICK, SickDisk
 
-import time
-
-from rig import CONTROL, eventually, failed, judge, require
-from sick_disk import SICK, SickDisk, grow
+NEW = 5
 
 
-def offset(node):
-    return {7: 30, SICK: 31}.get(node, 32 + node)
+class SickLister(ClusterMode, SickDisk):
+    def mode_port(self, node):
+        return super().mode_port(NEW - node)
 
 
-class ClusterMode(SickDisk):
-    def flags(self, node):
-        return super().flags(node) | {"--cluster-listen": f"127.0.0.1:{self.port + offset(node)}"}
+def wrong_listers(cluster, lowest):
+    replies = {node: cluster.client(cluster.mode_port(node) - cluster.port)("DBSIZE") for node in range(lowest + 1)}
+    others_refuse = all("all-keys" in str(replies[node]) for node in range(lowest))
+    counts = {node: reply for node, reply in replies.items() if not failed(reply)}
+    return (lowest not in counts or not others_refuse) and f"these nodes count all keys: {counts}"
 
 
 def check():
-    with ClusterMode(size=5, shards=10, memory_mib=256) as cluster:
+    with SickLister(size=5, shards=10, memory_mib=256) as cluster:
         cluster.settle()
+        cluster.store_keys()
+        eventually(20, lambda: wrong_listers(cluster, SICK), "at first")
         if not CONTROL:
             cluster.hang()
-        grow(cluster)
-        cluster.start(7)
-        eventually(20, lambda: failed(cluster.client(7)("GET", "any")) and "no reply", "joining")
-        time.sleep(3)
-        if CONTROL:
-            cluster.hang()
-        time.sleep(20)
-        keys = cluster.client().insist("DBSIZE")
-        replies = {node: cluster.client(offset(node))("DBSIZE") for node in range(8)}
-        counts = {node: reply for node, reply in replies.items() if not failed(reply)}
-        require(len(counts) < 2, f"of {keys} keys, these nodes each counted all: {counts}")
+        cluster.client().insist("ACL", "SETUSER", "guest", "on", ">s3cret")
+        cluster.start(NEW)
+        eventually(40, lambda: wrong_listers(cluster, NEW), "after the join")
 
 
 judge(check)

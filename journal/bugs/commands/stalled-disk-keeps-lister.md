@@ -6,7 +6,7 @@ When a lower address joined while the lowest one's disk hung, both counted all k
 
 **How it showed.** Two of eight nodes answered `DBSIZE` on the cluster-mode port, twenty seconds after the join.
 
-**The cause.** A node found the lowest address in its published map, and a map that moves its replicas is published only once it is saved.
+**The cause.** A node found the lowest address in its published map, and a map that moves its replicas or changes the users is published only once it is saved.
 
 **The fix.** Workers are told of each change to the cluster-mode addresses before it is saved, and use the newest map that they have seen. The choice is not stored, so it needs no disk. It costs one more message to each worker for such a change.
 
