@@ -8,8 +8,10 @@ A standby that lagged raised its cutoff by its own clock and an old period, and 
 
 **The cause.** `ReceiptGc` did not know that its shard stood by.
 
-**The fix.** Until the promotion, neither time nor a new period moves the cutoff. A standby that is promoted with a period but no cutoff makes the first leap then.
+**The fix.** Until the promotion, neither time nor a new period moves the cutoff. Only its first period still makes it leap, since a cutoff of zero would never catch up.
 
 **The test** is the script.
+
+**Wrong guess.** Making that first leap in `tick` let a wall clock that jumped ahead retire new IDs, which an existing test caught.
 
 **The cost.** A standby whose follower is down keeps its outcomes.

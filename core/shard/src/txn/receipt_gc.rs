@@ -136,11 +136,9 @@ impl ReceiptGc {
             self.raised = clock.now();
             self.next_page = self.next_page.map(|_| clock.now());
             // This is the retention cutoff's one leap, so it heeds the earlier of two nodes' times.
-            let goal = if new.seconds > 0 && !follows {
-                self.goal(new.wall.min(clock.wall_reached()))
-            } else {
-                0
-            };
+            // A standby with no cutoff yet must leap too, or it could be promoted without one.
+            let leaps = new.seconds > 0 && (!follows || self.retention_cutoff() == 0);
+            let goal = if leaps { self.goal(new.wall.min(clock.wall_reached())) } else { 0 };
             self.raise(goal, outbox);
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
@@ -161,11 +159,8 @@ impl ReceiptGc {
             let elapsed = now - std::mem::replace(&mut self.raised, now);
             let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
             let goal = self.goal(clock.wall_reached());
-            match self.retention_cutoff() {
-                _ if follows => {}
-                // A standby can be promoted with a period, but before any checkpoint that has a cutoff.
-                0 => self.raise(goal, outbox),
-                _ => self.raise(goal.min(self.retention_cutoff().saturating_add(reach)), outbox),
+            if !follows {
+                self.raise(goal.min(self.retention_cutoff().saturating_add(reach)), outbox);
             }
         }
         if self.next_page.take_if(|due| *due <= now).is_some() {
