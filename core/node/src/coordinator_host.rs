@@ -84,7 +84,7 @@ impl Directory for Routes {
 }
 
 impl CoordinatorHost {
-    pub fn new(config: &Config, incarnation: u64) -> CoordinatorHost {
+    pub fn new(config: &Config, may_be_new: bool, incarnation: u64) -> CoordinatorHost {
         let endpoint = Endpoint::Coordinator(config.index);
         let timeout = config.tuning.coordinator.deadline;
         CoordinatorHost {
@@ -94,7 +94,7 @@ impl CoordinatorHost {
             congestion: CongestionControl::default(),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
             publisher: Publisher::new(endpoint, incarnation),
-            receiver: Receiver::default(),
+            receiver: Receiver::new(may_be_new),
             local_acks: LocalAcks::default(),
             ack_requests: Vec::new(),
             node: config.node,
@@ -106,11 +106,11 @@ impl CoordinatorHost {
         }
     }
 
-    pub fn set_map(&mut self, map: &Arc<ShardMap>, slots: SlotMap) {
+    pub fn set_map(&mut self, map: &Arc<ShardMap>, slots: SlotMap, now: Instant) {
         self.slots = Some(slots.clone());
         self.coordinator.set_routes(Arc::new(Routes { map: map.clone(), slots, node: self.node }));
         self.publisher.set_map(map);
-        self.receiver.set_map(map);
+        self.receiver.set_map(map, now);
         self.map = Some(map.clone());
     }
 

@@ -123,6 +123,6 @@ impl WorkerContext {
         self.coordinator_host.route_effects(&mut self.router);
         let slots = self.division.planned.as_of(self.division.heard.max(map.shards));
         self.router.shards = slots.shard_count();
-        self.coordinator_host.set_map(map, slots);
+        self.coordinator_host.set_map(map, slots, self.router.now());
     }
 }

@@ -84,7 +84,8 @@ impl Worker {
         config.tuning.shard.long_scripts = Default::default();
         let mut seeds = fastrand::Rng::with_seed(config.seed);
         let router = Router::new(&config, now);
-        let coordinator_host = CoordinatorHost::new(&config, seeds.u64(..));
+        let coordinator_host =
+            CoordinatorHost::new(&config, recovered.replicas.is_empty(), seeds.u64(..));
         let supervisor = router
             .owns(Endpoint::Agent)
             .then(|| Supervisor::new(&config, recovered, seeds.u64(..), now))

@@ -97,6 +97,7 @@
 | [stray-txid-poisons-pool](stray-txid-poisons-pool.md) | The refusal of a block's tail began at any client's misplaced `TXID`, and lasted after the connection had gone back to its pool. |
 | [stream-after-pause](stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
 | [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | A stock cluster client that read and traded was never redirected, so it stayed with a node that was cut off. |
+| [subscriber-before-joining](subscriber-before-joining.md) | A node confirmed subscriptions before it was a member, and it now closes those subscribers when it gets its first map. |
 | [subscriber-sleeps-through](subscriber-sleeps-through.md) | A node whose clocks had stopped dated a missed message before its subscriptions, and so closed none of them. |
 | [tls-pipeline-paid-twice](tls-pipeline-paid-twice.md) | After a pause, the segments of a TLS record passed for the commands of many callers, so the node hung up and redis-py repeated its writes. |
 | [unsubscribe-drops-messages](unsubscribe-drops-messages.md) | A subscriber that unsubscribed lost the messages that its worker had yet to deliver, although `PUBLISH` had counted it for each. |

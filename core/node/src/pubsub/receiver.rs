@@ -53,10 +53,19 @@ pub(crate) struct Receiver {
     check_at: Option<Instant>,
     nodes: usize,
     has_steady_rounds: bool,
+    /// The node has no map yet, and may not have joined. No publisher knows of it until it has.
+    may_be_new: bool,
 }
 
 impl Receiver {
-    pub fn set_map(&mut self, map: &ShardMap) {
+    pub fn new(may_be_new: bool) -> Receiver {
+        Receiver { may_be_new, ..Receiver::default() }
+    }
+
+    pub fn set_map(&mut self, map: &ShardMap, now: Instant) {
+        if std::mem::take(&mut self.may_be_new) && map.members.len() > 1 {
+            self.subscribers.iter().for_each(|it| it.note_gap(now));
+        }
         self.nodes = map.members.len();
         self.has_steady_rounds = map.cluster_version().allows(STEADY_ROUNDS);
     }

@@ -77,6 +77,22 @@ fn a_subscriber_hears_of_a_message_that_a_clone_of_its_node_has_taken() {
     assert_told(&heard);
 }
 
+#[test]
+fn a_subscriber_hears_of_a_message_from_before_its_node_joined() {
+    const NEWCOMER: usize = 3;
+    let (mut run, heard) = (cluster_with(3, |setup| setup.spares = 1), Arc::new(Heard::default()));
+    run.cut(seconds(1), |from, to| from == NEWCOMER || to == NEWCOMER);
+    run.cluster.machines[NEWCOMER].in_service = true;
+    run.cluster.start(NEWCOMER);
+    let threads = &mut run.cluster.machines[NEWCOMER].process.as_mut().unwrap().threads;
+    threads.iter_mut().for_each(|it| it.worker.set_subscribers(heard.clone()));
+    publish(&mut run);
+    run.cluster.crash(0);
+    run.cluster.start(0);
+    run.recover().unwrap();
+    assert_told(&heard);
+}
+
 fn lose_publisher_after(messages: usize) {
     let (mut run, heard) = subscribed(messages);
     run.cut(seconds(1), |_, to| to == 2);
