@@ -26,7 +26,7 @@ use crate::{
     context::context,
     eval::plan::{Limits, Plan, RequestOutputs},
     keyspace::{
-        clocks::{Arrival, Arrived},
+        clocks::{Arrival, Arrived, expiry_times},
         expiry, lifetimes,
         steps::keyspace_ops,
     },
@@ -92,15 +92,7 @@ impl Leader {
             return Err(Refusal::Blocked.into());
         }
         loaded?;
-        let is_overdue = |id| self.cache[id].meta.is_overdue(clock);
-        if self.gate.is_held(&self.intents) && request.plan.keys().any(is_overdue) {
-            coverage::reached("a read waits for a key that a closed gate keeps from expiring");
-            if self.gate.refusal(&self.intents) == Refusal::Blocked {
-                return Err(Refusal::Blocked.into());
-            }
-            self.polled.add(name, now);
-            return Err(Wait::Expiry.into());
-        }
+        self.await_held_expiries(request, reader.request.pass, clock)?;
         let polled = &mut self.polled;
         let swept =
             self.expirer.sweep_for(request, through, polled, &self.jobs, clock, context!(self))?;
@@ -108,6 +100,42 @@ impl Leader {
             self.turn_budget.defer_if_spent(name, &mut self.cache.cost, now)?;
         }
         Ok(swept)
+    }
+
+    /// Parks a read while an overdue key's deletion waits for a transaction, which may yet give that key
+    /// a new life. Nothing else says whether the key is there.
+    #[inline]
+    fn await_held_expiries(
+        &mut self,
+        request: &Arrived,
+        pass: ReadPass,
+        clock: &Clock,
+    ) -> Result<(), Halt> {
+        let (plan, cache) = (&*request.plan, &self.cache);
+        let Some(mut refusal) = expiry::refusal_for_overdue_key(plan, cache, &self.locks, clock)
+        else {
+            return Ok(());
+        };
+        if self.gate.is_held(&self.intents) {
+            coverage::reached("a read waits for a key that a closed gate keeps from expiring");
+            refusal = self.gate.refusal(&self.intents);
+        } else {
+            // Only a time that had passed when the read came counts, so a later pass has none.
+            let passed = match *request.arrival {
+                Arrival::By(time) => time.min(clock.wall_reached()),
+                _ => clock.wall_reached(),
+            };
+            let is_first = matches!(pass, ReadPass::First | ReadPass::Alone);
+            if !is_first || expiry_times(plan, cache).all(|at| at >= passed) {
+                return Ok(());
+            }
+            coverage::reached("a read waits for a key that an intent keeps from expiring");
+        }
+        if refusal == Refusal::Blocked {
+            return Err(refusal.into());
+        }
+        self.polled.add(request.name, clock.now());
+        Err(Wait::Expiry.into())
     }
 
     /// Takes a read as far as it can go: to its reply, or back among the parked.

@@ -92,6 +92,29 @@ fn no_guard_fails_on_a_value_whose_expiry_waits_for_an_intent() {
 }
 
 #[test]
+fn no_read_sees_a_key_whose_expiry_waits_for_an_intent() {
+    for held in ["IF d GE 1", "ADD d 1"] {
+        for (read, gone) in [("GET d", "nil"), ("GET c, GET d", "10 nil")] {
+            for is_stuck in [false, true] {
+                let mut harness = Harness::new();
+                let soon = harness.shard('d').clock.wall() + 200;
+                assert_eq!(harness.run(&format!("SET d 7, EXPIRE d {soon}")), "ok");
+                harness.prepare(&format!("SET b {}, {held}", "x".repeat(3000)));
+                harness.kill_coordinator();
+                harness.delay(Push);
+                harness.pass(if is_stuck { 5000 } else { 400 });
+                let ticket = harness.send(read);
+                harness.pass(if is_stuck { 3000 } else { 20 });
+                harness.allow(Push);
+                let expected = if is_stuck { "Unavailable" } else { gone };
+                assert_eq!(harness.wait(ticket), expected, "{read} beside {held}");
+                harness.pass(2000);
+            }
+        }
+    }
+}
+
+#[test]
 fn the_count_of_keys_follows_creations_and_deletions_and_leaves_out_receipts() {
     let mut harness = Harness::new();
     for (line, count) in [("ID d9, SET d 1, SET d1.x 1", 5), ("DEL d, DEL e", 4), ("DEL d1.x", 3)] {

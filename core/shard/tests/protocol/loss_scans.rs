@@ -102,6 +102,21 @@ fn an_intent_is_completed_from_a_record_of_which_the_anchors_log_has_only_the_de
     assert_eq!(of_anchor.commits.len(), 1);
 }
 
+/// An expected failure: journal/bugs/recovery/trimmed-commit.md says why.
+#[test]
+#[should_panic(expected = "the commit went with the log")]
+fn an_intent_is_completed_although_a_healthy_anchor_has_trimmed_its_commit() {
+    let mut harness = Harness::new();
+    let survivor = survivor_with_an_intent(&mut harness);
+    harness.allow(Resolve);
+    harness.pass(5000);
+    let anchor = Replica::of(&mut harness, 'a');
+    let [whole, trimmed] = [anchor, Replica { first: anchor.end, ..anchor }]
+        .map(|it| it.audit(&mut harness, &[survivor]).commits.len());
+    assert_eq!(whole, 1);
+    assert_eq!(trimmed, 1, "the commit went with the log");
+}
+
 #[test]
 fn an_anchor_that_has_lost_a_record_is_given_the_copy_that_the_ids_shard_keeps() {
     let mut harness = Harness::new();

@@ -345,3 +345,18 @@ fn a_rebuilt_shard_takes_no_receipt_as_proof_against_an_attempt_that_it_may_have
     lose_anchor_and_coordinator(&mut harness);
     assert_eq!(harness.run("GET c"), "11");
 }
+
+/// An expected failure: journal/bugs/recovery/resend-after-lost-id.md says why.
+#[test]
+#[should_panic(expected = "the resend was applied again")]
+fn a_resend_repeats_nothing_although_a_recovery_has_lost_its_id() {
+    let mut harness = Harness::new();
+    let reward = "ID a7, ADD b 1";
+    assert_eq!([harness.run(reward), harness.run(reward)], ["ok", "ok"]);
+    assert_eq!(harness.run("GET b"), "11");
+    harness.pass(5000);
+    harness.rebuild_empty('a');
+    harness.pass(5000);
+    harness.run(reward);
+    assert_eq!(harness.run("GET b"), "11", "the resend was applied again");
+}

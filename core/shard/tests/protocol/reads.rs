@@ -419,3 +419,31 @@ fn readers_that_wait_for_an_anchors_election_are_not_shed() {
     let served = answers.iter().filter(|answer| *answer == "1 1").count();
     assert_eq!(served, readers.len(), "the last got {:?}", answers.last());
 }
+
+/// An expected failure: journal/bugs/clocks/effect-before-cause.md says why.
+#[test]
+#[should_panic(expected = "the second write is seen without the first")]
+fn a_snapshot_keeps_the_order_of_unrelated_writes_although_one_leaders_clock_has_leapt() {
+    let mut harness = Harness::new();
+    harness.delay(Decide);
+    let first = harness.send("SET a 1");
+    let to_a = harness.intercept(Decide);
+    // This is sent early to stand for another coordinator's, which has heard nothing from `a`.
+    harness.delay(Decide);
+    let second = harness.send("SET b 1");
+    let to_b = harness.intercept(Decide);
+    harness.delay(Read);
+    let read = harness.send("GET a, GET b");
+    let (early, late): (Vec<_>, _) =
+        harness.intercept(Read).into_iter().partition(|letter| letter.involves('a'));
+    harness.deliver(&early);
+
+    let clock = &mut harness.shard('a').clock;
+    clock.observe(clock.reading() + std::time::Duration::from_millis(50));
+    harness.deliver(&to_a);
+    assert_eq!(harness.answer(first), "ok");
+    harness.deliver(&to_b);
+    assert_eq!(harness.answer(second), "ok");
+    harness.deliver(&late);
+    assert_ne!(harness.wait(read), "10 1", "the second write is seen without the first");
+}

@@ -251,6 +251,23 @@ fn a_child_that_is_copied_again_gets_the_intents_that_the_cut_carried() {
     harness.fail_over('d');
 }
 
+/// An expected failure: journal/bugs/recovery/carried-intents-forgotten.md says why.
+#[test]
+#[should_panic(expected = "a granted Prepare is refused")]
+fn a_parents_new_leader_refuses_no_prepare_whose_intent_the_cut_has_carried() {
+    let mut harness = Harness::new();
+    let copy = Copy::make_whole(&mut harness);
+    harness.prepare("SET a 1, SET d 1");
+    harness.kill_coordinator();
+    copy.cut(&mut harness, true);
+    let answers = harness.sent(Prepared);
+    harness.repeat(Prepare);
+    assert_eq!(harness.sent(Prepared), answers);
+    harness.fail_over('d');
+    harness.repeat(Prepare);
+    assert_eq!(harness.sent(Prepared), answers, "a granted Prepare is refused");
+}
+
 #[test]
 fn until_the_upgrade_is_finalized_a_cut_deletes_its_rows_and_sends_the_older_handover() {
     let mut harness = Harness::new();

@@ -1,5 +1,7 @@
 //! Nothing is deleted, refused for good or left out on the word of one node's wall clock.
 
+mod small_errors;
+
 use std::{collections::BTreeMap, slice::from_ref, time::Duration};
 
 use tallyport_model::{

@@ -136,3 +136,37 @@ fn a_leader_tells_the_time_unless_another_shard_has_an_order_to_keep() {
         assert_eq!(has_read, is_ordered, "{clause}");
     }
 }
+
+/// An expected failure: journal/bugs/clocks/time-runs-back-across-shards.md says why.
+#[test]
+#[should_panic(expected = "the time ran back")]
+fn a_script_that_is_overtaken_on_a_field_that_it_never_reads_is_told_a_later_time() {
+    let run = &mut cluster(3);
+    let command = format!(r#"EVAL "{NOW_IN_MICROS} redis.call('HSET', 'h', 'seen', now)" 0"#);
+    let mut times = Vec::new();
+    Caller::new().say_amid(run, &command, |run, request| {
+        if commits(request, "h") && times.is_empty() {
+            run.pass(crate::rng::millis(5)).unwrap();
+            say(run, &command);
+            times.extend(numbers(&say(run, "HGET h seen")));
+        }
+    });
+    times.extend(numbers(&say(run, "HGET h seen")));
+    assert!(times[0] <= times[1], "the time ran back: {times:?}");
+}
+
+/// An expected failure, in the same entry of the journal.
+#[test]
+#[should_panic(expected = "the time ran back")]
+fn a_script_is_told_a_later_time_than_a_leader_with_a_slightly_fast_clock_has_told() {
+    let run = &mut cluster(3);
+    let [list, other] = keys_on(run, [0, 1]);
+    let (leader, fast) = (run.cluster.leaders()[&GroupId(0)].0, crate::rng::millis(80));
+    run.cluster.setup.skew = crate::rng::seconds(1);
+    run.cluster.machines[leader].process.as_mut().unwrap().wall_error = fast;
+    run.pass(crate::rng::seconds(3)).unwrap();
+    say(run, &stamp(&format!("1 {list}")));
+    say(run, &stamp(&format!("2 {list} {other}")));
+    let times = numbers(&say(run, &format!("LRANGE {list} 0 -1")));
+    assert!(times[0] <= times[1], "the time ran back: {times:?}");
+}
