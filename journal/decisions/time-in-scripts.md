@@ -25,6 +25,8 @@ A session [reads the keys first](../../core/redis/src/client/time_order.rs), the
 
 ## What is left
 
+The first and third of these have [expected failures](../bugs/clocks/time-runs-back-across-shards.md).
+
 - Two nodes' clocks may differ by less than the agreed time can show. Where successive commits on a key take their times on different nodes, the time can go back by that difference, less the time between them.
 - A node whose own clock is wrong tells the earliest agreed time, which can be about a tenth of a second early.
 - In a session, an add, a lifetime or a write of a field or a member is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md).

@@ -58,3 +58,6 @@
 | [time-runs-back-under-id](time-runs-back-under-id.md) | A leader could tell a script a time up to a millisecond before that of the script before it. |
 | [timed-script-leaves-its-leader](timed-script-leaves-its-leader.md) | A one-key script that called `TIME` ran in its session if its ID or an add was on another shard. |
 | [timed-scripts-conflict](timed-scripts-conflict.md) | Once a script across shards had called `TIME`, its blind writes conflicted on their whole keys. |
+| [read-sees-expired-key](read-sees-expired-key.md) | While an intent held up a key's expiry, reads still found that key, and they now wait for the intent. |
+| [small-errors](small-errors.md) | This bug is open: an error that is within the allowance for reading another clock misdates commits, and shortens or lengthens lifetimes. |
+| [time-runs-back-across-shards](time-runs-back-across-shards.md) | This bug is open: a blind write of a field is not ordered by its time, and nothing orders the times of two nodes' clocks. |

@@ -21,3 +21,5 @@ The wait is felt when a leader's process dies and its followers notice at once, 
 
 **What remains.** Clocks can still differ because monotonic clocks drift. [A fast wall clock at a start](../connections/fast-start-reorders.md) no longer parts them. Two shards that exchange no message cannot order their commits by anything but their clocks.
 To rule that out, every commit would have to ask one oracle, or wait out a bound on skew that nothing enforces. See [timestamps](../../decisions/timestamps.md).
+The expected failure is `a_snapshot_keeps_the_order_of_unrelated_writes_although_one_leaders_clock_has_leapt`, with a leap of 50 ms.
+A reader could instead read again until no shard has anything newer, but it might then never end on busy keys. That was not tried.
