@@ -13,6 +13,6 @@ The same mistake had been fixed for [writes](overtaken-expiry.md), for [guards](
 **The fix.** A [read's first pass](../../../core/shard/src/txn/read.rs) waits while any of its keys has a time that had passed when it came. It is refused if an intent on that key is stuck.
 It cannot say that the key is gone, since the intent may yet commit and give it a new life.
 
-**The tests** are the script and `no_read_sees_a_key_whose_expiry_waits_for_an_intent`. Both failed without the fix.
+**The tests** are the script and `no_read_sees_a_key_whose_expiry_waits_for_an_intent`. Both failed without the fix. `a_read_waits_for_a_key_that_is_held_past_the_expiry_of_its_twin` required the wrong answer, and now requires the wait.
 
 **The cost.** Such a read waits as a write does, which can be about a second if the coordinator is dead. While the intent's anchor is lost, it gets `UNAVAILABLE`. Reads of other keys are unchanged, and so are the formats.

@@ -260,12 +260,13 @@ fn a_read_waits_for_a_key_that_is_held_past_the_expiry_of_its_twin() {
     let mut harness = with_twins();
     let pending = harness.prepare("ADD a 1, IF d GE 1");
     harness.pass(20);
-    assert_eq!([harness.run("GET e"), harness.run("GET d")], ["nil", "1"]);
-    let both = harness.send("GET d, GET e");
+    assert_eq!(harness.run("GET e"), "nil");
+    let [alone, both] = ["GET d", "GET d, GET e"].map(|line| harness.send(line));
     let counted = start_count(&mut harness);
     harness.pass(20);
+    assert!(!harness.is_answered(alone) && !harness.is_answered(both));
     assert_eq!(harness.decide(&pending), "ok");
-    assert_eq!(harness.wait(both), "nil nil");
+    assert_eq!([harness.wait(alone), harness.wait(both)], ["nil", "nil nil"]);
     assert_eq!(sum(&mut harness, counted), 3);
 }
 
