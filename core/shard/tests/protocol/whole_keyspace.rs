@@ -271,6 +271,17 @@ fn a_read_waits_for_a_key_that_is_held_past_the_expiry_of_its_twin() {
 }
 
 #[test]
+fn so_does_a_read_that_found_the_held_key_before_their_time() {
+    let mut harness = with_twins();
+    let pending = harness.prepare("ADD a 1, IF d GE 1");
+    let (ticket, held) = hold_from_e(&mut harness, |harness| harness.send("GET d, GET e"));
+    harness.pass(20);
+    harness.deliver(&held);
+    harness.pass(20);
+    assert_eq!([harness.decide(&pending), harness.wait(ticket)], ["ok", "nil nil"]);
+}
+
+#[test]
 fn a_transaction_does_not_find_one_key_there_and_its_twin_gone() {
     let mut harness = Harness::new();
     let soon = harness.shard('d').clock.wall() + 100;
