@@ -7,9 +7,8 @@ and is optimistic, so a write to the key meanwhile starts it again until its 2 s
 
 import os
 import threading
-import time
 
-from rig import CONTROL, Cluster, brief, failed, judge, require
+from rig import CONTROL, Cluster, failed, judge, require
 
 COUNT, HELPERS = 145, "local M = {} " + "".join(f"function M.f{n}(a) return a+{n} end\n" for n in range(100))
 if os.environ.get("SHAPE") == "padded":
@@ -28,11 +27,7 @@ def check():
                 other("INCR", "other" if CONTROL else "k")
 
         threading.Thread(target=write, daemon=True).start()
-        replies = []
-        for _ in range(6):
-            began = time.monotonic()
-            replies.append(client.block(calls))
-            print(f"{brief(replies[-1])[:10]} {time.monotonic() - began:.2f}", end="; ")
+        replies = [client.block(calls) for _ in range(6)]
         done.set()
         require(sum(map(failed, replies)) < 4, f"{sum(map(failed, replies))} of six tries were refused")
 

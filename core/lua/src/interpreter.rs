@@ -1,6 +1,9 @@
 //! A thread's Luau, with the scripts that it has compiled.
 
-use std::{cell::RefCell, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use mlua::{
     Function, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value, VmState, chunk::ChunkMode,
@@ -14,8 +17,12 @@ use crate::{
     stepping::{self, Profile, Stepper},
 };
 
-/// Compiled scripts are all dropped when their weights come to this. Each collection goes through them.
-const MAX_COMPILED_WEIGHT: usize = 4 << 20;
+/// Beyond this weight, the compiled scripts that a turn has not used make room for the one that it compiles.
+/// Each collection goes through them all.
+const USUAL_COMPILED_WEIGHT: usize = 4 << 20;
+/// A request that waits for its scripts to be compiled uses them from the top in each of its turns. So a
+/// thread keeps those that a turn has used, up to this weight.
+const MAX_COMPILED_WEIGHT: usize = 8 << 20;
 const WEIGHT_PER_SCRIPT: usize = 1 << 10;
 /// Garbage is collected between runs, when there is so much.
 const MAX_GARBAGE_BYTES: usize = 512 << 10;
@@ -24,6 +31,18 @@ const LIVE_BYTES_PER_GARBAGE_BYTE: usize = 4;
 
 thread_local! {
     static INTERPRETER: RefCell<Option<Interpreter>> = const { RefCell::new(None) };
+    /// How many turns this thread has begun.
+    static TURN: Cell<u64> = const { Cell::new(0) };
+}
+
+pub fn begin_turn() {
+    TURN.set(TURN.get() + 1);
+}
+
+struct Compiled {
+    function: (Function, Profile),
+    weight: usize,
+    last_turn: u64,
 }
 
 struct Interpreter {
@@ -32,7 +51,7 @@ struct Interpreter {
     /// A script's globals, and the prelude's function that runs a script.
     globals: Table,
     start: Function,
-    compiled: HashMap<Blob, (Function, Profile)>,
+    compiled: HashMap<Blob, Compiled>,
     compiled_weight: usize,
     /// The memory in use after the last collection.
     live_bytes: usize,
@@ -135,8 +154,9 @@ impl Interpreter {
         &mut self,
         source: &Blob,
     ) -> std::result::Result<Option<(Function, Profile)>, String> {
-        if let Some(function) = self.compiled.get(source) {
-            return Ok(Some(function.clone()));
+        if let Some(compiled) = self.compiled.get_mut(source) {
+            compiled.last_turn = TURN.get();
+            return Ok(Some(compiled.function.clone()));
         }
         let code = compiler::screen(source)?;
         let weight = kept_weight(source);
@@ -150,12 +170,24 @@ impl Interpreter {
             chunk.set_environment(self.globals.clone()).into_function()
         });
         let function = (function.map_err(|error| compiler::fault(&error))?, Profile::of(code));
+        if self.compiled_weight > USUAL_COMPILED_WEIGHT {
+            self.keep_only(|compiled| compiled.last_turn == TURN.get());
+        }
         if self.compiled_weight > MAX_COMPILED_WEIGHT {
-            (self.compiled, self.compiled_weight, self.live_bytes) = Default::default();
+            self.keep_only(|_| false);
         }
         self.compiled_weight += weight;
-        self.compiled.insert(source.clone(), function.clone());
+        let compiled = Compiled { function: function.clone(), weight, last_turn: TURN.get() };
+        self.compiled.insert(source.clone(), compiled);
         Ok(Some(function))
+    }
+
+    /// Drops the other compiled scripts, if there are any, and has their memory collected.
+    fn keep_only(&mut self, is_kept: impl Fn(&Compiled) -> bool) {
+        for (_, dropped) in self.compiled.extract_if(|_, compiled| !is_kept(compiled)) {
+            self.compiled_weight -= dropped.weight;
+            self.live_bytes = 0;
+        }
     }
 
     fn run(

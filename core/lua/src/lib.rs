@@ -49,6 +49,7 @@ pub const MAX_MEMORY_BYTES: usize = 8 << 20;
 /// Renews what this thread may compile and run before it must attend to its other requests.
 pub fn begin_turn() {
     compiler::begin_turn();
+    interpreter::begin_turn();
     overrun::begin_turn();
 }
 

@@ -123,5 +123,19 @@ fn a_working_set_weighs_each_source_once() {
     let source = |number: usize| Blob::from(&*format!("--{number}{}", "x".repeat(60_000)));
     let mut set = tallyport_lua::WorkingSet::default();
     assert!((0..100).all(|_| set.fits_with(&source(0))));
-    assert_eq!((0..100).filter(|&number| set.fits_with(&source(number))).count(), 68);
+    assert_eq!((0..200).filter(|&number| set.fits_with(&source(number))).count(), 137);
+}
+
+#[test]
+fn a_working_set_that_is_used_from_the_top_in_each_turn_is_compiled_once_and_no_more_is_kept() {
+    let compiles = |number: usize| {
+        compile(&Blob::from(&*format!("--{number}{}", "x".repeat(60_000)))).unwrap()
+    };
+    let turns_for = |numbers: std::ops::Range<usize>| {
+        (1..100).find(|_| {
+            begin_turn();
+            numbers.clone().all(compiles)
+        })
+    };
+    assert_eq!([0..137, 200..337, 400..550].map(turns_for), [Some(28), Some(28), None]);
 }

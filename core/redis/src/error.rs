@@ -34,6 +34,8 @@ pub const SCRIPT_TOO_SLOW: &str =
     "ERR script used too much CPU time, and had no effect: the limit is 5 ms";
 pub const SCRIPT_WAITS_TOO_OFTEN: &str = "ERR script waited for too many replies, and had no effect: away from its leader, the limit is about 150 commands that each depend on the last, or 20 in a script that does much work";
 pub const TOO_MUCH_SOURCE: &str = "ERR scripts too large: the limit is 1 MiB in a TXN";
+pub const TOO_MANY_SCRIPTS: &str =
+    "ERR scripts too large: the limit is 8 MiB of different scripts in one transaction";
 pub const STALE: &str = "OVERLOADED this request may have waited while the node stood still, and had no effect; send it again with an ID, on a new connection, or after 2 idle seconds";
 pub const UNREAD: &str = "OVERLOADED the node can hold no more of a pipeline whose replies are not being read; this request had no effect";
 const OUT_OF_MEMORY: &str = "OVERLOADED too many large requests are under way; this one had no effect, so back off and send it again";
@@ -53,7 +55,7 @@ impl Error {
 
     /// Whether it says nothing of its command, and so must not become an ID's outcome.
     pub fn may_pass(&self) -> bool {
-        matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN, TOO_MUCH_SOURCE].contains(&&**text))
+        matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN, TOO_MUCH_SOURCE, TOO_MANY_SCRIPTS].contains(&&**text))
             || matches!(self, Error::Reply(text) if text.starts_with(tallyport_lua::COMPILE_ERROR))
             || self.is_denial()
     }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Instant, Timestamp,
+    Instant, Slot, Timestamp,
     request::Request,
     step::{Claimant, Op, Reservation, Step},
 };
@@ -15,7 +15,7 @@ use crate::{
     plan::{scripts::Place, seed::Seed},
 };
 
-/// A command reserves no more keys and fields than this.
+/// A command reserves no more keys and fields than this, besides the shards whose keys it counts or lists.
 const MAX_PLACES: usize = 32;
 /// A lease begins with this and doubles with each try, so a silent command holds up a fast queue only
 /// briefly, and a slow one still gets through.
@@ -57,8 +57,11 @@ impl Contention {
     /// Returns whether any of them is to be reserved that was not before.
     pub fn note_changed(&mut self, places: Vec<Place>) -> bool {
         let before = self.places.len();
+        let is_shard = |(key, _): &Place| *key == Slot::of(key).some_key();
+        let mut counted = self.places.iter().filter(|place| !is_shard(place)).count();
         for place in places {
-            if self.places.len() < MAX_PLACES && !self.places.contains(&place) {
+            if (counted < MAX_PLACES || is_shard(&place)) && !self.places.contains(&place) {
+                counted += usize::from(!is_shard(&place));
                 self.places.push(place);
             }
         }

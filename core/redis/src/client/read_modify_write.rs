@@ -547,6 +547,9 @@ impl ReadModifyWrite {
     }
 
     fn ask(mut self: Box<Self>, mut request: Request, ending: Option<Ending>) -> Result<Next> {
+        if let Ok(scripts) = self.plan.scripts() {
+            self.contention.note_changed(std::mem::take(&mut scripts.changed));
+        }
         self.contention.reserve_for(&mut request, ending.is_some());
         if ending.is_some() {
             request = self.read_phase().publications.attach(request);

@@ -20,7 +20,7 @@ use super::command::{
     subcommand,
 };
 use crate::{
-    error::{Error, Limit, NO_SCRIPT, Result},
+    error::{Error, Limit, NO_SCRIPT, Result, TOO_MANY_SCRIPTS},
     limits::MAX_KEY_BYTES,
     plan::{Plan, scripts::Purpose},
     reply::ReplyFormat,
@@ -114,12 +114,10 @@ impl<'a> Invocation<'a> {
         if is_spread || !plan.scripts()?.run_here && plan.afford(0, script.source.len()).is_err() {
             plan.run_scripts_here()?;
         }
-        // A leader runs a block from the top in one turn, whereas a session goes on from where it was.
         let scripts = plan.scripts()?;
-        if is_in_block && !scripts.run_here && !scripts.working_set.fits_with(&script.source) {
-            plan.run_scripts_here()?;
+        if script.is_in_block && !scripts.working_set.fits_with(&script.source) {
+            return Err(TOO_MANY_SCRIPTS.into());
         }
-        let scripts = plan.scripts()?;
         if scripts.run_here && !scripts.is_queuing {
             compile_in_turn(&script.source, plan)?;
             if !tallyport_lua::has_time_to_run() {

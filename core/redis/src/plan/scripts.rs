@@ -53,14 +53,14 @@ pub struct Scripts {
     pub setting: Setting,
     /// Whether they run in the session, because no one leader can run them.
     pub run_here: bool,
-    /// Those of a block that have been left to its leaders.
+    /// The different sources of a block or a `TXN`.
     pub working_set: tallyport_lua::WorkingSet,
     /// Whether they are compiled only so that a pipeline can learn their keys.
     pub is_queuing: bool,
     pub purpose: Option<Purpose>,
     /// By the position of each script that has run here.
     pub snapshots: BTreeMap<u32, Snapshot>,
-    /// Where the latest snapshot differs from the one before.
+    /// The places that have changed, and that the next request is to reserve.
     pub changed: Vec<Place>,
     /// The most work that they may do together, and whether the worker has just made time for that.
     pub allowance: u64,

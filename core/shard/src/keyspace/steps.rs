@@ -2,7 +2,6 @@
 
 use tallyport_model::{
     Blob, Timestamp,
-    key_scan::Cursor,
     step::{KeyspaceOp, Op, Output, Reason, Step},
 };
 
@@ -69,8 +68,7 @@ impl Keyspace<'_> {
 
 /// Whether the step's result can depend on this key.
 pub fn covers(op: KeyspaceOp, id: KeyId, cache: &Cache) -> bool {
-    let KeyspaceOp::Created { from, until, .. } = op else { return true };
-    (from..until).contains(&Cursor::of(cache[id].slot, &cache[id].name))
+    op.covers(cache[id].slot, &cache[id].name)
 }
 
 pub fn keyspace_ops(steps: &[Step]) -> impl Iterator<Item = KeyspaceOp> {

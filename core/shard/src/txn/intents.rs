@@ -265,6 +265,14 @@ impl Intents {
         )
     }
 
+    /// The owners of the intents that have such a step, oldest first.
+    pub fn owners_of(&self, is_chosen: impl Fn(&Step) -> bool) -> Vec<Owner> {
+        let chosen = self.open.values().filter(|it| it.plan.steps.iter().any(&is_chosen));
+        let mut owners = Vec::from_iter(chosen.map(|intent| intent.holder.owner));
+        owners.sort_unstable();
+        owners
+    }
+
     /// Whether any of these intents has been open for too long for a backup's request to await it.
     pub fn is_any_stalled(&self, attempts: &[Attempt], now: Instant) -> bool {
         let mut intents = attempts.iter().filter_map(|it| self.open.get(it));

@@ -3,7 +3,10 @@
 //! `RENAME`, or a script across shards, reads and then commits only if what it read still holds. On a
 //! busy key it never would. So a command that has failed once takes a place in the key's queue, in the
 //! order of first starts. Its read is held until it is at the head and no write is pending. Other
-//! writers then wait until its own write has run, and all of them go before the next read.
+//! writers then wait until its own write has committed, and all of them go before the next read. An attempt
+//! that fails keeps the place, since the failure has yet to be proved by a read, or the command to run again.
+//!
+//! A place that is taken for a step on all keys stands for every key that the step counts or lists.
 //!
 //! Such a command has one [priority](Claimant::priority) in wound-wait, for its reservations and for its
 //! commit. It takes the head from a younger command at once, holds back only younger writers, and wounds
@@ -15,9 +18,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Clock, Instant, coverage,
+    Address, Blob, Clock, Instant, Slot, coverage,
     protocol::{Attempt, Refusal, ToCoordinator},
-    step::{Claimant, Op, Reservation, Step},
+    step::{Claimant, KeyspaceOp, Op, Reservation, Step},
 };
 
 use super::{context::txn_context, readers::ReadRequest};
@@ -31,9 +34,10 @@ const WAIT_FOR_INTENTS: Duration = Duration::from_millis(100);
 /// A read stops waiting while it has this long left, or half of what it came with. Otherwise a long queue
 /// would give each turn to a command that had no time to use it.
 const TIME_TO_COMMIT: Duration = Duration::from_millis(400);
-/// Nobody joins the end of a queue that has so many places, and whose first read has waited this long.
-const OVERLOADED_LENGTH: usize = 32;
-const OVERLOADED_WAIT: Duration = Duration::from_millis(800);
+/// After a command has run out of time in its turn, the next ones must have twice as long, up to this.
+const MAX_TIME_FOR_TURN: Duration = Duration::from_millis(1200);
+/// While so many reads wait, one that runs short of time is refused.
+const CROWD: usize = 32;
 /// How often leases and deadlines are looked at.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Every write is compared with each queue. Beyond these limits a command goes without a place.
@@ -51,7 +55,6 @@ pub struct Reservations {
 struct WaitingRead {
     request: ReadRequest,
     steps: Vec<Step>,
-    arrived: Instant,
     gives_up: Instant,
     /// Whether its command has been at the head of all of its queues.
     has_come_first: bool,
@@ -61,6 +64,8 @@ struct Place {
     lease: Duration,
     /// Its command can begin nothing after this.
     deadline: Instant,
+    /// The steps on all keys that its read has addressed to the queue's key.
+    spans: Vec<KeyspaceOp>,
 }
 
 /// The commands at the heads of queues for which a writer waits.
@@ -78,9 +83,12 @@ struct Queue {
     places: BTreeMap<Claimant, Place>,
     /// When the lease of the first command ends.
     until: Instant,
-    /// The command that was last given its read.
+    /// The command that was last given its read, and when it was given the first of its turn.
     reader: Option<Claimant>,
-    /// The writes of those commands that have arrived. Each gives up its place when it has ended.
+    turn_began: Instant,
+    /// A command that has less time left than this is given no turn.
+    time_for_turn: Duration,
+    /// The writes of those commands that have arrived. Each gives up its place if it commits.
     leaving: Vec<(Claimant, Attempt)>,
     /// The jobs that wait for the first command, each with when it stops waiting.
     writers: Vec<(Attempt, Instant)>,
@@ -99,16 +107,38 @@ impl Queue {
 
     fn leave(&mut self, claimant: Claimant, now: Instant) {
         let was_head = self.head() == Some(claimant);
-        self.places.remove(&claimant);
+        if let Some(place) = self.places.remove(&claimant)
+            && self.reader == Some(claimant)
+        {
+            let ample = MAX_TIME_FOR_TURN.min(2 * (now - self.turn_began));
+            self.time_for_turn = match place.deadline <= now {
+                true => self.time_for_turn.max(ample),
+                false => self.time_for_turn.min(ample),
+            };
+        }
         if was_head {
             self.has_advanced = true;
             self.renew(now);
         }
     }
 
+    fn is_too_late_for(&self, claimant: Claimant, now: Instant) -> bool {
+        let is_short = |place: &Place| place.deadline < now + self.time_for_turn;
+        !self.time_for_turn.is_zero()
+            && self.reader != Some(claimant)
+            && self.places.get(&claimant).is_some_and(is_short)
+    }
+
+    fn spans(&self) -> &[KeyspaceOp] {
+        self.places.values().next().map_or(&[], |head| &head.spans)
+    }
+
+    /// Whether the step writes what the first command has reserved.
     fn is_written_by(&self, step: &Step) -> bool {
         let fields = self.field.as_ref().zip(step.op.field());
-        step.key == self.key && step.op.writes() && fields.is_none_or(|(a, b)| a == b)
+        let is_named = step.key == self.key && fields.is_none_or(|(a, b)| a == b);
+        let is_covered = |op: &KeyspaceOp| op.covers(Slot::of(&step.key), &step.key);
+        (is_named || self.spans().iter().any(is_covered)) && step.op.writes()
     }
 }
 
@@ -134,12 +164,26 @@ impl Reservations {
         (!self.is_empty()).then_some(self.due)
     }
 
-    /// Takes the reservations from a write's steps. Their command leaves its queues when the job ends.
+    /// Takes the reservations from a write's steps. Their command leaves its queues if the attempt commits.
     #[inline]
     pub fn note_write(&mut self, attempt: Attempt, steps: &mut Vec<Step>) {
         if let Some(&(_, Reservation { claimant, .. })) = take_reservations(steps).first() {
             self.queues_of(claimant).for_each(|queue| queue.leaving.push((claimant, attempt)));
         }
+    }
+
+    /// The attempt has committed, so its command needs its places no longer.
+    #[inline]
+    pub fn note_commit(&mut self, attempt: Attempt, now: Instant) {
+        if let Some(claimant) = self.claimant_of(attempt) {
+            self.leave(claimant, now);
+        }
+    }
+
+    #[inline]
+    fn claimant_of(&self, attempt: Attempt) -> Option<Claimant> {
+        let mut leaving = self.queues.iter().flat_map(|queue| &queue.leaving);
+        leaving.find(|(_, other)| *other == attempt).map(|&(claimant, _)| claimant)
     }
 
     /// Whether a job must wait. If so, it will be woken once.
@@ -155,8 +199,7 @@ impl Reservations {
         if self.is_empty() || deadline <= now + PATIENT {
             return false;
         }
-        let mut leaving = self.queues.iter().flat_map(|queue| &queue.leaving);
-        let own = leaving.find(|(_, other)| *other == attempt).map(|&(claimant, _)| claimant);
+        let own = self.claimant_of(attempt);
         let is_older =
             |head: Claimant| own.map_or(head.priority() < priority.start_ts, |own| head < own);
         let is_in_the_way = |queue: &&mut Queue| {
@@ -183,24 +226,14 @@ impl Reservations {
         self.queues_of(claimant).for_each(|queue| queue.leave(claimant, now));
     }
 
-    /// Whether a command would join a queue behind a read that has waited too long already.
-    fn is_too_long_for(
-        &self,
-        claimant: Claimant,
-        wanted: &[(Blob, Reservation)],
+    fn join(
+        &mut self,
+        key: Blob,
+        reservation: Reservation,
+        steps: &[Step],
+        deadline: Instant,
         now: Instant,
-    ) -> bool {
-        self.queues.iter().any(|queue| {
-            let first_read =
-                || queue.places.range(..claimant).find_map(|(it, _)| self.reads.get(it));
-            wanted.iter().any(|(key, it)| *key == queue.key && it.field == queue.field)
-                && !queue.places.contains_key(&claimant)
-                && queue.places.len() >= OVERLOADED_LENGTH
-                && first_read().is_some_and(|read| read.arrived + OVERLOADED_WAIT <= now)
-        })
-    }
-
-    fn join(&mut self, key: Blob, reservation: Reservation, deadline: Instant, now: Instant) {
+    ) {
         let Reservation { field, claimant, lease_millis } = reservation;
         let found = self.queues.iter().position(|it| it.key == key && it.field == field);
         if found.is_none() && self.queues.len() == MAX_QUEUES {
@@ -215,6 +248,8 @@ impl Reservations {
                 places,
                 until: now,
                 reader: None,
+                turn_began: now,
+                time_for_turn: Duration::ZERO,
                 leaving,
                 writers,
                 has_advanced,
@@ -224,26 +259,28 @@ impl Reservations {
         let queue = &mut self.queues[index];
         if queue.places.len() < MAX_QUEUE_LENGTH {
             let lease = Duration::from_millis(lease_millis.into()).min(MAX_LEASE);
-            queue.places.insert(claimant, Place { lease, deadline });
+            let span = |step: &Step| match step.op {
+                Op::Keyspace(op) if step.key == queue.key => Some(op),
+                _ => None,
+            };
+            let spans = steps.iter().filter_map(span).collect();
+            queue.places.insert(claimant, Place { lease, deadline, spans });
         }
         if queue.head() == Some(claimant) && !self.reads.contains_key(&claimant) {
             queue.renew(now);
         }
     }
 
-    /// Ends the places whose writes have ended or whose leases have, and returns the jobs to wake.
+    /// Ends the places whose leases have ended, and returns the jobs to wake.
     fn advance(
         &mut self,
-        is_parked: impl Fn(&Attempt) -> bool,
+        is_under_way: impl Fn(&Attempt) -> bool,
         is_due: bool,
         now: Instant,
     ) -> Vec<Attempt> {
         let mut woken = Vec::new();
         for queue in &mut self.queues {
-            while let Some(place) = queue.leaving.iter().position(|(_, job)| !is_parked(job)) {
-                let (claimant, _) = queue.leaving.swap_remove(place);
-                queue.leave(claimant, now);
-            }
+            queue.leaving.retain(|(_, attempt)| is_under_way(attempt));
             // One that waits in another queue keeps its place, but not the key's writers.
             if let Some(head) = queue.head().filter(|_| queue.until <= now) {
                 queue.has_advanced = true;
@@ -262,11 +299,11 @@ impl Reservations {
         woken
     }
 
-    /// The reads that may go on. `make_quiet` says whether no write to a key or field is pending, and
+    /// The reads that may go on. `make_quiet` says whether no write to what a queue reserves is pending, and
     /// hurries those that are.
     fn take_reads(
         &mut self,
-        mut make_quiet: impl FnMut(&Blob, Option<&Blob>, Claimant) -> bool,
+        mut make_quiet: impl FnMut(&Queue, Claimant) -> bool,
         now: Instant,
     ) -> Vec<WaitingRead> {
         let mut reads = Vec::new();
@@ -276,18 +313,22 @@ impl Reservations {
             if !self.queues_of(head).all(|queue| queue.head() == Some(head)) {
                 continue;
             }
+            if self.queues_of(head).any(|queue| queue.is_too_late_for(head, now)) {
+                continue;
+            }
             let read = self.reads.get_mut(&head).expect("it was just found");
             if !std::mem::replace(&mut read.has_come_first, true) {
                 self.queues_of(head).for_each(|it| it.until = it.until.max(now + WAIT_FOR_INTENTS));
             }
             let mut is_ready = true;
             for queue in self.queues_of(head) {
-                is_ready &=
-                    queue.until <= now || make_quiet(&queue.key, queue.field.as_ref(), head);
+                is_ready &= queue.until <= now || make_quiet(queue, head);
             }
             if is_ready {
                 for queue in self.queues_of(head) {
-                    queue.reader = Some(head);
+                    if queue.reader.replace(head) != Some(head) {
+                        queue.turn_began = now;
+                    }
                     queue.renew(now);
                 }
                 reads.extend(self.reads.remove(&head));
@@ -298,7 +339,9 @@ impl Reservations {
 
     /// Ends the places of the reads that have waited until they would have no time to commit.
     fn take_late_reads(&mut self, now: Instant) -> Vec<WaitingRead> {
-        let late = Vec::from_iter(self.reads.extract_if(.., |_, read| read.gives_up <= now));
+        let late = Vec::from_iter(self.reads.extract_if(.., |&claimant, read| {
+            read.gives_up <= now || self.queues.iter().any(|it| it.is_too_late_for(claimant, now))
+        }));
         late.iter().for_each(|&(claimant, _)| self.leave(claimant, now));
         late.into_iter().map(|(_, read)| read).collect()
     }
@@ -320,13 +363,10 @@ impl Leader {
         let (reservations, now) = (&mut self.reservations, clock.now());
         if lease_millis == 0 {
             reservations.leave(claimant, now);
-        } else if reservations.is_too_long_for(claimant, &wanted, now) {
-            coverage::reached("a queue of reservations is too long to join");
-            return self.refuse_reserving_read(request);
         } else {
             wanted
                 .into_iter()
-                .for_each(|(key, it)| reservations.join(key, it, request.deadline, now));
+                .for_each(|(key, it)| reservations.join(key, it, &steps, request.deadline, now));
         }
         if reservations.queues_of(claimant).next().is_none() {
             return self.read(request, steps, clock);
@@ -335,7 +375,7 @@ impl Leader {
         let (to, request_id, time_left) =
             (request.from, request.request_id, request.deadline - now);
         let gives_up = now + (time_left - TIME_TO_COMMIT.min(time_left / 2));
-        let read = WaitingRead { request, steps, arrived: now, gives_up, has_come_first: false };
+        let read = WaitingRead { request, steps, gives_up, has_come_first: false };
         // A copy that is sent again has waited as long as the first.
         if reservations.reads.get(&claimant).is_none_or(|it| it.request.request_id != request_id) {
             reservations.reads.insert(claimant, read);
@@ -359,7 +399,7 @@ impl Leader {
         if is_due {
             self.reservations.due = now + POLL_INTERVAL;
             // A few may try their luck without a place, but a crowd would take every turn from the head.
-            let is_crowded = self.reservations.reads.len() >= OVERLOADED_LENGTH;
+            let is_crowded = self.reservations.reads.len() >= CROWD;
             for WaitingRead { request, steps, .. } in self.reservations.take_late_reads(now) {
                 coverage::reached("a read gives up its reservations for want of time");
                 match is_crowded {
@@ -369,7 +409,8 @@ impl Leader {
             }
         }
         loop {
-            let woken = self.reservations.advance(|job| self.jobs.contains(job), is_due, now);
+            let is_under_way = |it: &Attempt| self.jobs.contains(it) || self.intents.contains(it);
+            let woken = self.reservations.advance(is_under_way, is_due, now);
             if woken.is_empty() {
                 break;
             }
@@ -377,12 +418,18 @@ impl Leader {
             self.wake_waiters(clock);
         }
         let mut victims = Vec::new();
-        let make_quiet = |key: &Blob, field: Option<&Blob>, head: Claimant| {
-            let pending = self.locks.pending_write(self.cache.find(Space::Data, key), field);
+        let make_quiet = |queue: &Queue, head: Claimant| {
+            let priority = Attempt { start_ts: head.priority(), incarnation: 0 };
+            if !queue.spans().is_empty() {
+                let writers = self.intents.owners_of(|step| queue.is_written_by(step));
+                let younger = writers.iter().filter(|it| it.priority > priority);
+                victims.extend(younger.map(|it| it.attempt));
+                return writers.is_empty();
+            }
+            let key = self.cache.find(Space::Data, &queue.key);
+            let pending = self.locks.pending_write(key, queue.field.as_ref());
             let Some(lock) = pending.and_then(|id| self.locks.get(&id)) else { return true };
-            victims.extend(
-                lock.younger_writers(Attempt { start_ts: head.priority(), incarnation: 0 }),
-            );
+            victims.extend(lock.younger_writers(priority));
             false
         };
         let reads = self.reservations.take_reads(make_quiet, now);

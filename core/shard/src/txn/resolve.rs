@@ -94,6 +94,7 @@ impl Leader {
         let origin = Origin { attempt, peers: &[intent.anchor], prepared_at };
         let writes = Writes { plan, evaluation, requests: &intent.requests };
         self.history.apply_writes(origin, writes, stamp, clock, context!(self));
+        self.reservations.note_commit(attempt, clock.now());
         self.locks.note_resolved(&intent.requests);
         self.intents.note_emptied(plan, |key| self.scans.note_emptied(key), txn_context!(self));
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {

@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Instant, Timestamp,
+    Instant, Slot, Timestamp,
     request::{Answer, Request, Ticket},
+    step::{Claimant, KeyspaceOp, Op, Reservation, Step},
 };
 
 use crate::{
@@ -279,14 +280,80 @@ fn no_lease_outlasts_its_commands_time() {
 }
 
 #[test]
-fn a_long_queue_refuses_newcomers_and_gives_no_turn_to_a_command_without_time() {
+fn a_long_queue_refuses_only_those_that_run_short_of_time() {
     let mut harness = Harness::new();
     let reads =
         Vec::from_iter((1..100).map(|it| harness.send(&format!("RESERVE b {it} 50, GET b"))));
     harness.pass(900);
     let newcomer = harness.send("RESERVE b 500 50, GET b");
     harness.pass(5);
-    assert_eq!(harness.answer(newcomer), "Overloaded");
+    assert_eq!(harness.answer(newcomer), WAITING);
     harness.pass(720);
     assert!(reads.iter().all(|&read| harness.is_answered(read)));
+    assert_eq!(harness.answer(reads[98]), "Overloaded");
+    assert_eq!(harness.wait(newcomer), "10");
+}
+
+#[test]
+fn after_a_command_has_run_out_of_time_in_its_turn_the_next_has_more() {
+    let mut harness = Harness::new();
+    harness.pass(2000);
+    let reads = [(5, 500), (6, 1000), (7, 1400), (8, 1900)].map(|(began, millis_left)| {
+        let begun = Instant(harness.now.0 - (2000 - millis_left) * 1_000_000);
+        let request = script::request(&format!("RESERVE b {began} 600, GET b"), Timestamp(0));
+        let request = Box::new(request);
+        harness.submit(Request::Continuation { begun, is_pipelined: false, request })
+    });
+    harness.pass(450);
+    assert_eq!(reads.map(|read| harness.answer(read)), ["10", WAITING, WAITING, WAITING]);
+    harness.pass(100);
+    assert_eq!(harness.answer(reads[3]), "10");
+}
+
+#[test]
+fn a_failure_is_proved_before_the_writers_that_were_held_back_run() {
+    for (reserved, guarded) in [("a", "b"), ("b", "a"), ("b", "b")] {
+        let mut harness = Harness::new();
+        let read = harness.send(&format!("RESERVE {reserved} 5 600, GET {reserved}"));
+        let at = snapshot_of(&mut harness, read);
+        let writer = harness.send(&format!("SET {reserved} 1"));
+        harness.pass(5);
+        let steps = format!("RESERVE {reserved} 5 0, UNCHANGED {reserved}, IF {guarded} GE 999");
+        let write = harness.submit(script::request(&steps, at));
+        assert_eq!(harness.wait(write), "aborted: Guard");
+        harness.run(&format!("RESERVE {reserved} 5 0"));
+        harness.pass(5);
+        assert_eq!(harness.answer(writer), "ok");
+    }
+}
+
+/// For a command that began at time 5, reserves the first shards, and counts the keys of the second.
+fn counting(reserved: &[&str], counted: &[&str], lease_millis: u16) -> Vec<Step> {
+    let step = |name: &str, op: Op| {
+        let (key, answered) =
+            (Slot::of(&script::key(name)).some_key(), !matches!(op, Op::Reserve(_)));
+        Step { key, op, position: 1, answered }
+    };
+    let place =
+        Reservation { field: None, claimant: Claimant { began: 5, serial: 0 }, lease_millis };
+    let places = reserved.iter().map(|name| step(name, Op::Reserve(Box::new(place.clone()))));
+    places.chain(counted.iter().map(|name| step(name, Op::Keyspace(KeyspaceOp::Count)))).collect()
+}
+
+#[test]
+fn a_reserved_count_holds_back_new_keys_and_its_commit_wounds_their_writers() {
+    let all = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
+    for (reserved, writes) in [("b", "SET b2 1"), ("a", "SET a2 1, SET b2 1")] {
+        let mut harness = Harness::new();
+        let read = harness.submit(Request::Read(counting(&[reserved], &all, 600)));
+        snapshot_of(&mut harness, read);
+        let writer = harness.send(writes);
+        harness.pass(5);
+        assert_eq!(harness.answer(writer), WAITING);
+        let steps = counting(&[reserved], &all, 0);
+        let commit = harness.submit(Request::Write { steps, idempotency_key: None });
+        harness.pass(100);
+        assert_eq!(harness.answer(commit), "ok");
+        assert_eq!(harness.wait(writer), "ok");
+    }
 }

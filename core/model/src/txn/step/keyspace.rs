@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::UnixMillis;
-use crate::{Timestamp, key_scan::Cursor};
+use crate::{Slot, Timestamp, key_scan::Cursor};
 
 /// A step whose key only chooses its shard. Like any other, it sees what earlier steps have written.
 ///
@@ -29,6 +29,14 @@ pub enum KeyspaceOp {
         /// When the scan was made.
         since: Timestamp,
     },
+}
+
+impl KeyspaceOp {
+    /// Whether its result can depend on this key, which lies in this slot.
+    pub fn covers(self, slot: Slot, key: &[u8]) -> bool {
+        let KeyspaceOp::Created { from, until, .. } = self else { return true };
+        (from..until).contains(&Cursor::of(slot, key))
+    }
 }
 
 /// What a request has seen of expiry, on one shard or on several.

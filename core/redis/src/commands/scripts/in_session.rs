@@ -70,6 +70,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let place_of = |step: &Step| (step.key.clone(), step.op.field().cloned());
     let seen = steps.iter().filter(|step| step.answered || step.validates());
     snapshot.seen = seen.map(place_of).collect();
+    snapshot.has_written |= steps.iter().any(|step| step.op.writes());
     snapshot.has_guessed = side_effects.steps_before_guess.is_some();
     if let Some(sure) = side_effects.steps_before_guess {
         // A wrong guess must not make the script wait for a shard that it has no need of.
@@ -152,6 +153,8 @@ fn read(mut steps: Vec<Step>, plan: &mut Plan) -> Result<ReplyFormat> {
         steps.retain(|step| seen.contains(&step.key));
     }
     let request = plan.rehearsal(&steps)?;
+    let scripts = plan.scripts()?;
+    scripts.changed = scripts.snapshots.entry(position).or_default().lost_places(steps.len());
     Err(plan.ask_for_script(request, Purpose::Read(position, steps)))
 }
 

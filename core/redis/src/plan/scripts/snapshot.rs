@@ -29,6 +29,10 @@ pub struct Snapshot {
     has_failed: bool,
     /// How many reads have got the script no further than the one before, or have followed a failed commit.
     setbacks: usize,
+    /// Where the latest read differs from the one before, unless that has been reserved.
+    unsteady: Vec<Place>,
+    /// Whether any run has come to a write.
+    pub has_written: bool,
     /// The places whose outputs the latest run looked at, and the work that it did.
     pub seen: Vec<Place>,
     pub work: u64,
@@ -102,9 +106,6 @@ impl Snapshot {
             self.bytes += output.size();
             self.by_key.entry(key).or_default().push(Reading { number, op, output });
         }
-        if self.setbacks < MAX_SETBACKS {
-            return Vec::new();
-        }
         let mut changed = tallyport_model::HashSet::default();
         for (key, new) in &self.by_key {
             let pairs = old.get(key).into_iter().flatten().zip(new);
@@ -112,12 +113,32 @@ impl Snapshot {
                 pairs.filter(|(a, b)| a.op.field() == b.op.field() && a.output != b.output);
             changed.extend(differing.map(|(it, _)| (key, it.op.field())));
         }
+        // A count or a listing is one reply, so it is reserved on all of its shards or on none.
+        let is_on_all_keys = |reading: &Reading| matches!(reading.op, Op::Keyspace(_));
+        let spans = self.by_key.iter().filter(|(_, all)| all.iter().any(is_on_all_keys));
+        let spans = Vec::from_iter(spans.map(|(key, _)| (key, None)));
+        if spans.iter().any(|place| changed.contains(place)) {
+            changed.extend(spans);
+        }
         let has_changed = |(key, field): &Place| changed.contains(&(key, field.as_ref()));
         let mut places = std::mem::take(&mut self.seen);
         // If a commit has failed and nothing differs, some value has changed and changed back.
         if !std::mem::take(&mut self.has_failed) || places.iter().any(has_changed) {
             places.retain(has_changed);
         }
+        self.unsteady = places;
+        if self.setbacks < MAX_SETBACKS { Vec::new() } else { std::mem::take(&mut self.unsteady) }
+    }
+
+    /// The places to reserve before a read of only so many steps. A script that writes, and that a change
+    /// has thrown back, has lost a race as surely as if its commit had failed.
+    pub fn lost_places(&mut self, steps: usize) -> Vec<Place> {
+        let mut places = std::mem::take(&mut self.unsteady);
+        if !self.has_written || steps >= self.by_key.values().map(Vec::len).sum() {
+            return Vec::new();
+        }
+        let seen: tallyport_model::HashSet<_> = self.seen.iter().collect();
+        places.retain(|place| seen.contains(place));
         places
     }
 }

@@ -118,6 +118,12 @@ impl Leader {
                 std::mem::replace(&mut job.plan, plan).finish(&mut self.cache);
             }
             Passage::Wait => {
+                // Its reservation on another shard may be what keeps one of those intents open.
+                for holder in self.intents.owners_of(|_| true) {
+                    if holder.priority > owner.priority {
+                        self.intents.wound(holder.attempt, now, txn_context!(self));
+                    }
+                }
                 self.polled.add(BlockedRequest::Job(job.attempt), now);
                 return Err(Wait::Gate.into());
             }

@@ -72,6 +72,9 @@ impl Leader {
             }
             Task::Decide(decide) => {
                 let result = self.commit(*decide, evaluation, &plan, &requests, clock);
+                if result.is_ok() {
+                    self.reservations.note_commit(attempt, clock.now());
+                }
                 plan.finish(&mut self.cache);
                 ToCoordinator::Decided { attempt, result }
             }

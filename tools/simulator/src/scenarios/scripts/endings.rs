@@ -96,3 +96,59 @@ fn a_txn_that_fails_its_guard_gives_up_its_reservations() {
     assert_eq!(reply, "[aborted guard 2]");
     assert!(matches!(&last[..], [Step { op: Op::Reserve(it), .. }] if it.lease_millis == 0));
 }
+
+fn reserved_by(request: &Request) -> Vec<String> {
+    let places = steps_of(request).iter().filter(|step| matches!(step.op, Op::Reserve(_)));
+    places.map(|step| String::from_utf8_lossy(&step.key).into()).collect()
+}
+
+#[test]
+fn a_script_that_writes_reserves_what_first_throws_it_back() {
+    let run = &mut cluster(3);
+    for (call, expected) in [("DEL", &["best"][..]), ("EXISTS", &[])] {
+        say(run, "MSET best lot1 lot1 ann lot2 bob ann 1 bob 2");
+        let script = format!(
+            "local lot = redis.call('GET', 'best') local seller = redis.call('GET', lot)
+            redis.call('{call}', lot) return redis.call('GET', seller)"
+        );
+        let mut reserved = Vec::new();
+        let reply =
+            Caller::new().say_amid(run, &format!(r#"EVAL "{script}" 0"#), |run, request| {
+                if reads(request, "ann") {
+                    say(run, "SET best lot2; DEL lot1");
+                } else if reads(request, "lot2") {
+                    reserved.push(reserved_by(request));
+                }
+            });
+        assert_eq!(reply, "2");
+        assert_eq!(reserved, [expected; 2]);
+    }
+}
+
+#[test]
+fn a_listing_that_a_new_key_has_outdated_is_reserved_on_every_shard() {
+    let run = &mut cluster(3);
+    let (mut meddling, mut reserved) = (Some("SET session 1"), 0);
+    let script = r#"EVAL "return redis.call('SET', 'total', #redis.call('KEYS', 'offer*'))" 0"#;
+    let reply = Caller::new().say_amid(run, script, |run, request| {
+        if let Some(command) = meddling.take_if(|_| commits(request, "total")) {
+            say(run, command);
+        }
+        reserved = reserved_by(request).len();
+    });
+    assert_eq!((&*reply, reserved), ("OK", SHARDS.into()));
+}
+
+#[test]
+fn more_scripts_than_a_thread_keeps_get_an_error_that_names_the_limit_and_leaves_the_id_unused() {
+    let (run, mut caller) = (&mut cluster(3), Caller::new());
+    let padding = "function ".repeat(1000);
+    let clauses = Vec::from_iter((0..32).map(|number| {
+        let sha = caller.say(run, &format!(r#"SCRIPT LOAD "return {number} --{padding}""#));
+        format!("EVALSHA {sha} 1 k 0")
+    }));
+    let reply = caller.say(run, &format!("TXN id {}", clauses.join(" ")));
+    assert!(reply.starts_with("-ERR scripts too large: the limit is 8 MiB"), "{reply}");
+    let reply = caller.say(run, &format!("TXN id {}", clauses[1..].join(" ")));
+    assert!(reply.starts_with("[committed"), "{reply}");
+}
