@@ -12,8 +12,12 @@ use crate::placement::{Property, ShardMap};
 
 /// Every gate. "Changing a format" in CONTRIBUTING.md says how to add one.
 pub const GATES: &[Gate] = &[
+    crate::split::FROZEN_ROWS,
+    crate::placement::INHERITED_SHARDS,
     crate::step::UNTOLD_TIME,
     crate::wall_time::KERNELS,
+    crate::pubsub::STEADY_ROUNDS,
+    crate::sync_clock::PAGED_COUNTS,
     crate::backup::standby::FENCED_SETTINGS,
     crate::backup::standby::GAPLESS_FILL,
     crate::users::RECENT_EDITIONS,

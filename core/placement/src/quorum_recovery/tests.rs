@@ -14,6 +14,7 @@ use tallyport_model::{
     quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
     replication::TERMS_PER_GENERATION,
     split::Session,
+    version::{ClusterVersion, Version},
 };
 
 use super::*;
@@ -520,8 +521,11 @@ fn a_log_that_passed_a_forgotten_cut_is_not_excused_by_a_later_discarded_tail() 
 
 #[test]
 fn other_users_are_switched_off_only_if_no_survivor_can_vouch_for_them() {
-    for (lost, is_suspended) in [(&[3, 4, 5][..], true), (&[4, 5], false)] {
+    for (lost, unverified, is_suspended) in
+        [(&[3, 4, 5][..], None, true), (&[4, 5], None, false), (&[4, 5], Some(3), true)]
+    {
         let mut script = Script::without(lost);
+        script.verifying.extend(unverified);
         let users = Arc::make_mut(&mut Arc::make_mut(&mut script.map).users);
         let user = Arc::new(tallyport_model::users::User { enabled: true, ..Default::default() });
         users.by_name.extend(["default", "leaver"].map(|name| (name.into(), user.clone())));
@@ -531,4 +535,39 @@ fn other_users_are_switched_off_only_if_no_survivor_can_vouch_for_them() {
         let enabled = users.map(|it| ["default", "leaver"].map(|name| it.by_name[name].enabled));
         assert_eq!(enabled, is_suspended.then_some([true, false]));
     }
+}
+
+/// Whether a node's map fits one that a recovery has made from before its split, and that has split alike.
+fn is_lost_split_taken_for_its_twin(version: Version) -> bool {
+    let split_again = |mut map: ShardMap| {
+        let split = Split { parent: GroupId(0), at: Slot(100) };
+        map.groups.insert(GroupId(map.shards), map.groups[&GroupId(0)].clone());
+        map.properties.set(Property::Splits(Splits { done: vec![split], pending: Vec::new() }));
+        map.count_shards();
+        map
+    };
+    let mut script = Script::with_shards(2, &[3, 4, 5]);
+    script.healthy.clear();
+    Arc::make_mut(&mut script.map)
+        .properties
+        .set(Property::ClusterVersion(ClusterVersion::at(version)));
+    script.listing(&[3, 4, 5]);
+    script.ask(&[3, 4, 5], true);
+    let (old, plan) = (&*script.map, script.proposed.unwrap());
+    let recovered = recovered_map(old, &plan, plan::map_founder(&plan).unwrap(), 7).unwrap();
+    let recovered = split_again(recovered);
+    assert!(recovered.has_groups_of(old));
+    recovered.has_groups_of(&split_again(old.clone()))
+}
+
+#[test]
+fn a_split_that_a_recovery_lost_is_not_taken_for_a_later_one_at_the_same_slot() {
+    assert!(!is_lost_split_taken_for_its_twin(Version::NEWEST));
+}
+
+/// An expected failure: journal/bugs/old-disks/new-shards-of-two-histories.md says why.
+#[test]
+#[should_panic(expected = "they pass for one shard")]
+fn a_lost_split_is_told_from_its_twin_before_the_upgrade_is_finalized() {
+    assert!(!is_lost_split_taken_for_its_twin(Version::FIRST), "they pass for one shard");
 }

@@ -215,3 +215,16 @@ fn only_a_batch_that_has_waited_for_a_lock_is_reported_as_contended() {
     assert_eq!(waiting.map(|ticket| harness.wait(ticket)), ["ok"; 2]);
     assert_eq!(harness.contended, waiting[..1]);
 }
+
+/// An expected failure: journal/bugs/connections/pipeline-gap-in-outage.md says why.
+#[test]
+#[should_panic(expected = "a later write stands without an earlier one")]
+fn a_batch_has_no_gap_after_its_anchor_has_returned() {
+    let mut harness = Harness::new();
+    commit_and_lose_anchor(&mut harness, BATCH);
+    harness.pass(STRANDED_MILLIS);
+    harness.run("GET b");
+    harness.allow(Resolve);
+    harness.allow(Status);
+    assert_eq!(harness.run("GET b, GET a"), "1 1", "a later write stands without an earlier one");
+}

@@ -1,22 +1,21 @@
 //! Decides which sets in the quarantine may be deleted, by comparing their logs with the shards' cuts.
 
 use std::{
-    collections::BTreeSet,
-    fs,
-    io::{self, Write},
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
     path::PathBuf,
     sync::{Arc, Mutex},
 };
 
 use tallyport_model::{
     ClusterId, GroupId,
-    disk::{Applied, Cut, Entry, EntryKind, RecoveredReplica, ShardCuts},
+    disk::{Applied, Cut, Entry, RecoveredReplica, ShardCuts},
 };
 
-use super::{LOST_WRITES, has_diverged, list, mark_diverged};
+use super::{has_diverged, list, mark_diverged};
 use crate::{
-    Config, OpenError, config::Access, engine::Engine, log, migration, notifier::Notifier,
-    set_aside, space::Space,
+    Config, OpenError, config::Access, engine::Engine, listing::Listing, log, migration,
+    notifier::Notifier, set_aside, space::Space,
 };
 
 /// Ends the name of a set that is being deleted, whose remains would otherwise be kept as unreadable.
@@ -76,13 +75,9 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
     let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
     let space = Arc::new(Space::new(config, notifier.clone()));
     let files = log::Files::new(config, space.clone(), notifier, Access::ReadOnly);
-    let (log, writer, _) = log::recover(config, &directory, files)?;
-    let mut cuts = cuts.clone();
-    if let Some((&unused, _)) = cuts.last_key_value().filter(|(_, it)| **it == [Cut::NO_SHARD]) {
-        let unknown = writer.headers().range(unused..GroupId::MAP);
-        cuts.extend(unknown.map(|(&group, _)| (group, vec![Cut::NO_SHARD])));
-    }
-    let cuts = &cuts;
+    let (log, writer, record) = log::recover(config, &directory, files)?;
+    let history = (config.history_in)(record.as_deref());
+    let cuts = &cuts.for_files(writer.headers().keys().copied(), history);
     // Nothing else can read this log if the engine does not open. The files are kept if this fails.
     let cuts_of_writes = write_out(config, &log, cuts)?;
     // Entries were probably acknowledged if they are known to be committed, or the source to be old.
@@ -133,30 +128,21 @@ fn found(group: GroupId, header: &log::Header, applied: Option<Applied>) -> Reco
 fn write_out(
     config: &Config,
     log: &log::Log,
-    cuts: &ShardCuts,
+    cuts: &BTreeMap<GroupId, Vec<Cut>>,
 ) -> Result<BTreeSet<(GroupId, u64)>, OpenError> {
-    let (mut file, mut cuts_of_writes) = (None, BTreeSet::new());
+    let (mut listing, mut cuts_of_writes) = (Listing::new(config, &config.dir), BTreeSet::new());
     for (&group, cuts) in cuts {
         for index in log.indexes_after(group, 0) {
             let entry = log.fetch(group, index..=index, 0)?.pop();
-            let is_left_out = |it: &Entry| {
-                it.kind == EntryKind::Rows && cuts.iter().any(|cut| cut.leaves_out(it.position))
-            };
+            let is_left_out = |it: &Entry| cuts.iter().any(|cut| cut.leaves_out(it.position));
             let Some(entry) = entry.filter(is_left_out) else { continue };
-            let mut text = String::new();
-            (config.describe)(&entry.body, &mut |line| text += &format!("{line}\n"));
-            if !text.is_empty() {
-                let file = match &mut file {
-                    Some(file) => file,
-                    none => none.insert(fs::File::create(config.dir.join(LOST_WRITES))?),
-                };
-                write!(file, "# entry {index} of shard {}\n{text}", group.0)?;
+            if listing.add(group, &entry)? {
                 let passed = cuts.iter().filter(|cut| cut.leaves_out(entry.position));
                 cuts_of_writes.extend(passed.map(|cut| (group, cut.term)));
             }
         }
     }
-    file.map(|file| file.sync_all()).transpose()?;
+    listing.finish()?;
     Ok(cuts_of_writes)
 }
 
@@ -172,7 +158,7 @@ mod tests {
         let diverged = quarantine::set_aside(dir.path(), cluster).unwrap();
         let ordinary = quarantine::set_aside(dir.path(), cluster).unwrap();
         let config = Config::new(dir.path(), 64 << 20, 1);
-        assert_eq!(delete(&config, cluster, &ShardCuts::new()).unwrap(), [ordinary]);
+        assert_eq!(delete(&config, cluster, &ShardCuts::default()).unwrap(), [ordinary]);
         assert!(diverged.exists());
         assert_eq!(set_aside::list(dir.path()).unwrap(), [diverged]);
     }
