@@ -2,6 +2,7 @@
 
 **Conclusion.** A script in its session, or a command that reads before it writes, has one priority in wound-wait, which is the timestamp of its first read.
 Its reservations hold back only younger writers, its read wounds the younger holders that it waits for, and its commit has that priority on every shard. No format has changed.
+A place [outlasts a failed attempt](../bugs/load/refusing-script-livelocks.md), and [may cover a whole shard](../bugs/load/listing-script-starves.md). The refusal of newcomers that is described below [did harm, and is gone](../bugs/load/order-book-collapses.md).
 
 ## The problem
 

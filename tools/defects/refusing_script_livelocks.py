@@ -5,7 +5,7 @@ It must be told "not enough". Instead it runs again and again, and gets OVERLOAD
 docs/reference/scripts.md says that a script across shards "runs again, and waits for the keys or fields that changed, in
 order of arrival", and commands.md that "A conflict is never a reason: the server waits or retries for you".
 
-Cause, from reading: a script's failure stands only if a further read finds every value as the script saw it
+Cause: a script's failure stands only if a further read finds every value as the script saw it
 (core/coordinator/src/tasks/write/failure.rs, handle_step_error and version_checks). But the failed attempt has by then given up
 its reservations (core/shard/src/txn/reservations.rs, advance) and its intents. So the writers that were held back run just
 before that read, and the failure looks outdated on almost every try.

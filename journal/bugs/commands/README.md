@@ -19,7 +19,7 @@
 | [float-changes-whole-numbers](float-changes-whole-numbers.md) | `INCRBYFLOAT` added in double precision, and so rounded a whole balance above 2^53. |
 | [flush-then-count-refused](flush-then-count-refused.md) | A block with `FLUSHALL` and then a script that called `DBSIZE` always got `OVERLOADED`. |
 | [half-in-keyspace](half-in-keyspace.md) | With no fault, `DBSIZE`, `KEYS`, `FLUSHALL` and keys that expire together each showed half of a transaction. |
-| [large-block-starves-in-session](large-block-starves-in-session.md) | This bug is open: a block whose scripts just outweigh a thread's cache gets `OVERLOADED` while others write its key. |
+| [large-block-starves-in-session](large-block-starves-in-session.md) | A block whose scripts just outweighed a thread's cache got `OVERLOADED` while others wrote its key. |
 | [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [lost-shard-stops-loaded-scripts](lost-shard-stops-loaded-scripts.md) | Every search for a script needed the shard that counts flushes. |
@@ -39,7 +39,7 @@
 | [snapshot-writes](snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [spop-then-copy](spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
 | [steps-after-failed-script](steps-after-failed-script.md) | A block whose script had failed could blame a later command, for an error that it would never have met. |
-| [txn-outgrows-compiled-scripts](txn-outgrows-compiled-scripts.md) | A `TXN` or a block that calls more different scripts than a thread keeps compiled gets `OVERLOADED` every time, and this is open. |
+| [txn-outgrows-compiled-scripts](txn-outgrows-compiled-scripts.md) | A `TXN` that called more different scripts than a thread kept compiled got `OVERLOADED` every time. |
 | [txn-publishes-again](txn-publishes-again.md) | A script's messages were kept once for each time that its `TXN` was compiled. |
 | [uncompiled-script-is-refused](uncompiled-script-is-refused.md) | A script on one key was sent to its session when its leader had compiled too much in that turn, and failed there. |
 | [upgrade-refuses-resend](upgrade-refuses-resend.md) | A resend got an error instead of its first reply if the previous release had committed a script that this one refuses. |

@@ -14,4 +14,4 @@ A `MULTI` block whose scripts outweighed what a thread keeps compiled always got
 
 **Wrong guesses.** None.
 
-**The cost.** Each source in a block is hashed once more. A `TXN` [still has this bug](txn-outgrows-compiled-scripts.md).
+**The cost.** Each source in a block is hashed once more. [The fix for a `TXN`](txn-outgrows-compiled-scripts.md) has since replaced this one.

@@ -10,14 +10,18 @@
 | [due-jobs-never-move](due-jobs-never-move.md) | A script of 1,200 commands that published got `OVERLOADED` on every try, from an idle cluster. |
 | [fetch-waits-for-purge](fetch-waits-for-purge.md) | No entry could be read back during a purge, which can take seconds, so bulk loads got `UNKNOWN` with no fault, and reads now go on beside it. |
 | [few-waits-are-too-many](few-waits-are-too-many.md) | A script of 17 commands that did a third of the allowed work got the error for chains of 150. |
+| [first-tries-swamp-order-book](first-tries-swamp-order-book.md) | This bug is open: thousands of scripts that make many dependent reads from one key bring it almost to a stop. |
 | [guess-waits-for-lost-shard](guess-waits-for-lost-shard.md) | A script on healthy shards was refused because a branch that it never took named a lost one. |
 | [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
 | [hot-key-stalls](hot-key-stalls.md) | Transactions on several hot keys stalled, by deadlocks through cold keys, ranks that coordinators disagreed on, and a `Resolve` lost in a transfer. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
+| [listing-script-starves](listing-script-starves.md) | No reservation held back a new key, so a script that called `KEYS` and wrote got `OVERLOADED`. |
 | [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
 | [long-operators-end-nodes](long-operators-end-nodes.md) | A script with no loop and no call ended two nodes by adding a string of a million digits to itself. |
 | [market-large-order-overloaded](market-large-order-overloaded.md) | A script that was too costly for its leader, and too slow in its session, got `OVERLOADED` for ever. |
+| [order-book-collapses](order-book-collapses.md) | A thousand scripts spent the processors on reads that could lead to no commit. |
 | [overload-never-ends](overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
+| [refusing-script-livelocks](refusing-script-livelocks.md) | A failed attempt gave up its reservations before the read that had to prove its failure. |
 | [scores-spelled-slowly](scores-spelled-slowly.md) | A block of `ZRANGE WITHSCORES` spent seconds on printing scores before its reply was found too large. |
 | [script-deadlocks-with-trades](script-deadlocks-with-trades.md) | A script's reservation held back a trade on one shard, while the script waited for that trade's intent on another. |
 | [script-lifts-blocks-limits](script-lifts-blocks-limits.md) | The trials that find rows or run scripts went through every step of a request, however much those returned. |

@@ -8,9 +8,9 @@ Under a crowd, each turn of a hot key went to a script that had no time left to 
 
 **The cause.** The queue was served oldest first, however long it was, and a command that was refused kept its place for its whole lease.
 
-**The fix.** A read leaves the queue while it still has time to commit, a slow queue refuses newcomers, and every ending gives up its places. In one run 30 buyers got 172 sales a second, and 3,972 got 150.
+**The fix.** A read leaves the queue while it still has time to commit, a slow queue refuses newcomers, and every ending gives up its places. In one run 30 buyers got 172 sales a second, and 3,972 got 150. The refusal of newcomers was [later removed](order-book-collapses.md).
 
-**The test.** `tools/defects/scripted_drop_livelocks.py`, which depends on the machine's speed, and `a_long_queue_refuses_newcomers_and_gives_no_turn_to_a_command_without_time`, `no_lease_outlasts_its_commands_time` and `a_txn_that_fails_its_guard_gives_up_its_reservations`.
+**The test.** `tools/defects/scripted_drop_livelocks.py`, which depends on the machine's speed, and `a_long_queue_refuses_only_those_that_run_short_of_time`, `no_lease_outlasts_its_commands_time` and `a_txn_that_fails_its_guard_gives_up_its_reservations`.
 
 **Wrong guesses.** See [the decision](../../decisions/reservations-in-wound-wait.md).
 

@@ -121,7 +121,8 @@ fn a_script_that_writes_reserves_what_first_throws_it_back() {
                 }
             });
         assert_eq!(reply, "2");
-        assert_eq!(reserved, [expected; 2]);
+        reserved.dedup();
+        assert_eq!(reserved, [expected]);
     }
 }
 
