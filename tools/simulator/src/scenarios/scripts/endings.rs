@@ -129,10 +129,12 @@ fn a_script_that_writes_reserves_what_first_throws_it_back() {
 #[test]
 fn a_listing_that_a_new_key_has_outdated_is_reserved_on_every_shard() {
     let run = &mut cluster(3);
-    let (mut meddling, mut reserved) = (Some("SET session 1"), 0);
+    let (mut meddling, mut reserved) = (vec!["SET later 1", "SET session 1"], 0);
     let script = r#"EVAL "return redis.call('SET', 'total', #redis.call('KEYS', 'offer*'))" 0"#;
     let reply = Caller::new().say_amid(run, script, |run, request| {
-        if let Some(command) = meddling.take_if(|_| commits(request, "total")) {
+        // The second key follows the second scan, so only a few shards are seen to change.
+        let is_reread = meddling.len() == 1 && matches!(request, Request::Read(_));
+        if let Some(command) = meddling.pop_if(|_| is_reread || commits(request, "total")) {
             say(run, command);
         }
         reserved = reserved_by(request).len();
