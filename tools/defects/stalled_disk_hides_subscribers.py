@@ -1,11 +1,11 @@
-"""One of five nodes has a disk whose syncs hang, and goes on serving its clients. Two nodes are added, and later one
+"""One of five nodes has a disk whose syncs hang, and goes on serving its clients. A user and two nodes are added, and later one
 more. A client subscribes on that last node. PUBLISH through the sick node then answers that nobody listens, and the
 subscriber gets none of those messages, is not closed, and goes on getting everybody else's.
 
 What must hold: a subscriber on any node gets every message or is closed, but for three named losses (N12), and
 PUBLISH and PUBSUB count the whole cluster's subscribers (N13).
 
-Cause: that of stalled_disk_freezes_routes. The first growth changes the sick node's replicas, so it publishes no later
+Cause: that of stalled_disk_freezes_routes. The sick node cannot save the new user, so it publishes no later
 map (`publish_if_harmless`, core/placement/src/local_map_store.rs). A publisher that sent only to the members of the
 published map would never tell the newcomer of a round or of a gap (`set_members`, core/node/src/pubsub/publisher.rs).
 
@@ -15,7 +15,7 @@ The control has the same hanging disk, but it begins to hang only after all the 
 import time
 
 from rig import CONTROL, eventually, failed, judge, require
-from sick_disk import SICK, SickDisk, grow
+from sick_disk import SICK, SickDisk
 
 
 def check():
@@ -23,7 +23,9 @@ def check():
         cluster.settle()
         if not CONTROL:
             cluster.hang()
-        grow(cluster)
+        cluster.client().insist("ACL", "SETUSER", "guest", "on", ">s3cret")
+        cluster.start(5, 6)
+        time.sleep(8)
         cluster.start(7)
         eventually(20, lambda: failed(cluster.client(7)("GET", "any")) and "no reply", "joining")
         time.sleep(3)

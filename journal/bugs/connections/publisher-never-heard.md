@@ -11,4 +11,4 @@ This bug is open: a node publishes while it cannot reach another that is not exp
 **Why nothing ends it.** Let a node be cut off for a long time, and then die. In one run it answers a `PUBLISH` just before that, and in the other it does not. The other nodes see the same, so they would have to close subscribers for as long as any node is away.
 The publisher could refuse instead, but it cannot tell a node that is cut off from one that is dead, so one dead node would stop all publishing.
 
-**The test** is `a_subscriber_hears_of_a_message_from_a_publisher_that_never_reached_its_node`, which is expected to fail.
+**The test** is `a_subscriber_hears_of_a_message_from_a_publisher_that_never_reached_its_node`, which is expected to fail. Ordinary seeds meet it too, so the simulator's audit excuses a dead publisher of which a subscriber has had no message.

@@ -166,7 +166,9 @@ impl Channels {
                     PipelineOrder,
                     "one publisher's messages came as {own:?}"
                 );
-                let is_whole = !connection.is_closed();
+                // An open bug: journal/bugs/connections/publisher-never-heard.md.
+                let died_unheard = own.is_empty() && self.publishers[number].connection.is_closed();
+                let is_whole = !connection.is_closed() && !died_unheard;
                 let end =
                     if is_whole { self.messages.len() } else { own.last().copied().unwrap_or(0) };
                 let mut owed = (first.unwrap_or(end)..end).filter(is_own);
