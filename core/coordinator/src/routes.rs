@@ -93,14 +93,13 @@ impl Routes {
         self.slots = directory.slots();
         self.routes.resize(self.slots.shard_count().into(), Route::default());
         self.routes.iter_mut().for_each(|route| route.followers.forget_order());
-        let old = self.directory.replace(directory);
-        if let Some(old) = old.filter(|_| !self.patience().is_zero()) {
+        if let Some(old) = self.directory.replace(directory) {
             self.follow_preferences(&*old);
         }
     }
 
-    /// In a very large cluster a coordinator may not use a shard for minutes, and would then wait for a
-    /// leader that is long dead. So a route that is idle follows the map when that prefers another leader.
+    /// A coordinator may not use a shard for minutes, and would then wait for a leader that is long dead.
+    /// So a route that is idle follows the map when that prefers another leader.
     fn follow_preferences(&mut self, old: &dyn Directory) {
         for shard in (0..self.shards()).map(GroupId) {
             let preferred = self.replicas(shard).first().copied();

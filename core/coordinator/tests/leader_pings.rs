@@ -116,6 +116,31 @@ fn among_a_thousand_nodes_an_idle_route_follows_the_map_to_another_leader() {
     assert_eq!(coordinator.route(Slot(7), true, &clock).unwrap().node, NodeId(2));
 }
 
+/// The same shards, in a small cluster.
+struct Few(Thousand);
+
+impl Directory for Few {
+    fn slots(&self) -> SlotMap {
+        self.0.slots()
+    }
+
+    fn replicas(&self, shard: GroupId) -> Vec<NodeId> {
+        self.0.replicas(shard)
+    }
+}
+
+#[test]
+fn among_few_nodes_an_idle_route_follows_the_map_and_one_in_use_does_not() {
+    let clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(Few(Thousand(1))));
+    (7..=8).for_each(|shard| coordinator.note_local_leader(GroupId(shard), Some(NodeId(1))));
+    coordinator.route(Slot(8), false, &clock);
+    coordinator.set_routes(Arc::new(Few(Thousand(2))));
+    let leaders = [7, 8].map(|slot| coordinator.route(Slot(slot), true, &clock).unwrap().node);
+    assert_eq!(leaders, [NodeId(2), NodeId(1)]);
+}
+
 #[test]
 fn among_a_thousand_nodes_the_pauses_double_once_no_request_waits_for_a_silent_shard() {
     let mut clock = Clock::new(Instant(0), Timestamp(0));
