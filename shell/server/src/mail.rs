@@ -14,8 +14,13 @@ use tallyport_redis::Response;
 
 use crate::{
     net::socket::Socket,
-    peers::{AcceptedPeer, Lane, Resolved},
+    peers::{AcceptedPeer, Carrier, Lane, Resolved},
 };
+
+/// With this much mail unread by a sibling, expendable envelopes are dropped; with the second, any
+/// envelope is. All other mail is bounded by its senders.
+pub const BUSY_MAILBOX: usize = 1 << 16;
+const FULL_MAILBOX: usize = 1 << 18;
 
 /// A message for a worker.
 pub enum Mail {
@@ -25,6 +30,8 @@ pub enum Mail {
     Forwarded(Forwarded),
     /// An envelope for a peer, on a lane that this worker owns.
     Outgoing(Lane, Envelope),
+    /// An envelope of another lane, for a link that this worker holds.
+    Carried(Carrier, Box<Envelope>),
     /// A response from another worker or the authenticator, for a client of this worker.
     Response(Ticket, Box<Response>),
     /// A new connection.
@@ -51,6 +58,17 @@ pub enum Mail {
     CloseIdleClients(usize),
     /// End the thread after this turn.
     Exit,
+}
+
+impl Mail {
+    pub fn is_worth_queueing_behind(&self, unread: usize) -> bool {
+        let envelope = match self {
+            Mail::Input(Input::Envelope(envelope)) | Mail::Outgoing(_, envelope) => envelope,
+            Mail::Carried(_, envelope) => envelope,
+            _ => return true,
+        };
+        unread < FULL_MAILBOX && !envelope.message.is_expendable()
+    }
 }
 
 impl Mail {

@@ -8,8 +8,10 @@
 //! congested network congested.
 //!
 //! An envelope is assigned to one of the [`lanes`], waits in a [`link`]'s [`send_queue`], and travels
-//! in a checksummed [`frame`]. Every link begins with a [`handshake`].
+//! in a checksummed [`frame`]. Every link begins with a [`handshake`]. A lane whose link is in doubt also
+//! uses one of the [`carriers`].
 
+mod carriers;
 mod copy_throttle;
 mod frame;
 mod handshake;
@@ -30,6 +32,8 @@ use std::{
     time::Duration,
 };
 
+pub use carriers::Carrier;
+use carriers::Doubt;
 pub use copy_throttle::{CopyBudget, CopyThrottle};
 pub use handshake::{AcceptedPeer, AddressBook, PendingPeer};
 pub use identify::node_at;
@@ -159,6 +163,7 @@ pub struct Peers {
     pub grace: Duration,
     /// How many packets a second all of the node's paced links write between them.
     pub packet_rate: u32,
+    worker: u16,
     address_book: Arc<AddressBook>,
     registry: Registry,
     tls: Option<NodeTls>,
@@ -168,6 +173,8 @@ pub struct Peers {
     /// The link to send on. A lane may have others, which are only read.
     routes: HashMap<(Target, Lane), usize>,
     backoffs: HashMap<Target, Backoff>,
+    /// The peers that were in doubt at the last check, and had a carrier. It is nearly always empty.
+    doubts: HashMap<NodeId, Doubt>,
     /// Names being looked up, by one thread each.
     resolving: Vec<String>,
     /// Nodes to which a dial has failed or is slow, since [`Peers::take_failed_dial`] was last asked.
@@ -186,6 +193,7 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(
+        worker: u16,
         address_book: Arc<AddressBook>,
         registry: Registry,
         tls: Option<NodeTls>,
@@ -194,6 +202,7 @@ impl Peers {
         Peers {
             grace: Duration::ZERO,
             packet_rate: DEFAULT_PACKET_RATE,
+            worker,
             address_book,
             registry,
             tls,
@@ -201,6 +210,7 @@ impl Peers {
             links: Slab::new(),
             routes: HashMap::default(),
             backoffs: HashMap::default(),
+            doubts: HashMap::default(),
             resolving: Vec::new(),
             failed_dials: Vec::new(),
             stalls: Vec::new(),
@@ -218,6 +228,32 @@ impl Peers {
         let route = (target, lane);
         if let Some(key) = self.routes.get(&route).copied().or_else(|| self.dial(route, now)) {
             self.links[key].send(envelope, &self.address_book, now);
+            self.list_to_flush(key);
+        }
+    }
+
+    /// The link on which `envelope` must be sent as well, if that of its own lane is in doubt.
+    #[inline]
+    pub fn carrier(&self, lane: Lane, envelope: &Envelope, now: Instant) -> Option<Carrier> {
+        // A direct ping borrows nothing, so the link counts as broken and a relay is preferred.
+        if self.doubts.is_empty() || lane == Lane::PING && envelope.relay.is_none() {
+            return None;
+        }
+        let doubt = self.doubts.get(&envelope.next_hop())?;
+        let route = (Target::Node(envelope.next_hop()), lane);
+        let is_trusted = |link: &Link| match link.peer {
+            Some(_) => link.last_heard >= doubt.since,
+            None => now - link.last_heard < CHECK_INTERVAL && !self.backoffs.contains_key(&route.0),
+        };
+        let own = self.routes.get(&route).map(|&key| &self.links[key]);
+        doubt.carrier.filter(|_| !own.is_some_and(is_trusted))
+    }
+
+    /// Queues `envelope` on a carrier that this worker holds, unless that has closed.
+    pub fn carry(&mut self, Carrier { key, .. }: Carrier, envelope: &Envelope, now: Instant) {
+        let link = self.links.get_mut(key).filter(|link| link.peer == Some(envelope.next_hop()));
+        if let Some(link) = link {
+            link.send(envelope, &self.address_book, now);
             self.list_to_flush(key);
         }
     }
@@ -475,6 +511,11 @@ impl Peers {
             return;
         }
         self.routes.remove(&route);
+        if let Target::Node(peer) = target
+            && (link.peer.is_none() || matches!(error, LinkError::Unresponsive))
+        {
+            self.address_book.doubts.note_failure(peer, now);
+        }
         if link.peer.is_some()
             && matches!(error, LinkError::Io(_) | LinkError::Unresponsive | LinkError::Idle)
         {
@@ -518,6 +559,12 @@ impl Peers {
                 Ok(()) => {}
             }
         }
+        let carriers = self.links.iter().filter_map(|(key, link)| {
+            let may_carry = ![Lane::PING, Lane::FOR_UNKNOWN_NODE].contains(&link.lane);
+            let carrier = Carrier { heard: link.last_heard, worker: self.worker, key };
+            Some((link.peer.filter(|_| may_carry)?, carrier))
+        });
+        self.doubts = self.address_book.doubts.exchange(carriers, now);
     }
 
     fn list_to_read(&mut self, key: usize) {

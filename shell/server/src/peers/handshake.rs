@@ -24,6 +24,7 @@ use tallyport_model::{
 
 use super::{
     DialBudget, Lane, LinkError,
+    carriers::Doubts,
     frame::{self, Frame, Inbound, Outbound},
     names::KnownNames,
     receive_budget::ReceiveBudget,
@@ -84,6 +85,7 @@ pub struct AddressBook {
     /// For huge pages of history that have yet to be sent.
     pub(super) page_budget: ReceiveBudget,
     pub(super) dial_budget: DialBudget,
+    pub(super) doubts: Doubts,
     pub(super) names: KnownNames,
     pub(super) sync_counts: Arc<SyncCounts>,
 }
@@ -119,6 +121,7 @@ impl AddressBook {
             fragment_budget,
             page_budget,
             dial_budget: DialBudget::default(),
+            doubts: Doubts::default(),
             names: KnownNames::default(),
             sync_counts: Arc::default(),
         }

@@ -26,12 +26,12 @@ use crate::net::socket::Socket;
 const ACK_DELAY: Duration = Duration::from_millis(250);
 /// A working link answers sooner than this, if only with an empty frame, even after a lost packet or two.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1250);
-const DEAD_TIMEOUT: Duration = Duration::from_millis(1750);
+pub(super) const DEAD_TIMEOUT: Duration = Duration::from_millis(1750);
 /// That grows by this many times the link's patience. TCP backs off meanwhile, and a new dial would not.
 const DEAD_PATIENCES: u32 = 4;
 /// A link that is this quiet gives back its buffers, since a node may have a thousand such.
 const TRIM_DELAY: Duration = Duration::from_millis(250);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A connection's buffers, and the timers that detect its failure.
 pub struct Link {
@@ -63,7 +63,8 @@ pub struct Link {
     patience: Duration,
     /// Since when we have been hearing without sending anything.
     unacknowledged_since: Option<Instant>,
-    last_heard: Instant,
+    /// Or when the link was made, if nothing has arrived.
+    pub last_heard: Instant,
     /// The socket's totals when they were last read, and whether it has been written to since.
     packets_counted: PacketCount,
     has_uncounted_packets: bool,

@@ -35,7 +35,7 @@ impl End {
             Arc::new(AddressBook::new(NodeId(node), listener.local_addr().unwrap().to_string(), 0));
         address_book.join(ClusterId(cluster));
         let peers =
-            Peers::new(address_book.clone(), poll.registry().try_clone().unwrap(), None, drop);
+            Peers::new(0, address_book.clone(), poll.registry().try_clone().unwrap(), None, drop);
         let (pending_peers, refusals, received, now) = Default::default();
         End {
             poll,
@@ -444,6 +444,34 @@ fn a_node_that_cannot_dial_answers_no_ping_and_says_so() {
     run_until(&mut a, &mut b, |_, b| b.peers.failed_dials == [NodeId(1)]);
     assert_eq!(b.peers.exits, [NodeId(1)], "two dials were refused, and only the first is news");
     assert!(a.received.is_empty());
+}
+
+#[test]
+fn a_lane_that_cannot_be_dialled_borrows_a_link_for_as_long_as_that_is_heard() {
+    let (mut a, mut b) = linked();
+    b.address_book.learn(NodeId(1), "127.0.0.1:1");
+    let message = Message::Link(link::Message::Pong { sent: 0, padding: Default::default() });
+    let direct = Envelope { message, ..b.envelope(1, 5) };
+    let path = link::RelayPath { relays: vec![NodeId(2)], forwarded: 1 };
+    let forwarded = Envelope { relay: Some(path.into()), ..direct.clone() };
+    let carrier = |b: &End, it: &Envelope| b.peers.carrier(Lane::of(it, 1, 1), it, b.now);
+    let fail_to_dial = |a: &mut End, b: &mut End| {
+        b.send_envelope(&forwarded);
+        run_until(a, b, |_, b| b.peers.links.len() == 1);
+        b.peers.check(b.now);
+    };
+    b.peers.check(b.now);
+    assert_eq!(carrier(&b, &forwarded), None);
+
+    fail_to_dial(&mut a, &mut b);
+    assert_eq!((carrier(&b, &direct), carrier(&b, &b.envelope(1, 6))), (None, None));
+    b.peers.carry(carrier(&b, &forwarded).unwrap(), &forwarded, b.now);
+    run_until(&mut a, &mut b, |a, _| a.received.contains(&5));
+
+    b.now = b.now + Duration::from_secs(2);
+    b.address_book.doubts.note_failure(NodeId(1), b.now);
+    b.peers.check(b.now);
+    assert_eq!(carrier(&b, &forwarded), None);
 }
 
 /// Connects to `end` as node 1, and sends `bytes` behind the greeting while `end` takes its turns.

@@ -26,7 +26,7 @@ use tallyport_redis::{Call, Location, Moment, Response};
 use crate::{
     auth,
     clients::{console_requests::ConsoleResponse, sockets, timing::RequestTimes},
-    mail::{Forwarded, Mail, Notice},
+    mail::{BUSY_MAILBOX, Forwarded, Mail, Notice},
     mailbox::{MAIL, MailboxReceiver},
     net::socket::Socket,
     observe::audit,
@@ -42,10 +42,6 @@ use crate::{
 const READ_BUFFER_BYTES: usize = 1 << 20;
 /// The most sockets attended to in one turn. The rest keep their place for the next.
 const EVENTS_PER_TURN: usize = 1024;
-/// With this much mail unread by a sibling, expendable envelopes are dropped; with the second, any
-/// envelope is. All other mail is bounded by its senders.
-const BUSY_MAILBOX: usize = 1 << 16;
-const FULL_MAILBOX: usize = 1 << 18;
 
 /// One worker, with the sockets and the mailbox that feed it.
 pub struct Driver {
@@ -100,6 +96,7 @@ impl Driver {
             dispatcher: Dispatcher {
                 times: RequestTimes::new(node.slow_log.clone(), index.into()),
                 peers: Peers::new(
+                    index,
                     node.address_book.clone(),
                     receiver.registry().try_clone()?,
                     node.config.tls().cloned(),
@@ -341,6 +338,9 @@ impl Driver {
                 Mail::Outgoing(lane, envelope) => {
                     self.dispatcher.send_to_peer(lane, &envelope, now)
                 }
+                Mail::Carried(carrier, envelope) => {
+                    self.dispatcher.peers.carry(carrier, &envelope, now)
+                }
                 Mail::Response(ticket, response) => {
                     if let Response::Answer(answer) = &*response {
                         self.dispatcher.times.finish(ticket, answer, now);
@@ -572,6 +572,11 @@ impl Dispatcher {
     /// Encodes an envelope while it is still in the processor's cache. It is written when the turn ends.
     fn send_to_peer(&mut self, lane: Lane, envelope: &Envelope, now: Instant) {
         self.peers.send(Target::Node(envelope.next_hop()), lane, envelope, now);
+        match self.peers.carrier(lane, envelope, now) {
+            Some(it) if it.worker == self.index => self.peers.carry(it, envelope, now),
+            Some(it) => self.send_to_worker(it.worker, Mail::Carried(it, envelope.clone().into())),
+            None => {}
+        }
     }
 
     fn answer_later(&self, ticket: Ticket) -> auth::OnResponse {
@@ -649,17 +654,6 @@ fn coordinator_of(request: &Request, worker: u16, memory: usize) -> u16 {
         Request::Control { control, .. } if control.backup_page_mib().is_some() => 0,
         Request::History(_) => (usize::from(worker) % Shares::of(memory).pages_at_once()) as u16,
         _ => worker,
-    }
-}
-
-impl Mail {
-    fn is_worth_queueing_behind(&self, unread: usize) -> bool {
-        match self {
-            Mail::Input(Input::Envelope(envelope)) | Mail::Outgoing(_, envelope) => {
-                unread < FULL_MAILBOX && !envelope.message.is_expendable()
-            }
-            _ => true,
-        }
     }
 }
 
