@@ -4,6 +4,8 @@
 //! so. It is then enough that a majority of every group saved it at least [`EDITION_GRACE`] ago:
 //! those nodes refuse the requests of any node that goes by older users, and send it the map. A leader
 //! serves its own node without asking anyone, so every group must also be led by a node that has heard.
+//!
+//! The map does not say which of a group's replicas vote. If that matters, the group's leader is asked.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,8 +13,9 @@ use std::{
 };
 
 use tallyport_model::{
-    GroupId, Instant, NodeId,
-    placement::{AdminAnswer, Message, ShardMap},
+    GroupId, Instant, NodeId, ReplicaId,
+    disk::Membership,
+    placement::{AdminAnswer, Assignment, Message, NodeReport, ShardMap},
     request::Ticket,
     users::EDITION_GRACE,
 };
@@ -23,6 +26,8 @@ use crate::outbox::Outbox;
 /// these to the second.
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LAST_RETRY: Duration = Duration::from_millis(160);
+/// Any report will do, so requests for them need no numbers of their own. Other calls have random ones.
+const ANY_CALL: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(crate) struct UserConfirmations {
@@ -38,14 +43,16 @@ struct Waiting {
     until: Instant,
     /// The members that have saved the edition, and when each first said so.
     confirmed: BTreeMap<NodeId, Instant>,
-    /// The groups whose leaders enforce the edition.
-    led: BTreeSet<GroupId>,
+    /// The groups whose leaders enforce the edition, and who last said that it leads each.
+    led: BTreeMap<GroupId, NodeId>,
+    /// What the groups' leaders have reported.
+    memberships: BTreeMap<GroupId, Membership>,
 }
 
 impl UserConfirmations {
     pub fn request(&mut self, ticket: Ticket, edition: u64, until: Instant, now: Instant) {
-        let (confirmed, led) = Default::default();
-        self.waiting.push(Waiting { ticket, edition, until, confirmed, led });
+        let (confirmed, led, memberships) = Default::default();
+        self.waiting.push(Waiting { ticket, edition, until, confirmed, led, memberships });
         (self.next_query, self.retry) = (now, FIRST_RETRY);
     }
 
@@ -55,9 +62,17 @@ impl UserConfirmations {
         }
     }
 
-    pub fn note_enforced(&mut self, edition: u64, leads: &[GroupId]) {
+    pub fn note_enforced(&mut self, node: NodeId, edition: u64, leads: &[GroupId]) {
         for waiting in self.waiting.iter_mut().filter(|waiting| waiting.edition <= edition) {
-            waiting.led.extend(leads);
+            waiting.led.extend(leads.iter().map(|&group| (group, node)));
+        }
+    }
+
+    pub fn note_report(&mut self, report: &NodeReport) {
+        for waiting in &mut self.waiting {
+            let led =
+                report.replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
+            waiting.memberships.extend(led.map(|(group, it)| (group, it.membership.clone())));
         }
     }
 
@@ -85,6 +100,10 @@ impl UserConfirmations {
                     out.send(node, Message::UsersQuery);
                 }
             }
+            let leaders = self.waiting.iter().flat_map(|it| it.leaders_to_ask(map, now));
+            for leader in BTreeSet::from_iter(leaders) {
+                out.send(leader, Message::StatusRequest { call: ANY_CALL });
+            }
         }
     }
 
@@ -95,21 +114,79 @@ impl UserConfirmations {
 
 impl Waiting {
     fn holds(&self, map: &ShardMap, me: NodeId, now: Instant) -> bool {
-        let refuses_older =
-            |node: &NodeId| self.confirmed.get(node).is_some_and(|&at| at + EDITION_GRACE <= now);
-        // A group that is moving has more nodes than voters, and any two of them may be a majority.
-        let is_guarded = |nodes: Vec<NodeId>| {
-            nodes.iter().filter(|node| !refuses_older(node)).count() <= usize::from(nodes.len() > 2)
-        };
+        let is_safe = |group| self.led.contains_key(group) && self.is_guarded(map, *group, now);
         members(map).all(|node| self.confirmed.contains_key(&node))
-            || refuses_older(&me)
-                && map
-                    .groups
-                    .keys()
-                    .all(|&group| self.led.contains(&group) && is_guarded(map.nodes_of(group)))
+            || self.refuses_older(me, now) && map.groups.keys().all(is_safe)
     }
+
+    fn refuses_older(&self, node: NodeId, now: Instant) -> bool {
+        self.confirmed.get(&node).is_some_and(|&at| at + EDITION_GRACE <= now)
+    }
+
+    /// Whether a majority of the group's voters refuse older users.
+    fn is_guarded(&self, map: &ShardMap, group: GroupId, now: Instant) -> bool {
+        let (nodes, refuses) = (map.nodes_of(group), |node| self.refuses_older(node, now));
+        // Until the voters are known, any two nodes may be a majority.
+        nodes.iter().filter(|&&node| !refuses(node)).count() <= usize::from(nodes.len() > 2)
+            || self
+                .memberships
+                .get(&group)
+                .is_some_and(|it| stays_a_majority(&map.groups[&group], it, refuses))
+    }
+
+    /// The leaders of the groups that are not known to be guarded.
+    fn leaders_to_ask(&self, map: &ShardMap, now: Instant) -> impl Iterator<Item = NodeId> {
+        map.groups.keys().filter_map(move |group| {
+            let leader = *self.led.get(group)?;
+            (self.refuses_older(leader, now) && !self.is_guarded(map, *group, now))
+                .then_some(leader)
+        })
+    }
+}
+
+/// Whether some nodes are a majority of every set of voters on the way from `membership` to the target.
+/// A group that has adopted another target may take another way.
+fn stays_a_majority(
+    assignment: &Assignment,
+    membership: &Membership,
+    is_among: impl Fn(NodeId) -> bool,
+) -> bool {
+    let Membership { voters, outgoing, generation, .. } = membership;
+    let is_majority = |set: &[ReplicaId]| {
+        set.is_empty() || 2 * set.iter().filter(|it| is_among(it.node())).count() > set.len()
+    };
+    // A voter that is replaced on its own node goes before its successor comes.
+    let mut interim = assignment.target.clone();
+    interim.retain(|new| voters.iter().all(|old| old == new || old.node() != new.node()));
+    *generation == assignment.generation
+        && [voters, outgoing, &interim, &assignment.target].iter().all(|set| is_majority(set))
 }
 
 fn members(map: &ShardMap) -> impl Iterator<Item = NodeId> {
     map.members.iter().filter(|(_, member)| !member.role.is_gone()).map(|(&node, _)| node)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_absent_nodes_must_be_a_minority_at_every_step_of_a_move() {
+        let ids =
+            |nodes: &[u64]| Vec::from_iter(nodes.iter().map(|&it| ReplicaId::new(NodeId(it), 0)));
+        let holds = |outgoing: &[u64], voters: &[u64], target, generation| {
+            let (voters, outgoing) = (ids(voters), ids(outgoing));
+            let membership = Membership { voters, outgoing, learners: Vec::new(), generation };
+            stays_a_majority(&Assignment::founded_by(target), &membership, |node| node.0 > 2)
+        };
+        let five = &[1, 2, 3, 4, 5];
+        assert!(holds(&[], five, ids(five), 0));
+        assert!(holds(&[], &[1, 3, 4], ids(&[2, 3, 4]), 0));
+        assert!(!holds(&[], five, ids(five), 1));
+        assert!(!holds(&[], &[1, 2, 3], ids(five), 0));
+        assert!(!holds(&[1, 2, 3], five, ids(five), 0));
+        assert!(!holds(&[], five, ids(&[1, 2, 3]), 0));
+        let replaced_in_place = [ids(&[1, 2, 3, 4]), vec![ReplicaId::new(NodeId(5), 1)]].concat();
+        assert!(!holds(&[], five, replaced_in_place, 0));
+    }
 }

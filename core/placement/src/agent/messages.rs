@@ -143,7 +143,7 @@ impl Agent {
             Message::UsersResponse { cluster, enforced, saved, leads, is_in_doubt } => {
                 if self.local_map_store.published().is_some_and(|map| map.cluster == cluster) {
                     self.user_confirmations.note_saved(from, saved, now);
-                    self.user_confirmations.note_enforced(enforced, &leads);
+                    self.user_confirmations.note_enforced(from, enforced, &leads);
                     self.users_checks.note_enforced(from, enforced, is_in_doubt);
                 }
             }
@@ -159,6 +159,9 @@ impl Agent {
                 }
             }
             Message::StatusResponse { call, report, console_metrics } => {
+                if self.local_map_store.published().is_some_and(|it| it.cluster == report.cluster) {
+                    self.user_confirmations.note_report(&report);
+                }
                 self.recoveries.record_response(call, &report);
                 self.status_requests.record_response(call, report, console_metrics, now);
             }

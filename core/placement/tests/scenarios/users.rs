@@ -84,6 +84,18 @@ fn a_change_is_confirmed_once_every_node_has_it_or_every_group_refuses_the_rest(
 }
 
 #[test]
+fn a_change_is_confirmed_without_any_one_zone() {
+    for zone in 0..3 {
+        let mut harness = Harness::in_zones(9, 3, 1);
+        propose(&mut harness, 0, table(1, "ann"));
+        assert_eq!(harness.voters_of(GroupId::MAP).len(), 5);
+        (zone..9).step_by(3).for_each(|node| harness.kill(node));
+        harness.run(seconds(5));
+        assert!(is_confirmed(&mut harness, (zone + 1) % 3), "without zone {zone}");
+    }
+}
+
+#[test]
 fn new_users_are_enforced_before_they_are_saved_and_confirmed_only_afterwards() {
     let mut harness = Harness::formed(3);
     let (mut map, now) = (ShardMap::clone(&harness.map()), harness.now);
