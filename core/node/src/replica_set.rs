@@ -21,6 +21,7 @@ use tallyport_model::{
         DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Fingerprint, Position, Recovered,
         RecoveredReplica, Site, Stop,
     },
+    placement::Role,
     replication, verify,
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment, RunStatus};
@@ -244,6 +245,9 @@ impl ReplicaSet {
                 self.touch(group);
             }
         }
+        let stays =
+            view.map.members.get(&ctx.router.node).is_some_and(|it| it.role == Role::Active);
+        self.running.values_mut().for_each(|slot| slot.replica.raft.set_node_stays(stays));
     }
 
     /// A replica that took no part in a rebuild may never see the entries that contradict its own, so the

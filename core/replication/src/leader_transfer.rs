@@ -48,7 +48,9 @@ pub(crate) struct LeaderTransfer {
     is_postponed: bool,
     /// Whether clients have snapshots pinned at this leader.
     has_pins: bool,
-    /// When the transfer to the preferred replica first waited for them.
+    /// Whether this node is to stay in the cluster, so that nobody waits for its replica to go.
+    node_stays: bool,
+    /// When the transfer to the preferred replica, or this leader's removal, first waited for them.
     awaits_pins_since: Option<Instant>,
 
     /// The replica that placement wants as the leader.
@@ -93,6 +95,10 @@ impl LeaderTransfer {
 
     pub fn postpone(&mut self, is_postponed: bool) {
         self.is_postponed = is_postponed;
+    }
+
+    pub fn set_node_stays(&mut self, stays: bool) {
+        self.node_stays = stays;
     }
 
     /// Returns whether a transferee that has been chosen must be reconsidered.
@@ -214,9 +220,7 @@ impl LeaderTransfer {
         {
             return None;
         }
-        let is_unwell =
-            self.declines_to_lead(ctx) || node.is_disk_full || node.slow_nodes.hosts(ctx.replica);
-        if self.is_postponed && !is_unwell {
+        if self.is_postponed && !self.is_unwell(ctx, node) {
             return None;
         }
         let mut eligible = leadership.followers(ctx).map(|(peer, _)| peer).filter(|peer| {
@@ -229,6 +233,26 @@ impl LeaderTransfer {
         let peer = eligible.find(|peer| peer.id == preferred)?;
         (self.is_time_to_return(ctx, peer, since_attempt) && !self.awaits_pins(ctx))
             .then_some(preferred)
+    }
+
+    fn is_unwell(&self, ctx: &Context, node: NodeConditions) -> bool {
+        self.declines_to_lead(ctx) || node.is_disk_full || node.slow_nodes.hosts(ctx.replica)
+    }
+
+    /// Whether this leader should stay a voter for now, for the sake of its pins. A move that relieves
+    /// its node, or a group that has a voter in trouble, does not wait.
+    pub fn puts_off_removal(
+        &mut self,
+        ctx: &Context,
+        leadership: &Leadership,
+        node: NodeConditions,
+    ) -> bool {
+        let is_sound = |peer: &Peer| peer.is_responsive && peer.health == Health::Fit;
+        let mut others = ctx.membership.voters.iter().filter(|&&id| id != ctx.replica);
+        self.node_stays
+            && !self.is_unwell(ctx, node)
+            && others.all(|&id| leadership.peer(id).is_some_and(is_sound))
+            && self.awaits_pins(ctx)
     }
 
     /// The wait is counted from the first pin, so that a chain of them cannot prevent balance.

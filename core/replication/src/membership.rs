@@ -80,6 +80,10 @@ impl ConfChange {
         true
     }
 
+    pub fn demotes(&self, replica: ReplicaId) -> bool {
+        matches!(self, ConfChange::EnterJoint { demote, .. } if demote.contains(&replica))
+    }
+
     pub fn to_entry(&self) -> eraftpb::Entry {
         let entry_type = eraftpb::EntryType::EntryConfChangeV2;
         eraftpb::Entry { entry_type, data: codec::encode(self).into(), ..Default::default() }

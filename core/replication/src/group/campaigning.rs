@@ -116,6 +116,12 @@ impl Group {
         }
     }
 
+    /// Says whether this node is to stay in the cluster. If so, a move of its leader's own replica waits
+    /// for pins too.
+    pub fn set_node_stays(&mut self, stays: bool) {
+        self.transfer.set_node_stays(stays);
+    }
+
     pub(super) fn transfer_if_due(&mut self) {
         let Some(leadership) = &self.leadership else { return };
         let node = NodeConditions {

@@ -18,6 +18,7 @@ use tallyport_model::{
 use super::Group;
 use crate::{
     leader::{Leadership, flow_control, peer::Peer},
+    leader_transfer::NodeConditions,
     wire,
 };
 
@@ -287,8 +288,17 @@ impl Group {
 
     fn move_toward_target(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        if let Some(step) = self.target.next_step(&self.ctx, leadership) {
-            self.ctx.raft.pending_conf_index = self.append(step.to_entry());
+        let Some(step) = self.target.next_step(&self.ctx, leadership) else { return };
+        let node = NodeConditions {
+            is_disk_full: self.disk_space.is_full,
+            slow_nodes: &self.slow_nodes,
+            succession: &self.election_timer.succession,
+        };
+        if step.demotes(self.ctx.replica)
+            && self.transfer.puts_off_removal(&self.ctx, leadership, node)
+        {
+            return;
         }
+        self.ctx.raft.pending_conf_index = self.append(step.to_entry());
     }
 }

@@ -150,6 +150,29 @@ fn only_a_transfer_for_balance_waits_for_pins() {
 }
 
 #[test]
+fn a_leader_s_own_replica_waits_for_pins_if_it_moves_only_for_balance() {
+    let endings: [fn(&mut Harness); 6] = [
+        |harness| harness.group(0).note_pins(false),
+        |harness| harness.group(0).set_node_stays(false),
+        |harness| harness.group(0).resign(),
+        |harness| harness.group(0).set_disk_full(true),
+        |harness| harness.kill(2),
+        |harness| harness.run(25_000),
+    ];
+    for ending in endings {
+        let mut harness = Harness::new();
+        harness.group(0).set_node_stays(true);
+        harness.group(0).note_pins(true);
+        harness.set_target(&[1, 2, 3], Some(1));
+        harness.run(5000);
+        harness.write(1);
+        assert_eq!(harness.leader(), Some(0));
+        ending(&mut harness);
+        harness.within(5000, |harness| harness.leader().is_some_and(|leader| leader != 0));
+    }
+}
+
+#[test]
 fn a_new_pin_ends_a_warm_up_at_once_but_a_chain_of_pins_is_waited_for_only_so_long() {
     let mut harness = with_transferees_that_are_never_ready();
     harness.set_target(&[0, 1, 2], Some(1));
