@@ -150,6 +150,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [background traffic](decisions/background-traffic.md) | Why 1,000 nodes stayed down when their load had gone, and the limits on what they now send. |
 | [fleet-generator](decisions/fleet-generator.md) | How generators start together, share a check and time the bare network. |
 | [scaling-runs](decisions/scaling-runs.md) | Every run on 5 to 40 machines and on 1,000 nodes, and an estimate for 400 machines. |
+| [borrowed-links](decisions/borrowed-links.md) | A lane whose connection is in doubt also uses one that works. |
 | [broken-links](decisions/broken-links.md) | Relaying around a link that has failed, at no cost while links work. |
 | [slow-links](decisions/slow-links.md) | Keeping large transfers from delaying heartbeats, and from being sent twice. |
 | [one prober](decisions/one-prober.md) | Three ways to merge the pings for links, slow nodes and clocks, and why none was kept. |

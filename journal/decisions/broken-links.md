@@ -2,6 +2,7 @@
 
 **Conclusion.** When the link between two nodes fails, their workers relay messages through a third node.
 Service resumes in about 0.6 s with no election, and the mechanism costs almost nothing while links work.
+If only some of two nodes' connections work, the other lanes [borrow those](borrowed-links.md).
 
 ## The problem
 

@@ -12,6 +12,7 @@
 | [forbidden-script-uses-id](forbidden-script-uses-id.md) | A script that lacked a right aborted its ID for good, with a reply that named no right. |
 | [idle-users](idle-users.md) | Only the limit on open files bounded a user's idle connections, and `--memory` now limits their number too. |
 | [lost-users-return](lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
+| [lost-zone-blocks-user-changes](lost-zone-blocks-user-changes.md) | A change to the users was confirmed only if each group lacked at most one node, although a group of five has a majority without two. |
 | [new-authority](new-authority.md) | Until some user had been edited, each node took the admin's password from its own `admin.hash`, so new certificates changed it one node at a time. |
 | [overflow-oracle](overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
 | [password-reset-called-undone](password-reset-called-undone.md) | An edit that replaced a password seemed undone whenever another edit closely followed it, and a node now compares the user with the one that it proposed. |

@@ -19,6 +19,7 @@
 | [commands-stay-on-cut-off-node](commands-stay-on-cut-off-node.md) | Commands took a cut-off node's view for the cluster's, and they now ask the other members before they believe that a majority is lost. |
 | [finalized-standby-forgets-move](finalized-standby-forgets-move.md) | A follower noted its backup only as it started, and it now does so again once the upgrade is finalized. |
 | [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
+| [growth-loses-snapshot](growth-loses-snapshot.md) | A leader whose own replica was moved for balance left at once, without the wait for snapshots that a transfer for balance makes. |
 | [killed-follower-disowns-default](killed-follower-disowns-default.md) | A follower that died among its edits of users no longer took `default` for the backup's, so it now notes both the old rules and the new. |
 | [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |

@@ -5,12 +5,15 @@
 | [abandoned-learner](abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
 | [called-off-move](called-off-move.md) | A leader with an old map could carry out a move that the planner had called off, and the newcomer's node then deleted a voter's data, which lost acknowledged commits if one more disk failed. |
 | [circling-leaders](circling-leaders.md) | A hot shard that made its leader look slow was moved every seven seconds without end, where the hold-down should have made such moves ever rarer. |
+| [dead-leaders-found-one-by-one](dead-leaders-found-one-by-one.md) | Long after a zone was lost, each worker still found each of its dead leaders by a timeout, so pipelines over many shards were refused. |
+| [expired-leader-is-not-relayed](expired-leader-is-not-relayed.md) | A node whose certificate had expired went on leading over its open connections, and a peer that restarted could not reach it by any path. |
 | [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
 | [hung-reads-keep-leader](hung-reads-keep-leader.md) | This bug is open: only writes count as a stalled disk, so a node that cannot read keeps its shards, and is given more. |
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [many-broken-links](many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
 | [misread-settings](misread-settings.md) | `Rack1` and `rack1` were two zones, which put a majority of some shards in one rack, and `5M` was five months. |
 | [no-replica-is-down](no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
+| [peer-port-firewalled](peer-port-firewalled.md) | A node whose peer port was blocked kept its leaders over the connections that it had dialled, but no ping could reach it, so nobody relayed to it. |
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
 | [ready-after-newcomer-restarts](ready-after-newcomer-restarts.md) | This bug is open: a node knows that it is a newcomer only for one run. |
