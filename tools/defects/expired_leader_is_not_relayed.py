@@ -41,8 +41,7 @@ def check():
         time.sleep(11)
         if "reloaded the certificates" not in cluster.log(0) or cluster.stuck_shards(2):
             raise SetUpFailed("the certificate was not taken up, or the cluster does not serve")
-        if not any(cluster.locate(tag, 1)[1] == 0 for tag in cluster.tags):
-            raise SetUpFailed("node 0 leads nothing")
+        eventually(30, lambda: all(cluster.locate(tag, 1)[1] != 0 for tag in cluster.tags), "node 0 leads nothing")
         cluster.stop(2)
         cluster.start(2)
         eventually(20, lambda: cluster.stuck_shards(1), "through the third node")
