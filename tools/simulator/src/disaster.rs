@@ -233,8 +233,12 @@ impl Disaster<'_> {
         // The planner may begin a repair meanwhile, and the command then rightly asks to be run again.
         let report = self.reports.last().expect("it has just been added");
         let after = self.generations(asked);
-        let is_overtaken =
-            |shard: u16| before.get(usize::from(shard)) != after.get(usize::from(shard));
+        // It does so too if a shard had kept a majority, which has caught up and serves by now.
+        let leaders = self.run.cluster.leaders();
+        let is_overtaken = |shard: u16| {
+            before.get(usize::from(shard)) != after.get(usize::from(shard))
+                || leaders.contains_key(&GroupId(shard))
+        };
         if matches!(&answer, Some(AdminAnswer::Refused(why)) if why.contains("cluster changed"))
             && (report.shards.iter().any(|loss| is_overtaken(loss.shard))
                 || report.rebuilds_map && before != after)

@@ -648,8 +648,11 @@ fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_firs
     let split = |run: &mut Run, at| {
         let (planner, shards) =
             (run.cluster.leaders()[&GroupId::MAP].0, run.cluster.slots().shard_count());
-        run.cluster.admin(planner, AdminRequest::Split(Slot(at)));
-        run.pass(seconds(3)).unwrap();
+        // It asks again, as the command does, since a rebuild may not have settled yet.
+        for _ in 0..3 {
+            run.cluster.admin(planner, AdminRequest::Split(Slot(at)));
+            run.pass(seconds(1)).unwrap();
+        }
         assert_eq!(run.cluster.slots().shard_count(), shards + 1);
     };
     let recover = |run: &mut Run| {
