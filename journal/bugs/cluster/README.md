@@ -25,6 +25,7 @@
 | [slow-node-gives-way](slow-node-gives-way.md) | A fix for too many slow nodes kept a second slow node from being found in a cluster that had grown, so it was undone. |
 | [stalled-disk-freezes-routes](stalled-disk-freezes-routes.md) | This bug is open: a node that cannot save a shard map routes by an old one. |
 | [stalled-newcomer-blocks-repair](stalled-newcomer-blocks-repair.md) | This bug is open: the planner never gives up a learner that makes no progress. |
+| [starved-read-back](starved-read-back.md) | A replica read entries back only if its worker's budget for logs had room at its turn, and busier replicas could always spend that first. |
 | [trimmed-under-follower](trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |
 | [two-slow-of-three](two-slow-of-three.md) | Delays that move between nodes within seconds can get two of three called slow, until a hold-down ends. |
 | [unknown-planner](unknown-planner.md) | A node that came back with an old map never got a new one if its links to the planner and to its `--join` peers were broken, so it now asks the map's other replicas too. |

@@ -159,12 +159,18 @@ impl Group {
     }
 
     pub(super) fn fetch_if_needed(&mut self) {
-        if self.memory_limit.is_constrained() {
+        // The budget may always be spent when this replica's turn comes. So a leader, which knows the size
+        // of what it has yet to apply, may read that back if it fits in its share.
+        let has_room = !self.memory_limit.is_constrained();
+        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
+        let fits_share = self.leadership.as_ref().is_some_and(|it| it.is_ready())
+            && self.applier.unapplied_bytes() + self.applier.unstored_bytes() <= backlog_limit;
+        if !has_room && !fits_share {
             return;
         }
         // The follower that is least behind is the likeliest to be needed for a majority.
-        let nearest = || self.followers_awaiting_disk().map(|(_, first)| first).max();
-        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
+        let nearest =
+            || self.followers_awaiting_disk().map(|(_, first)| first).max().filter(|_| has_room);
         if let Some((first, max_bytes)) = self.applier.next_page(&self.ctx, backlog_limit, nearest)
         {
             self.applier.fetch(&mut self.ctx, first, max_bytes);

@@ -84,3 +84,23 @@ fn a_snapshot_whose_chunks_take_seconds_asks_for_few_of_them_twice() {
     // The rig's disk puts eight rows in a chunk.
     assert!((20..=23).contains(&harness.chunks_sent), "{} chunks", harness.chunks_sent);
 }
+
+#[test]
+fn a_constrained_leader_reads_back_the_small_entries_that_it_has_yet_to_apply() {
+    let mut harness = Harness::new();
+    let (leader, tuning) = (harness.leader().unwrap(), harness.tuning.clone());
+    harness.run(2000);
+    let stored = harness.group(leader).last_stored();
+    harness.group(leader).set_memory(0, 8 * LARGE, &tuning);
+    harness.group(leader).constrain(Some(0));
+    let stall_followers = |harness: &mut Harness, is_stalled| {
+        (1..3).for_each(|nth| harness.nodes[(leader + nth) % 3].disk.log_stalled = is_stalled);
+    };
+    stall_followers(&mut harness, true);
+    for _ in 0..3 {
+        harness.propose(leader).unwrap();
+        harness.run(20);
+    }
+    stall_followers(&mut harness, false);
+    harness.within(3000, |harness| harness.group(leader).last_stored() >= stored + 3);
+}
