@@ -591,6 +591,8 @@ pub struct Recovered {
     pub is_staggered: bool,
     /// The sync clock's counts at the last start without evidence, unless the check of those has ended.
     pub unchecked_counts: Option<BTreeMap<NodeId, u64>>,
+    /// Which lost writes each replica has made up for.
+    pub verified_counts: crate::sync_clock::VerifiedCounts,
 }
 
 impl Recovered {

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, ops::Range};
 use serde::{Deserialize, Serialize};
 
 pub use self::counts::{LostWrite, PAGED_COUNTS, Stamp, SyncCounts};
-use crate::{GroupId, NodeId};
+use crate::{GroupId, NodeId, disk::Recovered};
 
 /// What a disk that has no clock asks about, in place of a count. Only evidence shows that no write is lost.
 pub const ANY_WRITE: u64 = u64::MAX;
@@ -36,6 +36,40 @@ impl SyncClock {
         if let Some(gaps) = stamp.gaps {
             self.gaps = gaps;
         }
+    }
+}
+
+/// The node's own count when each replica was last known to be current.
+///
+/// A replica has made up for any write that its disk lost before then, though others may still tell of it.
+#[derive(Debug, Clone, Default)]
+pub struct VerifiedCounts {
+    /// For the replicas that were found at this start. The disk must keep these before any replica runs.
+    pub by_group: BTreeMap<GroupId, u64>,
+    /// The disk's last count, which serves for any other replica.
+    last: u64,
+}
+
+impl VerifiedCounts {
+    /// Goes on from the counts that the last start has `kept` on the disk of `node`.
+    pub fn new(node: NodeId, disk: &Recovered, kept: &BTreeMap<GroupId, u64>) -> VerifiedCounts {
+        let last = disk.sync_clock.counts.get(&node).copied().unwrap_or(0);
+        let by_group = disk.replicas.iter().map(|replica| {
+            let is_unverified = replica.record.verification.evidence.is_none();
+            let earlier = kept.get(&replica.group).filter(|_| is_unverified);
+            (replica.group, earlier.copied().unwrap_or(last))
+        });
+        VerifiedCounts { by_group: by_group.collect(), last }
+    }
+
+    /// The count for this group's replica.
+    pub fn of(&self, group: GroupId) -> u64 {
+        self.by_group.get(&group).copied().unwrap_or(self.last)
+    }
+
+    /// Holds no lost write against this group's replica, on an operator's word.
+    pub fn accept(&mut self, group: GroupId) {
+        self.by_group.insert(group, u64::MAX);
     }
 }
 

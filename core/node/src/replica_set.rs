@@ -126,7 +126,7 @@ impl ReplicaSet {
     ) {
         let Some(slot) = self.running.get_mut(&group) else { return };
         let replica = slot.touch(group, &mut self.touched);
-        self.lost_writes.warn(&mut replica.raft, &message.body);
+        self.lost_writes.warn(group, &mut replica.raft, &message.body);
         slot.within_budget(&mut self.log_budget, |replica| {
             replica.receive_raft_message(from, message)
         });

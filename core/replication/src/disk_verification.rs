@@ -79,7 +79,7 @@ pub(crate) struct Recovery {
     required: Credibility,
     /// Another copy of this disk has taken part since, or a past that this one has lost.
     is_superseded: bool,
-    /// Another node has heard of a write that the disk lacks.
+    /// Another node has heard of a write that the disk lacks, and the replica is still silent.
     has_lost_write: bool,
     /// The disk knows that it has been moved or copied, so its original may yet run.
     has_moved: bool,
@@ -263,7 +263,6 @@ impl Recovery {
 
     pub fn note_lost_write(&mut self) {
         self.has_lost_write = true;
-        self.doubt();
         self.give_up_evidence();
     }
 
@@ -417,7 +416,7 @@ impl Recovery {
 
     /// Takes part again, but votes in no term that a witness knows to have begun.
     pub fn end_silence(&mut self, ctx: &mut Context) {
-        self.silent = false;
+        (self.silent, self.has_lost_write) = (false, false);
         let term = self.highest_term(ctx);
         if term > ctx.raft.term {
             ctx.become_follower(term);

@@ -2,7 +2,8 @@
 //! of settings accepts no later copies.
 //!
 //! The flag counts only if the last start was not given it. A snapshot may be from before its first use, so
-//! it overrules the sync clock only for files that the last start held back, or for a `--new-cluster`.
+//! it overrules the sync clock only for files that the last start held back, for replicas that it left
+//! waiting, or for a `--new-cluster`.
 
 use std::{
     fs::{self, File},
@@ -10,7 +11,7 @@ use std::{
     path::Path,
 };
 
-use tallyport_model::disk::Recovered;
+use tallyport_model::{GroupId, disk::Recovered};
 use tallyport_storage::Disk;
 
 use crate::Config;
@@ -37,7 +38,12 @@ pub(crate) fn is_in_force(dir: &Path, is_given: bool) -> io::Result<bool> {
 /// Whether this process takes its files as they are. That is decided when it first opens them, so it never
 /// accepts a refusal of its own.
 #[derive(Default)]
-pub(crate) struct Acceptance(Option<bool>);
+pub(crate) struct Acceptance {
+    takes_all: Option<bool>,
+    /// The replicas that the last start left waiting. Of copies from different moments, only the later ones
+    /// are held back, and the earlier ones wait like this.
+    waiting: Option<Vec<GroupId>>,
+}
 
 impl Acceptance {
     /// Accepts the files, or else begins the check of their clock.
@@ -49,7 +55,16 @@ impl Acceptance {
     ) -> io::Result<()> {
         let is_given = config.accepts_partial_transactions;
         let is_meant = is_given && (config.new_cluster.is_some() || disk.was_held_back(found)?);
-        found.is_accepted = *self.0.get_or_insert(is_meant);
+        found.is_accepted = *self.takes_all.get_or_insert(is_meant);
+        disk.keep_verified_counts(found)?;
+        let waiting = self.waiting.get_or_insert_with(|| {
+            let replicas = found.replicas.iter();
+            replicas
+                .filter(|it| is_given && it.record.verification.evidence.is_none())
+                .map(|it| it.group)
+                .collect()
+        });
+        waiting.iter().for_each(|&group| found.verified_counts.accept(group));
         // This comes first, or after a crash the check that begins here would pass for an earlier refusal.
         if is_given {
             use_up(&config.dir)?;

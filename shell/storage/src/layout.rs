@@ -10,6 +10,7 @@
 //! DIVERGED                  present once a replica holds writes that its group has lost
 //! STAGGERED                 present if the files depend on writes that others have lost: see `sync_clock.rs`
 //! UNCHECKED                 the counts that other nodes have yet to confirm: see `sync_clock.rs`
+//! VERIFIED                  the node's count when each replica was last current: see `sync_clock.rs`
 //! ACCEPTED                  present if the last start was given `--accept-partial-transactions`
 //! RECOVERY_KEY              a secret that the server writes at each start, for `tallyport recover`
 //! migration-*/              a converted log and engine, while an older format is opened: see `migration.rs`

@@ -2,7 +2,12 @@
 
 use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
-use tallyport_model::{NodeId, codec, disk::Recovered, sync_clock::SyncCounts};
+use serde::de::DeserializeOwned;
+use tallyport_model::{
+    NodeId, codec,
+    disk::Recovered,
+    sync_clock::{SyncCounts, VerifiedCounts},
+};
 
 use crate::{
     Disk,
@@ -11,6 +16,7 @@ use crate::{
 
 const STAGGERED: &str = "STAGGERED";
 const UNCHECKED: &str = "UNCHECKED";
+const VERIFIED: &str = "VERIFIED";
 
 /// The file names its node, since a later one may be given the directory.
 pub(crate) fn is_staggered(dir: &Path, node: NodeId) -> io::Result<bool> {
@@ -38,11 +44,34 @@ impl Disk {
 
     fn unchecked_counts(&self, recovered: &Recovered) -> io::Result<Option<BTreeMap<NodeId, u64>>> {
         Ok(read_if_found(&self.shared.config.dir.join(UNCHECKED))?.map(|bytes| {
-            let stored = verified(&bytes).and_then(|body| codec::decode::<(NodeId, _)>(body).ok());
             // The present counts stand in for a damaged file's, or an earlier node's.
-            let own = stored.filter(|(node, _)| *node == self.node());
-            own.map_or_else(|| recovered.sync_clock.counts.clone(), |(_, counts)| counts)
+            self.decode_own(&bytes).unwrap_or_else(|| recovered.sync_clock.counts.clone())
         }))
+    }
+
+    fn decode_own<T: DeserializeOwned>(&self, file: &[u8]) -> Option<T> {
+        let (node, contents) = codec::decode::<(NodeId, T)>(verified(file)?).ok()?;
+        (node == self.node()).then_some(contents)
+    }
+
+    /// Fills in [`Recovered::verified_counts`], and keeps them for the next start if any replica must wait.
+    pub fn keep_verified_counts(&self, recovered: &mut Recovered) -> io::Result<()> {
+        let dir = &self.shared.config.dir;
+        let path = dir.join(VERIFIED);
+        let file = read_if_found(&path)?;
+        let kept = file.as_ref().and_then(|bytes| self.decode_own(bytes)).unwrap_or_default();
+        recovered.verified_counts = VerifiedCounts::new(self.node(), recovered, &kept);
+        if !recovered.has_evidence() {
+            let body = codec::encode(&(self.node(), &recovered.verified_counts.by_group));
+            let draft = path.with_extension("draft");
+            write_durably(&draft, &checksummed(&body))?;
+            std::fs::rename(draft, path)?;
+        } else if file.is_some() {
+            std::fs::remove_file(path)?;
+        } else {
+            return Ok(());
+        }
+        sync_directory(dir)
     }
 
     /// Whether an earlier start held these very files back, so that no replica has written since. Ask

@@ -72,6 +72,7 @@ pub struct Contents {
     pub unreadable: bool,
     pub is_staggered: bool,
     pub unchecked_counts: Option<BTreeMap<NodeId, u64>>,
+    pub verified_counts: BTreeMap<GroupId, u64>,
     /// The clusters from which files have been set aside.
     pub quarantined: Vec<ClusterId>,
     pub last_run: Option<LastRun>,

@@ -14,6 +14,7 @@ use tallyport_model::{
     disk::{DiskCondition, DiskEvent, Recovered},
     last_run::LastRun,
     placement::ShardMap,
+    sync_clock::VerifiedCounts,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
@@ -195,6 +196,9 @@ impl Machine {
             self.disk.contents.unchecked_counts = Some(recovered.sync_clock.counts.clone());
         }
         recovered.unchecked_counts.clone_from(&self.disk.contents.unchecked_counts);
+        let kept = &mut self.disk.contents.verified_counts;
+        recovered.verified_counts = VerifiedCounts::new(self.node, &recovered, kept);
+        kept.clone_from(&recovered.verified_counts.by_group);
         recovered.evidence.is_rolled_back |=
             self.is_proved_old && self.condition != DiskCondition::Sound;
         if tallyport_placement::has_moved(recovered.node.as_deref(), &peer_address(self.address)) {

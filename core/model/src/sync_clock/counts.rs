@@ -37,18 +37,16 @@ pub struct SyncCounts {
     own: Mutex<OwnWrites>,
     /// The counts between the disk's last and this run's first.
     opening_gap: Range<u64>,
-    /// By [`LostWrite`].
-    heard_losses: [AtomicBool; 3],
+    /// The highest count of each kind of [`LostWrite`] that has been heard.
+    heard_losses: [AtomicU64; 2],
     is_paged: AtomicBool,
 }
 
 /// When a node made a write that its disk no longer has. Only runs that wrote entries count.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LostWrite {
-    /// Before the disk's last run, so the disk was rolled back before an earlier start.
-    BeforeLastRun,
-    /// In that run, so the disk was copied while it ran.
-    InLastRun,
+    /// In the disk's last run or before it.
+    UpToLastRun,
     /// In a run that the disk knows nothing of.
     InLaterRun,
 }
@@ -148,11 +146,10 @@ impl SyncCounts {
         let known = slot.count.load(Relaxed);
         if is_own && !(self.opening_gap.end..=known).contains(&count) && self.has_lost(count) {
             let lost = match count.checked_sub(self.opening_gap.start) {
-                None => LostWrite::BeforeLastRun,
-                Some(..MIN_GAP) => LostWrite::InLastRun,
+                None | Some(..MIN_GAP) => LostWrite::UpToLastRun,
                 Some(_) => LostWrite::InLaterRun,
             };
-            self.heard_losses[lost as usize].store(true, Relaxed);
+            self.heard_losses[lost as usize].fetch_max(count, Relaxed);
         }
         if count > known {
             // The known count may be some way into the gap.
@@ -170,8 +167,8 @@ impl SyncCounts {
         self.place(slot).get().map_or(0, |slot| slot.former_count.load(Relaxed))
     }
 
-    /// Whether some node has told this one of such a write.
-    pub fn has_heard_of(&self, lost: LostWrite) -> bool {
+    /// The count of the latest such write of which some node has told this one, or zero.
+    pub fn latest_heard(&self, lost: LostWrite) -> u64 {
         self.heard_losses[lost as usize].load(Relaxed)
     }
 
@@ -283,7 +280,7 @@ mod tests {
 
     #[test]
     fn a_node_notes_when_it_made_the_lost_writes_that_it_hears_of() {
-        use LostWrite::{BeforeLastRun, InLastRun, InLaterRun};
+        use LostWrite::{InLaterRun, UpToLastRun};
         let mut disk = SyncClock::default();
         let [first, last] = [1, 2].map(|wall| write(&run(&disk, wall), &mut disk));
         let later = write(&run(&disk, 3), &mut disk.clone());
@@ -291,15 +288,16 @@ mod tests {
         for (count, expected) in [
             (first, None),
             (last, None),
-            (first + 1, Some(BeforeLastRun)),
-            (last + 1, Some(InLastRun)),
+            (first + 1, Some(UpToLastRun)),
+            (last + 1, Some(UpToLastRun)),
             (later, Some(InLaterRun)),
         ] {
             let counts = run(&disk, 5);
             write(&counts, &mut disk.clone());
             counts.hear(NODE, count);
-            for lost in [BeforeLastRun, InLastRun, InLaterRun] {
-                assert_eq!(counts.has_heard_of(lost), Some(lost) == expected, "{expected:?}");
+            for lost in [UpToLastRun, InLaterRun] {
+                let latest = if Some(lost) == expected { count } else { 0 };
+                assert_eq!(counts.latest_heard(lost), latest, "{expected:?}");
             }
         }
     }

@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use tallyport_model::{
+    GroupId,
     disk::Recovered,
     placement::ShardMap,
     replication::{Body, Credibility},
-    sync_clock::{LostWrite, SyncCounts},
+    sync_clock::{LostWrite, SyncCounts, VerifiedCounts},
 };
 use tallyport_replication::Group;
 
@@ -19,8 +20,7 @@ const ALL_ARE_WITNESSES: usize = 3;
 
 pub(super) struct LostWrites {
     counts: Arc<SyncCounts>,
-    /// The last run ended before all of its replicas were verified.
-    was_unverified: bool,
+    verified: VerifiedCounts,
     /// An operator has taken the disk as it is.
     is_accepted: bool,
     /// Some node may have heard of writes to a group of which it is no witness.
@@ -31,10 +31,9 @@ pub(super) struct LostWrites {
 
 impl LostWrites {
     pub fn new(disk: &Recovered) -> LostWrites {
-        let mut records = disk.replicas.iter().map(|it| &it.record.verification);
         LostWrites {
             counts: disk.sync_counts.clone(),
-            was_unverified: records.any(|it| it.evidence.is_none()),
+            verified: disk.verified_counts.clone(),
             is_accepted: disk.is_accepted,
             has_bystanders: false,
             is_run_witnessed: false,
@@ -47,26 +46,22 @@ impl LostWrites {
     }
 
     /// Tells a replica of any loss, before it takes this message.
-    pub fn warn(&self, raft: &mut Group, message: &Body) {
+    pub fn warn(&self, group: GroupId, raft: &mut Group, message: &Body) {
         let is_from_current_disk = match message {
             Body::RecoveryResponse { state, .. } => state.credibility == Credibility::Current,
             Body::RecoveryRequest { .. } => false,
             _ => return,
         };
-        // A witness that has rebooted compares the disks itself, and holds back if both others have lost
-        // writes. So three nodes get over a power cut with one old disk. Nor is a loss recorded then,
-        // since the whole cluster may have been restored, and an operator may yet accept that.
-        if (is_from_current_disk || self.has_bystanders) && self.is_any_lost() {
-            raft.note_lost_write(is_from_current_disk);
+        if self.is_any_lost(group) {
+            raft.note_lost_write(is_from_current_disk, self.has_bystanders);
         }
     }
 
-    fn is_any_lost(&self) -> bool {
-        let has_lost = |write| self.counts.has_heard_of(write);
+    fn is_any_lost(&self, group: GroupId) -> bool {
+        let has_lost = |write| self.counts.latest_heard(write) > self.verified.of(group);
         // The map knows which later runs took part in a shard. One that it refused was an old disk's.
-        (has_lost(LostWrite::InLastRun)
-            || has_lost(LostWrite::InLaterRun) && !self.is_run_witnessed
-            || has_lost(LostWrite::BeforeLastRun) && self.was_unverified)
+        (has_lost(LostWrite::UpToLastRun)
+            || has_lost(LostWrite::InLaterRun) && !self.is_run_witnessed)
             && !self.is_accepted
     }
 }

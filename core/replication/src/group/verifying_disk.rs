@@ -75,14 +75,21 @@ impl Group {
         }
     }
 
-    /// Another node has heard of a write that this disk lacks, so the replica counts as rolled back unless
-    /// something has spoken for it already. With `must_record`, it does so at later starts too.
-    pub fn note_lost_write(&mut self, must_record: bool) {
+    /// Another node has heard of a write that this disk lacks. Unless something has spoken for the replica
+    /// already, it is no witness until its own silence has ended, so two such disks never vouch for each other.
+    ///
+    /// It believes witnesses that have only rebooted if no other node could know better, so three nodes get
+    /// over a power cut with one old disk. The loss is recorded only beside a current witness, since the
+    /// whole cluster may have been restored, and an operator may yet accept that.
+    pub fn note_lost_write(&mut self, is_witness_current: bool, has_bystanders: bool) {
         let recovery = self.disk_status.recovery_mut().filter(|it| it.is_unverified());
         let Some(recovery) = recovery else { return };
         coverage::reached("replication: another node has heard of a write that the disk lacks");
         recovery.note_lost_write();
-        if must_record && !std::mem::replace(&mut self.is_rolled_back, true) {
+        if is_witness_current || has_bystanders {
+            recovery.doubt();
+        }
+        if is_witness_current && !std::mem::replace(&mut self.is_rolled_back, true) {
             self.writer.mark_record_stale();
             self.write(Discard::Nothing);
         }

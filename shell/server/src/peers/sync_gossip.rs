@@ -189,7 +189,7 @@ mod tests {
         to.synced(latest);
         [7, latest].into_iter().for_each(|count| from.hear(NodeId(2), count));
         link(&from, &to)();
-        assert!(to.has_heard_of(tallyport_model::sync_clock::LostWrite::InLastRun));
+        assert_eq!(to.latest_heard(tallyport_model::sync_clock::LostWrite::UpToLastRun), 7);
     }
 
     #[test]

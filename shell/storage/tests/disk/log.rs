@@ -329,6 +329,24 @@ fn unchecked_counts_outlast_starts_with_evidence_until_the_check_ends() {
 }
 
 #[test]
+fn a_replica_keeps_its_verified_count_for_as_long_as_it_waits() {
+    let dir = scratch();
+    Harness::open(dir.path()).append(1, Discard::Nothing, vec![entry(1, 1, 5)]);
+    let harness = Harness::open(dir.path());
+    let start = |(count, evidence)| {
+        let mut found = harness.recovered.clone();
+        found.sync_clock.counts = [(harness.disk.node(), count)].into();
+        found.replicas[0].record.verification.evidence = evidence;
+        harness.disk.keep_verified_counts(&mut found).unwrap();
+        found.verified_counts.of(found.replicas[0].group)
+    };
+    let id = harness.recovered.evidence.id;
+    let (restarted, rebooted) = (Some(id), Some(!id));
+    let starts = [rebooted, None, None, rebooted, None, restarted, None];
+    assert_eq!((1..).zip(starts).map(start).collect::<Vec<_>>(), [1, 1, 1, 4, 4, 6, 7]);
+}
+
+#[test]
 fn every_write_of_the_shards_that_the_map_lacks_is_listed() {
     expect_all_but_the_first_shard_listed([(GroupId(1), vec![Cut::NO_SHARD])].into());
 }

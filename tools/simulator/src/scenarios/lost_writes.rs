@@ -54,17 +54,26 @@ impl Story {
         former
     }
 
+    fn switch_off(&mut self, machine: usize) {
+        self.run.cluster.crash(machine);
+        self.run.cluster.machines[machine].disk.last_marks.clear();
+    }
+
+    fn check_unread(&mut self) {
+        let answer = self.run.call(self.third, read(std::slice::from_ref(&self.key)));
+        let is_refused = matches!(answer, Ok(None | Some(Answer::Unavailable)));
+        assert!(is_refused, "the old disks serve: {answer:?}");
+    }
+
     /// Starts the shard's nodes twice, since a restart must not make them forget.
     fn check_refused(&mut self) {
-        let Story { run, pair, third, key } = self;
+        let Story { pair, third, .. } = *self;
         for _ in 0..2 {
-            pair.iter().chain([&*third]).for_each(|&machine| run.cluster.crash(machine));
-            run.start_all(*pair);
-            run.start_all([*third]);
-            let answer = run.call(*third, read(std::slice::from_ref(key)));
-            let is_refused = matches!(answer, Ok(None | Some(Answer::Unavailable)));
-            assert!(is_refused, "the old disks serve: {answer:?}");
-            let answer = run.ask(*third, AdminRequest::Status).unwrap();
+            pair.into_iter().chain([third]).for_each(|machine| self.run.cluster.crash(machine));
+            self.run.start_all(pair);
+            self.run.start_all([third]);
+            self.check_unread();
+            let answer = self.run.ask(third, AdminRequest::Status).unwrap();
             let Some(AdminAnswer::Status(status)) = answer else { panic!("{answer:?}") };
             assert!(status.verdict.contains("KNOWN TO BE OLD"), "{}", status.verdict);
         }
@@ -97,6 +106,45 @@ fn it_is_enough_that_it_has_heard_of_one_disks_loss() {
     story.commit_through(story.pair[0]);
     story.replace_disks(&snapshots);
     story.check_refused();
+}
+
+#[test]
+fn a_third_that_has_rebooted_stops_the_pair_though_its_own_check_has_ended() {
+    let mut story = Story::among(3);
+    let snapshots = story.run.disks();
+    story.commit_through(story.third);
+    story.run.pass(seconds(1)).unwrap();
+    story.switch_off(story.third);
+    story.run.pass(seconds(3)).unwrap();
+    story.commit_through(story.pair[0]);
+    story.switch_off(story.pair[0]);
+    story.run.start_all([story.third]);
+    story.replace_disks(&snapshots);
+    story.run.start_all(story.pair);
+    story.check_unread();
+}
+
+#[test]
+fn a_loss_that_was_made_up_for_is_not_held_against_a_disk_that_restarts_while_it_waits() {
+    let mut story = Story::among(3);
+    let [healed, other] = story.pair;
+    let early = story.run.disks().swap_remove(healed);
+    story.commit_through(healed);
+    story.run.pass(seconds(1)).unwrap();
+    (0..3).for_each(|machine| story.switch_off(machine));
+    let mut disks = story.run.disks();
+    disks[healed] = early;
+    story.replace_disks(&disks);
+    story.run.start_all(0..3);
+    story.run.commit_on_every_shard().unwrap();
+
+    story.switch_off(other);
+    for _ in 0..2 {
+        story.switch_off(healed);
+        story.run.start_all([healed]);
+    }
+    story.run.start_all([other]);
+    story.commit_through(healed);
 }
 
 #[test]
