@@ -13,7 +13,8 @@
 | A node with evidence asks too, and holds back. | Argued. A node outside the shard would stop itself and not the shard, and a stray copy could stop a running cluster. |
 | Refuse only if two witnesses have both lost writes. | Argued. It needs a new answer, and takes silence about the second disk for evidence. |
 | Every disk that has lost a write is rolled back. | Argued. Three nodes would no longer get over a power cut with one old disk. |
-| **The same, unless there are only three nodes and all have rebooted.** | Built. There the third node is a witness of every group, and compares the disks itself. |
+| The same, unless there are only three nodes and all have rebooted. | Built first, since the third node compares the disks itself. It [let two old disks serve](../bugs/old-disks/lost-write-still-witness.md). |
+| **Such a disk is never a witness, and among three nodes it believes two that have rebooted.** | Built. One old disk ends its silence first, and the others follow. Of two, neither can be first. |
 
 ## What the first design missed
 
@@ -21,6 +22,8 @@
 - **A refused disk still catches up in the map's group.** So where runs are recorded, the counts of a later run are left to the map to judge.
 - **A new run's count hides the lost one.** A node may hear it from a third. It therefore keeps the count from before the leap, and tells that to its owner first.
 - **The finding was always recorded.** Four snapshots from different moments then stayed down after the operator had accepted them, which `accepted_before_first_use` showed. It is now recorded only beside a current witness, and otherwise lasts for as long as some node tells of the write.
+- **A loss never expired.** Whether [it had been made up for](../bugs/old-disks/healed-disk-called-old.md) was guessed from the last run, and is now kept for each replica.
+- **Only nodes that held back could be accepted,** though [the others are those that have lost writes](../bugs/old-disks/accepted-copies-stay-down.md).
 
 ## The cost
 

@@ -3,9 +3,8 @@
 
 docs/runbook/moves-and-copies.md: "The same flag takes real copies as they are".
 
-Cause: the flag counts only on the nodes that were held back (`Acceptance::apply`, shell/server/src/acceptance.rs), which are the
-later ones. The earlier ones ran their replicas, so `LostWrites::is_accepted` (core/node/src/replica_set/lost_writes.rs) is false just
-where writes are lost, and they count as rolled back. accepted_before_first_use misses this. In the control no volume is rolled back."""
+The flag counted only on the nodes that were held back, which are the later ones. The earlier ones, which have lost writes, counted
+as rolled back. In the control no volume is rolled back."""
 
 import shutil
 import signal

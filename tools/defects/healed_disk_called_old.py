@@ -5,9 +5,8 @@ All three run on their own latest disks, so every shard must serve, and no disk 
 docs/runbook/node-that-waits.md: "Once the missing replica answers, the wait ends by itself". lost_writes.rs: "none of this delays a
 plain restart".
 
-Cause: node 0 keeps the count that node 1 once lost as its `former_count` (core/model/src/sync_clock/counts.rs), and tells it on each
-new link. `is_any_lost` (core/node/src/replica_set/lost_writes.rs) takes `BeforeLastRun && was_unverified` for a loss that was never
-made up for, but the unverified run is the short one that wrote no entries. In the control no disk is ever rolled back."""
+Node 0 keeps the count that node 1 once lost, and tells it on each new link. That passed for a loss that was never made up for,
+because node 1's last run had ended unverified. In the control no disk is ever rolled back."""
 
 import shutil
 import signal

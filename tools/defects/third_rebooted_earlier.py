@@ -4,10 +4,8 @@ Both start on their snapshots, beside a running node 0. No read may miss those k
 
 docs/guarantees.md: if a majority is old, "Tallyport refuses wherever a node that it can reach can tell".
 
-Cause: among three nodes `LostWrites::warn` (core/node/src/replica_set/lost_writes.rs) ignores a loss unless the witness is current,
-since "a witness that has rebooted compares the disks itself". But node 0's `SyncCheck` (core/placement/src/startup/sync_check.rs)
-ended for good when node 2 answered from its right disk, while its replicas still wait for node 1 and so are not current. Neither
-guard applies. In the control node 0 boots after node 2 is off."""
+Among three nodes, a loss was ignored unless the witness was current. But node 0's own comparison of the disks ends when node 2
+answers from its right disk, while its replicas still wait for node 1. In the control node 0 boots after node 2 is off."""
 
 import shutil
 import signal

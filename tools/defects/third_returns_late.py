@@ -5,9 +5,8 @@ starts some seconds after them. No read may miss those keys. A refusal is right.
 docs/guarantees.md: if a majority is old, "Tallyport refuses wherever a node that it can reach can tell". docs/internals/restarts.md:
 "two old disks cannot vouch for each other once any node that knows better has reached either".
 
-Cause: among three nodes `LostWrites::warn` (core/node/src/replica_set/lost_writes.rs) acts only when that very replica gets an answer
-from a current witness. Node 1 knows of its loss, but until its own next question to node 0 it goes on granting node 2's claims as a
-credible witness. Whichever repeats its question first wins, so this is tried three times. The control rolls back only node 1."""
+Node 1 knew of its loss, but until its own next question to node 0 it went on granting node 2's claims as a credible witness.
+That depends on which repeats its question first, so this is tried three times. The control rolls back only node 1."""
 
 import shutil
 import signal

@@ -19,6 +19,9 @@
 | [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [heard-writes](heard-writes.md) | Only nodes that had rebooted compared their counts of writes, so a node now takes any count of its own that it lacks as proof that it was rolled back. |
+| [lost-write-still-witness](lost-write-still-witness.md) | Two old disks of three served beside a node that had heard of their later writes, so a disk that has lost a write is now no witness until its own silence ends. |
+| [healed-disk-called-old](healed-disk-called-old.md) | A write that was lost long ago counted against any disk that restarted while it waited, so the disk now keeps the count at which each replica was last current. |
+| [accepted-copies-stay-down](accepted-copies-stay-down.md) | `--accept-partial-transactions` counted only on nodes that had held back, and now also excuses the lost writes of replicas that the last start left waiting. |
 | [joint-change-ends-unaware](joint-change-ends-unaware.md) | A voter that had witnessed no claim could end a joint change without recording the clone's number, and then elect an old log with the original, so the numbers now go with all news of a commit, and are recorded first. |
 | [killed-and-rebooted](killed-and-rebooted.md) | After `trust-disk` on an old copy whose machine had rebooted, the last commits were overwritten with no `DIVERGED`, so a copy of the files now counts as a disk that may be old, and after a rollback in place the witness sets those writes aside. |
 | [killed-at-once](killed-at-once.md) | A replica that had not heard of its last commits let them be overwritten after `trust-disk`, so it now keeps its last entries and says `DIVERGED` if the trusted disk was known to be old. |
@@ -40,6 +43,7 @@
 | [originals-return](originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
 | [outrun-claim](outrun-claim.md) | Each of two rebooted replicas heard of the other's claim from the third before the claim arrived, and refused it as taken, so their shard never served, and the news now says whose claim it was. |
 | [own-disk-after-split](own-disk-after-split.md) | A node's own disk, put back after an older copy was trusted, ignored the cluster's map and never said that it had diverged. |
+| [own-disks-called-old](own-disks-called-old.md) | This bug is open: among four or more nodes, an old disk writes in its other groups, so the node's own disk lacks those writes when it is put back, and its shard waits for `trust-disk`. |
 | [paused-original](paused-original.md) | An original that was only paused wrote over the file that said it was rolled back, so its copy now replaces that file with a new one. |
 | [planned-reboot](planned-reboot.md) | A planned reboot beside a dead node serves on [a seal](../../decisions/seals.md), from five nodes up or after SIGUSR1, and the bug stays open only for a bare SIGTERM in a smaller cluster. |
 | [power-cut-bad-disk](power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |

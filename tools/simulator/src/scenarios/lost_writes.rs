@@ -95,8 +95,8 @@ fn a_third_replica_that_has_heard_of_lost_writes_stops_the_pair_until_its_disks_
     story.run.commit_on_every_shard().unwrap();
 }
 
-#[test]
-fn it_is_enough_that_it_has_heard_of_one_disks_loss() {
+/// The pair is on old disks, and the third has heard only of the first one's loss.
+fn with_one_loss_heard() -> Story {
     let mut story = Story::among(3);
     let early = story.run.disks().swap_remove(story.pair[0]);
     story.commit_through(story.third);
@@ -105,7 +105,43 @@ fn it_is_enough_that_it_has_heard_of_one_disks_loss() {
     snapshots[story.pair[0]] = early;
     story.commit_through(story.pair[0]);
     story.replace_disks(&snapshots);
+    story
+}
+
+#[test]
+fn it_is_enough_that_it_has_heard_of_one_disks_loss() {
+    with_one_loss_heard().check_refused();
+}
+
+#[test]
+fn that_holds_whichever_of_the_pair_repeats_its_question_first() {
+    for stagger in (0..1000).step_by(125) {
+        let mut story = with_one_loss_heard();
+        story.run.cluster.start(story.pair[1]);
+        story.run.pass(millis(stagger)).unwrap();
+        story.run.start_all([story.pair[0]]);
+        story.run.start_all([story.third]);
+        story.check_unread();
+    }
+}
+
+/// An expected failure: journal/bugs/old-disks/own-disks-called-old.md says why.
+#[test]
+#[should_panic(expected = "the right disks wait")]
+fn among_four_nodes_the_pair_serves_once_its_disks_are_back() {
+    let mut story = Story::among(4);
+    let snapshots = story.run.disks();
+    story.commit_through(story.third);
+    story.stop_third();
+    story.commit_through(story.pair[0]);
+    let right = story.replace_disks(&snapshots);
     story.check_refused();
+
+    story.replace_disks(&right);
+    story.run.start_all(story.pair);
+    story.run.pass(seconds(30)).unwrap();
+    let answer = story.run.call(story.third, read(std::slice::from_ref(&story.key))).unwrap();
+    assert!(matches!(answer, Some(Answer::Snapshot { .. })), "the right disks wait: {answer:?}");
 }
 
 #[test]
