@@ -2,10 +2,12 @@
 
 | bug | |
 |---|---|
+| [import-after-old-failover](import-after-old-failover.md) | This bug is open: a deposed master that has restarted, or that has another replica, looks like a true one. |
 | [import-cut-off-master](import-cut-off-master.md) | The import asked each master of a Redis Cluster only about itself, and it now compares each one's view of all slots. |
 | [import-expired-namesake](import-expired-namesake.md) | The import's own reads made Redis reclaim and announce old keys, and the import then deleted live keys of those names. |
-| [import-fails-on-reconnect](import-fails-on-reconnect.md) | This bug is open: an import reports a possible failover if a master has listed one replica twice. |
-| [import-fails-on-resync](import-fails-on-resync.md) | This bug is open: the import says that the replica was replaced, and must be run again. |
+| [import-fails-on-reconnect](import-fails-on-reconnect.md) | An import reported a possible failover if a master had listed one replica twice, and it now asks that replica. |
+| [import-fails-on-resync](import-fails-on-resync.md) | An import took a replica that returned with a full copy for a new one, and it now knows each by its run. |
+| [import-hidden-failovers](import-hidden-failovers.md) | An import compared only the addresses that a master listed, and it now accounts for every link of every replica. |
 | [import-lagging-replica](import-lagging-replica.md) | The import trusted a replica whose link was called `up`, and it now refuses a replica. |
 | [import-master-restarts](import-master-restarts.md) | When a replica's master restarted empty within one round, `--delete` emptied the cluster too, and a replica is now refused. |
 | [import-other-database](import-other-database.md) | Without `--delete`, an import deleted live keys whose names changed in another database, and it now deletes only keys that it has seen in the chosen one. |

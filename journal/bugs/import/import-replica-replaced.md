@@ -14,4 +14,4 @@ A replica that joined from the address of a promoted one answered for it, and th
 
 **Wrong guesses.** Remembering every fall in the count would fail an import whenever a replica reconnects.
 
-**The cost.** A replica that returns and needs a full copy fails the import too, and each check asks for one more section of `INFO`. A replacement is still missed if it happens between two checks, or if the newcomer needs no full copy.
+**The cost.** A replica that returns and needs a full copy fails the import too, and each check asks for one more section of `INFO`. A replacement is still missed if it happens between two checks, or if the newcomer needs no full copy. [A later fix](import-hidden-failovers.md) replaced this rule for those reasons.

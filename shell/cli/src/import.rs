@@ -9,6 +9,7 @@ mod contents;
 mod imported;
 mod large;
 mod passes;
+mod replicas;
 mod small;
 mod source;
 mod standing;
@@ -36,6 +37,7 @@ use self::{
     contents::{count_of, some_names},
     imported::Imported,
     passes::{Keys, Passes},
+    replicas::Replicas,
     source::Source,
     target::Target,
 };
@@ -80,6 +82,7 @@ pub fn run(args: Args) -> Result<()> {
 
 fn import(args: Args) -> Result<()> {
     let source = Source::discover(&args.source)?;
+    let replicas = Replicas::watch(&source);
     let members = args.host.follow()?;
     let imported = Arc::new(Imported::new(args.delete));
     let target = |timeout| Target::new(members.client().with_timeout(timeout), imported.clone());
@@ -97,16 +100,25 @@ fn import(args: Args) -> Result<()> {
         );
     }
     passes.find_extra_keys(args.delete)?;
-    run_rounds(&args, &tracker, &mut passes)?;
+    let unasked = run_rounds(&args, &tracker, &replicas, &mut passes)?;
 
-    let omissions = source.omissions()?;
+    let mut omissions = source.omissions()?;
+    omissions.extend(unasked.iter().map(|at| {
+        format!("any writes to a promoted replica of the replica at {at}, which cannot be asked with the login of --from; if it has had no replicas, nothing is missing")
+    }));
     omissions.iter().for_each(|what| passes.warn(&format!("not copied: {what}")));
     ensure!(omissions.is_empty() && !passes.has_left_keys_out(), Partial);
     passes.say("the cluster now has every key that Redis has");
     Ok(())
 }
 
-fn run_rounds(args: &Args, tracker: &Tracker, passes: &mut Passes) -> Result<()> {
+/// Returns the addresses of the replicas that could not be asked about their own.
+fn run_rounds(
+    args: &Args,
+    tracker: &Tracker,
+    replicas: &Replicas,
+    passes: &mut Passes,
+) -> Result<Vec<String>> {
     let is_ending = Arc::new(AtomicBool::new(!args.follow));
     for signal in [SIGINT, SIGTERM] {
         flag::register_conditional_default(signal, is_ending.clone())?;
@@ -121,10 +133,11 @@ fn run_rounds(args: &Args, tracker: &Tracker, passes: &mut Passes) -> Result<()>
         passes.say("following; to switch, stop Redis's writers, and then press Ctrl-C");
     }
 
+    let mut unasked = Vec::new();
     loop {
         let is_last = is_ending.load(Relaxed);
         if is_last {
-            passes.await_replicas()?;
+            unasked = passes.await_replicas(replicas)?;
         }
         changes.merge(tracker.take()?);
         let keys = if changes.was_flushed {
@@ -147,7 +160,7 @@ fn run_rounds(args: &Args, tracker: &Tracker, passes: &mut Passes) -> Result<()>
         "Redis is still being written, so the copy is already behind in {}; use --follow, and stop the writers before you end it; {AGAIN}",
         some_names(&differing)
     );
-    Ok(())
+    Ok(unasked)
 }
 
 /// The advice after any failure that leaves a copy behind.

@@ -20,6 +20,7 @@ use super::{
     changes::Tracker,
     contents::{Key, Kind, Obstacle, Side, command, count_of, parse, quoted},
     large::Large,
+    replicas::Replicas,
     small::{self, Verdict},
     source::{Reader, Source},
     target::Target,
@@ -91,8 +92,8 @@ impl<'a> Passes<'a> {
         self.progress.suspend(|| eprintln!("{line}"));
     }
 
-    pub fn await_replicas(&mut self) -> Result<()> {
-        self.source.await_replicas(|replica| {
+    pub fn await_replicas(&mut self, replicas: &Replicas) -> Result<Vec<String>> {
+        replicas.confirm(|replica| {
             self.progress.show(format!("waiting to hear from the replica at {replica}"));
         })
     }

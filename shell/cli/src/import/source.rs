@@ -1,13 +1,6 @@
 //! Finding Redis's masters, and reading from them. Nothing is ever written there.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    path::PathBuf,
-    sync::Arc,
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyport_client::{
@@ -30,9 +23,6 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Redis 6 gives only the time that a key has left, so two readings of an expiry can differ by this
 /// many milliseconds.
 const ROUGH_EXPIRY: u64 = 1000;
-/// By default a master pings its replicas every 10 seconds, and drops one that is silent for 60.
-const REPLICA_TIMEOUT: Duration = Duration::from_secs(60);
-const REPLICA_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The slots of each master of a Redis Cluster, by its ID, as `CLUSTER NODES` writes them.
 type Layout = BTreeMap<String, String>;
@@ -92,7 +82,7 @@ pub struct Source {
 }
 
 pub struct Master {
-    info: ConnectionInfo,
+    pub info: ConnectionInfo,
     /// This is new whenever Redis starts.
     run_id: String,
     has_expire_time: bool,
@@ -100,7 +90,7 @@ pub struct Master {
     slots: String,
     /// The whole cluster's, when the import began.
     layout: Arc<Layout>,
-    standing: Standing,
+    pub standing: Standing,
 }
 
 impl Source {
@@ -142,40 +132,6 @@ impl Source {
         self.readers().iter_mut().map(|reader| reader.read::<usize>(command("DBSIZE"))).sum()
     }
 
-    /// Fails unless no replica had been promoted when this was called. A replica shows that by
-    /// acknowledging something that its master sends later, which is a ping if nobody writes.
-    pub fn await_replicas(&self, mut on_wait: impl FnMut(&str)) -> Result<()> {
-        let mut masters = Vec::new();
-        for master in &self.masters {
-            let mut connection = master.connect()?;
-            let report = master.check(&mut connection)?;
-            masters.push((master, connection, report));
-        }
-        let deadline = Instant::now() + REPLICA_TIMEOUT;
-        let mut awaited = Standing::replicas_of(self.masters.iter().map(|it| &it.standing));
-        while let Some((replica, _)) = awaited.first_key_value() {
-            ensure!(
-                Instant::now() < deadline,
-                may_have_failed_over(replica, "is silent or behind")
-            );
-            on_wait(replica);
-            sleep(REPLICA_INTERVAL);
-            // A replica of a Redis Cluster may move from one master to another.
-            let mut has_shown = BTreeMap::<_, Vec<bool>>::new();
-            for (master, connection, first) in &mut masters {
-                for (replica, offset) in master.check(connection)?.replicas() {
-                    has_shown.entry(replica).or_default().push(offset > first.offset()?);
-                }
-            }
-            let count_at = |address| has_shown.get(address).map_or(0, Vec::len);
-            if let Some((replica, _)) = awaited.iter().find(|&(it, seen)| count_at(it) < *seen) {
-                bail!(may_have_failed_over(replica, "has left its master"));
-            }
-            awaited.retain(|replica, _| has_shown[replica].contains(&false));
-        }
-        Ok(())
-    }
-
     /// Describes whatever Redis stores that a scan of one database does not show.
     pub fn omissions(&self) -> Result<Vec<String>> {
         let mut omissions = Vec::new();
@@ -211,10 +167,6 @@ impl Source {
     }
 }
 
-fn may_have_failed_over(replica: &str, why: &str) -> String {
-    format!("Redis may have failed over, since the replica at {replica} {why}; {AGAIN}")
-}
-
 impl Master {
     fn find(info: ConnectionInfo, slots: &str, layout: Arc<Layout>) -> Result<Master> {
         let at = info.addr();
@@ -225,9 +177,15 @@ impl Master {
             major >= 6,
             "the Redis at {at} has version {version:?}; upgrade it to 6.0 or later"
         );
-        let report = Report::ask(&mut connection).map_err(|error| {
+        let report = Report::ask_master(&mut connection).map_err(|error| {
             anyhow!("cannot use the Redis at {at}: {error}; --from must name a master")
         })?;
+        // The other masters of a Redis Cluster would know of a successor.
+        ensure!(
+            report.is_clustered() || report.accepted_links() == 0 || !report.links().is_empty(),
+            "the Redis at {at} may have been failed over, since all of its replicas have left; if it is \
+             the master that your programs use, give it a replica or run CONFIG RESETSTAT there"
+        );
         Ok(Master {
             run_id: facts.get("run_id").unwrap_or_default(),
             has_expire_time: major >= 7,
@@ -254,14 +212,13 @@ impl Master {
                 .and_then(|it| it.rsplit_once(':'))
                 .context("Redis gave a node no address")?;
             let name = [parts.nth(1).unwrap_or(""), ip].into_iter().find(|it| !it.is_empty());
-            let mut peer = seed.addr().clone();
-            if let Some(name) = name
-                && let ConnectionAddr::Tcp(host, old_port)
-                | ConnectionAddr::TcpTls { host, port: old_port, .. } = &mut peer
-            {
-                (*host, *old_port) = (name.into(), port.parse()?);
-            }
-            masters.push(Master::find(seed.clone().set_addr(peer), slots, layout.clone())?);
+            let info = match name {
+                Some(name) if !matches!(seed.addr(), ConnectionAddr::Unix(_)) => {
+                    with_address(seed, name, port.parse()?)
+                }
+                _ => seed.clone(),
+            };
+            masters.push(Master::find(info, slots, layout.clone())?);
         }
         Ok(masters)
     }
@@ -279,7 +236,7 @@ impl Master {
         anyhow!("lost track of the Redis at {}: {cause}; {AGAIN}", self.info.addr())
     }
 
-    fn check(&self, connection: &mut Connection) -> Result<Report> {
+    pub fn check(&self, connection: &mut Connection) -> Result<Report> {
         self.standing.check(connection).map_err(|error| self.lost(error))
     }
 
@@ -319,11 +276,29 @@ fn dial_first(info: &ConnectionInfo) -> Result<(Connection, InfoDict)> {
     })
 }
 
+/// The same login, and the same use of TLS, for another Redis.
+pub fn with_address(info: &ConnectionInfo, name: &str, number: u16) -> ConnectionInfo {
+    let mut address = info.addr().clone();
+    match &mut address {
+        ConnectionAddr::TcpTls { host, port, .. } => (*host, *port) = (name.into(), number),
+        other => *other = ConnectionAddr::Tcp(name.into(), number),
+    }
+    info.clone().set_addr(address)
+}
+
 fn dial(info: &ConnectionInfo) -> redis::RedisResult<(Connection, InfoDict)> {
+    dial_within(info, CONNECT_TIMEOUT, REPLY_TIMEOUT)
+}
+
+pub fn dial_within(
+    info: &ConnectionInfo,
+    connect_timeout: Duration,
+    reply_timeout: Duration,
+) -> redis::RedisResult<(Connection, InfoDict)> {
     let mut connection =
-        redis::Client::open(info.clone())?.get_connection_with_timeout(CONNECT_TIMEOUT)?;
-    connection.set_read_timeout(Some(REPLY_TIMEOUT))?;
-    connection.set_write_timeout(Some(REPLY_TIMEOUT))?;
+        redis::Client::open(info.clone())?.get_connection_with_timeout(connect_timeout)?;
+    connection.set_read_timeout(Some(reply_timeout))?;
+    connection.set_write_timeout(Some(reply_timeout))?;
     let facts = command("INFO").query(&mut connection)?;
     Ok((connection, facts))
 }
