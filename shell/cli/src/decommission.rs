@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tallyport_model::placement::AdminAnswer;
+use tallyport_model::placement::{AdminAnswer, Role, Status};
 
 use crate::{
     admin::{Admin, POLL_INTERVAL, reason_to_wait},
@@ -32,10 +32,9 @@ pub fn run(Args { node, host }: Args) -> Result<()> {
     // A wrong --host is reported at once.
     Admin::without_retries(members.client()).status()?;
     let mut admin = Admin::among(&members);
-    ensure!(
-        !admin.status()?.lost_majority,
-        "no node can be decommissioned now, because {LOST_MAJORITY}"
-    );
+    let status = admin.status()?;
+    ensure!(!status.lost_majority, "no node can be decommissioned now, because {LOST_MAJORITY}");
+    ensure_enough_remain(&node, &status)?;
     let mut progress = Progress::new();
     let (mut checked, mut lost_majority) = (Instant::now(), false);
     loop {
@@ -52,5 +51,22 @@ pub fn run(Args { node, host }: Args) -> Result<()> {
     }
     drop(progress);
     println!("{node} holds nothing and has left the cluster");
+    Ok(())
+}
+
+/// The shard map counts every member as a place for replicas, even a dead one that has been emptied.
+fn ensure_enough_remain(node: &str, status: &Status) -> Result<()> {
+    let active = status.nodes.iter().filter(|it| it.role == Role::Active);
+    let (places, dead): (Vec<_>, Vec<_>) = active.partition(|it| it.up || it.replicas > 0);
+    let needed = status.replication_factor;
+    if let Some(dead) = dead.first()
+        && places.iter().any(|it| it.addr == node)
+    {
+        ensure!(
+            places.len() > needed,
+            "each shard needs {needed} nodes, and {} is down; start it or add one before taking {node} away",
+            dead.addr
+        );
+    }
     Ok(())
 }
