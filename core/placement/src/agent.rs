@@ -133,7 +133,7 @@ impl Agent {
             heartbeater,
             status_requests: StatusRequests::new(
                 tuning.status_timeout,
-                ReadinessCheck::new(node, disk.replicas.is_empty(), &tuning),
+                ReadinessCheck::new(node, disk.replicas.is_empty() || tuning.is_newcomer, &tuning),
                 rng.u64(..),
                 now,
             ),

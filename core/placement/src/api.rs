@@ -199,6 +199,8 @@ pub struct Tuning {
     pub prefer_availability: bool,
     /// A separate cluster begins with this disk, so it is trusted however old it is.
     pub is_separating: bool,
+    /// An earlier run of this node started empty, and the node has not been ready since.
+    pub is_newcomer: bool,
     /// Whether the planner splits shards that are too few, too large or too busy. Its value counts.
     pub splits_automatically: bool,
     /// A shard that takes more space than this is too large.
@@ -233,6 +235,7 @@ impl Default for Tuning {
             max_shard_bytes: 16 << 30,
             prefer_availability: false,
             is_separating: false,
+            is_newcomer: false,
         }
     }
 }

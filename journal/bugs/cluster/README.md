@@ -5,6 +5,7 @@
 | [abandoned-learner](abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
 | [called-off-move](called-off-move.md) | A leader with an old map could carry out a move that the planner had called off, and the newcomer's node then deleted a voter's data, which lost acknowledged commits if one more disk failed. |
 | [circling-leaders](circling-leaders.md) | A hot shard that made its leader look slow was moved every seven seconds without end, where the hold-down should have made such moves ever rarer. |
+| [decommission-counts-dead](decommission-counts-dead.md) | `tallyport decommission` neither refused nor ended if only a dead node could have taken the replicas, and it now refuses. |
 | [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
 | [hung-reads-keep-leader](hung-reads-keep-leader.md) | This bug is open: only writes count as a stalled disk, so a node that cannot read keeps its shards, and is given more. |
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
@@ -13,7 +14,7 @@
 | [no-replica-is-down](no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
-| [ready-after-newcomer-restarts](ready-after-newcomer-restarts.md) | This bug is open: a node knows that it is a newcomer only for one run. |
+| [ready-after-newcomer-restarts](ready-after-newcomer-restarts.md) | A node knew that it was a newcomer only for one run, and it now keeps a file until it has been ready. |
 | [ready-after-split](ready-after-split.md) | A newcomer took itself for a founder, which does not wait for the cluster to be whole, and only the groups that `init` made now count for that. |
 | [ready-too-soon](ready-too-soon.md) | `/ready` said 200 on a node that was empty or far behind, so an orchestrator that went on to the next machine stopped every shard or erased the cluster. |
 | [ready-while-replaced](ready-while-replaced.md) | A node judged only the replicas that it was to keep, and it now judges every replica of its own that votes. |

@@ -27,4 +27,4 @@ A thread polls from the moment that the node starts, so a probe waits for nothin
 Both scripts passed, since they wait with every node up. `test_a_node_left_alone_is_healthy_but_not_ready` caught it.
 
 **What is left.** The probe speaks for one node's start. An orchestrator that adds three machines and then removes three others without asking anything more is not held back by it, and must use `tallyport decommission`.
-A newcomer at a new address that restarts just between two of its copies forgets that it is one, and may be ready early. Nodes that all restart in the middle of a repair are not ready until their copies end, which is why a load balancer should ask `/serving`.
+Nodes that all restart in the middle of a repair are not ready until their copies end, which is why a load balancer should ask `/serving`.

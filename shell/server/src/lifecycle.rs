@@ -42,6 +42,7 @@ use crate::{
     shared::Shared,
     system::wall_time,
     web,
+    web::newcomer,
     worker::{driver::Driver, watchdog::TurnWatchdog},
 };
 
@@ -79,6 +80,14 @@ pub fn run_once(
         false => disk.begin_sync_check(&mut recovered),
     }
     .context("cannot write to --dir")?;
+    if config.http.is_some()
+        && recovered.replicas.is_empty()
+        && let Err(error) = newcomer::mark(&config.dir)
+    {
+        tracing::warn!(
+            "cannot note in --dir that this node is new, so a restart may make it ready too soon: {error}"
+        );
+    }
     let tls_handshaker = MailboxReceiver::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let (clients, spool_jobs) = ClientLoad::new(config.threads, shares.clients);
@@ -376,6 +385,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
     tuning.placement.prefer_availability = config.prefer_availability;
     tuning.placement.splits_automatically = config.splits_automatically;
     tuning.placement.is_separating = is_separating;
+    tuning.placement.is_newcomer = newcomer::is_marked(&config.dir);
     node::Config {
         node: shared.address_book.node,
         identity: Identity {

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | [`node_handle`] | how a page's thread reads the node, and sends it a request |
 //! | [`probes`] | whether the node is alive, can serve clients, and has caught up |
+//! | [`newcomer`] | remembering across a restart that a new node has yet to be ready |
 //! | [`can_stop`] | whether the cluster can spare some nodes |
 //! | [`node_metrics`] | the node's metrics, for `INFO` and Prometheus |
 //! | [`prometheus`] | those metrics, their help and the histograms, as `/metrics` has them |
@@ -15,6 +16,7 @@
 mod can_stop;
 mod console;
 mod console_metrics;
+pub(crate) mod newcomer;
 mod node_handle;
 mod node_metrics;
 mod probes;

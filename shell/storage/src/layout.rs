@@ -12,6 +12,7 @@
 //! UNCHECKED                 the counts that other nodes have yet to confirm: see `sync_clock.rs`
 //! ACCEPTED                  present if the last start was given `--accept-partial-transactions`
 //! RECOVERY_KEY              a secret that the server writes at each start, for `tallyport recover`
+//! NEWCOMER                  kept by the server from a start without replicas until `/ready` first says 200
 //! migration-*/              a converted log and engine, while an older format is opened: see `migration.rs`
 //! quarantine/               earlier nodes' files: see `quarantine.rs`
 //! set-aside/                files with writes that a shard has lost: see `set_aside.rs`

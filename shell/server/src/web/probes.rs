@@ -10,7 +10,7 @@ use std::{
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Readiness};
 use tallyport_node::Input;
 
-use super::NodeHandle;
+use super::{NodeHandle, newcomer};
 use crate::{clients::console_requests::ConsoleResponse, net::http::Reply, shared::Shared};
 
 /// A worker publishes at least once a second, so one that has not for this long is stuck.
@@ -58,6 +58,9 @@ fn refresh_readiness(node_handle: &NodeHandle) {
             Ok(ConsoleResponse::Admin(AdminAnswer::Readiness(found))) => Some(found),
             _ => None,
         };
+        if found == Some(Readiness::CaughtUp) && node_handle.readiness().0 == run {
+            _ = node_handle.with_node(|node| newcomer::unmark(&node.config.dir));
+        }
         node_handle.set_readiness(run, found);
     }
 }
