@@ -30,7 +30,8 @@ use crate::{
 
 pub const NOT_LOGGED_IN: &str = "NOAUTH Authentication required.";
 const WRONG_PASSWORD: &str = "WRONGPASS invalid username-password pair or user is disabled.";
-const NOT_JOINED: &str = "UNAVAILABLE this node is not yet part of a cluster";
+/// What a node says to a login that it cannot check, since it has yet to learn any cluster's users.
+pub const NOT_JOINED: &str = "UNAVAILABLE this node is not yet part of a cluster";
 
 /// What a node demands of its clients.
 #[derive(Debug, Clone, PartialEq, Eq)]

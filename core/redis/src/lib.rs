@@ -39,7 +39,7 @@ mod script_cache;
 mod session;
 
 pub use acl::{
-    CompiledPatterns, Policy, Sender,
+    CompiledPatterns, NOT_JOINED, Policy, Sender,
     rules::{Hasher, Password, Rule, UserEdit},
 };
 pub use api::{

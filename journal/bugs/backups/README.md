@@ -28,7 +28,7 @@
 | [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
 | [promote-waits-for-other-edits](promote-waits-for-other-edits.md) | `promote` took any change to the users for a follower's progress, and it now counts only the users that came from a backup. |
 | [recovered-standby-lacks-outcomes](recovered-standby-lacks-outcomes.md) | A shard that lost the end of its log during a restore took the later entries and opened, and it now refuses both. |
-| [recovered-standby-serves](recovered-standby-serves.md) | After `recover` with no survivor, one shard of a standby answers clients although nobody has promoted it, and this is still open. |
+| [recovered-standby-serves](recovered-standby-serves.md) | `recover` now refuses to restart a standby's shard empty, but a shard that it takes back to before the fill still serves. |
 | [restore-beside-snapshot](restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
 | [restore-drops-default-password](restore-drops-default-password.md) | A restore said nothing about the user that it had logged in as, and it now names that user if it differs from the backup's. |
 | [restore-large-outcomes](restore-large-outcomes.md) | A restore could put two large outcomes in one order, which the node refused, and it now sends such an outcome alone. |

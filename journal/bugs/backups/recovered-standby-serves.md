@@ -1,17 +1,21 @@
-# A standby's shard serves after it has been restarted empty
+# A standby's shard served after it had been restarted empty
 
-After `recover` with no survivor, one shard of a standby answers clients although nobody has promoted it, and this is still open.
+`recover` now refuses to restart a standby's shard empty, but a shard that it takes back to before the fill still serves.
 
 **Who found it.** An independent model's test of the operator's tools.
 
-**How it showed.** In `tools/defects/recovered_standby_serves.py`, that shard answers nil for a wallet of 100 and commits a resend, while `status` says that the cluster serves nobody.
+**How it showed.** That shard answered nil for a wallet of 100 and committed a resend, while `status` said that the cluster served nobody.
 
 **The cause.** Only a row in the shard's own log says that it is shut, and that row is lost with the log.
 
-**The fix.** None has been built. The shard map could record that the cluster is shut, or the plan of a recovery could have the new replica begin shut. Either needs a gated form, and a way to open a shard that was lost just after its promotion. Such a standby can never be promoted, so it must be replaced in any case.
+**The fix.** The command refuses a plan in which a shard has no survivor, if `status` says that the cluster is a standby.
 
-**The test.** The script, which is expected to fail.
+**The cost.** Such a standby's other shards cannot be rebuilt either. It could never have been promoted.
+
+**The test.** `tools/defects/recovered_standby_serves.py`, which now accepts that refusal, and still requires the shard to serve nobody.
 
 **Wrong guesses.** Having `recover` claim the shard afterwards would leave a moment in which it serves, and one write in that moment makes the claim fail.
 
-**The cost.** None yet.
+## What is left
+
+The command cannot see that a survivor's log ends before the row. Nor does it know a standby while no shard has a leader, or during the first fill, which must be able to resume after a recovery. `tools/defects/unclaimed_standby_serves.py` shows the first case, and is expected to fail. The shard map could record that the cluster is shut. That needs a gated form, and has not been tried.

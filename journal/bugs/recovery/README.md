@@ -17,7 +17,9 @@
 | [old-map-rebuilds-again](old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
 | [rebuilt-again](rebuilt-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed the recovery again and answered without later commits, so the instruction now lapses as soon as its group begins to grow. |
 | [recover-abandoned-listing](recover-abandoned-listing.md) | The simulator took an interrupted `tallyport recover` to have rebuilt a shard when it was the planner that had changed the map, and so called a true listing false. |
+| [recover-beside-live-nodes](recover-beside-live-nodes.md) | `tallyport recover` took a TLS error or a refused login for a lost node's death, and now takes only silence for that. |
 | [recover-borrowed-write](recover-borrowed-write.md) | `tallyport recover` could list an aborted transaction as half applied, and show a write as applied that was never made. |
+| [recover-clock-from-zero](recover-clock-from-zero.md) | `tallyport recover` took a survivor's unset logical clock for the cluster's, and now says that the node has yet to learn it. |
 | [recover-dates](recover-dates.md) | `tallyport recover` printed readings of the logical clock as if they were dates, and now says what they are and how far that clock is from the wall time. |
 | [recover-denies-first-send](recover-denies-first-send.md) | `tallyport recover` could list a resend's writes as not applied although the first send had made them. |
 | [recover-denies-recorded-commit](recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |

@@ -1,19 +1,20 @@
 //! `tallyport recover`: reports what the loss of some nodes has cost, and only with
 //! `--accept-data-loss` rebuilds the shards that they took the majority of.
 
+mod probe;
+
 use std::{
     hash::{BuildHasher, RandomState},
     io::{self, Write},
-    thread::{self, sleep},
+    thread::sleep,
     time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Result, bail, ensure};
-use tallyport_client::Client;
 use tallyport_model::{
-    placement::{AdminAnswer, RecoverRequest},
-    quorum_recovery::{AffectedTxn, LostNode, PartState, RecoveryReport, ShardLoss, TxnOutcome},
-    sync_clock::STAGGERED,
+    backup::standby::Restoring,
+    placement::{AdminAnswer, RecoverRequest, Status},
+    quorum_recovery::{AffectedTxn, PartState, RecoveryReport, ShardLoss, TxnOutcome},
 };
 
 use crate::{
@@ -22,9 +23,6 @@ use crate::{
     progress::Progress,
     shards,
 };
-
-/// A running node answers `status` within this time, even if it can reach no other.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,7 +57,9 @@ pub fn run(Args { lost, accept_data_loss, json, host, key }: Args) -> Result<()>
     else {
         bail!("the node gave no listing; use the release that it runs");
     };
-    ensure_unreachable(&report.lost, &admin.status()?.cluster, &host)?;
+    let status = admin.status()?;
+    probe::ensure_gone(&report.lost, &status, &host.credentials.load()?)?;
+    ensure_standby_stays_shut(&report, &status)?;
 
     // The listing cannot be had again afterwards, so nothing is changed unless it was written.
     let out = &mut io::stdout().lock();
@@ -114,30 +114,17 @@ fn await_answer(
     }
 }
 
-/// A node that its peers cannot reach may only be cut off from them, and still be serving clients.
-/// A node of another cluster does not count: it is the original of which this `cluster` is a copy.
-fn ensure_unreachable(lost: &[LostNode], cluster: &Option<String>, host: &Host) -> Result<()> {
-    let credentials = host.credentials.load()?;
-    let is_alive = |node: &LostNode| {
-        let client = Client::new([&node.addr]).with_credentials(credentials.clone());
-        let status = Admin::without_retries(client.with_reply_timeout(PROBE_TIMEOUT)).status();
-        status.is_ok_and(|status| {
-            status.verdict.contains(STAGGERED)
-                || status.cluster == *cluster
-                    && status.nodes.iter().any(|it| it.up && it.id == node.id)
-        })
-    };
-    thread::scope(|scope| {
-        let probes: Vec<_> = lost.iter().map(|node| scope.spawn(|| is_alive(node))).collect();
-        for (node, probe) in lost.iter().zip(probes) {
-            ensure!(
-                !probe.join().expect("a probe does not panic"),
-                "{} is alive, though the other nodes cannot reach it; mend the network, or stop it",
-                node.addr
-            );
-        }
-        Ok(())
-    })
+/// Only its own log tells a shard that it stands by, so one that restarted empty would serve clients.
+fn ensure_standby_stays_shut(report: &RecoveryReport, status: &Status) -> Result<()> {
+    let emptied = report.shards.iter().filter(|it| it.survivor.is_none());
+    let emptied: Vec<_> = emptied.map(|it| it.shard).collect();
+    ensure!(
+        emptied.is_empty() || !matches!(status.restoring, Some(Restoring::StandbyAsOf(_))),
+        "the cluster is a standby, and no replica of {} survives, so it could never be promoted; start \
+         a lost node, or restore the backup into a new cluster",
+        shards::list(&emptied)
+    );
+    Ok(())
 }
 
 fn describe(report: &RecoveryReport, out: &mut impl Write) -> io::Result<()> {
@@ -174,7 +161,12 @@ fn describe(report: &RecoveryReport, out: &mut impl Write) -> io::Result<()> {
 /// A log has no wall times, and the logical clock keeps whatever it has gained from a wrong clock.
 fn describe_clock(lead_ms: i64, out: &mut impl Write) -> io::Result<()> {
     let gap = humantime::format_duration(Duration::from_secs(lead_ms.unsigned_abs() / 1000));
+    let wall_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
     let standing = match lead_ms {
+        // A node that has heard no other clock since it started counts from zero.
+        _ if -lead_ms > wall_ms / 2 => {
+            "This node has yet to learn it, so they may NOT be dates".into()
+        }
         2000.. => format!("It is now {gap} AHEAD of the wall time, so they are NOT dates"),
         ..=-2000 => format!("It is now {gap} BEHIND the wall time, so they may NOT be dates"),
         _ => "It now agrees with the wall time".into(),
@@ -300,5 +292,12 @@ mod tests {
         let mut out = Vec::new();
         describe(&report, &mut out).unwrap();
         assert!(String::from_utf8(out).unwrap().contains("1day AHEAD of the wall time"));
+    }
+
+    #[test]
+    fn a_clock_that_counts_from_zero_is_not_said_to_be_decades_behind() {
+        let mut out = Vec::new();
+        describe_clock(5000 - UNIX_EPOCH.elapsed().unwrap().as_millis() as i64, &mut out).unwrap();
+        assert!(String::from_utf8(out).unwrap().contains("has yet to learn it"));
     }
 }
