@@ -78,14 +78,7 @@ impl Supervisor {
             detector: SlowNodeDetector::new(config.node, !seed, &config.tuning.placement, now),
             samples: WorkerSamples::new(config.workers),
             wall_clocks: WallClocks::new(config.node, config.identity.kernel, seed),
-            sync_check: SyncCheck::new(
-                config.node,
-                &config.identity,
-                recovered,
-                seed,
-                &config.tuning.placement,
-                now,
-            ),
+            sync_check: SyncCheck::new(config.node, recovered, seed, &config.tuning.placement, now),
             held_view: None,
             held_messages: Vec::new(),
             slow_nodes: Vec::new(),
@@ -290,6 +283,10 @@ impl Supervisor {
                     self.sync_check.set_map(view.map.clone(), router.now());
                     router.emit(Effect::Map(view.map.clone()));
                     self.held_view = Some(view);
+                }
+                placement::Effect::Members(map) => {
+                    router.emit(Effect::Addresses(map.clone()));
+                    router.tell_workers(SupervisorCommand::Members(map));
                 }
                 placement::Effect::Run(status) => {
                     router.tell_workers(SupervisorCommand::Run(status))

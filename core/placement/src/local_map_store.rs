@@ -22,7 +22,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     consistency::Consistency,
     event::Event,
-    placement::{Claim, Role, ShardMap},
+    placement::{Claim, HistoryId, Role, ShardMap},
     users::Enforced,
     verify,
     version::Version,
@@ -40,6 +40,12 @@ const NEXT_FORM: &[u8] = b"next release";
 /// The cluster version that a release must speak in order to start from this record.
 pub fn required_version(record: Option<&[u8]>) -> Version {
     take_required(&mut record.unwrap_or_default()).unwrap_or_default()
+}
+
+/// The history of the map in this record, or none if it has no map that can be read.
+pub fn history_in(record: Option<&[u8]>) -> HistoryId {
+    let map = Record::decode(record).ok().and_then(|record| record.map);
+    map.map_or(HistoryId::NONE, |map| map.lineage.current())
 }
 
 fn take_required(record: &mut &[u8]) -> Result<Version, Malformed> {
@@ -221,6 +227,9 @@ impl LocalMapStore {
         if self.record.map.as_ref().is_none_or(|old| old.users != map.users) {
             out.effects.push(Effect::Enforce(Enforced::of(&map)));
         }
+        if self.record.map.as_ref().is_some_and(|old| addresses(old).ne(addresses(&map))) {
+            out.effects.push(Effect::Members(map.clone()));
+        }
         self.record.map = Some(map);
         self.changed(now, out);
     }
@@ -327,6 +336,10 @@ fn peers(view: &PlacementView) -> BTreeSet<NodeId> {
         .iter()
         .flat_map(|replica_assignment| &view.map.groups[&replica_assignment.group].target);
     replicas.map(|replica| replica.node()).collect()
+}
+
+fn addresses(map: &ShardMap) -> impl Iterator<Item = (&NodeId, &String)> {
+    map.members.iter().map(|(node, member)| (node, &member.profile.peer))
 }
 
 fn gone(map: &ShardMap) -> impl Iterator<Item = &NodeId> {

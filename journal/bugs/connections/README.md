@@ -5,6 +5,7 @@
 | [async-read-not-invalidated](async-read-not-invalidated.md) | A key that was read with `ASYNC` was never invalidated, so a client's cache stayed stale, and a reply that was to be skipped was sent. |
 | [backlog-outlasts-refusal](backlog-outlasts-refusal.md) | A backlog expired nine seconds after a pause, so abandoned writes that took longer to arrive were run as if they were new. |
 | [block-behind-moved](block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
+| [callers-stay-on-cut-off-node](callers-stay-on-cut-off-node.md) | The new rule for hanging up kept most shared connections on a closed cluster-mode port, and the bug is still open for those that name no library. |
 | [channel-listing-is-partial](channel-listing-is-partial.md) | Merging the nodes' names took so long that healthy nodes counted as silent, and their channels were left out with no error. |
 | [crowded-backlog](crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
 | [cut-off-node-calls-back](cut-off-node-calls-back.md) | A node that was cut off named itself in its map again ten seconds after its clients had left, and now leaves itself out for as long as its replica has no leader. |
@@ -43,14 +44,17 @@
 | [linger-drops-replies](linger-drops-replies.md) | A node closed a socket that still held replies once its client had taken none for two seconds. |
 | [lone-pipeline-refused](lone-pipeline-refused.md) | An idle cluster took its only client for many callers, and refused much of its pipeline. |
 | [lost-node-stays-named](lost-node-stays-named.md) | This bug is partly open: while the shard map has no majority, a node with no replica of a healthy shard sends cluster-mode clients to that shard's old leader that has frozen or lost power. |
+| [messages-lost-in-silence](messages-lost-in-silence.md) | A subscriber missed messages and was not closed if their publisher's node died, or if their transaction got `UNKNOWN` and then committed. |
 | [moved-after-failure](moved-after-failure.md) | A `MOVED` could follow a write that had taken effect behind a failed command, so a client that resent its whole pipeline ran the two out of order. |
 | [moved-after-setting](moved-after-setting.md) | A command was answered `MOVED` although its connection had changed a setting or a user, so a client that resends whole pipelines could make that change again, over a newer one. |
 | [moved-pipeline](moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
+| [nameless-sets-are-repeated](nameless-sets-are-repeated.md) | The new rule for hanging up ended a slow pipeline of a client with no name, and it now spares one that fills its link. |
 | [overtaken-after-pause](overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |
 | [overtaken-on-the-wire](overtaken-on-the-wire.md) | A write that was delayed for over two seconds behind a `MOVED` got no reply, and could be sent again and run first. |
 | [overtaken-redirect](overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
 | [paused-bursts](paused-bursts.md) | After a standstill a node read every connection's burst at once, and answered some up to 15 seconds later. |
 | [pipeline-gap](pipeline-gap.md) | When a disk that several shards shared stalled for 2.8 seconds, some writes of a batch were dropped and later ones took effect, though no shard was lost. |
+| [pipeline-gap-in-outage](pipeline-gap-in-outage.md) | This bug is open, after three attempts: a shard drops its part of a batch, and the rest takes effect. |
 | [pipelined-locate](pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [pipelines-paid-twice](pipelines-paid-twice.md) | A healthy node hung up on long pipelines, or stopped reading them, and stock clients sent their committed writes again. |
 | [pop-after-hang-up](pop-after-hang-up.md) | A blocking pop with over 64 KiB of input behind it never noticed that its client had gone, and took an element that then reached nobody. |
@@ -60,6 +64,7 @@
 | [proxied-wide-commands-paid-twice](proxied-wide-commands-paid-twice.md) | A pipeline whose every command was one TLS record passed for many callers after a standstill. |
 | [publish-to-silent-zone-memory](publish-to-silent-zone-memory.md) | Every round went to every silent node too, and each link kept 8 MiB of copies. |
 | [published-out-of-order](published-out-of-order.md) | The messages of one connection's scripts came in the order in which their shards answered. |
+| [publisher-never-heard](publisher-never-heard.md) | This bug is open: a node publishes while it cannot reach another that is not expecting it, and then dies, so the other's subscribers are not closed. |
 | [quit-after-pause](quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
 | [read-before-moved](read-before-moved.md) | A `TXN` was answered `MOVED` although a read and then a write had run before it, so a client that resends whole pipelines got a read that saw the later write. |
 | [redirect-after-unordered](redirect-after-unordered.md) | A read that was sent while its connection was `UNORDERED` did not stop a later `MOVED`, although the writes after `CLIENT UNORDERED OFF` are ordered behind it. |
@@ -74,7 +79,7 @@
 | [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restores-close-connections](restores-close-connections.md) | Commands that compiled to megabytes joined their pipelines unchecked, until the node closed connections to free memory. |
 | [scripts-share-draws](scripts-share-draws.md) | Under `CLIENT UNORDERED ON`, scripts across shards shared a seed, and a place in the queue of a hot key. |
-| [slow-tail-runs-alone](slow-tail-runs-alone.md) | The hold on a Lettuce connection's first write ended after a second, even while a command was arriving. |
+| [slow-tail-runs-alone](slow-tail-runs-alone.md) | This bug is open: the hold on a Lettuce connection's first write ends after a second, even while a command is arriving. |
 | [split-tears-batched-block](split-tears-batched-block.md) | Blocks that waited out the pause of a split were half applied, so each payee was paid and no payer was charged. |
 | [split-tears-block](split-tears-block.md) | A split that parted the keys of a batched command left both halves loose, so one shard could drop its half while the other applied its own, and a sword was duplicated. |
 | [stale-after-handshake](stale-after-handshake.md) | A healthy node refused the first writes of a client that had taken two seconds over its TLS handshake, and said that it had stood still. |
@@ -86,8 +91,9 @@
 | [stale-for-ticks](stale-for-ticks.md) | After a pause, a connection that sent 32 commands or more at once, over four times a second, was refused until it had taken 64 MiB of replies. |
 | [stale-until-quiet](stale-until-quiet.md) | This bug is open: after a standstill, a connection that never falls quiet is refused until its client acts, if a hang-up could make it repeat a write. |
 | [stalled-disk-hangs-pipeline](stalled-disk-hangs-pipeline.md) | Input that waited on the disk was not read back, or refused, while that disk hung on writes. |
-| [stalled-disk-hides-subscribers](stalled-disk-hides-subscribers.md) | This bug is open: a node that cannot save a shard map sends no message to the nodes that have joined since. |
+| [stalled-disk-hides-subscribers](stalled-disk-hides-subscribers.md) | A node that could not save a shard map sent no message to the nodes that had joined since. |
 | [stop-drops-replies](stop-drops-replies.md) | A node closed sockets that still had input, so its kernel reset them and dropped the replies that it had yet to send. |
+| [stray-discard-stops-writes](stray-discard-stops-writes.md) | The fix for reordered tails took a `DISCARD` after plain reads for the end of a tail, and it no longer does. |
 | [stray-txid-poisons-pool](stray-txid-poisons-pool.md) | The refusal of a block's tail began at any client's misplaced `TXID`, and lasted after the connection had gone back to its pool. |
 | [stream-after-pause](stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
 | [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | A stock cluster client that read and traded was never redirected, so it stayed with a node that was cut off. |

@@ -16,7 +16,7 @@ use tallyport_model::{
     },
     last_run::{LastRun, RebootTicket, Seal},
     rows::{Query, Row},
-    sync_clock::SyncClock,
+    sync_clock::{SyncClock, SyncCounts},
 };
 
 pub use self::engine::Rows;
@@ -126,8 +126,14 @@ impl Contents {
 
     /// Sets aside the entries in the quarantine that these cuts leave out.
     pub fn compare_quarantined(&mut self, cuts: &ShardCuts) {
-        for (group, log) in self.earlier_logs.iter().flat_map(|log| &log.replicas) {
-            for Entry { position, body, .. } in &log.entries {
+        for log in &self.earlier_logs {
+            let history = tallyport_node::history_in(log.node.as_deref());
+            let cuts = cuts.for_files(log.replicas.keys().copied(), history);
+            let entries = log
+                .replicas
+                .iter()
+                .flat_map(|(group, it)| it.entries.iter().map(move |entry| (group, entry)));
+            for (group, Entry { position, body, .. }) in entries {
                 if cuts.get(group).into_iter().flatten().any(|cut| cut.leaves_out(*position)) {
                     self.set_aside.insert((*group, *position), body.clone());
                 }
@@ -187,7 +193,7 @@ pub struct Disk {
     /// What the machine remembers of each node's disk, until it loses power.
     pub last_marks: BTreeMap<NodeId, LastSyncSeq>,
     /// The running node's clock, which each append stores.
-    pub sync_clock: SyncClock,
+    pub sync_counts: std::sync::Arc<SyncCounts>,
     /// The node for which the disk is open.
     owner: Option<NodeId>,
     log_queue: VecDeque<(Time, DiskRequest)>,
@@ -213,7 +219,7 @@ impl Disk {
             profile,
             contents: Contents::default(),
             last_marks: BTreeMap::new(),
-            sync_clock: SyncClock::default(),
+            sync_counts: SyncCounts::begin(NodeId(0), &SyncClock::default(), Timestamp(0)).into(),
             owner: None,
             log_queue: VecDeque::new(),
             engine_queue: VecDeque::new(),
@@ -401,17 +407,14 @@ impl Disk {
 
     /// Begins a run of the node for which the disk has been opened.
     pub fn begin_run(&mut self, owner: NodeId, wall: Timestamp) -> SyncClock {
-        self.sync_clock = self.contents.log.sync_clock.clone();
-        self.sync_clock.begin_run(owner, wall);
-        self.sync_clock.clone()
+        let stored = self.contents.log.sync_clock.clone();
+        self.sync_counts = SyncCounts::begin(owner, &stored, wall).into();
+        stored
     }
 
     /// Learns the counts that a packet carries.
     pub fn hear(&mut self, counts: &[(NodeId, u64)]) {
-        for &(node, count) in counts {
-            let known = self.sync_clock.counts.entry(node).or_default();
-            *known = count.max(*known);
-        }
+        counts.iter().for_each(|&(node, count)| self.sync_counts.hear(node, count));
     }
 
     /// Seals the disk, which has been closed. A ticket takes the place of the evidence.
@@ -453,12 +456,10 @@ impl Disk {
             }
             DiskRequest::Replica { group, replica, work: DiskOp::Append(append) } => {
                 let done = DiskCompletion::Appended { write: append.write, sync_seq };
+                let stamp = self.sync_counts.stamp(!append.entries.is_empty());
                 log.append(group, append);
-                if let Some((owner, gap)) = self.owner.zip(self.sync_clock.gaps.last()) {
-                    let count = self.sync_clock.counts.entry(owner).or_default();
-                    *count = gap.end.max(*count + 1);
-                    log.sync_clock.clone_from(&self.sync_clock);
-                }
+                self.sync_counts.synced(stamp.count);
+                log.sync_clock.store(stamp);
                 Some(DiskEvent::Replica { group, replica, done })
             }
             DiskRequest::Replica { group, .. } => {

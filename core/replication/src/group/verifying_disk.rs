@@ -50,7 +50,7 @@ impl Group {
             self.ctx.tuning.is_run_unrecorded && self.disk_status.recovery().is_some();
         let sites = self.ctx.tuning.site.zip(self.site);
         let is_copy = self.has_moved() && sites.is_some_and(|(now, then)| now.files != then.files);
-        self.is_rolled_back
+        self.is_known_old()
             .then_some(DiskDoubt::RolledBack)
             .or(is_copy.then_some(DiskDoubt::Copied))
             .or(self.has_moved().then_some(DiskDoubt::Moved))
@@ -75,11 +75,28 @@ impl Group {
         }
     }
 
+    /// Another node has heard of a write that this disk lacks, so the replica counts as rolled back unless
+    /// something has spoken for it already. With `must_record`, it does so at later starts too.
+    pub fn note_lost_write(&mut self, must_record: bool) {
+        let recovery = self.disk_status.recovery_mut().filter(|it| it.is_unverified());
+        let Some(recovery) = recovery else { return };
+        coverage::reached("replication: another node has heard of a write that the disk lacks");
+        recovery.note_lost_write();
+        if must_record && !std::mem::replace(&mut self.is_rolled_back, true) {
+            self.writer.mark_record_stale();
+            self.write(Discard::Nothing);
+        }
+    }
+
+    fn is_known_old(&self) -> bool {
+        self.is_rolled_back || self.disk_status.recovery().is_some_and(Recovery::has_lost_write)
+    }
+
     /// The node's last run, which had this evidence, stopped cleanly and left the disk as it is now. No
     /// other copy of the disk will be told so, and none has that evidence and will be let use it.
     pub fn honour_seal(&mut self, evidence: u64) {
         if self.former_evidence == Some(evidence)
-            && !self.is_rolled_back
+            && !self.is_known_old()
             && let Some(recovery) = self.disk_status.recovery_mut()
         {
             recovery.note_sealed();
@@ -182,6 +199,9 @@ impl Group {
         }
         if recovery.is_claiming() && !state.granted {
             coverage::reached("replication: an incarnation was taken already");
+            // Another copy may have taken it.
+            recovery.give_up_evidence();
+            self.former_evidence = None;
             return self.claim_incarnation(false);
         }
 
@@ -194,7 +214,7 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery() else { return };
         match recovery.next_step(&self.ctx, &self.incarnations, self.knows_voters()) {
             NextStep::Wait => {}
-            NextStep::FinishOnEvidence | NextStep::FinishOnSeal | NextStep::ResumeAs(_)
+            NextStep::FinishOnEvidence | NextStep::FinishOnSeal(_) | NextStep::ResumeAs(_)
                 if recovery.is_held(&self.ctx) =>
             {
                 coverage::reached("replication: held for a rebuild")
@@ -203,14 +223,14 @@ impl Group {
                 self.end_silence(self.incarnations.own());
                 self.disk_status = DiskStatus::Verified;
             }
-            NextStep::FinishOnSeal => {
+            NextStep::FinishOnSeal(incarnation) => {
                 coverage::reached("replication: took part on the seal of a clean stop");
-                self.end_silence(self.incarnations.own());
+                self.end_silence(incarnation);
                 self.disk_status = DiskStatus::Verified;
                 self.writer.mark_record_stale();
             }
             // The map has refused this disk, or will. If it took part, the right one could not be put back.
-            NextStep::Claim if self.is_rolled_back && self.ctx.tuning.is_run_unrecorded => {}
+            NextStep::Claim if self.is_known_old() && self.ctx.tuning.is_run_unrecorded => {}
             NextStep::Claim => self.claim_incarnation(false),
             NextStep::ClaimAgain => self.claim_incarnation(true),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
@@ -221,7 +241,6 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         let incarnation = self.incarnations.next(self.ctx.replica);
         recovery.claim(&mut self.ctx, incarnation, is_fenced);
-        self.former_evidence = None;
         self.raise_incarnation(self.ctx.replica, incarnation);
         self.ask_witnesses();
     }

@@ -68,6 +68,11 @@ impl ReceiptGc {
         codec::decode(row).map(|logged| self.logged = logged)
     }
 
+    /// Gives a split's child this period and this cutoff, so that it runs no ID that was retired here.
+    pub fn write_child_ledger(&self, ledger: &mut Outbox) {
+        ledger.put(row_keys::RETENTION, &Logged { resume: None, ..self.logged });
+    }
+
     pub fn retention_cutoff(&self) -> UnixMillis {
         self.logged.retention_cutoff
     }
@@ -160,7 +165,7 @@ impl ReceiptGc {
                 _ if follows => {}
                 // A standby can be promoted with a period, but before any checkpoint that has a cutoff.
                 0 => self.raise(goal, outbox),
-                cutoff => self.raise(goal.min(cutoff.saturating_add(reach)), outbox),
+                _ => self.raise(goal.min(self.retention_cutoff().saturating_add(reach)), outbox),
             }
         }
         if self.next_page.take_if(|due| *due <= now).is_some() {

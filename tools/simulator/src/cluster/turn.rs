@@ -182,6 +182,7 @@ impl Cluster {
             }
             Effect::Map(map) => {
                 process.map = Some(map.clone());
+                machine.disk.sync_counts.track(&map);
                 return self.compare_map(index, map);
             }
             Effect::Event(event) => {
@@ -196,7 +197,7 @@ impl Cluster {
                 }
                 self.events.push((self.now, index, event));
             }
-            Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
+            Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) | Effect::Addresses(_) => {}
             Effect::SyncCheckEnded => machine.disk.contents.unchecked_counts = None,
             Effect::CompareQuarantined(_, cuts) => machine.disk.contents.compare_quarantined(&cuts),
             Effect::DeleteQuarantined(cluster, cuts) => {

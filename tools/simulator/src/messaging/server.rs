@@ -32,7 +32,6 @@ const MAX_TURNS: usize = 100_000;
 const DRIVES_PER_MOVE: usize = 5;
 
 pub struct Connection {
-    pub machine: usize,
     peer: Peer,
     partial_reply: Vec<u8>,
 }
@@ -84,14 +83,14 @@ impl Servers {
     /// A connection to any worker of any node, unless none is running.
     pub fn connect(&mut self, run: &mut Run) -> Option<Connection> {
         let chosen = run.rng.below(self.0.len().max(1));
-        let (&machine, server) = self.0.iter_mut().nth(chosen)?;
+        let server = self.0.values_mut().nth(chosen)?;
         let (worker, (socket, peer)) = (run.rng.below(server.tables.len()), pipe::open(1 << 20));
         server.load.connections[worker].fetch_add(1, Relaxed);
         server.highest_key = server.highest_key.max(server.tables[worker].next_key());
         let (id, waited) = (run.rng.bits(), Duration::ZERO);
         let new = NewConnection { socket, address: None, id, is_cluster_mode: false, waited };
         server.tables[worker].accept(new);
-        Some(Connection { machine, peer, partial_reply: Vec::new() })
+        Some(Connection { peer, partial_reply: Vec::new() })
     }
 
     pub fn drive(&mut self, run: &mut Run) -> Verdict {

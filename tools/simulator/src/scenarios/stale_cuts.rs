@@ -3,24 +3,33 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, GroupId, Slot,
+    Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp, codec,
     disk::Cut,
     placement::AdminRequest,
+    protocol::ToShard,
     quorum_recovery::{PartState, RecoveryReport},
+    replication::TERMS_PER_GENERATION,
     request::Request,
+    rows::names::Prefix,
+    split::{self, Chunk, Session},
+    version::Version,
 };
+use tallyport_node::Input;
 
 use super::{
-    cluster,
-    recoveries::{Command, is_present, lose},
+    cluster_with,
+    recoveries::{Command, has_the_instruction, is_present, lose},
+    trusted_disks::reboot,
 };
 use crate::{
+    network::Kind,
     rng::{millis, seconds},
     run::Run,
     steps::set,
 };
 
 const PARENT: GroupId = GroupId(0);
+const CHILD: GroupId = GroupId(super::SHARDS);
 const MIDDLE: Slot = Slot(2048);
 const STEP: Duration = Duration::from_micros(50);
 
@@ -32,7 +41,11 @@ struct Split {
 
 impl Split {
     fn begin() -> Split {
-        let mut run = cluster(3);
+        Split::begin_at(Version::NEWEST)
+    }
+
+    fn begin_at(version: Version) -> Split {
+        let mut run = cluster_with(3, |setup| setup.version = version);
         let keys = Vec::from_iter((0..20).map(|_| run.unused_key(PARENT)));
         assert!(keys.iter().any(|key| Slot::of(key) >= MIDDLE));
         for key in &keys {
@@ -59,6 +72,24 @@ impl Split {
         self.run.cluster.now - began
     }
 
+    /// The leader logs a cut that reaches nobody. Returns its machine, whose replica stays isolated.
+    fn strand_cut(&mut self, until_cut: Duration) -> usize {
+        self.run.pass(until_cut - STEP).unwrap();
+        let leader = self.leader().unwrap();
+        self.run.cluster.network.isolated_replicas.push((leader, PARENT));
+        self.await_cut();
+        leader
+    }
+
+    fn expect_every_key(&mut self) {
+        let run = &mut self.run;
+        run.cluster.network.blocked.clear();
+        assert!(self.keys.iter().all(|key| is_present(run, key)), "an old key is lost");
+        run.pass(seconds(5)).unwrap();
+        assert!(!run.cluster.is_splitting());
+        assert!(self.keys.iter().all(|key| is_present(run, key)), "the split has lost a key");
+    }
+
     /// Loses the other two machines, and expects every old key after the recovery. Returns the listing, and
     /// the place in the parent's log from which it went on.
     fn recover_from(&mut self, survivor: usize) -> (RecoveryReport, Cut) {
@@ -68,26 +99,29 @@ impl Split {
         let mut command = Command::new(run, survivor, &lost);
         let report = command.list(run);
         command.finish(run);
-        assert!(self.keys.iter().all(|key| is_present(run, key)), "an old key is lost");
-        run.pass(seconds(5)).unwrap();
-        assert!(!run.cluster.is_splitting());
-        assert!(self.keys.iter().all(|key| is_present(run, key)), "the split has lost a key");
-        let cut = run.cluster.map.as_ref().unwrap().groups[&PARENT].cuts[0];
+        self.expect_every_key();
+        let cut = self.run.cluster.map.as_ref().unwrap().groups[&PARENT].cuts[0];
         assert_eq!(report.shards[0].last_entry, cut.last.index);
         (report, cut)
     }
 }
 
-/// The majority is lost at each stage of the successor's copy, from before it begins until after its own cut.
 #[test]
 fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_than_its_copy() {
-    let (until_cut, mut discarded) = (Split::begin().await_cut(), 0);
+    assert_eq!(count_discarded_cuts(Version::NEWEST), 0);
+}
+
+#[test]
+fn until_the_upgrade_is_finalized_a_recovery_leaves_out_a_cut_that_is_older_than_the_copy() {
+    assert!(count_discarded_cuts(Version::FIRST) > 0);
+}
+
+/// The majority is lost at each stage of the successor's copy, from before it begins until after its own cut.
+fn count_discarded_cuts(version: Version) -> usize {
+    let (until_cut, mut discarded) = (Split::begin_at(version).await_cut(), 0);
     for delay in (0..=800).step_by(25) {
-        let mut split = Split::begin();
-        split.run.pass(until_cut - STEP).unwrap();
-        let leader = split.leader().unwrap();
-        split.run.cluster.network.isolated_replicas.push((leader, PARENT));
-        split.await_cut();
+        let mut split = Split::begin_at(version);
+        let leader = split.strand_cut(until_cut);
 
         // The parent anchors a trade, which only the successor can commit.
         let run = &mut split.run;
@@ -114,7 +148,7 @@ fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_
         let is_whole = is_applied == is_present(&mut split.run, &other);
         assert!(is_whole || !report.transactions.is_empty(), "a half is not listed, at {delay} ms");
     }
-    assert!(discarded > 0);
+    discarded
 }
 
 /// The majority is lost at each step from the logging of the cut until the child serves.
@@ -128,4 +162,97 @@ fn a_recovery_keeps_a_cut_that_may_have_committed() {
         let (_, cut) = split.recover_from((leader + place) % 3);
         assert!(!cut.discards_tail());
     }
+}
+
+/// The term of the parent's leader whose copy this machine's replica of the child has.
+fn term_of_copy(run: &Run, machine: usize) -> u64 {
+    const RECEIVED: &[u8] = &[Prefix::Ledger as u8, 33];
+    let rows = &run.cluster.machines[machine].disk.rows(CHILD).unwrap().rows;
+    codec::take::<Session>(&mut &rows[&Blob::new(RECEIVED)][..]).unwrap().term
+}
+
+#[test]
+fn a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first_lacked() {
+    let mut split = Split::begin();
+    let stranded = split.strand_cut(Split::begin().await_cut());
+    let (run, [source, absent]) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
+    // The successor cannot cut while a replica of the child is behind.
+    run.cluster.network.isolated_replicas.push((absent, CHILD));
+    run.pass(seconds(4)).unwrap();
+    lose(run, &[absent]);
+    [stranded, source].into_iter().for_each(|machine| reboot(run, machine));
+    run.pass(seconds(4)).unwrap();
+    let mut command = Command::new(run, source, &[absent]);
+    command.list(run);
+    let is_copied_again = |run: &Run| term_of_copy(run, stranded) >= TERMS_PER_GENERATION;
+    command.poll(run, 600, is_copied_again);
+    run.pass_until(seconds(10), is_copied_again).unwrap();
+    assert!(is_copied_again(run));
+
+    lose(run, &[source]);
+    run.cluster.network.isolated_replicas.clear();
+    let mut command = Command::new(run, stranded, &[source]);
+    command.list(run);
+    command.finish(run);
+    split.expect_every_key();
+}
+
+#[test]
+fn a_child_keeps_its_keys_although_a_lost_leaders_copy_reaches_it_only_after_the_listing() {
+    let mut split = Split::begin();
+    let stranded = split.strand_cut(Split::begin().await_cut());
+    let (run, lost) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
+    lose(run, &lost);
+    run.cluster.network.isolated_replicas.clear();
+    let mut command = Command::new(run, stranded, &lost);
+    command.list(run);
+    command.poll(run, 600, |run| has_the_instruction(run, stranded));
+
+    // A successor's first chunk comes just as the child has a leader again.
+    let (term, node) = (term_of_copy(run, stranded) + 1, run.cluster.machines[stranded].node);
+    let chunk = Chunk { number: 0, changes: Default::default(), keys: None };
+    let chunk = Box::new(split::Message::Chunk(Session { term, count: 1 }, chunk));
+    let [from, to] = [PARENT, CHILD].map(|it| Address { node, endpoint: Endpoint::Group(it) });
+    let late = Envelope::new(from, to, Timestamp(0), Message::Shard(ToShard::Split(chunk)));
+    let deadline = run.cluster.now + seconds(5);
+    while term_of_copy(run, stranded) < term {
+        assert!(run.cluster.now < deadline, "the child never takes the chunk");
+        run.cluster.post(stranded, to.endpoint.worker(2), Input::Envelope(late.clone()));
+        run.pass(STEP).unwrap();
+    }
+    command.finish(run);
+    split.expect_every_key();
+}
+
+#[test]
+fn a_child_keeps_its_keys_although_trusted_old_disks_revive_a_cut() {
+    let mut split = Split::begin();
+    let stranded = split.strand_cut(Split::begin().await_cut());
+    let (run, [old, absent]) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
+    let (old_disk, term) =
+        (run.cluster.machines[old].disk.contents.clone(), term_of_copy(run, stranded));
+    run.cluster.network.isolated_replicas.push((absent, CHILD));
+    run.pass(seconds(4)).unwrap();
+    assert!(term_of_copy(run, stranded) > term);
+
+    lose(run, &[old, absent]);
+    let machine = &mut run.cluster.machines[old];
+    (machine.disk.contents, machine.disk_spoiled) = (old_disk, true);
+    [stranded, old].into_iter().for_each(|machine| reboot(run, machine));
+    run.cluster.network.isolated_replicas.clear();
+    run.pass(seconds(4)).unwrap();
+    assert!([stranded, old].map(|machine| run.trust_disk(machine).unwrap()).contains(&true));
+    split.expect_every_key();
+}
+
+#[test]
+fn status_is_not_healthy_while_a_child_awaits_its_handover() {
+    let mut split = Split::begin();
+    split.run.cluster.network.blocked.extend((0..3).map(|machine| (machine, Kind::Handover)));
+    split.run.pass(seconds(3)).unwrap();
+    let status = split.run.status();
+    assert!(!status.healthy && status.shards.unavailable == 1, "{}", status.verdict);
+    assert_eq!(status.splitting.len(), 1);
+    split.expect_every_key();
+    assert!(split.run.status().healthy);
 }

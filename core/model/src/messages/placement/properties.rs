@@ -28,6 +28,8 @@ pub enum Property {
     RecentEditions(crate::users::RecentEditions),
     /// Whether the members run on more than one kernel, as far as the planner could last tell.
     SpansMachines(bool),
+    /// How many shards the cluster took over from each earlier history.
+    InheritedShards(super::InheritedShards),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.
