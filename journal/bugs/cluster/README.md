@@ -7,6 +7,7 @@
 | [circling-leaders](circling-leaders.md) | A hot shard that made its leader look slow was moved every seven seconds without end, where the hold-down should have made such moves ever rarer. |
 | [dead-leaders-found-one-by-one](dead-leaders-found-one-by-one.md) | Long after a zone was lost, each worker still found each of its dead leaders by a timeout, so pipelines over many shards were refused. |
 | [expired-leader-is-not-relayed](expired-leader-is-not-relayed.md) | A node whose certificate had expired went on leading over its open connections, and a peer that restarted could not reach it by any path. |
+| [decommission-counts-dead](decommission-counts-dead.md) | `tallyport decommission` neither refused nor ended if only a dead node could have taken the replicas, and it now refuses. |
 | [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
 | [hung-reads-keep-leader](hung-reads-keep-leader.md) | This bug is open: only writes count as a stalled disk, so a node that cannot read keeps its shards, and is given more. |
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
@@ -16,7 +17,7 @@
 | [peer-port-firewalled](peer-port-firewalled.md) | A node whose peer port was blocked kept its leaders over the connections that it had dialled, but no ping could reach it, so nobody relayed to it. |
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
-| [ready-after-newcomer-restarts](ready-after-newcomer-restarts.md) | This bug is open: a node knows that it is a newcomer only for one run. |
+| [ready-after-newcomer-restarts](ready-after-newcomer-restarts.md) | A node knew that it was a newcomer only for one run, and it now keeps a file until it has been ready. |
 | [ready-after-split](ready-after-split.md) | A newcomer took itself for a founder, which does not wait for the cluster to be whole, and only the groups that `init` made now count for that. |
 | [ready-too-soon](ready-too-soon.md) | `/ready` said 200 on a node that was empty or far behind, so an orchestrator that went on to the next machine stopped every shard or erased the cluster. |
 | [ready-while-replaced](ready-while-replaced.md) | A node judged only the replicas that it was to keep, and it now judges every replica of its own that votes. |
