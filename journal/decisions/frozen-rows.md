@@ -7,7 +7,7 @@ So every log that has a cut also has the rows, or the child's word that it serve
 
 | option | verdict |
 |---|---|
-| Prove that the cut never committed, and discard it | Built first. There is no proof across a rebuild, for a late copy or among old disks. It stays only for cluster version 1. |
+| Prove that the cut never committed, and discard it | Built first. There is no proof across a rebuild, for a late copy or among old disks. It stays where there is a proof, since keeping such a cut [tore trades](../bugs/recovery/revived-cut-tears-trades.md). |
 | Let the child keep each earlier copy | Argued. A group's rows have one set of names, and any number of cuts can be stranded. |
 | Copy again whenever the child's report does not fit the handover | Argued. A late report would make a sound child drop its copy, in an ordinary split. So the child refuses a named handover instead. |
 | Wait for every replica of the child before the second handover | Argued. Nobody serves those slots meanwhile, and after a recovery a replica is often missing. A majority is enough. |

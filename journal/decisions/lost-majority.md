@@ -2,7 +2,7 @@
 
 **Conclusion.** `tallyport recover` rebuilds a shard from one survivor by one edit of the shard map, and only when an operator accepts the loss.
 It keeps the survivor's whole log, lists the transactions that are left half applied, and fences the lost nodes.
-Only at cluster version 1 does it discard a tail, which begins with [a split's cut that is proved never to have committed](../bugs/recovery/revived-cut.md).
+The one tail that it discards begins with [a split's cut that is proved never to have committed](../bugs/recovery/revived-cut.md).
 It also [keeps the other survivors as voters, and names each new history](fencing.md).
 
 A shard that lost two of its three disks was lost for good, although the third disk usually held every commit. The planner repairs only a group

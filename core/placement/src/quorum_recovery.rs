@@ -6,7 +6,7 @@
 //!
 //! 1. **Poll** every member. Those that the operator named must be silent, and all others must answer.
 //! 2. **Summarise** the surviving replicas of each group that has no leader, and choose a source.
-//!    Its whole log is kept, but at cluster version 1 not [a split's cut which never committed](stale_cuts).
+//!    Its whole log is kept, but for [a split's cut which never committed](stale_cuts).
 //! 3. **Audit** every shard's log against those summaries, for the transactions that are affected.
 //!    A shard with intents in doubt is audited again after all the others, and until their coordinators
 //!    have given them up. The coordinators of a survivor's other intents are asked for their commits.
@@ -38,7 +38,6 @@ use tallyport_model::{
         Audit, AuditRequest, Doubt, Inspection, InspectionResult, Rebuild, RecoveryPlan,
         RecoveryReport, RevivedIntent,
     },
-    split::FROZEN_ROWS,
 };
 
 use self::{
@@ -332,9 +331,8 @@ impl Run {
         if !rebuilt.is_empty() && self.round < FIRST_AUDIT_ROUND {
             return waiting("for the transactions in flight to end");
         }
-        if !map.cluster_version().allows(FROZEN_ROWS)
-            && let Err(questions) =
-                self.stale_cuts.leave_out(&mut plan, &mut self.survivors, &groups, map)
+        if let Err(questions) =
+            self.stale_cuts.leave_out(&mut plan, &mut self.survivors, &groups, map)
         {
             for (group, node, inspection) in questions {
                 self.inspect(group, node, inspection, out);

@@ -12,6 +12,7 @@
 //! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
 
 mod examine;
+mod handovers;
 mod later_writes;
 mod member_clauses;
 
@@ -242,6 +243,7 @@ impl LogScan {
                 _ => {}
             }
         }
+        attempts.extend(self.carried_intents()?);
         // A handover comes from a committed entry of the parent, whether or not this one is known to be.
         let born_at = self.ownership()?.born.map(|(_, at)| at).unwrap_or_default();
         Ok(TxnSummary {
@@ -528,14 +530,6 @@ impl LogScan {
         self.txn_records
             .get(row_keys::OWNERSHIP)
             .map_or(Ok(Ownership::default()), |row| codec::decode(row))
-    }
-
-    /// Whether this shard is known to have been cut from its parent, and its survivor lacks the handover.
-    fn lacks_handover(&self, shard: GroupId, request: &AuditRequest) -> bool {
-        let summary = request.rebuilt.get(&shard).and_then(Option::as_ref);
-        summary.is_some_and(|it| it.shards == 0)
-            && shard.0 < self.slots.shard_count()
-            && self.slots.origin(shard).is_some()
     }
 
     fn marks(&self) -> Result<Marks, Malformed> {

@@ -1,6 +1,6 @@
 # `recover` could revive a cut that the child no longer accepted
 
-**Fixed at cluster version 2,** where the parent [keeps its rows until the child serves](#the-second-fix). The first fix, which is described first, is used only [until an upgrade is finalized](#what-is-left).
+**Fixed at cluster version 2,** where the parent [keeps its rows until the child serves](#the-second-fix). The first fix, which is described first, is still used at every version.
 
 Where a cut that deleted the rows is revived, the new shard's keys get `UNAVAILABLE` for ever, and no command brings them back from the survivors, so confirmed data is lost unless there is a backup or a lost disk can be read. No client gets a wrong answer, but the listing gives no warning, and [`status` gave none](split-hidden-from-status.md).
 
@@ -52,7 +52,7 @@ A review of the code found two more things. `recover` now waits for an unfinishe
 
 ## The second fix
 
-All six options above assume that the cut deletes. The cause is that each side destroyed its copy before the other was known to have one. The cut now only [freezes the rows](../../decisions/frozen-rows.md), and the parent copies them again if the child refuses the handover. `recover` then keeps every log whole.
+All six options above assume that the cut deletes. The cause is that each side destroyed its copy before the other was known to have one. The cut now only [freezes the rows](../../decisions/frozen-rows.md), and the parent copies them again if the child refuses the handover. For a while `recover` then kept every log whole, which [tore trades](revived-cut-tears-trades.md).
 
 | trigger | test in the simulator, which gets `UNAVAILABLE` for a minute with the gate shut |
 |---|---|

@@ -274,9 +274,10 @@ impl Disaster<'_> {
                 let Machine { node, disk, process, .. } = &cluster.machines[machine];
                 let own_map = process.as_ref().and_then(|it| it.map.as_ref()).unwrap_or(map);
                 let applied = disk.rows(shard).and_then(|rows| rows.applied.as_ref());
-                // A crash can bring back the rows of a removed replica, which must never be used.
-                let replica = own_map.groups[&shard].replica_on(*node);
-                applied.is_some_and(|it| Some(it.replica) == replica && it.position.index > 0)
+                // A crash can bring back the rows of a removed replica, without their log.
+                let Some(listed) = own_map.groups[&shard].replica_on(*node) else { return false };
+                let counts = |owner| owner == listed || disk.contents.has_log(shard, owner);
+                applied.is_some_and(|it| it.position.index > 0 && counts(it.replica))
             };
             let holder = cluster.running().into_iter().find(holds_rows);
             ensure!(holder.is_none(), Durable, "{shard:?} would be emptied despite m{holder:?}");

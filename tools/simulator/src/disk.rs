@@ -90,6 +90,10 @@ impl Contents {
         }
     }
 
+    pub fn has_log(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.log.replicas.get(&group).is_some_and(|it| it.record.replica == replica)
+    }
+
     #[cfg(test)]
     pub fn mark_as_diverged(&mut self, group: GroupId) {
         let replica = self.log.replicas.get_mut(&group).expect("the disk has that replica");

@@ -43,8 +43,18 @@ pub const FROZEN_ROWS: Gate = Gate {
 pub struct Session {
     /// The Raft term of the parent's leader.
     pub term: u64,
-    /// How many tries that leader has begun.
+    /// How many tries that leader has begun, plus [`Session::AFTER_CUT`] if this one copies frozen rows.
     pub count: u64,
+}
+
+impl Session {
+    /// The mark of a copy of frozen rows. It keeps the order, since no other try follows a leader's cut.
+    pub const AFTER_CUT: u64 = 1 << 32;
+
+    /// Whether the leader that began it already had the cut.
+    pub fn follows_cut(self) -> bool {
+        self.count >= Session::AFTER_CUT
+    }
 }
 
 /// One piece of the copy.

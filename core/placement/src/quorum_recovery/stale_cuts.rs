@@ -1,15 +1,14 @@
 //! Leaving out of a rebuild a split's cut that is proved never to have committed.
 //!
-//! This is done only at cluster version 1, whose cuts delete the parent's rows. With
-//! [frozen rows](tallyport_model::split::FROZEN_ROWS), any cut may be kept.
-//!
 //! A deposed leader's log may end with a cut that its successor lacked. If the successor has begun the copy
-//! again, the child refuses that cut's handover. A rebuild that committed the cut would delete the parent's
-//! rows, and the child would never serve them.
+//! again, the child refuses that cut's handover. A rebuild that committed the cut would hand the child
+//! intents whose commits their anchors have forgotten, and only a rebuilt shard can be told of those. Without
+//! [frozen rows](tallyport_model::split::FROZEN_ROWS) it would also delete the rows that the child needs.
 //!
 //! The child's later session is also the proof. A leader begins a session only if it has no cut, and only
 //! once it has committed an entry of its own term. So no cut of an earlier term has committed or ever will,
 //! and nor has any entry after one. Without those, the source is like any survivor that was behind.
+//! A session that copies frozen rows does follow a cut, so it is marked, and proves nothing.
 
 use std::collections::BTreeMap;
 
@@ -113,5 +112,18 @@ fn unfinished_replicas(
 /// generation does not, since the rebuild that began that generation may have lost a cut that had.
 fn disproves_cut(session: Session, last: Position) -> bool {
     session.term > last.term
+        && !session.follows_cut()
         && session.term / TERMS_PER_GENERATION == last.term / TERMS_PER_GENERATION
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_frozen_rows_disproves_no_cut() {
+        let last = Position { term: 3, index: 10 };
+        assert!(disproves_cut(Session { term: 4, count: 1 }, last));
+        assert!(!disproves_cut(Session { term: 4, count: 1 + Session::AFTER_CUT }, last));
+    }
 }

@@ -184,24 +184,22 @@ impl LogScan {
             for &participant in &record.unresolved {
                 let shard = self.slots.owner(participant);
                 let Some(summary) = request.rebuilt.get(&shard) else { continue };
+                let is_held = self.may_hold_intent(shard, attempt, request);
+                if is_held {
+                    let commit = record.commit_for(participant).expect("it committed");
+                    self.audit.commits.push((shard, attempt, commit));
+                }
                 let here = match summary.as_ref().map(|it| (it.attempts.get(&attempt), it)) {
                     // Its part is there only if the parent still has the handover, or the copy had come so far.
                     _ if self.lacks_handover(shard, request) => {
-                        let parent = self
-                            .slots
-                            .origin(shard)
-                            .and_then(|it| request.rebuilt.get(&it.parent)?.as_ref());
+                        let parent = self.parents_summary(shard, request);
                         if parent.is_some_and(|parent| attempt.start_ts < parent.gc_threshold) {
                             continue;
                         }
                         is_dropped = true;
                         TxnOutcome::InDoubt
                     }
-                    Some((Some(AttemptState::Prepared { .. }), _)) => {
-                        let commit = record.commit_for(participant).expect("it committed");
-                        self.audit.commits.push((shard, attempt, commit));
-                        TxnOutcome::Completed
-                    }
+                    _ if is_held => TxnOutcome::Completed,
                     // A deposed leader aborts an intent that its anchor has forgotten. But one that
                     // had nothing to write looks the same.
                     Some((Some(AttemptState::Dropped { .. }), _)) => {
@@ -270,9 +268,7 @@ impl LogScan {
                 self.audit.commits.push((shard, attempt, commit));
             }
             for shard in unresolved.iter().map(|participant| self.slots.owner(*participant)) {
-                if let Some(Some(summary)) = request.rebuilt.get(&shard)
-                    && let Some(AttemptState::Prepared { .. }) = summary.attempts.get(&attempt)
-                {
+                if self.may_hold_intent(shard, attempt, request) {
                     let commit = Commit { at: done.at, receipt: None, relay: None };
                     self.audit.commits.push((shard, attempt, commit));
                 }

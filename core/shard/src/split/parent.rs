@@ -159,7 +159,8 @@ impl Leader {
         let splitter = &mut self.splitter;
         if splitter.transfer.is_none() {
             splitter.sessions += 1;
-            let session = Session { term: splitter.term, count: splitter.sessions };
+            let mark = if splitter.has_frozen_rows() { Session::AFTER_CUT } else { 0 };
+            let session = Session { term: splitter.term, count: splitter.sessions + mark };
             splitter.transfer = Some(Transfer::begin(session, slots, child, now, context!(self)));
         }
     }

@@ -16,6 +16,7 @@ use crate::{
     harness::{Harness, Kind::*, TRANSFER, WAITING},
     script::{SHARDS, key, shard_number},
     shard::{Shard, apply},
+    splits::cut_after,
     transferee::Transferee,
 };
 
@@ -1005,4 +1006,59 @@ fn the_keys_that_an_anchor_has_deleted_are_listed() {
     harness.run("DEL b1, SET b3 2, SET c1 1");
     let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
     assert_eq!(audit.findings[0].writes, ["WRITE {50}b3", "perhaps WRITE {50}b1"]);
+}
+
+const PARENT: GroupId = GroupId(3);
+const CHILD: GroupId = GroupId(SHARDS);
+
+/// Audits the anchor of a trade that committed just before its other shard was cut. The child lacks the
+/// handover, which has the trade's intent if `is_carried`.
+fn audit_after_cut(is_carried: bool, rebuilt: &[GroupId]) -> Audit {
+    // The split never ends, so the harness must not check that its shards fall idle.
+    let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+    let slots = cut_after(&mut harness, |harness| {
+        if is_carried {
+            harness.delay(Resolve);
+        }
+        assert_eq!(harness.run("SET a 1, SET d 1"), "ok");
+        harness.pass(if is_carried { 0 } else { 50 });
+    });
+    let [anchor, parent] = ['a', 'd'].map(|it| Replica::of(&mut harness, it));
+    assert_eq!(parent.group(), PARENT);
+    let summary = parent.scan(&mut harness, &AuditRequest::default()).summarize().unwrap();
+    let mut summaries =
+        BTreeMap::from([(PARENT, Some(summary)), (CHILD, Some(TxnSummary::default()))]);
+    summaries.retain(|shard, _| rebuilt.contains(shard));
+    let request = AuditRequest { rebuilt: summaries };
+    anchor.scan_with(slots, &mut harness, &request).finish(true, &request).unwrap()
+}
+
+fn expect_carried_intent_completed(rebuilt: &[GroupId]) {
+    let told = Vec::from_iter(audit_after_cut(true, rebuilt).commits.iter().map(|it| it.0));
+    assert_eq!(told, [CHILD], "the child is not given the commit");
+}
+
+#[test]
+fn an_intent_that_survives_only_in_a_handover_is_completed() {
+    expect_carried_intent_completed(&[PARENT, CHILD]);
+    assert!(audit_after_cut(false, &[PARENT, CHILD]).commits.is_empty());
+}
+
+/// An expected failure, like the next two: journal/bugs/recovery/revived-cut-tears-trades.md says why.
+#[test]
+#[should_panic(expected = "the child is not given the commit")]
+fn a_carried_intent_is_completed_if_only_the_parent_is_rebuilt() {
+    expect_carried_intent_completed(&[PARENT]);
+}
+
+#[test]
+#[should_panic(expected = "the child is not given the commit")]
+fn a_carried_intent_is_completed_if_only_the_child_is_rebuilt() {
+    expect_carried_intent_completed(&[CHILD]);
+}
+
+#[test]
+#[should_panic(expected = "a whole trade is listed")]
+fn a_trade_that_was_resolved_before_a_cut_is_not_in_doubt() {
+    assert_eq!(fates(&audit_after_cut(false, &[PARENT, CHILD])), [], "a whole trade is listed");
 }

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Endpoint, GroupId, NodeId, Slot, SlotMap, Timestamp,
+    Address, Blob, Endpoint, GroupId, NodeId, Slot, SlotMap, Split, Timestamp,
     backup::Export,
     control::{ControlRequest, Pin, PinId},
     key_scan::{Cursor, Scope},
@@ -199,6 +199,15 @@ impl Copy {
         assert!(self.child.finished_after().is_some(), "the child never serves");
         self.states.last().unwrap().clone()
     }
+}
+
+/// Has shard `d` cut just after `last_step`, and loses the handover. Returns the slots as they then are.
+pub fn cut_after(harness: &mut Harness, last_step: impl FnOnce(&mut Harness)) -> SlotMap {
+    let copy = Copy::make_whole(harness);
+    last_step(harness);
+    copy.cut(harness, true);
+    let split = Split { parent: GroupId(shard_number('d') as u16), at: order_for('d', false).at };
+    SlotMap::even(SHARDS).with_split(split).unwrap()
 }
 
 fn elect_parent(harness: &mut Harness, term: u64) {
