@@ -192,10 +192,10 @@ impl Replica {
                 self.continue_inspection(done, ctx);
             }
             DiskCompletion::Loaded { load, rows } if replica == self.id() => {
-                let was_serving = self.leader_state.is_serving();
+                let led_shard = self.leader_state.leader_mut().is_some();
                 self.leader_state.loaded(load, rows, ctx);
                 // A push that came later in this turn would abort an attempt whose record is to be replayed.
-                if !was_serving {
+                if !led_shard {
                     self.replay_recovered_commits(ctx);
                 }
             }

@@ -27,6 +27,6 @@ Each of these takes a cut that is kept, and a child that lacks its handover.
 | Only the child is rebuilt. Such an intent can be aborted, and is listed as in doubt. | A parent that has a leader gives no summary. | `a_carried_intent_is_completed_if_only_the_child_is_rebuilt` |
 | Whole trades from just before the cut are listed as in doubt, and so are those that the recovery completes. | A summary says neither when the cut was nor whether the rows are frozen, so the audit cannot tell the parent's part of an attempt from the child's. That needs a new inspection. | `a_trade_that_was_resolved_before_a_cut_is_not_in_doubt` |
 
-Even if both halves are rebuilt, the oldest carried intents are sometimes not completed, for a reason that is not known. Their trades are listed as in doubt. A trial on real processes recovered from a follower that heard nothing of either half after a committed cut. Before the fix, all 6 runs tore trades, and the 4 that were examined lost every carried intent. After it, 12 of 58 runs lost between 1 and 11 of them. No test shows this reliably.
+Even if both halves are rebuilt, the oldest carried intents are sometimes not completed, for a reason that is not known. Their trades are listed as in doubt. A trial on real processes recovered from a follower that heard nothing of either half after a committed cut. Before the fix, all 6 runs tore trades, and the 4 that were examined lost every carried intent. After it, 12 of 58 runs lost between 1 and 11 of them. The guess was that an anchor's answer outran the replay of the commits, which a child made only at its next tick. It now replays them as it becomes a shard, but 1 of 14 runs still lost an intent. No test shows this reliably.
 
 None of the table's fixes has been tried. `trust-disk` audits no log, so on old disks it completes no intent, with or without a split.
