@@ -6,7 +6,7 @@
 use std::{
     collections::VecDeque,
     io,
-    ops::Deref,
+    ops::{Deref, DerefMut},
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -61,19 +61,29 @@ pub enum Done {
 }
 
 /// Bytes on their way to the disk, which count towards the clients' memory until they are dropped.
-pub struct Unwritten(Vec<u8>, Arc<Totals>);
+pub struct Unwritten {
+    bytes: Vec<u8>,
+    counted: usize,
+    totals: Arc<Totals>,
+}
 
 impl Deref for Unwritten {
-    type Target = [u8];
+    type Target = Vec<u8>;
 
-    fn deref(&self) -> &[u8] {
-        &self.0
+    fn deref(&self) -> &Vec<u8> {
+        &self.bytes
+    }
+}
+
+impl DerefMut for Unwritten {
+    fn deref_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
     }
 }
 
 impl Drop for Unwritten {
     fn drop(&mut self) {
-        self.1.unwritten.fetch_sub(self.0.capacity(), Relaxed);
+        self.totals.unwritten.fetch_sub(self.counted, Relaxed);
     }
 }
 
@@ -161,8 +171,9 @@ impl Spool {
             self.tail = bytes;
         } else {
             (self.away, self.storing) = (self.away + bytes.len(), self.storing + 1);
-            self.spooler.totals.unwritten.fetch_add(bytes.capacity(), Relaxed);
-            self.spooler.send(Job::Store(self.id, Unwritten(bytes, self.spooler.totals.clone())));
+            let (counted, totals) = (bytes.capacity(), self.spooler.totals.clone());
+            totals.unwritten.fetch_add(counted, Relaxed);
+            self.spooler.send(Job::Store(self.id, Unwritten { bytes, counted, totals }));
         }
     }
 

@@ -22,6 +22,7 @@
 | [replies-to-copies](replies-to-copies.md) | The clients' memory was checked only when a turn ended, and it is now also checked as large replies are written. |
 | [restored-lists-memory](restored-lists-memory.md) | `RESTORE` of a list or a sorted set escaped the limit that counts the key once for each row. |
 | [small-requests-wait](small-requests-wait.md) | Each worker could keep 16,384 small requests waiting however little memory it had, and that number now follows its memory. |
+| [spooler-copies-jobs](spooler-copies-jobs.md) | The spooler copied each job whole for its writer, which took a node beyond its memory, and now it copies one block at a time. |
 | [unweighed-requests](unweighed-requests.md) | A coordinator counted only the bytes that a request would write, and now counts its guards, the members that it looks up and its memo too. |
 | [waiting-blocks](waiting-blocks.md) | A block was charged only until its `EXEC`, and is now charged for what its session holds until the reply. |
 | [waiting-edits](waiting-edits.md) | A large `ACL` or `TALLYPORT` command was not charged while it waited, and now takes its turn like any other large command. |

@@ -2,6 +2,7 @@
 //!
 //! They share one file that has no name, so they take one descriptor and leave nothing behind after a crash.
 //! What that file does not take [in time](writer) stays in memory, as if the disk were full.
+//! One job can hold twice the clients' share of memory, so none is ever copied whole.
 
 mod writer;
 
@@ -12,7 +13,7 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
         mpsc::Receiver,
     },
@@ -65,7 +66,7 @@ struct Queue {
 
 enum Piece {
     Written { block: u64, length: usize, checksum: u64 },
-    Kept(Vec<u8>),
+    Kept { bytes: Vec<u8>, taken: usize },
 }
 
 impl Store {
@@ -88,8 +89,8 @@ impl Store {
                 blocks.trim();
                 return None;
             }
-            Job::Store(spool, bytes) => {
-                queues.entry(spool).or_default().push(&bytes, blocks);
+            Job::Store(spool, mut bytes) => {
+                queues.entry(spool).or_default().push(std::mem::take(&mut bytes), blocks);
                 (spool, Done::Stored)
             }
             Job::Fetch(spool, most) => {
@@ -102,18 +103,20 @@ impl Store {
 }
 
 impl Queue {
-    fn push(&mut self, bytes: &[u8], blocks: &mut Blocks) {
-        let mut written = blocks.write(bytes).unwrap_or_default().into_iter();
-        for bytes in bytes.chunks(BLOCK_BYTES) {
-            self.pieces.push_back(match written.next() {
-                Some(block) => {
-                    Piece::Written { block, length: bytes.len(), checksum: xxh3_64(bytes) }
-                }
-                None => {
-                    self.kept += bytes.len();
-                    Piece::Kept(bytes.to_vec())
-                }
-            });
+    fn push(&mut self, bytes: Vec<u8>, blocks: &mut Blocks) {
+        let count = bytes.len().div_ceil(BLOCK_BYTES);
+        let loan = Loan(Arc::new(Mutex::new(bytes)));
+        let written = blocks.write(loan.clone(), count).unwrap_or_default();
+        let mut bytes = loan.take_back();
+        for (&block, bytes) in written.iter().zip(bytes.chunks(BLOCK_BYTES)) {
+            let (length, checksum) = (bytes.len(), xxh3_64(bytes));
+            self.pieces.push_back(Piece::Written { block, length, checksum });
+        }
+        if written.len() < count {
+            bytes.drain(..written.len() * BLOCK_BYTES);
+            bytes.shrink_to_fit();
+            self.kept += bytes.len();
+            self.pieces.push_back(Piece::Kept { bytes, taken: 0 });
         }
     }
 
@@ -123,9 +126,14 @@ impl Queue {
             && let Some(piece) = self.pieces.pop_front()
         {
             match piece {
-                Piece::Kept(kept) => {
-                    self.kept -= kept.len();
-                    bytes.extend(kept);
+                Piece::Kept { bytes: kept, taken } => {
+                    let end = kept.len().min(taken + BLOCK_BYTES);
+                    bytes.extend(&kept[taken..end]);
+                    if end < kept.len() {
+                        self.pieces.push_front(Piece::Kept { bytes: kept, taken: end });
+                    } else {
+                        self.kept -= kept.len();
+                    }
                 }
                 Piece::Written { block, length, checksum } => {
                     let start = bytes.len();
@@ -141,6 +149,20 @@ impl Queue {
     }
 }
 
+/// Bytes that the writer copies a block at a time, so that they can be taken back while a write hangs.
+#[derive(Clone)]
+struct Loan(Arc<Mutex<Vec<u8>>>);
+
+impl Loan {
+    fn block(&self, number: usize) -> Option<Vec<u8>> {
+        self.0.lock().ok()?.chunks(BLOCK_BYTES).nth(number).map(Vec::from)
+    }
+
+    fn take_back(self) -> Vec<u8> {
+        std::mem::take(&mut self.0.lock().expect("copying a block does not panic"))
+    }
+}
+
 /// The file. Its first free block is used first, so that it can shrink.
 struct Blocks {
     directory: PathBuf,
@@ -152,21 +174,21 @@ struct Blocks {
 }
 
 impl Blocks {
-    /// Writes as many blocks of these bytes as there is room for, and returns their places.
-    fn write(&mut self, bytes: &[u8]) -> io::Result<Vec<u64>> {
+    /// Writes as many of these `count` blocks as there is room for, and returns their places.
+    fn write(&mut self, bytes: Loan, count: usize) -> io::Result<Vec<u64>> {
         let allowed = self.space.allowed.load(Relaxed);
         let places = self.free.iter().copied().chain(self.count..);
         let places = places.take_while(|block| offset_of(block + 1) <= allowed);
-        let pieces: Vec<_> = places.zip(bytes.chunks(BLOCK_BYTES).map(Vec::from)).collect();
-        if pieces.is_empty() {
+        let places: Vec<_> = places.take(count).collect();
+        if places.is_empty() {
             return Ok(Vec::new());
         }
         let file = self.file()?;
         let written: Vec<u64> = self.writer.run(move || {
-            let write = |(block, bytes): (u64, Vec<u8>)| {
-                file.write_all_at(&bytes, offset_of(block)).is_ok().then_some(block)
+            let write = |(number, block)| {
+                file.write_all_at(&bytes.block(number)?, offset_of(block)).is_ok().then_some(block)
             };
-            pieces.into_iter().map_while(write).collect()
+            places.into_iter().enumerate().map_while(write).collect()
         })?;
         for block in &written {
             self.free.remove(block);
@@ -225,7 +247,7 @@ mod tests {
         let piece =
             |queue: usize, number: usize| vec![(2 * number + queue) as u8; BLOCK_BYTES - number];
         for (number, queue) in (0..8).flat_map(|number| [(number, 0), (number, 1)]) {
-            queues[queue].push(&piece(queue, number), &mut blocks);
+            queues[queue].push(piece(queue, number), &mut blocks);
         }
         assert!(blocks.count == 10 && queues.iter().all(|queue| queue.kept > 0));
         for (place, queue) in queues.iter_mut().enumerate() {
@@ -238,9 +260,31 @@ mod tests {
     }
 
     #[test]
+    fn a_job_that_the_disk_does_not_take_is_not_copied_and_counts_until_it_is_freed() {
+        let (mut blocks, mut queue) = (blocks(0), Queue::default());
+        let job = vec![7; 2 * BLOCK_BYTES];
+        let place = job.as_ptr();
+        queue.push(job, &mut blocks);
+        assert!(matches!(&queue.pieces[0], Piece::Kept { bytes, .. } if bytes.as_ptr() == place));
+        for kept in [2 * BLOCK_BYTES, 0] {
+            assert_eq!(queue.pop(BLOCK_BYTES, &mut blocks).unwrap(), [7; BLOCK_BYTES]);
+            assert_eq!(queue.kept, kept);
+        }
+    }
+
+    #[test]
+    fn only_the_rest_is_kept_of_a_job_that_the_disk_takes_in_part() {
+        let (mut blocks, mut queue) = (blocks(offset_of(4)), Queue::default());
+        let job: Vec<u8> = (0..251).cycle().take(4 * BLOCK_BYTES + 1).collect();
+        queue.push(job.clone(), &mut blocks);
+        assert_eq!(queue.kept, 2 * BLOCK_BYTES + 1);
+        assert_eq!(queue.pop(5 * BLOCK_BYTES, &mut blocks).unwrap(), job);
+    }
+
+    #[test]
     fn bytes_that_the_disk_has_changed_are_not_given_back() {
         let (mut blocks, mut queue) = (blocks(1 << 20), Queue::default());
-        queue.push(b"INCRBY wallet 100", &mut blocks);
+        queue.push(b"INCRBY wallet 100".into(), &mut blocks);
         blocks.file.as_ref().unwrap().write_all_at(b"9", 14).unwrap();
         assert!(queue.pop(BLOCK_BYTES, &mut blocks).is_err());
     }
