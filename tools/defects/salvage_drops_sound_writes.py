@@ -1,19 +1,16 @@
 """A cluster's only node acknowledges 1,000 writes of different keys, one at a time, and is killed. One bit flips in
-the value of the tenth. After `salvage` and `recover`, every other write must be served, or else be in the listing that
-`salvage` names, with its whole value. None that follows the lost one may be served, since it may build on that one.
+the value of the tenth. After `salvage` and `recover`, the nine before it must be served. Those after it may build on it, so
+none may be served, and each must be in the listing that `salvage` names, with its whole value.
 
 `Replica::from_log` (shell/storage/src/salvage.rs) ended a shard's log before its first missing entry, and no command
 read the 990 later writes from the old files.
-The control flips no bit."""
+The control flips no bit, and all of its writes must be served."""
 
-import ast
 import os
-import re
-import subprocess
 import time
-from pathlib import Path
 
-from rig import BINARY, CONTROL, Cluster, judge, require
+from rig import CONTROL, Cluster, judge, require
+from salvaging import listed_values, salvage
 from standbys import set_up
 
 
@@ -29,19 +26,18 @@ def check():
             contents[contents.index(written["key:10"])] ^= 1
             newest.write_bytes(contents)
 
-        said = subprocess.run([BINARY, "salvage", "--dir", cluster.dir(0)], capture_output=True, text=True).stdout
+        said = salvage(cluster.dir(0))
         cluster.start(0)
         time.sleep(2)
         cluster.command("recover", "--accept-data-loss")
         set_up(20, cluster.stuck_shards, "after the salvage")
         values = cluster.client().insist("MGET", *written)
-        require(not any(values[9:]) or all(values), "a write is served without an earlier one")
-        found = {key: values[number] for number, key in enumerate(written)}
-        for listing in re.findall(r"listed in (\S+)\.$", said, re.MULTILINE):
-            for key, value in re.findall(r'^SET "([^"]+)" (".*")$', Path(listing).read_text(), re.MULTILINE):
-                found[key] = ast.literal_eval("b" + value)
-        missing = sum(found[key] != value for key, value in written.items())
-        require(missing <= 1, f"one flipped bit has cost {missing} of 1000 writes; salvage said {said[:45]!r}")
+        kept = len(written) if CONTROL else 9
+        require(values[:kept] == list(written.values())[:kept], "a write that follows no damage is not served")
+        require(not any(values[kept:]), "a write is served without an earlier one")
+        listed = listed_values(said)
+        missing = sum(listed.get(key) != value for key, value in list(written.items())[kept + 1 :])
+        require(not missing, f"{missing} sound writes are neither served nor listed; salvage said {said[:45]!r}")
 
 
 judge(check)

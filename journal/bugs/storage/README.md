@@ -40,3 +40,5 @@
 | [stalled-disk-read](stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
 | [torn-manifest-batch](torn-manifest-batch.md) | A volume that filled between two records of the manifest let a change of options delete the files that the first one listed. |
 | [failed-reclaim](failed-reclaim.md) | If the compaction that followed a deletion on a full disk found no space, it was not tried again, and it now stays owed until it succeeds. |
+| [salvage-empties-new-shard](salvage-empties-new-shard.md) | Damage to a split's copy in the only log left the new shard's sound keys neither served nor listed, and `salvage` now lists them. |
+| [salvage-listing-fills-disk](salvage-listing-fills-disk.md) | `salvage` failed and left the disk full if its listing did not fit, and now it succeeds and says how to get the listing elsewhere. |

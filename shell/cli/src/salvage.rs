@@ -29,12 +29,24 @@ pub fn run(Args { dir }: Args) -> Result<()> {
             (_, false) => println!("{name}: at least its last {lost} log entries are lost"),
         }
     }
-    if let Some(listing) = &salvaged.listing {
+    for GroupId(shard) in &salvaged.unfinished_copies {
         println!(
+            "Shard {shard} is left in the middle of the split that made it, so it may start again \
+             empty. All of its sound keys count among the writes that are not applied."
+        );
+    }
+    match &salvaged.listing {
+        Ok(None) => {}
+        Ok(Some(listing)) => println!(
             "Some of those entries are sound, but may build on a damaged one, so they are not \
              applied. Their writes are listed in {}.",
             listing.display()
-        );
+        ),
+        Err(error) => println!(
+            "Some sound writes are not applied, and could not be listed: {error}. To list them, \
+             copy {} to a disk with more room, and salvage that copy. Start no node on it.",
+            salvaged.original.display()
+        ),
     }
     match salvaged.lost_writes {
         Some(0) => {}

@@ -5,9 +5,12 @@
 //! it has acknowledged, so no evidence covers it, and it must ask its peers before it takes part.
 //!
 //! Sound entries after a lost one may build on it, so they are listed for the operator and not applied.
+//! So is an [unfinished copy](unfinished_copy).
+
+mod unfinished_copy;
 
 use std::{
-    fs,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -39,8 +42,11 @@ const NEW_LOG: &str = "log.salvaged";
 pub struct Salvaged {
     /// The directory as it was before. Nothing ever deletes it.
     pub original: PathBuf,
-    /// The file that lists the sound writes which follow a lost entry, if there are any.
-    pub listing: Option<PathBuf>,
+    /// The file that lists the sound writes which are not kept, if there are any. If it could not be
+    /// written, a salvage of a copy of `original` lists the same.
+    pub listing: io::Result<Option<PathBuf>>,
+    /// The new shards that are left with only a split's copy, all of which is listed.
+    pub unfinished_copies: Vec<GroupId>,
     /// Each replica, with how many entries at its log's end are known to be lost.
     pub replicas: Vec<(GroupId, u64)>,
     /// How many synced writes are missing from the log's end, or `None` if `WITNESS` cannot say.
@@ -66,8 +72,8 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let directory = migration::open(config)?;
     let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
     let space = Arc::new(Space::new(config, notifier.clone()));
-    let mut stored =
-        Engine::open(config, &directory, space.clone(), Access::ReadOnly)?.flushed()?;
+    let engine = Engine::open(config, &directory, space.clone(), Access::ReadOnly)?;
+    let mut stored = engine.flushed()?;
     let mut surviving = log::scan(&config.dir.join(LOG), &directory.secret())?;
     let has_lost_records = !surviving.has_newest_records();
     let witnessed = directory.watermarks().sync_seq;
@@ -83,10 +89,19 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     }
     replicas.extend(stored.into_iter().map(|(group, rows)| Replica::from_rows(group, rows)));
     let losses = replicas.iter().map(|replica| (replica.group, replica.lost)).collect();
-    let mut stranded = Vec::new();
+    let (mut stranded, mut unfinished_copies, mut stored_copies) =
+        (Vec::new(), Vec::new(), Vec::new());
     for replica in &mut replicas {
-        stranded.extend(replica.stranded.drain(..).map(|entry| (replica.group, entry)));
+        let group = replica.group;
         let may_have_lost = replica.lost > 0 || has_lost_records || lost_writes != Some(0);
+        if may_have_lost && group != GroupId::MAP && unfinished_copy::is_one(replica, &engine) {
+            unfinished_copies.push(group);
+            stored_copies.extend(replica.stored.map(|_| group));
+            let unstored =
+                replica.entries.iter().filter(|it| Some(it.position.index) > replica.stored);
+            stranded.extend(unstored.map(|entry| (group, entry.clone())));
+        }
+        stranded.extend(replica.stranded.drain(..).map(|entry| (group, entry)));
         replica.record.verification.is_rolled_back |= may_have_lost;
         replica.record.verification.is_salvaged = true;
     }
@@ -101,23 +116,36 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     log::create(config, &new_path, files, (directory.secret(), sync_seq), Some(node), logs)?;
 
     let original = keep_original(&config.dir)?;
-    let mut listing = Listing::new(config, &original);
-    for (group, entry) in stranded.iter().filter(|(group, _)| *group != GroupId::MAP) {
-        listing.add(*group, entry)?;
-    }
-    let listing = listing.finish()?;
+    let list = |mut listing: Listing| {
+        for &group in &stored_copies {
+            unfinished_copy::list_rows(group, &engine, &mut listing)?;
+        }
+        for (group, entry) in stranded.iter().filter(|(group, _)| *group != GroupId::MAP) {
+            listing.add(*group, entry)?;
+        }
+        listing.finish()
+    };
+    let listing = list(Listing::new(config, &original));
     fs_util::sync_directory(&original)?;
-    renameat_with(CWD, &new_path, CWD, &path, RenameFlags::EXCHANGE)
-        .map_err(std::io::Error::from)?;
+    renameat_with(CWD, &new_path, CWD, &path, RenameFlags::EXCHANGE).map_err(io::Error::from)?;
     fs_util::sync_directory(&config.dir)?;
     fs::remove_dir_all(new_path)?;
-    Ok(Salvaged { original, listing, replicas: losses, lost_writes, has_lost_records })
+    Ok(Salvaged {
+        original,
+        listing,
+        unfinished_copies,
+        replicas: losses,
+        lost_writes,
+        has_lost_records,
+    })
 }
 
 struct Replica {
     group: GroupId,
     record: ReplicaRecord,
     entries: Vec<Entry>,
+    /// The last index that the engine has, if it has rows of this replica.
+    stored: Option<u64>,
     lost: u64,
     /// Those of the lost entries that are sound.
     stranded: Vec<Entry>,
@@ -138,6 +166,7 @@ impl Replica {
         };
         let entries_after =
             |start: Position| -> Vec<Entry> { (start.index + 1..=last).map_while(entry).collect() };
+        let stored = rows.as_ref().map(|rows| rows.position.index);
         let mut start = record.terms.first().copied().unwrap_or_default();
         let mut entries = entries_after(start);
         // Entries that are lost do not matter if the rows hold their effects.
@@ -155,7 +184,7 @@ impl Replica {
         if record.term < start.term {
             (record.term, record.vote) = (start.term, None);
         }
-        Replica { group, record, entries, lost: last.saturating_sub(end), stranded }
+        Replica { group, record, entries, stored, lost: last.saturating_sub(end), stranded }
     }
 
     /// Makes a replica from rows whose every record in the log is lost.
@@ -170,12 +199,19 @@ impl Replica {
             initial_voters: Vec::new(),
             verification: Default::default(),
         };
-        Replica { group, record, entries: Vec::new(), lost: 0, stranded: Vec::new() }
+        Replica {
+            group,
+            record,
+            entries: Vec::new(),
+            stored: Some(commit),
+            lost: 0,
+            stranded: Vec::new(),
+        }
     }
 }
 
 /// Makes a copy of the directory inside it. The large files are linked, so it takes no more space.
-fn keep_original(dir: &Path) -> std::io::Result<PathBuf> {
+fn keep_original(dir: &Path) -> io::Result<PathBuf> {
     let copy = dir.join(format!("before-salvage.{:08x}", fs_util::random() as u32));
     fs_util::create_durably(&copy)?;
     for name in CONTENTS {

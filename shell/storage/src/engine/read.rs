@@ -141,7 +141,7 @@ impl Engine {
     }
 
     /// Freezes a group's rows. Nothing staged is part of a view, so it holds on to no memory.
-    pub(super) fn view(&self, group: GroupId) -> Result<Snapshot<'_>, DiskError> {
+    pub fn view(&self, group: GroupId) -> Result<Snapshot<'_>, DiskError> {
         self.spill(group)?;
         Ok(self.db.snapshot())
     }
@@ -186,7 +186,7 @@ impl Engine {
     }
 
     /// Returns about `max_bytes` of the rows that follow `after`, and whether they are the last.
-    pub(super) fn read_view(
+    pub fn read_view(
         &self,
         view: &Snapshot,
         group: GroupId,

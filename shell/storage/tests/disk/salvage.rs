@@ -2,7 +2,11 @@
 
 use std::fs;
 
-use tallyport_model::{GroupId, disk::*, rows::Change};
+use tallyport_model::{
+    GroupId,
+    disk::*,
+    rows::{Change, names::Prefix},
+};
 use tallyport_storage::{OpenError, salvage};
 use tempfile::TempDir;
 
@@ -214,4 +218,33 @@ fn so_it_does_the_loss_of_every_early_file() {
     files(dir.path(), "raftlog")[..3].iter().for_each(|path| fs::remove_file(path).unwrap());
     salvage(&config(dir.path())).unwrap();
     assert!(Harness::open(dir.path()).recovered.node == Some("the map".into()));
+}
+
+#[test]
+fn the_stored_rows_of_an_unfinished_copy_are_listed_but_not_those_of_a_shard() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    let received = Change::Put { row: &[Prefix::Ledger as u8, 33], value: b"" };
+    let large = vec![b'x'; 600 << 10];
+    let rows =
+        [b"copied 1", b"copied 2", b"copied 3"].map(|row| Change::Put { row, value: &large });
+    (0..2).for_each(|group| append(&mut harness, group, vec![entry(1, 1, 40)]));
+    harness.disk.submit([DiskRequest::SaveNode { save: 1, record: "the map".into() }]);
+    harness.checkpoint(0, 1, vec![body([Change::Put { row: b"coins", value: b"70" }])]);
+    harness.checkpoint(1, 1, vec![body(rows.into_iter().chain([received]))]);
+    let lost = Entry { body: body([Change::Put { row: b"lost", value: b"" }]), ..entry(1, 2, 40) };
+    (0..2).for_each(|group| append(&mut harness, group, vec![lost.clone()]));
+    (0..2).for_each(|group| append(&mut harness, group, Vec::new()));
+    drop(harness);
+    let path = &files(dir.path(), "raftlog")[0];
+    let mut log = fs::read(path).unwrap();
+    while let Some(at) = log.windows(4).position(|it| it == b"lost") {
+        log[at] ^= 1;
+    }
+    fs::write(path, log).unwrap();
+
+    let report = salvage(&config(dir.path())).unwrap();
+    assert_eq!(report.replicas, [(GroupId(0), 1), (GroupId(1), 1)]);
+    let listed = fs::read_to_string(report.listing.unwrap().unwrap()).unwrap();
+    assert_eq!((listed.matches("copied").count(), listed.contains("coins")), (3, false));
 }
