@@ -47,7 +47,7 @@ def check():
             print(said, recovered, cluster.status()["verdict"])
         listed = listed_values(said)
         values = cluster.client().insist("MGET", *sound)
-        gone = [key for key, value in zip(sound, values) if written[key] not in (value, listed.get(key))]
+        gone = [key for key, value in zip(sound, values, strict=True) if written[key] not in (value, listed.get(key))]
         require(not gone, f"{len(gone)} of the {len(sound)} keys in sound entries before the damaged one are neither served nor listed")
 
 
