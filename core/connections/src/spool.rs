@@ -54,8 +54,9 @@ pub struct Progress {
 
 /// What came of a [`Job`].
 pub enum Done {
-    /// The bytes are on the disk, or else are being kept.
-    Stored,
+    /// The bytes are on the disk, or else are being kept. Then their job comes back, so that they go on
+    /// counting until their spool can count them.
+    Stored(Option<Unwritten>),
     /// The next bytes, unless the disk has lost them.
     Fetched(io::Result<Vec<u8>>),
 }
@@ -203,7 +204,7 @@ impl Spool {
     pub fn note_progress(&mut self, progress: Progress) -> io::Result<()> {
         self.kept = progress.kept;
         match progress.done {
-            Done::Stored => self.storing -= 1,
+            Done::Stored(_) => self.storing -= 1,
             Done::Fetched(bytes) => {
                 (self.head, self.is_fetching) = (bytes?, false);
                 self.away -= self.head.len();
@@ -244,7 +245,7 @@ impl MemoryDisk {
                         self.room -= if is_written { piece.len() } else { 0 };
                         self.spools.entry(spool).or_default().push_back((piece.into(), is_written));
                     }
-                    break (spool, Done::Stored);
+                    break (spool, Done::Stored(None));
                 }
                 Job::Fetch(spool, _) => {
                     let bytes = self.pop(spool).ok_or(io::ErrorKind::NotFound.into());

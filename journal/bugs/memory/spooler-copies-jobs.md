@@ -8,7 +8,9 @@ The spooler copied each job whole for its writer, which took a node beyond its m
 
 **The cause.** One job can be all of a connection's replies, which is up to 64 MiB on that node. The writer got a copy of it, which no budget counted. What the disk did not take was copied once more.
 
-**The fix.** The writer borrows the job, and copies 16 KiB at a time. The spooler takes the job back when the write ends or is late, and keeps the unwritten rest in the same buffer.
+**The fix.** The writer borrows the job, and copies 16 KiB at a time. The spooler takes the job back when the write ends or is late, and keeps the unwritten rest in the same buffer. The usual peak is then about 183 MiB.
+
+**A slow disk.** When one of the spooler's writes in 1,000 took three seconds, the peak was 307 to 367 MiB, and still 248 to 261 without the copies. What the disk had not taken was counted by nobody until the worker's turn had ended. It now counts as unwritten until then, which gave 213 to 245. No test checks that part.
 
 **What was not done.** Writing the job in parts, each with its own two seconds, would let a slow disk hold up every spool for minutes.
 

@@ -91,7 +91,7 @@ impl Store {
             }
             Job::Store(spool, mut bytes) => {
                 queues.entry(spool).or_default().push(std::mem::take(&mut bytes), blocks);
-                (spool, Done::Stored)
+                (spool, Done::Stored((queues[&spool].kept > 0).then_some(bytes)))
             }
             Job::Fetch(spool, most) => {
                 (spool, Done::Fetched(queues.entry(spool).or_default().pop(most, blocks)))
