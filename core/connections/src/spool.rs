@@ -6,7 +6,7 @@
 use std::{
     collections::VecDeque,
     io,
-    ops::Deref,
+    ops::{Deref, DerefMut},
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -54,26 +54,37 @@ pub struct Progress {
 
 /// What came of a [`Job`].
 pub enum Done {
-    /// The bytes are on the disk, or else are being kept.
-    Stored,
+    /// The bytes are on the disk, or else are being kept. Then their job comes back, so that they go on
+    /// counting until their spool can count them.
+    Stored(Option<Unwritten>),
     /// The next bytes, unless the disk has lost them.
     Fetched(io::Result<Vec<u8>>),
 }
 
 /// Bytes on their way to the disk, which count towards the clients' memory until they are dropped.
-pub struct Unwritten(Vec<u8>, Arc<Totals>);
+pub struct Unwritten {
+    bytes: Vec<u8>,
+    counted: usize,
+    totals: Arc<Totals>,
+}
 
 impl Deref for Unwritten {
-    type Target = [u8];
+    type Target = Vec<u8>;
 
-    fn deref(&self) -> &[u8] {
-        &self.0
+    fn deref(&self) -> &Vec<u8> {
+        &self.bytes
+    }
+}
+
+impl DerefMut for Unwritten {
+    fn deref_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
     }
 }
 
 impl Drop for Unwritten {
     fn drop(&mut self) {
-        self.1.unwritten.fetch_sub(self.0.capacity(), Relaxed);
+        self.totals.unwritten.fetch_sub(self.counted, Relaxed);
     }
 }
 
@@ -161,8 +172,9 @@ impl Spool {
             self.tail = bytes;
         } else {
             (self.away, self.storing) = (self.away + bytes.len(), self.storing + 1);
-            self.spooler.totals.unwritten.fetch_add(bytes.capacity(), Relaxed);
-            self.spooler.send(Job::Store(self.id, Unwritten(bytes, self.spooler.totals.clone())));
+            let (counted, totals) = (bytes.capacity(), self.spooler.totals.clone());
+            totals.unwritten.fetch_add(counted, Relaxed);
+            self.spooler.send(Job::Store(self.id, Unwritten { bytes, counted, totals }));
         }
     }
 
@@ -192,7 +204,7 @@ impl Spool {
     pub fn note_progress(&mut self, progress: Progress) -> io::Result<()> {
         self.kept = progress.kept;
         match progress.done {
-            Done::Stored => self.storing -= 1,
+            Done::Stored(_) => self.storing -= 1,
             Done::Fetched(bytes) => {
                 (self.head, self.is_fetching) = (bytes?, false);
                 self.away -= self.head.len();
@@ -233,7 +245,7 @@ impl MemoryDisk {
                         self.room -= if is_written { piece.len() } else { 0 };
                         self.spools.entry(spool).or_default().push_back((piece.into(), is_written));
                     }
-                    break (spool, Done::Stored);
+                    break (spool, Done::Stored(None));
                 }
                 Job::Fetch(spool, _) => {
                     let bytes = self.pop(spool).ok_or(io::ErrorKind::NotFound.into());
