@@ -53,6 +53,7 @@
 | [standby-follows-ended-backup](standby-follows-ended-backup.md) | A supervisor's restart of the old follower made a planned promotion lose trades, and a standby now refuses to go back to an older backup. |
 | [standby-ignores-narrowing](standby-ignores-narrowing.md) | A follower took any rules without a password for opening the standby's own `default`, and it now takes those that only remove rights. |
 | [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
+| [standby-keeps-shared-password](standby-keeps-shared-password.md) | This bug is open: rules of `default` that always matched the backup's count as the operator's alone. |
 | [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | It dropped a narrowing whose patterns it could not compare, and kept one that the first cluster had undone. Strangers now get what both operators allow. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
 | [standby-reopens-default](standby-reopens-default.md) | A follower took the operator's rules for `default` for a backup's, and the standby now remembers the very rules that a backup gave. |

@@ -5,7 +5,7 @@
 | [async-read-not-invalidated](async-read-not-invalidated.md) | A key that was read with `ASYNC` was never invalidated, so a client's cache stayed stale, and a reply that was to be skipped was sent. |
 | [backlog-outlasts-refusal](backlog-outlasts-refusal.md) | A backlog expired nine seconds after a pause, so abandoned writes that took longer to arrive were run as if they were new. |
 | [block-behind-moved](block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
-| [callers-stay-on-cut-off-node](callers-stay-on-cut-off-node.md) | The new rule for hanging up kept most shared connections on a closed cluster-mode port, and the bug is still open for those that name no library. |
+| [callers-stay-on-cut-off-node](callers-stay-on-cut-off-node.md) | The new rule for hanging up kept most shared connections on a closed cluster-mode port, and the bug is still open for libraries that the node does not know. |
 | [channel-listing-is-partial](channel-listing-is-partial.md) | Merging the nodes' names took so long that healthy nodes counted as silent, and their channels were left out with no error. |
 | [crowded-backlog](crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
 | [cut-off-node-calls-back](cut-off-node-calls-back.md) | A node that was cut off named itself in its map again ten seconds after its clients had left, and now leaves itself out for as long as its replica has no leader. |
@@ -101,6 +101,7 @@
 | [subscriber-before-joining](subscriber-before-joining.md) | A node confirmed subscriptions before it was a member, and it now closes those subscribers when it gets its first map. |
 | [subscriber-sleeps-through](subscriber-sleeps-through.md) | A node whose clocks had stopped dated a missed message before its subscriptions, and so closed none of them. |
 | [tls-pipeline-paid-twice](tls-pipeline-paid-twice.md) | After a pause, the segments of a TLS record passed for the commands of many callers, so the node hung up and redis-py repeated its writes. |
+| [unlisted-library-pays-twice](unlisted-library-pays-twice.md) | A node that was cut off trusted every library but two to resend only what was unanswered, and it now trusts only those that it knows. |
 | [unsubscribe-drops-messages](unsubscribe-drops-messages.md) | A subscriber that unsubscribed lost the messages that its worker had yet to deliver, although `PUBLISH` had counted it for each. |
 | [waiter-behind-lost-shard](waiter-behind-lost-shard.md) | Pops that also named a lost shard were refused one after another, so a pop behind 600 of them left a job on a healthy shard for 20 seconds. |
 | [waiter-gets-wrong-type](waiter-gets-wrong-type.md) | A pop that waited for two lists got `WRONGTYPE` if the first became a string and the second got an element. |

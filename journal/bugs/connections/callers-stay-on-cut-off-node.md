@@ -1,6 +1,6 @@
 # Callers stayed on a node that was cut off
 
-The new [rule for hanging up](../../decisions/hanging-up.md) kept most shared connections on a closed cluster-mode port, and the bug is still open for those that name no library.
+The new [rule for hanging up](../../decisions/hanging-up.md) kept most shared connections on a closed cluster-mode port, and the bug is still open for libraries that the node does not know.
 
 **Who found it.** An independent model's test of that change.
 
@@ -8,7 +8,7 @@ The new [rule for hanging up](../../decisions/hanging-up.md) kept most shared co
 
 **The cause.** One write without an ID made a connection unsafe to end for its whole life, unless its library was one of three.
 
-**The fix.** A shared connection that names a library ends after any command, as it did before, unless that is redis-py or go-redis, which repeat whole pipelines. One with no name cannot be told from an old release of those, so the right answer was put first.
+**The fix.** A shared connection of rueidis, redis-rs or StackExchange.Redis ends after any command, as it did before. An unknown library [may repeat whole pipelines](unlisted-library-pays-twice.md), so the right answer was put first.
 
 **The tests** are `a_pipeline_that_only_looks_like_many_callers_is_not_cut_short`, and the script, whose client has no name and which is expected to fail.
 

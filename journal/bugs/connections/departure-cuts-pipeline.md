@@ -12,7 +12,7 @@ A pipeline that looked like many callers was cut short by a node that was cut of
 
 **The test** is `a_pipeline_that_only_looks_like_many_callers_is_not_cut_short`.
 
-**The cost.** A busy shared connection that [names no library](callers-stay-on-cut-off-node.md) stays on such a node until it falls quiet.
+**The cost.** A busy shared connection that [names no known library](callers-stay-on-cut-off-node.md) stays on such a node until it falls quiet.
 
 **What is open.** A quiet second still ends any connection. A client that has sent all of its pipeline, and one whose next segment is a second late, have shown the node the same bytes.
 The first must be sent away, or it [never reaches the shards that serve](stuck-on-cut-off-node.md). So the second is sent away too, and may repeat its writes. `expected_failure_nor_is_one_that_the_network_interrupts` shows that.

@@ -10,6 +10,7 @@
 | [import-hidden-failovers](import-hidden-failovers.md) | An import compared only the addresses that a master listed, and it now accounts for every link of every replica. |
 | [import-lagging-replica](import-lagging-replica.md) | The import trusted a replica whose link was called `up`, and it now refuses a replica. |
 | [import-master-restarts](import-master-restarts.md) | When a replica's master restarted empty within one round, `--delete` emptied the cluster too, and a replica is now refused. |
+| [import-middle-replica-leaves](import-middle-replica-leaves.md) | `import` exited with 0 after the middle of a chain of replicas was promoted, and it now counts a silent replica's links as ended. |
 | [import-other-database](import-other-database.md) | Without `--delete`, an import deleted live keys whose names changed in another database, and it now deletes only keys that it has seen in the chosen one. |
 | [import-replica-replaced](import-replica-replaced.md) | A replica that joined from the address of a promoted one answered for it, and the import now fails when it sees such a replacement. |
 | [import-replicas-share-address](import-replicas-share-address.md) | An import knew replicas only by address, and it now counts how many it has seen at each. |

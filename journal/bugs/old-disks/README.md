@@ -34,10 +34,12 @@
 | [leftover-lowers-log](leftover-lowers-log.md) | An old disk must match the shortest log that each witness has reported, and that included reports from a disk that was known to be old, so now only answers that count are compared. |
 | [moved-demands-unwritten](moved-demands-unwritten.md) | A replica that had just moved supported no log shorter than one that its leader had reported from memory and then lost in a power cut, so three sound replicas elected nobody, and a grant now names only what was written with it. |
 | [new-shards-of-two-histories](new-shards-of-two-histories.md) | **Fixed,** unless the trusted disks are at cluster version 1. |
+| [old-disk-after-replacement](old-disk-after-replacement.md) | This bug is open: three nodes wait as four do if the old disk is from within ten seconds of a replacement. |
 | [old-disk-without-remedy](old-disk-without-remedy.md) | A node whose disk a shard found old before the shard map did was not told to put its latest disk back. |
 | [old-machines-in-turn](old-machines-in-turn.md) | A disk that was told that it had been superseded only asked again, as after a reboot, so two such disks and a node that was behind lost acknowledged writes, and such a disk now counts as known to be old. |
 | [old-machines-return](old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |
 | [old-machines-same-address](old-machines-same-address.md) | Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones that differ in nothing which a node can see. |
+| [one-old-disk-of-four](one-old-disk-of-four.md) | This bug is open, and is the cost of heeding lost writes: from four nodes up, such shards wait for an operator. |
 | [original-never-told](original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
 | [original-of-planner](original-of-planner.md) | An old copy never sends a report to its own ID, so a planner with that ID never heard of it, and the other nodes now forward its reports. |
 | [originals-return](originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |

@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [availability-fences-running-node](availability-fences-running-node.md) | The automatic trust took a node that holds back for an absent one, and now waits for it as the command does. |
+| [copy-cannot-recover](copy-cannot-recover.md) | This bug is open: `recover` on a separate copy is refused if the original rejects the copy's login. |
 | [crash-after-recover](crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
 | [crash-after-refounding](crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
 | [late-generation](late-generation.md) | From generation 4,096 on, a rebuilt group had a term that its peers took for nonsense, so it never got a second replica, and the limit on terms now covers every generation. |

@@ -11,7 +11,8 @@ use crate::api::Call;
 
 /// These libraries read replies while they send, and never resend a command that has had one.
 const RESEND_ONLY_UNANSWERED: [&str; 3] = ["Lettuce", "ioredis", "node-redis"];
-const RESEND_WHOLE_PIPELINES: [&str; 2] = ["redis-py", "go-redis"];
+/// These share one connection among their callers, and read replies while they send.
+const MULTIPLEX: [&str; 3] = ["rueidis", "redis-rs", "SE.Redis"];
 
 /// The writes without IDs that a connection has begun.
 #[derive(Clone, Copy, PartialEq)]
@@ -42,9 +43,9 @@ impl Session {
         self.written == Written::Values && self.client.library_name.is_empty()
     }
 
-    /// Whether it names a library, and that is none of those that are known to repeat whole pipelines.
+    /// Whether its library is known to share a connection among many callers.
     pub fn may_multiplex(&self) -> bool {
-        !self.client.library_name.is_empty() && !self.has_library_among(&RESEND_WHOLE_PIPELINES)
+        self.has_library_among(&MULTIPLEX)
     }
 
     /// Whether its library is known to resend, at most, the commands that have had no reply.

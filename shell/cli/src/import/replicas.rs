@@ -209,9 +209,10 @@ impl Server {
         }
     }
 
-    /// How many of its replicas' links have ended during the import.
+    /// How many of its replicas' links have ended during the import. If it is silent, all may have.
     fn ended_links(&self) -> i64 {
-        (self.report.ended_links() - self.ended_before_import).max(0)
+        let unseen = if self.connection.is_none() { self.report.links().len() } else { 0 };
+        (self.report.ended_links() - self.ended_before_import).max(0) + unseen as i64
     }
 
     /// Takes a new report, and returns a name for the server's own link if it shows one. A server whose
