@@ -6,7 +6,7 @@
 use std::{sync::Once, thread};
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, ColumnFamilyDescriptor,
+    AsRawPtr, BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, ColumnFamilyDescriptor,
     DBCompressionType, Env, InfoLogger, LogLevel, Options, SliceTransform,
 };
 
@@ -72,7 +72,17 @@ pub fn database(config: &Config, new: bool) -> Options {
     let mut options = options.get_options_from_string(more).expect("valid options");
     options.set_log_level(LogLevel::Warn);
     options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, log_line));
+    take_quota_for_full_disk(&mut options);
     options
+}
+
+#[expect(unsafe_code, reason = "only C++ can give RocksDB another file system")]
+fn take_quota_for_full_disk(options: &mut Options) {
+    unsafe extern "C" {
+        fn tallyport_take_quota_for_full_disk(options: *mut librocksdb_sys::rocksdb_options_t);
+    }
+    // SAFETY: the options are borrowed for the call, which points them at an environment that is never freed.
+    unsafe { tallyport_take_quota_for_full_disk(options.as_raw_ptr()) }
 }
 
 /// RocksDB logs with its mutex held, and a worker's read may need that mutex. So its lines must go
