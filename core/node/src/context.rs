@@ -4,8 +4,12 @@ use tallyport_model::{Instant, disk::DiskCondition};
 use tallyport_placement::Agent;
 
 use crate::{
-    Tuning, admission::step_limiter::StepLimiter, coordinator_host::CoordinatorHost,
-    health::metrics_sampler::MetricsSampler, router::Router, supervisor::Supervisor,
+    Tuning,
+    admission::step_limiter::StepLimiter,
+    coordinator_host::CoordinatorHost,
+    health::{metrics_sampler::MetricsSampler, read_watch::ReadWatch},
+    router::Router,
+    supervisor::Supervisor,
 };
 
 /// All of a worker's state that does not belong to one replica.
@@ -14,6 +18,7 @@ pub(crate) struct WorkerContext {
     pub coordinator_host: CoordinatorHost,
     pub division: crate::division::Division,
     pub metrics_sampler: MetricsSampler,
+    pub read_watch: ReadWatch,
     pub step_limiter: StepLimiter,
     pub tuning: Tuning,
     pub disk_condition: DiskCondition,

@@ -3,6 +3,9 @@
 //! A cut takes effect in its parent's log, and the shard map hears of it only later. So that no key
 //! waits for the map, every envelope says how many shards its sender knows of. A worker that hears of
 //! more takes the next of its map's pending splits to have been cut.
+//!
+//! Replicas go by the map that the node has adopted. Requests go by the newest, so that they never wait
+//! for this node's disk to save it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +29,10 @@ pub(crate) struct Division {
     map: Option<Arc<ShardMap>>,
     /// The division once every pending split has been cut.
     planned: SlotMap,
+    /// A later map of the same history, which the node has yet to save.
+    unsaved: Option<Arc<ShardMap>>,
+    /// The same as `planned`, but by the newest map.
+    routed: SlotMap,
     /// Each shard's splits, whether or not they are done.
     orders: BTreeMap<GroupId, Vec<SplitOrder>>,
     /// The most shards that this worker has heard of.
@@ -34,7 +41,8 @@ pub(crate) struct Division {
 }
 
 impl Division {
-    fn set_map(&mut self, map: &Arc<ShardMap>) {
+    pub fn set_map(&mut self, map: &Arc<ShardMap>) {
+        self.unsaved.take_if(|it| it.version <= map.version || it.lineage != map.lineage);
         self.planned = map.slots_with(u16::MAX);
         self.orders.clear();
         for child in self.planned.shards().skip(self.planned.formed_with().into()) {
@@ -53,6 +61,16 @@ impl Division {
             });
         }
         self.map = Some(map.clone());
+    }
+
+    pub fn set_unsaved_map(&mut self, map: Arc<ShardMap>) {
+        self.unsaved = Some(map);
+    }
+
+    /// The map to route by. A worker that has adopted none does not serve yet.
+    pub fn newest_map(&self) -> Option<&Arc<ShardMap>> {
+        let adopted = self.map.as_ref()?;
+        self.unsaved.as_ref().filter(|it| it.lineage == adopted.lineage).or(Some(adopted))
     }
 
     pub fn orders_for(&self, shard: GroupId) -> &[SplitOrder] {
@@ -88,9 +106,9 @@ impl Division {
 }
 
 impl WorkerContext {
-    /// Routes by a new map.
-    pub fn set_map(&mut self, map: &Arc<ShardMap>) {
-        self.division.set_map(map);
+    /// Routes by the [newest map](Division::newest_map).
+    pub fn set_routes(&mut self, map: &Arc<ShardMap>) {
+        self.division.routed = map.slots_with(u16::MAX);
         self.route_by(map);
     }
 
@@ -105,9 +123,9 @@ impl WorkerContext {
     #[cold]
     fn catch_up_with(&mut self, shards: u16, node: NodeId) {
         let (division, now) = (&mut self.division, self.router.now());
-        let Some(map) = division.map.clone() else { return };
+        let Some(map) = division.newest_map().cloned() else { return };
         division.heard = division.heard.max(shards);
-        let planned = division.planned.shard_count();
+        let planned = division.routed.shard_count();
         if shards > planned && node != self.router.node && division.next_ask <= now {
             coverage::reached("split: a node hears of a shard that its map lacks");
             division.next_ask = now + ASK_INTERVAL;
@@ -121,7 +139,7 @@ impl WorkerContext {
     fn route_by(&mut self, map: &Arc<ShardMap>) {
         // What the coordinator has already sent was addressed by the earlier division.
         self.coordinator_host.route_effects(&mut self.router);
-        let slots = self.division.planned.as_of(self.division.heard.max(map.shards));
+        let slots = self.division.routed.as_of(self.division.heard.max(map.shards));
         self.router.shards = slots.shard_count();
         self.coordinator_host.set_map(map, slots, self.router.now());
     }

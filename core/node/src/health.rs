@@ -1,5 +1,5 @@
 //! Detection of the faults that Raft does not notice: a broken link between two live nodes, a slow
-//! node, a cluster that is late everywhere, and a leader that commits nothing.
+//! node, a cluster that is late everywhere, a disk that does not read, and a leader that commits nothing.
 //! No promise about answers depends on any of it.
 //!
 //! Dead nodes are found elsewhere, by Raft's election timers and the planner's failure detector.
@@ -8,4 +8,5 @@ pub mod lateness;
 pub mod links;
 pub mod metrics_sampler;
 pub mod packet_rate;
+pub mod read_watch;
 pub mod watchdog;

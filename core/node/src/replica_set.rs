@@ -34,6 +34,9 @@ use crate::{
     worker_message::WorkerReport,
 };
 
+/// A request has been refused by the time that its load has taken this long.
+const READ_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
 pub(crate) struct ReplicaSet {
     running: BTreeMap<GroupId, Box<ReplicaSlot>>,
     /// The replicas found on the disk at the start. They wait for the first view to say whether
@@ -370,6 +373,15 @@ impl ReplicaSet {
     /// This gives no replica anything to do, so none counts as touched.
     pub fn check_progress(&mut self, timeout: Duration, now: Instant) {
         self.running.values_mut().for_each(|slot| slot.replica.check_progress(timeout, now));
+    }
+
+    /// Keeps the leaderships away while the disk has left a load unanswered for too long. That is renewed
+    /// with each turn, and the replicas act on it at their next tick.
+    pub fn note_read_wait(&mut self, wait: Duration) {
+        if wait >= READ_STALL_TIMEOUT {
+            coverage::reached("a disk has stopped reading");
+            self.running.values_mut().for_each(|slot| slot.replica.raft.note_disk_stall());
+        }
     }
 
     pub fn set_run_status(&mut self, status: RunStatus, ctx: &mut WorkerContext) {

@@ -93,6 +93,7 @@ impl StatusReporter {
             replicas: replica_set.iter().map(report).collect(),
             sync_seq: self.sync_seq,
             drained,
+            has_learners: replica_set.iter().any(|replica| !replica.raft.is_voter()),
         };
         self.may_have_changed = self.sent.as_ref() != Some(&status);
         let leads = status.replicas.iter().any(|replica| replica.leading.is_some());

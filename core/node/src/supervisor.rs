@@ -48,6 +48,8 @@ pub(crate) struct Supervisor {
     slow_nodes: Vec<NodeId>,
     /// For each worker, whether its last status said that it has drained.
     drained: Vec<bool>,
+    /// For each worker, whether that status said that it has a learner.
+    has_learners: Vec<bool>,
     drain: Drain,
 }
 
@@ -82,6 +84,7 @@ impl Supervisor {
             held_view: None,
             held_messages: Vec::new(),
             slow_nodes: Vec::new(),
+            has_learners: drained.clone(),
             drained,
             drain: Drain::NotAsked,
         })
@@ -123,7 +126,14 @@ impl Supervisor {
             WorkerReport::Leaders(leaders) => {
                 router.tell_workers(SupervisorCommand::Leaders(leaders))
             }
-            WorkerReport::WorkerStatus(WorkerStatus { replicas, sync_seq, drained }) => {
+            WorkerReport::WorkerStatus(WorkerStatus {
+                replicas,
+                sync_seq,
+                drained,
+                has_learners,
+            }) => {
+                self.has_learners[usize::from(worker)] = has_learners;
+                self.agent.set_has_learners(self.has_learners.contains(&true));
                 self.agent().synced(sync_seq);
                 self.agent().observe(worker, replicas, router.now());
 
@@ -288,6 +298,7 @@ impl Supervisor {
                     router.emit(Effect::Addresses(map.clone()));
                     router.tell_workers(SupervisorCommand::Members(map));
                 }
+                placement::Effect::Route(map) => router.tell_workers(SupervisorCommand::Route(map)),
                 placement::Effect::Run(status) => {
                     router.tell_workers(SupervisorCommand::Run(status))
                 }

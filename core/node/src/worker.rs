@@ -82,6 +82,7 @@ impl Worker {
         let batch = &mut config.tuning.shard.max_batch_bytes;
         *batch = (config.memory / BATCH_DIVISOR).max(MIN_BATCH_BYTES).min(*batch);
         config.tuning.shard.long_scripts = Default::default();
+        config.tuning.shard.shared_room = Default::default();
         let mut seeds = fastrand::Rng::with_seed(config.seed);
         let router = Router::new(&config, now);
         let coordinator_host =
@@ -106,6 +107,7 @@ impl Worker {
                 coordinator_host,
                 division: Default::default(),
                 metrics_sampler: MetricsSampler::default(),
+                read_watch: Default::default(),
                 step_limiter: Default::default(),
                 tuning,
                 disk_condition: recovered.condition,
@@ -342,6 +344,7 @@ impl Worker {
 
     /// Gives it the gate that all of its node's workers share. Until then it has one of its own.
     pub fn set_giant_gate(&mut self, gate: crate::GiantGate) {
+        self.ctx.tuning.shard.shared_room = gate.room.clone();
         self.ctx.step_limiter.set_gate(gate);
     }
 
@@ -454,7 +457,9 @@ impl Worker {
 
     /// Divides the cache anew if the leaderships have changed, and informs the supervisor.
     fn report_status(&mut self) {
-        let WorkerContext { router, coordinator_host, leader_states_changed, .. } = &mut self.ctx;
+        let WorkerContext { router, coordinator_host, leader_states_changed, read_watch, .. } =
+            &mut self.ctx;
+        self.replica_set.note_read_wait(read_watch.look(router.now()));
         if std::mem::take(leader_states_changed) {
             self.replica_set.share_memory(self.cache_allowance);
             self.status_reporter.send_this_turn();
@@ -533,6 +538,8 @@ impl Worker {
                 if let DiskCompletion::Appended { sync_seq, write } = done {
                     ctx.metrics_sampler.note_appended(group, write, ctx.router.now());
                     self.status_reporter.synced(sync_seq);
+                } else if let DiskCompletion::Loaded { load, .. } = done {
+                    ctx.read_watch.note_answered((group, id, load));
                 }
                 if let Some(replica) = self.replica_set.touch(group) {
                     replica.disk_done(id, done, ctx);
@@ -551,6 +558,7 @@ impl Worker {
                 }
             }
             DiskEvent::Damaged { group: Some(group), .. } => {
+                ctx.read_watch.note_damage(group);
                 self.replica_set.stop_damaged(group, ctx)
             }
             DiskEvent::Damaged { group: None, detail } => {

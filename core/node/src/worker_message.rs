@@ -29,6 +29,8 @@ pub(crate) enum SupervisorCommand {
     Adopt(Arc<PlacementView>),
     /// Publish to the members of this map, and find the lister among them. It may never be adopted.
     Members(Arc<ShardMap>),
+    /// Route by this map, which is not yet saved, until a later one is adopted.
+    Route(Arc<ShardMap>),
     /// Transfer every leadership, since the node is about to exit.
     Drain,
     /// What the shard map has made of this start of the node.
@@ -79,4 +81,6 @@ pub(crate) struct WorkerStatus {
     pub sync_seq: u64,
     /// The worker was told to drain, and has nothing left to transfer.
     pub drained: bool,
+    /// Some replica is not a voter.
+    pub has_learners: bool,
 }

@@ -89,6 +89,7 @@ pub struct Agent {
     replicas_at_start: Vec<RecoveredReplica>,
     /// The members that have shown a map from a history that this node's can never join.
     rivals: BTreeSet<NodeId>,
+    has_learners: bool,
     exit_at: Option<Instant>,
     stopped: bool,
 }
@@ -148,6 +149,7 @@ impl Agent {
             planner: None,
             replicas_at_start: disk.replicas.clone(),
             rivals: BTreeSet::new(),
+            has_learners: false,
             exit_at: None,
             stopped: false,
             tuning,
@@ -241,6 +243,12 @@ impl Agent {
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
         self.heartbeater.observe(worker, replicas, now);
         self.tick(now);
+    }
+
+    /// Notes whether some replica here has yet to become a voter. Its group's repairs wait for this disk, so
+    /// the agent keeps seeing that it works.
+    pub fn set_has_learners(&mut self, has_learners: bool) {
+        self.has_learners = has_learners;
     }
 
     /// What to add to this node's answer to a status request from now on. The agent never reads it.
@@ -389,7 +397,11 @@ impl Agent {
         self.redundancy.tick(self.local_map_store.published().map(Arc::as_ref), now, &mut self.out);
         let outcome = self.bootstrap.as_mut().and_then(|init| init.tick(now, &mut self.out));
         self.conclude_init(outcome, now);
+        if self.has_learners {
+            self.local_map_store.probe(now);
+        }
         self.local_map_store.tick(now, &mut self.out);
+        self.heartbeater.disk_hangs = self.local_map_store.save_wait(now) >= Slowness::HUNG_AFTER;
         self.heartbeater.is_run_unrecorded = self.run_recorder.is_awaited();
         if let Some(map) = self.local_map_store.published() {
             self.heartbeater.requires = map.cluster_version().required;

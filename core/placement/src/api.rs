@@ -90,6 +90,9 @@ pub enum Effect {
     /// The members, or their addresses, have changed to those of this map, which may never be saved.
     /// It says only where published messages must go, and which node lists keys in cluster mode.
     Members(Arc<ShardMap>),
+    /// Send requests where this map says, until a later one is published. It may never be saved, so no
+    /// replica may act on it.
+    Route(Arc<ShardMap>),
     /// Answers an operator's request.
     Answer {
         /// The ticket with which the request was made.

@@ -35,6 +35,8 @@ pub(crate) struct Heartbeater {
     pub is_run_unrecorded: bool,
     pub draining: bool,
     pub disk_full: bool,
+    /// A save of the node's record has not ended for a long time.
+    pub disk_hangs: bool,
     pub broken_links: Vec<NodeId>,
     pub disk_usage: Option<Arc<DiskUsage>>,
     pub disk_damaged: bool,
@@ -78,6 +80,7 @@ impl Heartbeater {
             is_run_unrecorded: false,
             draining: false,
             disk_full: false,
+            disk_hangs: false,
             broken_links: Vec::new(),
             disk_usage: None,
             disk_damaged: false,
@@ -165,6 +168,12 @@ impl Heartbeater {
         self.lost.retain(|(group, lost)| {
             map.groups.get(group).and_then(|group| group.replica_on(me.id)) == Some(*lost)
         });
+        let mut slow_nodes = self.slow_nodes.clone();
+        // A write also waits while there is no room for it.
+        if self.disk_hangs && !self.disk_full {
+            slow_nodes.retain(|(node, _)| *node != me.id);
+            slow_nodes.push((me.id, Slowness::hung_disk()));
+        }
         Some(NodeReport {
             cluster: map.cluster,
             profile: me.clone(),
@@ -182,7 +191,7 @@ impl Heartbeater {
             replicas: self.replicas.concat(),
             broken_links: self.broken_links.clone(),
             lost: self.lost.clone(),
-            slow_nodes: self.slow_nodes.clone(),
+            slow_nodes,
             evidence: self.evidence,
             is_trusted: self.is_trusted,
             release: self.release.clone(),

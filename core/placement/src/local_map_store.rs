@@ -9,6 +9,8 @@
 //! - A new history, so that no restart takes part in the old one.
 //! - The required cluster version, so that no older release starts on a disk that has newer forms.
 //!
+//! Requests are routed by such a map at once, unless it begins a new history, since routes need no disk.
+//!
 //! Other changes are published at once, and saved within `save_delay`. They are saved at once if
 //! they change which nodes share this node's groups, since after a restart it could not reach a
 //! node that its record does not name.
@@ -149,6 +151,8 @@ pub(crate) struct LocalMapStore {
     /// One save at a time: changes made meanwhile go into the next.
     saving: Option<Record>,
     saves: u64,
+    /// When the last save began.
+    save_began: Instant,
     save_at: Option<Instant>,
     save_delay: Duration,
     durable_claim: Option<ClusterId>,
@@ -175,6 +179,7 @@ impl LocalMapStore {
             record,
             saving: None,
             saves: 0,
+            save_began: Instant(0),
             save_at: None,
             save_delay,
             durable_claim,
@@ -230,8 +235,12 @@ impl LocalMapStore {
         if self.record.map.as_ref().is_some_and(|old| addresses(old).ne(addresses(&map))) {
             out.effects.push(Effect::Members(map.clone()));
         }
-        self.record.map = Some(map);
+        self.record.map = Some(map.clone());
         self.changed(now, out);
+        if self.published().is_some_and(|it| it.version < map.version && it.lineage == map.lineage)
+        {
+            out.effects.push(Effect::Route(map));
+        }
     }
 
     /// Fences these members in this node's own copy of the map, which needs no majority of the map's group.
@@ -255,6 +264,18 @@ impl LocalMapStore {
     /// Whether the record would survive a crash now.
     pub fn is_saved(&self) -> bool {
         self.saving.is_none() && self.save_at.is_none()
+    }
+
+    /// How long the save that is under way has taken.
+    pub fn save_wait(&self, now: Instant) -> Duration {
+        self.saving.as_ref().map_or(Duration::ZERO, |_| now - self.save_began)
+    }
+
+    /// Saves the record though it has not changed, if it has not been saved lately, to see that the disk works.
+    pub fn probe(&mut self, now: Instant) {
+        if self.is_saved() && now - self.save_began >= self.save_delay {
+            self.save_at = Some(now);
+        }
     }
 
     fn changed(&mut self, now: Instant, out: &mut Outbox) {
@@ -308,7 +329,7 @@ impl LocalMapStore {
     pub fn tick(&mut self, now: Instant, out: &mut Outbox) {
         if self.deadline().is_some_and(|at| at <= now) {
             self.save_at = None;
-            self.saves += 1;
+            (self.saves, self.save_began) = (self.saves + 1, now);
             self.saving = Some(self.record.clone());
             out.effects.push(Effect::Save { save: self.saves, record: self.record.encode() });
         }

@@ -32,9 +32,19 @@ pub(crate) struct DiskSpace {
     pub shortfall: u64,
     /// About how many bytes this replica's rows take.
     pub stored_bytes: u64,
+    /// The cluster's version lets followers say how much of their reserve is left.
+    pub is_reserve_told: bool,
 }
 
 impl DiskSpace {
+    /// What a follower says of its full disk.
+    pub fn health_if_full(&self) -> Health {
+        match self.has_spare_reserve && self.is_reserve_told {
+            true => Health::FullWithReserve,
+            false => Health::Full,
+        }
+    }
+
     /// Whether this follower has the space to log entries from a leader that says this of itself.
     pub fn has_room_for_entries(&self, leader: Health) -> bool {
         !self.is_full || self.has_spare_reserve || leader == Health::Full
@@ -60,7 +70,15 @@ impl DiskSpace {
 
 /// Whether a quorum cannot do without a follower whose disk is full.
 pub(crate) fn needs_full_follower(ctx: &Context, leadership: &Leadership) -> bool {
-    let is_full = |peer: &Peer| peer.health == Health::Full;
+    needs_follower(ctx, leadership, |peer| peer.health == Health::Full)
+}
+
+/// Whether a quorum cannot do without a full follower that has not said that its reserve is spare.
+pub(crate) fn needs_short_follower(ctx: &Context, leadership: &Leadership) -> bool {
+    needs_follower(ctx, leadership, |peer| peer.health == Health::Full && !peer.has_spare_reserve)
+}
+
+fn needs_follower(ctx: &Context, leadership: &Leadership, is_full: impl Fn(&Peer) -> bool) -> bool {
     // One without rows answers, but takes no entries.
     let is_useless = |peer: &Peer| {
         is_full(peer)

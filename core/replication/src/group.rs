@@ -214,6 +214,11 @@ impl Group {
         self.ctx.replica
     }
 
+    /// Whether this replica has a vote, as far as it knows.
+    pub fn is_voter(&self) -> bool {
+        quorum::voters(&self.ctx.membership).any(|voter| voter == self.ctx.replica)
+    }
+
     /// The leader of the current term, if this replica knows of one. It may have been deposed since.
     pub fn leader(&self) -> Option<ReplicaId> {
         self.ctx.leader()
@@ -326,6 +331,7 @@ impl Group {
     fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {
         let health = match self.health() {
             Health::Full if self.can_leave_behind(to) => Health::Busy,
+            Health::Full if self.leadership.is_none() => self.disk_space.health_if_full(),
             health => health,
         };
         let incarnation = self.incarnations.own();

@@ -140,6 +140,8 @@ pub struct Tuning {
     pub evaluator: Option<Evaluator>,
     /// The pace of the worker that the shard is on.
     pub long_scripts: ScriptPace,
+    /// The memory that it shares with its node's other shards.
+    pub shared_room: crate::SharedRoom,
 }
 
 impl Default for Tuning {
@@ -175,6 +177,7 @@ impl Default for Tuning {
             split_rate: 48 << 20,
             evaluator: None,
             long_scripts: ScriptPace::default(),
+            shared_room: Default::default(),
         }
     }
 }

@@ -38,6 +38,8 @@ use crate::{
         full_disk::{Allowance, Reserve},
         large_edits::LargeEdits,
         log_queue::LogQueue,
+        old_versions::OldVersions,
+        repeated_names::RepeatedNames,
         turn_budget::TurnBudget,
     },
     locks::LockTable,
@@ -98,6 +100,8 @@ pub struct Leader {
     pub(crate) reservations: Reservations,
     pub(crate) large_edits: LargeEdits,
     pub(crate) log_queue: LogQueue,
+    pub(crate) repeated_names: RepeatedNames,
+    old_versions: OldVersions,
     pub(crate) turn_budget: TurnBudget,
     pub(crate) delegated_sums: DelegatedSums,
     /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
@@ -173,6 +177,8 @@ impl Leader {
             history: History::new(seed, now),
             large_edits: LargeEdits::default(),
             log_queue: LogQueue::default(),
+            repeated_names: RepeatedNames::default(),
+            old_versions: OldVersions::default(),
             turn_budget: TurnBudget::default(),
             postponed: VecDeque::new(),
             awaiting_log_room: VecDeque::new(),
@@ -360,7 +366,7 @@ impl Leader {
             }
             self.delegated_sums.sweep(now, &self.tuning);
             self.txn_records.sweep(now, &self.tuning, &mut self.outbox);
-            self.cache.forget(now, self.tuning.undo_log);
+            self.old_versions.forget(&mut self.cache, &self.tuning, now);
             self.cache.trim(cache::SWEEP_STEPS);
             self.admit_loads(clock);
             self.wake_waiters(clock);
@@ -368,7 +374,7 @@ impl Leader {
         if self.next_collection.take_if(|due| *due <= now).is_some() {
             coverage::reached("a busy shard collects between two sweeps");
             self.txn_records.collect_old_pages(now, &self.tuning, &mut self.outbox);
-            self.cache.forget(now, self.tuning.undo_log);
+            self.old_versions.forget(&mut self.cache, &self.tuning, now);
         }
         if self.cache.recent_commits() >= MANY_COMMITS.get() {
             self.next_collection.get_or_insert(now + self.tuning.sweep / COLLECTIONS_PER_SWEEP);
@@ -399,6 +405,7 @@ impl Leader {
             self.next_collection,
             at_once,
             self.log_queue.deadline(),
+            self.repeated_names.deadline(),
             self.turn_budget.deadline(),
             expiry_index.filter(|_| !self.restoration.is_under_way()),
             self.expirer.clocks.deadline(&self.outbox),
@@ -460,6 +467,7 @@ impl Leader {
     pub fn stored(&mut self, batch: u64) {
         self.cache.note_stored(BatchId(self.outbox.inherited().0 + batch));
         self.history.pages.note_stored(self.cache.stored());
+        self.repeated_names.note_stored(self.cache.stored());
     }
 
     /// A majority has confirmed every round up to this one.

@@ -17,6 +17,7 @@ use crate::{
     Effect, Tuning,
     backup::restore::Restoration,
     ids::{BatchId, LoadFor, LoadId},
+    limits::old_versions::OldVersions,
     mvcc::cache::{self, Cache},
     outbox::Outbox,
     row_keys::{self, RecordRow},
@@ -79,7 +80,7 @@ impl Standby {
         }
         let Marks { key_count, highest_commit, .. } = self.txn_records.marks();
         self.cache.follow_marks(key_count, highest_commit, &deleted);
-        self.cache.forget(now, self.tuning.undo_log);
+        OldVersions::default().forget(&mut self.cache, &self.tuning, now);
         self.cache.trim(cache::LOAD_STEPS);
         self.read_pages(PAGES_PER_ENTRY, now)
     }

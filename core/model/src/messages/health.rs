@@ -119,6 +119,17 @@ pub struct Slowness {
     pub others: Micros,
 }
 
+impl Slowness {
+    /// A disk hangs once a synced write has waited this long.
+    pub const HUNG_AFTER: Duration = Duration::from_secs(10);
+
+    /// What a node says of itself while its disk hangs. That needs no comparison with others.
+    pub fn hung_disk() -> Slowness {
+        let [measured, others] = [Slowness::HUNG_AFTER, Duration::ZERO].map(Micros::from);
+        Slowness { cause: Cause::Disk, measured, others }
+    }
+}
+
 /// The way in which a node is slow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
@@ -146,6 +157,10 @@ impl Cause {
 impl fmt::Display for Slowness {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let what = match self.cause {
+            _ if *self == Slowness::hung_disk() => {
+                let seconds = Slowness::HUNG_AFTER.as_secs();
+                return write!(f, "its disk hangs: a synced write has waited for over {seconds} s");
+            }
             Cause::Pauses => "its process keeps pausing: it is held up for as much as",
             Cause::Delay => "its network is delayed or congested: a round trip takes at least",
             Cause::Jitter => "its network is lossy or congested: a round trip takes up to",

@@ -57,7 +57,15 @@ pub enum Health {
     Full,
     /// It has no usable rows, and needs a snapshot.
     Empty,
+    /// From a follower: its disk is full, but most of the reserve is unused.
+    FullWithReserve,
 }
+
+/// Once this is open, a follower that says [`Health::Full`] has used most of its reserve.
+pub const TOLD_RESERVE: crate::version::Gate = crate::version::Gate {
+    version: crate::version::Version(2),
+    forms: &["model::messages::replication::Health::FullWithReserve"],
+};
 
 /// Raft's messages, followed by those for ReadIndex, snapshots and recovery after a restart.
 #[derive(Debug, Clone, Serialize, Deserialize)]

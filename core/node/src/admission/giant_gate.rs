@@ -24,7 +24,11 @@ const MAX_PAUSE: Duration = Duration::from_secs(4);
 
 /// Lets one giant at a time into the workers that have a clone of it.
 #[derive(Clone, Default)]
-pub struct GiantGate(Arc<Mutex<Gate>>);
+pub struct GiantGate {
+    gate: Arc<Mutex<Gate>>,
+    /// The shards' own shared memory, as for the writes that are giants only in what they log.
+    pub(crate) room: tallyport_shard::SharedRoom,
+}
 
 #[derive(Default)]
 struct Gate {
@@ -46,7 +50,7 @@ pub(crate) struct GiantPass {
 impl GiantPass {
     /// Whether the worker may take this giant.
     pub fn enter(&mut self, id: RequestId, now: Instant) -> bool {
-        let mut gate = self.gate.0.lock().expect("a panic ends the process");
+        let mut gate = self.gate.gate.lock().expect("a panic ends the process");
         let is_open = gate.last == Some(id) || gate.workers == 0 && now >= gate.paused_until;
         if is_open {
             gate.last = Some(id);
@@ -59,7 +63,7 @@ impl GiantPass {
     #[inline]
     pub fn end_turn(&mut self, length: Duration, ended: Instant, is_loading: bool) {
         if self.is_inside {
-            let mut gate = self.gate.0.lock().expect("a panic ends the process");
+            let mut gate = self.gate.gate.lock().expect("a panic ends the process");
             let pause = MAX_PAUSE.min(length.saturating_sub(USUAL_TURN) * PAUSE_FACTOR);
             gate.paused_until = gate.paused_until.max(ended + pause);
             gate.workers -= usize::from(!is_loading);

@@ -376,6 +376,7 @@ impl LeaderState {
     fn load_from_disk(&mut self, purpose: LoadPurpose, query: Query, ctx: &mut WorkerContext) {
         self.last_load += 1;
         self.loads.insert(self.last_load, purpose);
+        ctx.read_watch.note_asked((self.group, self.replica, self.last_load));
         self.submit_to_disk(DiskOp::Load { load: self.last_load, query }, ctx);
     }
 

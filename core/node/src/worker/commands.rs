@@ -1,6 +1,6 @@
 //! What a worker does when its node's supervisor tells it of a new map, or of other news.
 
-use tallyport_model::{placement, transport};
+use tallyport_model::{placement, replication::TOLD_RESERVE, transport};
 
 use super::{IN_FLIGHT_DIVISOR, Worker};
 use crate::{
@@ -23,12 +23,19 @@ impl Worker {
         coordinator.scale_initial_windows(by_leaders, cluster_scale(nodes));
     }
 
+    fn route_by_newest_map(&mut self) {
+        if let Some(map) = self.ctx.division.newest_map().cloned() {
+            self.client_routes.set_map(&map, self.ctx.router.now());
+            self.ctx.set_routes(&map);
+        }
+    }
+
     pub(super) fn handle_command(&mut self, command: SupervisorCommand) {
         match command {
             SupervisorCommand::Adopt(view) => {
                 self.fence.adopt(&view.map, &mut self.ctx.router);
-                self.client_routes.set_map(&view.map, self.ctx.router.now());
-                self.ctx.set_map(&view.map);
+                self.ctx.division.set_map(&view.map);
+                self.route_by_newest_map();
                 let patience = transport::patience(view.map.members.len());
                 self.ctx.router.relay_table.patience = patience;
                 self.scale_admission(&view.map);
@@ -40,8 +47,13 @@ impl Worker {
                 for replica in self.replica_set.touch_all() {
                     replica.set_log_memory(each.max(MIN_LOG_BYTES), burst, &self.ctx.tuning);
                     replica.raft.set_max_recovery_pause(patience / 2);
+                    replica.raft.set_reserve_told(view.map.cluster_version().allows(TOLD_RESERVE));
                 }
                 self.status_reporter.send_this_turn();
+            }
+            SupervisorCommand::Route(map) => {
+                self.ctx.division.set_unsaved_map(map);
+                self.route_by_newest_map();
             }
             SupervisorCommand::Reroute(peer, relays) => {
                 self.ctx.router.relay_table.set_relays(peer, relays)

@@ -28,7 +28,7 @@ pub(super) struct NodeLoad {
     pub failure_domain: FailureDomain,
     pub role: Role,
     pub silence: Duration,
-    /// Up, and staying: it may be given replicas and leaders.
+    /// Up, staying, and able to write: it may be given replicas and leaders.
     pub is_available: bool,
     /// Available for long enough to be given them merely for balance.
     pub is_steady: bool,
@@ -42,7 +42,7 @@ pub(super) struct NodeLoad {
     room: u64,
     /// How much larger its replicas will be once they are all copied.
     incoming_bytes: i128,
-    /// Known to be down, full or going.
+    /// Known to be down, full, hung or going.
     is_unfit: bool,
     pub replicas: WorkerLoads,
     /// By weight.
@@ -78,7 +78,7 @@ impl<'a> ClusterLoad<'a> {
         let node_loads =
             map.members.iter().zip(failure_domains).map(|((&id, member), failure_domain)| {
                 let node = liveness.node(id);
-                let staying = member.role == Role::Active && !node.draining;
+                let staying = member.role == Role::Active && !node.draining && !node.disk_hangs;
                 let uptime = node.uptime(now, tuning).filter(|_| staying);
                 NodeLoad {
                     node: id,

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, HashMap, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
+    health::Slowness,
     placement::{LeaderStatus, NodeReport, ShardMap},
     version::Version,
 };
@@ -74,6 +75,7 @@ pub(super) struct NodeState {
     pub disk_usage: Option<Arc<DiskUsage>>,
     pub disk_damaged: bool,
     pub slow: bool,
+    pub disk_hangs: bool,
     /// The newest cluster version that its release speaks, and the one that its disk requires.
     pub speaks: Version,
     pub requires: Version,
@@ -192,6 +194,10 @@ impl Liveness {
         }
         let slow = report.slow_nodes.iter().any(|(slow, _)| *slow == report.profile.id);
         if mem::replace(&mut node.slow, slow) != slow {
+            report_kind = ReportKind::Urgent;
+        }
+        let disk_hangs = report.slow_nodes.contains(&(report.profile.id, Slowness::hung_disk()));
+        if mem::replace(&mut node.disk_hangs, disk_hangs) != disk_hangs {
             report_kind = ReportKind::Urgent;
         }
         (node.heard_at, node.incarnation, node.sequence) =

@@ -351,5 +351,6 @@ fn must_be_replaced(
         || (is_new_replica && node_load.silence >= tuning.down_timeout * NEW_REPLICA_TIMEOUTS)
         || (is_new_replica && node_load.full_for.is_some())
         || (is_new_replica && node_load.disk_damaged)
+        || (is_new_replica && cluster_load.liveness.node(replica.node()).disk_hangs)
         || (cluster_load.is_lost(group, replica) && is_role_known(cluster_load, state, replica))
 }

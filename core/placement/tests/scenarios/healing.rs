@@ -493,3 +493,39 @@ fn a_node_that_reaches_no_replica_of_the_map_that_it_knows_gets_the_map() {
     let map = &harness.nodes[absent].view.as_ref().unwrap().map;
     assert_eq!(map.members.len(), 10, "it has the new member");
 }
+
+#[test]
+fn a_newcomer_whose_disk_hangs_is_given_up_so_that_a_dead_node_can_be_replaced() {
+    let mut harness = Harness::formed(6);
+    harness.add();
+    while harness.nodes[6].view.is_none() {
+        harness.step();
+    }
+    harness.stalled_disk = Some(6);
+    harness.run(seconds(10));
+    let newcomer = harness.nodes[6].disk.id;
+    assert!(harness.map().replicas_on(newcomer).next().is_some());
+
+    harness.kill(1);
+    harness.run(seconds(60));
+    for shard in harness.shards() {
+        let voters = harness.voters_of(shard);
+        assert!(voters.len() == 3 && !voters.contains(&1) && !voters.contains(&6), "{voters:?}");
+    }
+    harness.stalled_disk = None;
+    harness.run(seconds(60));
+    assert!(harness.shards().into_iter().any(|shard| harness.voters_of(shard).contains(&6)));
+}
+
+#[test]
+fn a_node_with_a_learner_finds_that_its_disk_hangs_though_the_map_does_not_change() {
+    let mut harness = Harness::formed(3);
+    harness.run(seconds(20));
+    harness.stalled_disk = Some(2);
+    for has_learners in [false, true] {
+        harness.with_agent(2, |agent, _| agent.set_has_learners(has_learners));
+        harness.run(seconds(21));
+        let verdict = harness.status().verdict;
+        assert_eq!(verdict.contains("is slow"), has_learners, "{verdict}");
+    }
+}

@@ -96,6 +96,11 @@ impl Group {
         self.transfer_if_due();
     }
 
+    /// Says that the disk has stalled in some way that this group cannot see. It declines to lead for a while.
+    pub fn note_disk_stall(&mut self) {
+        self.transfer.note_disk_stall(&self.ctx);
+    }
+
     /// Says that the node's disk is damaged somewhere, so that this replica leads only if no other
     /// can. A leader reads rows, and all of them for a snapshot. That could meet the damage and stop a
     /// replica whose vote is still needed.

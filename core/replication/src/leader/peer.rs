@@ -14,6 +14,8 @@ pub(crate) struct Peer {
     pub id: ReplicaId,
     /// What its last response said of it.
     pub health: Health,
+    /// Its disk is full, and it has said that most of the reserve is unused.
+    pub has_spare_reserve: bool,
     pub heard_at: Instant,
     /// It has responded within the last few heartbeats.
     pub is_responsive: bool,
@@ -38,6 +40,7 @@ impl Peer {
         Peer {
             id,
             health: Health::Busy,
+            has_spare_reserve: false,
             heard_at: age,
             is_responsive: false,
             caught_up: false,
@@ -53,7 +56,8 @@ impl Peer {
 
     /// Notes that the follower hears the leader, and that the leader hears it.
     pub fn note_response(&mut self, health: Health, age: Instant) {
-        self.health = health;
+        self.has_spare_reserve = health == Health::FullWithReserve;
+        self.health = if self.has_spare_reserve { Health::Full } else { health };
         self.heard_at = age;
         self.is_responsive = true;
     }

@@ -211,3 +211,21 @@ fn a_full_follower_is_needed_while_the_other_has_no_rows() {
     harness.write(5);
     assert!(harness.group(0).is_full());
 }
+
+#[test]
+fn a_leader_knows_the_reserve_of_the_followers_that_it_needs_once_they_may_tell_it() {
+    let mut harness = Harness::new();
+    let mut seen = |is_told, spare: [bool; 2]| {
+        (0..3).for_each(|node| harness.group(node).set_reserve_told(is_told));
+        for (node, spare) in (1..).zip(spare) {
+            harness.group(node).set_disk_full(true);
+            harness.group(node).set_spare_reserve(spare);
+        }
+        harness.run(500);
+        assert!(harness.group(0).is_full());
+        harness.group(0).has_spare_reserve()
+    };
+    assert_eq!(seen(false, [true, true]), None);
+    assert_eq!(seen(true, [true, false]), Some(true));
+    assert_eq!(seen(true, [false, false]), Some(false));
+}

@@ -189,7 +189,7 @@ impl Replayer {
 
         self.held.drain(..).flatten().for_each(|id| ctx.cache[id].loads -= 1);
         // Nobody reads a standby, so it keeps no old versions.
-        ctx.cache.forget(stamp.now, Duration::ZERO);
+        ctx.cache.forget(stamp.now, Duration::ZERO, 0);
         ctx.cache.trim(SWEEP_STEPS);
         applied
     }

@@ -3,7 +3,7 @@
 use tallyport_model::{
     Clock, Instant, Slot,
     backup::{Export, standby::StandbyOrder},
-    codec::Malformed,
+    codec::{self, Malformed},
     control::{ControlRequest, ControlResponse, Pin, PinId, RestorePhase},
     history::{PieceRequest, ShardQuery},
     rows::Row,
@@ -14,6 +14,10 @@ use crate::{
     backup::restore::RestoreTarget,
     context::{Caller, context},
     ids::LoadFor,
+    limits::{
+        full_disk::Finder,
+        repeated_names::{self, IfSpent},
+    },
     mvcc::cache::BlockedRequest,
     txn::job::Job,
 };
@@ -86,12 +90,17 @@ impl Leader {
                 }
             }
             ControlRequest::Restore(backup, phase) => {
+                let batch_is_full = batch_is_full || repeated_names::is_spent(&self.tuning);
+                let (sent, before) = (codec::encoded_size(&phase), ctx.outbox.size());
                 let target =
                     RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };
                 let is_question = matches!(phase, RestorePhase::Report);
                 let was_under_way = self.restoration.is_under_way();
                 let may_open = matches!(phase, RestorePhase::Standby(StandbyOrder::Open(_)));
                 self.restoration.handle(caller, backup, phase, target, ctx);
+                let room = repeated_names::room_beyond(self.outbox.size() - before, sent);
+                let (batch, now) = (self.outbox.open_batch(), clock.now());
+                self.repeated_names.take(room, IfSpent::GoesOn, batch, &self.tuning, now);
                 if self.restoration.is_under_way() && !is_question || was_under_way && may_open {
                     self.history.restart(clock, &mut self.outbox);
                 }
@@ -227,7 +236,7 @@ impl Leader {
                 self.delete_given_away(&rows);
                 for key in self.expirer.index_loaded(&rows, &self.pins, clock, context!(self))? {
                     if !self.splitter.ownership.has_given_away(Slot::of(&key)) {
-                        self.start_expiry(key, clock);
+                        self.start_expiry(key, Finder::Sweep, clock);
                     }
                 }
                 self.answer_open_pins(clock);

@@ -34,6 +34,9 @@ impl Leader {
         {
             self.resume_commit(attempt, clock);
         }
+        while let Some(attempt) = self.repeated_names.next_with_room(&self.tuning, clock.now()) {
+            self.resume_commit(attempt, clock);
+        }
         while !self.batch_is_full()
             && let Some(request) = self.awaiting_log_room.pop_front()
         {

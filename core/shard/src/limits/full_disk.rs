@@ -6,6 +6,9 @@
 //! buckets, which are large enough for a cure and refill very slowly. A transaction that frees more
 //! than it leaves needs no token, so the application cannot starve the cure. Nor does
 //! anything but a receipt, while the leader can see that most of the reserve is left.
+//!
+//! An expiry leaves a record in history too. If it cannot pay for that, the sweep passes over its key,
+//! and a request that meets the key is refused.
 
 use std::time::Duration;
 
@@ -26,12 +29,12 @@ const BURST: Duration = Duration::from_secs(10_000);
 /// How much of their reserve the shard's full disks have left. Its number is what a byte then costs.
 #[derive(Default, Clone, Copy)]
 pub enum Reserve {
-    /// The leader's own disk is full, and has most of it.
+    /// Those that a commit needs have most of it.
     Spare = 0,
-    /// Only followers' disks are full.
+    /// Only followers' disks are full, and the cluster's version does not yet let them say.
     #[default]
     Unknown = 1,
-    /// The leader's own disk has used most of it.
+    /// One that a commit needs has used most of it.
     Short = 8,
 }
 
@@ -41,6 +44,15 @@ pub struct Allowance {
     pub reserve: Reserve,
     receipts: Bucket,
     rows: Bucket,
+    swept_keys: Bucket,
+    met_keys: Bucket,
+}
+
+/// What has found that a key is overdue.
+#[derive(Clone, Copy)]
+pub enum Finder {
+    Sweep,
+    Request,
 }
 
 impl Allowance {
@@ -55,18 +67,50 @@ impl Allowance {
     ) -> bool {
         let (mut freed, mut rows, mut reply) = (0, 0, 0);
         if let Some(evaluation) = evaluation {
-            let left = |(key, new)| left_behind(&cache[key], new, cache.records_history);
-            rows = plan.written(evaluation).map(left).sum::<usize>();
+            rows = self.cost_of_rows(plan, evaluation, cache);
             (freed, reply) = (plan.freed_bytes(evaluation, cache), evaluation.outputs.size());
         }
         let is_receipt_free = plan.receipt.is_none() || freed > RECEIPT_BYTES + reply;
         let receipt = if is_receipt_free { 0 } else { RECEIPT_BYTES.max(reply) };
-        let rows = rows.saturating_sub(freed) * self.reserve as usize;
         let charged = self.receipts.less(receipt, now).zip(self.rows.less(rows, now));
         if let Some((receipts, rows)) = charged {
             (self.receipts, self.rows) = (receipts, rows);
         }
         charged.is_some()
+    }
+
+    /// The same for an expiry. One that a request has begun always goes on, since that request expects
+    /// its key to be gone. It may leave a debt, and then [no other may begin](Self::may_meet_overdue_key).
+    pub fn admit_expiry(
+        &mut self,
+        finder: Finder,
+        plan: &Plan,
+        evaluation: &Evaluation,
+        cache: &Cache,
+        now: Instant,
+    ) -> bool {
+        let cost = self.cost_of_rows(plan, evaluation, cache);
+        match finder {
+            Finder::Request => self.met_keys = self.met_keys.overdrawn(cost, now),
+            Finder::Sweep => match self.swept_keys.less(cost, now) {
+                Some(left) => self.swept_keys = left,
+                None => return false,
+            },
+        }
+        true
+    }
+
+    /// Whether a request may have an overdue key deleted on a full disk.
+    pub fn may_meet_overdue_key(&self, cache: &Cache, now: Instant) -> bool {
+        !cache.records_history
+            || matches!(self.reserve, Reserve::Spare)
+            || self.met_keys.less(0, now).is_some()
+    }
+
+    fn cost_of_rows(&self, plan: &Plan, evaluation: &Evaluation, cache: &Cache) -> usize {
+        let left = |(key, new)| left_behind(&cache[key], new, cache.records_history);
+        let rows = plan.written(evaluation).map(left).sum::<usize>();
+        rows.saturating_sub(plan.freed_bytes(evaluation, cache)) * self.reserve as usize
     }
 }
 
@@ -87,8 +131,12 @@ struct Bucket {
 impl Bucket {
     /// What is left without so many bytes, if it has them.
     fn less(self, bytes: usize, now: Instant) -> Option<Bucket> {
-        let refilled_at =
-            self.refilled_at.max(now) + Duration::from_secs(bytes as u64) / BYTES_A_SECOND;
-        (refilled_at <= now + BURST).then_some(Bucket { refilled_at })
+        Some(self.overdrawn(bytes, now)).filter(|left| left.refilled_at <= now + BURST)
+    }
+
+    /// What is left without so many bytes, which may be less than nothing.
+    fn overdrawn(self, bytes: usize, now: Instant) -> Bucket {
+        let wait = Duration::from_secs(bytes as u64) / BYTES_A_SECOND;
+        Bucket { refilled_at: self.refilled_at.max(now) + wait }
     }
 }

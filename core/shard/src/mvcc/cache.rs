@@ -49,8 +49,6 @@ use crate::{
 /// are pinned, each look is wasted.
 pub const SWEEP_STEPS: usize = 8192;
 pub const LOAD_STEPS: usize = 32;
-/// However small the cache, old versions may take this much, or reads could never finish.
-const LEAST_FOR_HISTORY: usize = 4 << 20;
 /// Each field's row repeats the key's name. A hash whose rows would repeat more than this is large.
 const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
 /// A hash sheds this much more than the cache is over its budget, and no more than that at once.
@@ -468,18 +466,22 @@ impl Cache {
         self.commits.len()
     }
 
+    /// What the old versions take, with the values that replaced them.
+    pub fn history_bytes(&self) -> usize {
+        self.undo_log.bytes + self.committed_bytes
+    }
+
     /// Whether there is anything to [forget](Cache::forget).
     pub fn has_history(&self) -> bool {
         !self.commits.is_empty() || !self.discarded.is_empty()
     }
 
     /// Forgets the versions that were overwritten more than `undo_log` ago, and younger ones too
-    /// while they and the values that replaced them fill half the cache.
+    /// while they and the values that replaced them take more than `room`.
     /// A read that wanted them starts again.
-    pub fn forget(&mut self, now: Instant, undo_log: Duration) {
+    pub fn forget(&mut self, now: Instant, undo_log: Duration, room: usize) {
         self.discarded.retain_mut(|fields| !fields.free_some());
         let held = self.held_since.map(|(since, _)| since);
-        let room = (self.budget / 2).max(LEAST_FOR_HISTORY);
         while let Some((_, id, entries, written, is_counted)) =
             self.commits.pop_front_if(|&mut (at, ..)| {
                 (at + undo_log <= now || self.undo_log.bytes + self.committed_bytes > room)

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Blob,
+    Blob, Threshold,
     collections::CollectionKind,
     cpu_cost::CpuCost,
     integer,
@@ -22,6 +22,11 @@ use crate::{
     },
     row_keys::{self, FieldKey},
 };
+
+/// A change that deletes a range slows the engine's reads a little, so it must spare the log this much,
+/// and is never made for an ordinary key.
+const EMPTIED_BYTES: Threshold = Threshold::new(64 << 10, 40);
+const LONG_KEY_BYTES: Threshold = Threshold::new(256, 1);
 
 /// A hash with more fields than this is deleted without a removal for each.
 const MAX_REMOVED_AT_ONCE: u64 = 1024;
@@ -216,6 +221,15 @@ impl Overlay {
         let copies = 1 + usize::from(key.meta.kind != self.meta.kind);
         let fields = self.fields.iter().map(|(field, new)| field.name.len() + size(new.as_ref()));
         names + size(self.text_to_log(key)) + copies * fields.sum::<usize>()
+    }
+
+    /// Whether it removes all the rows of a collection whose key is long. One change then logs that, since
+    /// a change for each row would repeat the key. Nothing differs in memory, or in history.
+    #[inline]
+    pub fn empties_long_key(&self, key: &Key) -> bool {
+        key.name.len() >= LONG_KEY_BYTES.get()
+            && key.name.len() * key.value.fields() as usize >= EMPTIED_BYTES.get()
+            && self.value.fields() == 0
     }
 
     /// Whether the key has a long string that the steps left alone. It may not be in memory.

@@ -37,6 +37,7 @@ use crate::{
     backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Plan},
     keyspace::clocks::Arrival,
+    limits::full_disk::Finder,
     locks::{LockRequest, LockWaiter, Owner},
     mvcc::cache::Cache,
     wait::Wait,
@@ -98,20 +99,20 @@ enum Task {
         attempt: Attempt,
         asker: Slot,
     },
-    Expire,
+    Expire(Finder),
 }
 
 impl Job {
     /// Whether it is the deletion of an overdue key, and waits only for that key to be loaded.
     pub fn is_loading_to_expire(&self) -> bool {
-        matches!(self.task, Task::Expire) && self.wait.is_some()
+        matches!(self.task, Task::Expire(_)) && self.wait.is_some()
     }
 
     /// Whether it is the deletion of a key whose time is before this, or is not yet known.
     pub fn may_expire_before(&self, time: UnixMillis, cache: &Cache) -> bool {
         let is_due = |id| cache[id].meta.expires.is_some_and(|at| at.get() < time);
         self.is_loading_to_expire()
-            || matches!(self.task, Task::Expire) && self.plan.keys().any(is_due)
+            || matches!(self.task, Task::Expire(_)) && self.plan.keys().any(is_due)
     }
 
     fn new(
@@ -167,14 +168,16 @@ impl Job {
     fn must_await_pins(&self, evaluation: &Evaluation, cache: &Cache, now: Instant) -> bool {
         cache.held_since.is_some()
             && now < self.arrived + MAX_HOLD_BACK
-            && !matches!(self.task, Task::Expire)
+            && !matches!(self.task, Task::Expire(_))
             && self.plan.written(evaluation).any(|(key, new)| !cache[key].can_undo(new))
     }
 
     /// Asked again on every waking, since the GC threshold may have risen meanwhile.
     fn is_too_old(&self, txn_records: &TxnRecords) -> bool {
-        !matches!(self.task, Task::FinalizeOutcome(None) | Task::CheckReceipt { .. } | Task::Expire)
-            && txn_records.is_forgotten(self.attempt)
+        !matches!(
+            self.task,
+            Task::FinalizeOutcome(None) | Task::CheckReceipt { .. } | Task::Expire(_)
+        ) && txn_records.is_forgotten(self.attempt)
     }
 
     fn enter(&self, cache: &Cache) -> Scope {
@@ -186,7 +189,7 @@ impl Job {
             Task::FinalizeOutcome(_) | Task::CheckReceipt { .. } => {
                 (Action::FinalizeOutcome, self.plan.id(cache))
             }
-            Task::Expire => (Action::Expire, None),
+            Task::Expire(_) => (Action::Expire, None),
         };
         self.plan.enter(action, self.attempt, id)
     }

@@ -21,6 +21,7 @@ use crate::{
     eval::plan::Limits,
     history::{Origin, Writes},
     ids::BatchId,
+    limits::repeated_names::{self, IfSpent},
     mvcc::cache::{BlockedRequest, Stamp},
     outbox::Outbox,
 };
@@ -67,7 +68,22 @@ impl Leader {
             self.postponed.push_back(attempt);
             self.outbox.expedite(self.outbox.open_batch());
         }
-        if intent.wait.is_some() || postponed {
+        // A coordinator answers its client only once it has heard of a receipt, or of a batch's part.
+        let is_awaited = intent.tied.is_some() || intent.plan.receipt.is_some();
+        let lacks_room = intent.wait.is_none()
+            && !postponed
+            && !self.repeated_names.take(
+                repeated_names::room_for_intent(&intent.plan, &self.cache),
+                if is_awaited { IfSpent::GoesOn } else { IfSpent::Waits },
+                self.outbox.open_batch(),
+                &self.tuning,
+                clock.now(),
+            );
+        if lacks_room {
+            coverage::reached("a commit waits for room to repeat its keys");
+            self.repeated_names.wait(attempt, &self.tuning);
+        }
+        if intent.wait.is_some() || postponed || lacks_room {
             intent.commit = Some(commit);
             self.intents.open.insert(attempt, intent);
             return;

@@ -115,3 +115,22 @@ fn a_long_string_that_an_intent_pins_is_shed_and_its_commit_is_right_all_the_sam
         assert!(harness.run("GET d") == after);
     }
 }
+
+#[test]
+fn the_old_versions_of_a_nodes_shards_share_one_bound_however_many_there_are() {
+    let room = tallyport_shard::SharedRoom::default();
+    let mut nodes_shards: Vec<_> =
+        (0..32).map(|_| Harness::tuned(|tuning| tuning.shard.shared_room = room.clone())).collect();
+    let mut kept = 0;
+    for harness in &mut nodes_shards {
+        harness.shard('a').leader.set_memory(100_000);
+        for letter in ('a'..='z').map(String::from) {
+            assert_eq!(harness.run(&format!("SET a1 {}", letter.repeat(150_000))), "ok");
+        }
+    }
+    for harness in &mut nodes_shards {
+        harness.pass(50);
+        kept += harness.report('a').cached_bytes;
+    }
+    assert!((8 << 20..40 << 20).contains(&kept), "{kept}");
+}

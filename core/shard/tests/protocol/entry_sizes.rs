@@ -100,3 +100,46 @@ fn a_large_reply_that_is_overtaken_by_the_answer_to_a_resend_is_still_waited_for
     harness.deliver(&slow);
     assert_eq!([harness.answer(write), harness.run("GET a")], ["ok", "11"]);
 }
+
+fn fill(harness: &mut Harness, key: &str, fields: usize) {
+    (0..fields).for_each(|field| assert_eq!(harness.run(&format!("SET {key}.{field} 1")), "ok"));
+}
+
+#[test]
+fn a_hash_with_a_long_key_is_deleted_by_one_change() {
+    let (mut harness, key) = (Harness::new(), format!("b{:0>4000}", 1));
+    fill(&mut harness, &key, 100);
+    let entries = harness.shard('b').log.len();
+    assert_eq!(harness.run(&format!("DEL {key}")), "ok");
+    assert!(logged_since(&mut harness, 'b', entries) < 20_000);
+    assert_eq!(harness.run(&format!("SET {key}.1 2")), "ok");
+    harness.fail_over('b');
+    assert_eq!([1, 2].map(|field| harness.run(&format!("GET {key}.{field}"))), ["2", "nil"]);
+}
+
+#[test]
+fn deletions_that_repeat_long_keys_take_turns_on_a_node_but_a_stalled_shard_keeps_its_turn_only_briefly()
+ {
+    let mut harness = Harness::tuned(|tuning| {
+        tuning.shard.max_batch_bytes = 30_000;
+        tuning.shard.huge = 10_000
+    });
+    let [b, c, d] = ['b', 'c', 'd'].map(|shard| format!("{shard}{:0>250}", 1));
+    [&b, &c, &d].into_iter().for_each(|key| fill(&mut harness, key, 1600));
+    // A key that is still hot would make its shard the anchor.
+    harness.pass(10_000);
+    let entries = ['c', 'd'].map(|shard| harness.shard(shard).log.len());
+    let committed = harness.prepare(&format!("SET a {}, DEL {c}", "x".repeat(20_000)));
+    harness.shard('b').stalls.engine = true;
+    assert_eq!(harness.run(&format!("DEL {b}")), "ok");
+    harness.deliver(&committed.decide);
+    assert_eq!(harness.wait(committed.ticket), "ok");
+    harness.send(&format!("DEL {d}"));
+    harness.pass(500);
+    assert!(logged_since(&mut harness, 'c', entries[0]) < 100_000);
+    assert!(logged_since(&mut harness, 'd', entries[1]) < 100_000);
+    assert_eq!([harness.run("ADD c 1"), harness.run("ADD d 1")], ["ok", "ok"]);
+    harness.pass(2000);
+    assert!(logged_since(&mut harness, 'c', entries[0]) > 400_000);
+    assert_eq!(harness.run(&format!("DEL {d}")), "ok");
+}

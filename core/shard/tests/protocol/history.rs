@@ -40,7 +40,7 @@ fn wait(harness: &mut Harness, ticket: Ticket) -> HistoryAnswer {
     }
 }
 
-fn ask(harness: &mut Harness, request: HistoryRequest) -> HistoryAnswer {
+pub fn ask(harness: &mut Harness, request: HistoryRequest) -> HistoryAnswer {
     let ticket = send(harness, request);
     wait(harness, ticket)
 }

@@ -1,10 +1,12 @@
 //! Every queue has a cap. What is turned away hears so promptly, and settling is never turned away.
 
+use tallyport_model::history::HistoryRequest;
 use tallyport_shard::Reserve;
 
 use crate::{
     cache::fill,
     harness::{Harness, Kind::*, TRANSFER, WAITING},
+    history, whole_keyspace,
 };
 
 #[test]
@@ -110,6 +112,34 @@ fn full_disks_ration_new_lifetimes_and_large_receipts_by_their_size() {
         (0..25).take_while(|&batch| harness.run(&on_batch(batch, "EXPIRE", later)) == "ok").count()
     });
     assert!(matches!(taken, [4..8, 25]), "{taken:?}");
+}
+
+#[test]
+fn a_short_reserve_holds_back_the_expiries_that_history_would_record_and_shows_none_of_their_keys()
+{
+    let mut harness = Harness::new();
+    history::ask(&mut harness, HistoryRequest::Configure(3600));
+    let name = |n: usize| format!("a{n:0>2000}");
+    let end = harness.shard('a').clock.wall() + 5_000;
+    for key in (0..400).map(name) {
+        assert_eq!(harness.run(&format!("SET {key} 1, EXPIRE {key} {end}")), "ok");
+    }
+    let large = format!("SET a1 {}, EXPIRE a1 {}", "x".repeat(50_000), end + 1);
+    assert_eq!(harness.run(&large), "ok");
+    harness.shard('a').leader.refuse_writes(true);
+    harness.shard('a').leader.note_reserve(Reserve::Short);
+    harness.pass(6_000);
+
+    // The large key has gone, since it frees more than it leaves.
+    let count = whole_keyspace::start_count(&mut harness);
+    assert_eq!(harness.wait(count), "Overloaded");
+    let mut reads = (0..400).map(|n| harness.run(&format!("GET {}", name(n))));
+    assert_eq!(reads.find(|it| it != "nil").as_deref(), Some("Overloaded"));
+    assert_eq!([harness.run("GET a1"), harness.run("GET a")], ["nil", "10"]);
+    harness.shard('a').leader.note_reserve(Reserve::Spare);
+    assert_eq!(whole_keyspace::count(&mut harness), 3);
+    history::ask(&mut harness, HistoryRequest::Configure(0));
+    harness.shard('a').leader.refuse_writes(false);
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn counting(harness: &mut Harness) -> Vec<Step> {
     shards.into_iter().map(|(slot, _)| on_shard(slot, KeyspaceOp::Count)).collect()
 }
 
-fn start_count(harness: &mut Harness) -> Ticket {
+pub fn start_count(harness: &mut Harness) -> Ticket {
     let steps = counting(harness);
     harness.submit(Request::Read(steps))
 }

@@ -17,10 +17,12 @@ use super::{
     recoveries::recover_from_the_loss,
 };
 use crate::{
+    disk::Lane,
     fault_kinds::Fault,
     network::Kind,
     rng::{SeededRng, millis, millis_of, seconds, wall_time},
     run::Run,
+    setup::client_address,
     steps::{answered, set, step},
 };
 
@@ -95,6 +97,33 @@ impl Run {
             (0..2).for_each(|it| self.cluster.post(machine, it, Input::DiskUsage(usage.clone())));
         }
     }
+}
+
+#[test]
+fn a_node_whose_log_hangs_routes_by_a_map_that_it_cannot_save() {
+    let mut run = cluster(5);
+    let key = upper_names("key").next().unwrap();
+    run.write_steps(vec![set(&key, None, "old".into())], None);
+    let sick = run.leave_one_uninformed();
+    run.cluster.network.blocked.clear();
+    let until = run.cluster.now + seconds(100);
+    run.cluster.machines[sick].disk.slow_down(Lane::Log, seconds(100), until);
+
+    // No map that lacks a node is adopted before it is saved.
+    run.inject(Fault::Join, sick);
+    run.pass(seconds(2)).unwrap();
+    let node = client_address(run.cluster.machines.len() - 1);
+    let (planner, _) = run.cluster.leaders()[&GroupId::MAP];
+    run.cluster.admin(planner, AdminRequest::Decommission { node });
+    run.pass(seconds(20)).unwrap();
+    run.split_in_the_middle();
+    run.pass(seconds(15)).unwrap();
+    let shards = |machine: usize| {
+        run.cluster.machines[machine].process.as_ref().unwrap().map.as_ref().unwrap().shards
+    };
+    assert_eq!([shards(sick), shards(planner)], [SHARDS, SHARDS + 1]);
+    let read = run.read_through(sick, &key);
+    run.expect_once_informed(read, "old");
 }
 
 #[test]

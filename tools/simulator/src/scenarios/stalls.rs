@@ -88,6 +88,24 @@ fn a_disk_that_hangs_is_named_by_what_it_does_not_do() {
 }
 
 #[test]
+fn a_leader_whose_reads_hang_hands_over_and_does_not_lead_while_they_do() {
+    let mut run = cluster(3);
+    run.pass(seconds(10)).unwrap();
+    let leader = |run: &Run| run.cluster.leaders().get(&SHARD).map(|it| it.0);
+    let sick = leader(&run).unwrap();
+    run.cluster.machines[sick].disk.empty_cache();
+    slow_down(&mut run, &[sick], Lane::Reads);
+    status_under_writes(&mut run);
+    for _ in 0..25 {
+        assert!(leader(&run).is_some_and(|machine| machine != sick));
+        run.pass(millis(500)).unwrap();
+    }
+    run.pass(seconds(3)).unwrap();
+    run.recover().unwrap();
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
 fn a_worker_that_is_stuck_stalls_the_shards_that_it_leads() {
     let mut run = cluster(1);
     let process = run.cluster.machines[0].process.as_mut().unwrap();

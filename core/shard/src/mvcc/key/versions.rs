@@ -51,9 +51,12 @@ impl Key {
         self.written_in = outbox.open_batch();
         self.version = self.version.max(at);
 
+        let is_emptied = overlay.empties_long_key(self);
+        if overlay.deletes_all_fields || is_emptied {
+            outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&row) });
+        }
         if overlay.deletes_all_fields {
             coverage::reached("a vast hash is deleted whole");
-            outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&row) });
             self.delete_all_fields();
         }
         if self.loses_unloaded_string(&overlay) {
@@ -74,6 +77,7 @@ impl Key {
             let was = self.fields.row(&field).map(Blob::new);
             match (&was, &value) {
                 (None, None) => continue,
+                (_, None) if is_emptied => coverage::reached("one change empties a long key"),
                 (_, None) => outbox.log(Change::Delete { row }),
                 (None, Some(value)) => outbox.log(Change::Create { row, value }),
                 (_, Some(value)) => outbox.log(Change::Put { row, value }),

@@ -11,8 +11,12 @@ use super::{Job, Task, locking::Conflict};
 use crate::{
     Leader,
     context::context,
-    eval::plan::{Limits, Plan},
+    eval::plan::{Evaluation, Limits, Plan},
     keyspace::{clocks::Arrived, expiry, gate::Passage, lifetimes, steps},
+    limits::{
+        full_disk::Finder,
+        repeated_names::{self, IfSpent},
+    },
     mvcc::{cache::BlockedRequest, census::ReadPoint},
     txn::{context::txn_context, reservations::Heads},
     wait::{Halt, Wait},
@@ -100,7 +104,7 @@ impl Leader {
 
     /// Takes the job past the [gate](crate::keyspace::gate), which is closed.
     fn approach_gate(&mut self, job: &mut Job, now: Instant) -> Result<(), Halt> {
-        if matches!(job.task, Task::Expire) {
+        if matches!(job.task, Task::Expire(_)) {
             return if self.gate.is_held(&self.intents) {
                 Err(Refusal::Busy.into())
             } else {
@@ -137,7 +141,7 @@ impl Leader {
     pub(super) fn load_job(&mut self, job: &mut Job, clock: &mut Clock) -> Result<Loaded, Halt> {
         let (name, now) = (BlockedRequest::Job(job.attempt), clock.now());
         // An expiry is never deferred, since the request that began it expects its key to be gone.
-        if matches!(job.task, Task::Expire) {
+        if matches!(job.task, Task::Expire(_)) {
             job.plan.load(name, Limits::Write, &mut self.cache, &mut self.outbox)?;
             return Ok(Loaded { swept: None, is_sizeable: false });
         }
@@ -190,7 +194,7 @@ impl Leader {
             Err(refusal) => Err(refusal),
         };
         // A value whose time has passed may neither pass a guard nor fail one.
-        if !matches!(job.task, Task::Expire)
+        if !matches!(job.task, Task::Expire(_))
             && let Some(refusal) =
                 expiry::refusal_for_overdue_key(&job.plan, ctx.cache, ctx.locks, clock)
         {
@@ -222,16 +226,15 @@ impl Leader {
             }
         }
         let (evaluation, now) = (job.plan.evaluate(&self.cache), clock.now());
-        // An expiry is never refused, since a request may be waiting for its key to go.
-        if self.disk_is_full
-            && !matches!(job.task, Task::Expire)
-            && !self.full_disk_allowance.admit(
-                &job.plan,
-                evaluation.as_ref().ok(),
-                &self.cache,
-                now,
-            )
-        {
+        let allowance = &mut self.full_disk_allowance;
+        let has_room = !self.disk_is_full
+            || match (&job.task, &evaluation) {
+                (&Task::Expire(finder), Ok(evaluation)) => {
+                    allowance.admit_expiry(finder, &job.plan, evaluation, &self.cache, now)
+                }
+                _ => allowance.admit(&job.plan, evaluation.as_ref().ok(), &self.cache, now),
+            };
+        if !has_room {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
         match evaluation {
@@ -244,6 +247,10 @@ impl Leader {
                 self.refuse(job, Refusal::Busy, clock)
             }
             Ok(evaluation) => {
+                if !self.take_room_for_names(&job, &evaluation, now) {
+                    coverage::reached("a write finds no room to repeat its keys");
+                    return self.refuse(job, Refusal::Busy, clock);
+                }
                 self.run(job, evaluation, lifetimes, clock);
                 if is_sizeable {
                     let logged = self.entry_size().bytes.saturating_sub(open.bytes);
@@ -255,6 +262,21 @@ impl Leader {
                 self.refuse(job, refusal, clock)
             }
         }
+    }
+
+    /// Whether the node has [room](repeated_names) for what the job logs. If so, that is now held.
+    #[inline]
+    fn take_room_for_names(&mut self, job: &Job, evaluation: &Evaluation, now: Instant) -> bool {
+        let room = match job.task {
+            // An intent logs only its steps.
+            Task::Prepare(_) => 0,
+            _ => repeated_names::room_for(&job.plan, evaluation, &self.cache),
+        };
+        let if_spent = match job.task {
+            Task::Expire(Finder::Request) => IfSpent::GoesOn,
+            _ => IfSpent::IsRefused,
+        };
+        self.repeated_names.take(room, if_spent, self.outbox.open_batch(), &self.tuning, now)
     }
 
     /// One of the things that the job [waits](Wait) for is ready.

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Blob, Clock, Threshold, coverage,
-    protocol::Attempt,
+    protocol::{Attempt, Refusal},
     step::{Op, Step},
 };
 
@@ -11,6 +11,7 @@ use crate::{
     Leader,
     eval::plan::{Limits, Plan},
     keyspace::clocks::{Arrival, Arrived},
+    limits::full_disk::Finder,
     locks::{EXPIRY_PRIORITY, LockId},
     mvcc::cache::BlockedRequest,
     txn::records::EXPIRY_INCARNATION,
@@ -35,6 +36,11 @@ impl Leader {
         }
         self.expirer.clocks.await_expiry_times(request, &self.cache, clock, &mut self.outbox)?;
         if request.plan.keys().any(|id| self.cache[id].meta.is_overdue(clock)) {
+            if self.disk_is_full
+                && !self.full_disk_allowance.may_meet_overdue_key(&self.cache, clock.now())
+            {
+                return Err(Refusal::Busy.into());
+            }
             self.expire_overdue(request.plan, request.name, clock)?;
             // What a plan needs of one key can depend on the size of others, which may now be gone.
             request.plan.load(request.name, limits, &mut self.cache, &mut self.outbox)?;
@@ -73,14 +79,14 @@ impl Leader {
                     break;
                 }
             } else {
-                self.start_expiry(self.cache[id].name.clone(), clock);
+                self.start_expiry(self.cache[id].name.clone(), Finder::Request, clock);
             }
         }
         Wait::for_loads(loads)
     }
 
     /// Nobody asked for this job, and nobody is told how it ends.
-    pub(crate) fn start_expiry(&mut self, key: Blob, clock: &mut Clock) {
+    pub(crate) fn start_expiry(&mut self, key: Blob, finder: Finder, clock: &mut Clock) {
         let step = Step { key, op: Op::Delete { field: None }, position: 0, answered: false };
         let plan = Plan::new(vec![step], None, &mut self.cache);
         let oldest_waiter =
@@ -91,7 +97,8 @@ impl Leader {
         let attempt = Attempt { start_ts: clock.issue(), incarnation: EXPIRY_INCARNATION };
         let (nobody, arrival) =
             (Requester::nobody(&self.tuning, clock), Arrival::By(clock.wall_limit()));
-        let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, arrival, clock);
+        let job =
+            Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire(finder), plan, arrival, clock);
         self.advance(job, clock);
     }
 }

@@ -79,7 +79,7 @@ impl Leader {
                 ToCoordinator::Decided { attempt, result }
             }
             Task::CheckReceipt { .. } => unreachable!("it ends before it takes a lock"),
-            Task::Expire => {
+            Task::Expire(_) => {
                 let writes = Writes { plan: &plan, evaluation, requests: &requests };
                 expiry::finish_expiry(attempt, writes, &mut self.history, clock, context!(self));
                 return plan.finish(&mut self.cache);
@@ -214,7 +214,7 @@ impl Leader {
                 let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
             }
-            (Task::Expire, _) => {
+            (Task::Expire(_), _) => {
                 self.cache.expiry_index.note_missed_key(clock.now() + self.tuning.sweep)
             }
             (&Task::CheckReceipt { attempt, asker }, Refusal::Settled(_)) => {

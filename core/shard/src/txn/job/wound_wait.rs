@@ -107,7 +107,7 @@ impl Leader {
     pub(crate) fn sweep_jobs(&mut self, clock: &mut Clock) {
         CpuCost::EntryVisited.count_many(self.jobs.len());
         // Nobody is waiting to hear of an expiry, so its loads may take as long as they need.
-        let may_end = |job: &&Job| job.is_queued || !matches!(job.task, Task::Expire);
+        let may_end = |job: &&Job| job.is_queued || !matches!(job.task, Task::Expire(_));
         let expired = self.jobs.values().filter(|job| job.deadline <= clock.now()).filter(may_end);
         for attempt in expired.map(|job| job.attempt).collect::<Vec<_>>() {
             coverage::reached("a parked job runs out of time");
