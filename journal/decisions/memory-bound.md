@@ -69,5 +69,5 @@ Three nodes of three workers and 18 shards took a bulk load with 48 filler keys 
 
 ## What is left
 
-Each shard that a node leads may keep 4 MiB of history and one open entry however little memory there is, and each worker may always take one request of 8 MiB.
+A node's shards [share 32 MiB for old versions](../bugs/memory/old-versions-of-many-shards.md). Each may keep one open entry however little memory there is, and each worker may always take one request of 8 MiB.
 So the bound was shown only for the threads and shards above, and does not hold for the smallest settings of `--memory`.

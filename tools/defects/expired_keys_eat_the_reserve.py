@@ -1,11 +1,6 @@
 """History is on, and three small disks fill. Then 300,000 sessions reach the end of their lifetimes, while no client writes.
-Reads and deletes must still be served, and disabling history must be accepted.
-
-docs/guarantees.md: "Full disks take deletes, across shards too, and give the space back." (P77)
-
-Likely cause: an expiry is exempt from the ration, since "its two rows make room for its record"
-(core/shard/src/txn/job/advance.rs). But the record and the tombstones are written at once, and the rows go only with a compaction.
-The control leaves history off."""
+Each expiry leaves a record. Reads and deletes must still be served, and disabling history must be accepted (P77;
+journal/bugs/storage/expired-keys-eat-the-reserve.md). The control leaves history off."""
 
 import os
 import time

@@ -1,10 +1,10 @@
 """Three small disks fill. History is off. The operator cures that as the runbook says, and gives 60,000 keys
-a time to live of ten minutes, with no ID. The previous release takes them all. Now a shard takes about 33,000, and then three a second.
+a time to live of ten minutes, with no ID. The previous release takes them all. Now a shard takes about 48,000, and then very few.
 
 docs/runbook/full-disk.md: "Delete keys ... or give them a time to live with `EXPIRE`." Only commands with an ID are said to be limited (P77).
 
-Cause: `left_behind` in core/shard/src/limits/full_disk.rs charges five times a row's size, whatever the reserve (1 GiB on a real
-disk), and gives no credit for what the key will free. The control does not fill the disks."""
+Cause: each lifetime takes about 150 bytes until its key goes, so by then half of the reserve of 20 MB has gone, and the rest is
+kept for deletes (journal/bugs/storage/full-disks-refuse-deletes.md). The control does not fill the disks."""
 
 import os
 import uuid

@@ -1,27 +1,17 @@
 """One node's disk stops answering reads, while its writes and syncs still work, as on a volume that fetches its old
 blocks from a store that has gone away. The other two nodes are well, and have all the data. A client of one of those
-reads and writes keys that are not in memory. On the shards that the sick node leads, all of them are refused for as
-long as the fault lasts.
+reads and writes keys that are not in memory. The sick node must hand over (P78), so that every shard serves (P6).
 
-What must hold: "A leader whose disk stalls hands over" (P78), and every shard with a majority keeps serving (P6).
-Killing the sick node ends the outage at once, as does a read that fails instead of hanging.
-
-Cause: only writes are timed. `tick_election` (core/replication/src/group/campaigning.rs) calls a disk stalled by the
-waits of the log's writer and of checkpoints (`disk_waits`). Loads have no timer, so the replica goes on reporting
-`Health::Fit` (core/replication/src/group.rs:245). The watchdog may find `EngineRead` (core/node/src/replica.rs:471),
-but only tells `status`. So the node even takes leaderships over from healthy ones. It then wins the election and never
-loads its first rows, and the whole shard is UNAVAILABLE while its heartbeats prevent another election.
-
-Both are tried: the fault strikes a leader, and then a node that has just restarted and is about to get its leaders
-back. The control has the same library and restarts, and no read hangs.
+The fault strikes a leader, and then a node that has just restarted and is about to get its leaders back
+(journal/bugs/cluster/hung-reads-keep-leader.md). The control has the same library and restarts, and no read hangs.
 """
 
 import os
 import signal
-import subprocess
 import time
 
-from rig import CONTROL, Cluster, Skipped, at_once, brief, eventually, failed, judge, require
+from rig import CONTROL, at_once, brief, eventually, failed, judge, require
+from sick_disk import SickDisk
 
 HANGING_READS = r"""
 #define _GNU_SOURCE
@@ -37,18 +27,8 @@ ssize_t pread64(int file, void *bytes, size_t count, off_t at) { return pread(fi
 SICK, KEYS, PATIENCE = 2, 200, 30
 
 
-class SickDisk(Cluster):
-    def form(self):
-        self.flag, self.library = self.root / "hang", self.root / "hang.so"
-        build = ["cc", "-shared", "-fPIC", "-xc", "-o", self.library, "-"]
-        if subprocess.run(build, input=HANGING_READS, text=True).returncode:
-            raise Skipped("needs a C compiler")
-        super().form()
-
-    def options(self, node):
-        if node != SICK:
-            return {}
-        return {"env": {**os.environ, "LD_PRELOAD": str(self.library), "HANG_FLAG": str(self.flag)}}
+class HungReads(SickDisk):
+    source, sick = HANGING_READS, SICK
 
 
 def refusals(cluster, number):
@@ -77,7 +57,7 @@ def outage(cluster, unused):
 
 
 def check():
-    with SickDisk(memory_mib=256) as cluster:
+    with HungReads(memory_mib=256) as cluster:
         client, unused = cluster.client(), iter(range(0, KEYS, 2))
         for number in range(KEYS):
             client.insist("MSET", *[word for tag in cluster.tags for word in (f"{tag}{number}", os.urandom(20_000))])

@@ -1,11 +1,6 @@
 """Two of three disks fill, and the roomy node leads all six shards. History is off. The operator gives keys of 900 bytes a time to
-live, each once. That may be refused, but reads and deletes must still be served. Instead about 21,000 EXPIREs use up the
-followers' reserves and ballast, and the shards serve nothing more. This is lifetimes_rewrite_values with uneven disks.
-
-docs/guarantees.md: "Full disks take deletes" (P77). docs/runbook/full-disk.md: "Reads and deletes go on."
-
-Cause: with `Reserve::Unknown` (core/shard/src/limits/full_disk.rs) a byte costs 1, and each shard has 10 MB of its own, however many
-shards share the followers' reserve and however small that is. The control has values of 20 bytes."""
+live, each once. That may be refused, but must not use up the followers' reserves: reads and deletes must still be served (P77;
+journal/bugs/storage/lifetimes-exhaust-followers.md). The control has values of 20 bytes."""
 
 import os
 import subprocess

@@ -1,6 +1,6 @@
 """A node with --memory 256MiB, two threads and twelve shards has 1,200 sets of 58 members, whose keys have 4 KiB. One
 DEL removes them all. The node must stay within its memory, or refuse. Each member's row repeats its key, so every shard
-logs 23 MiB at the same moment (journal/bugs/memory/long-keys-in-rows.md). The control's keys are short."""
+has 23 MiB of rows to delete at the same moment (journal/bugs/memory/long-keys-in-rows.md). The control's keys are short."""
 
 import time
 from pathlib import Path
@@ -32,4 +32,5 @@ def check():
         require(peak <= MEMORY_MIB * 1.1, f"a node with --memory {MEMORY_MIB}MiB grew to {peak} MiB")
 
 
-judge(check)
+if __name__ == "__main__":
+    judge(check)

@@ -4,7 +4,7 @@ import os
 import subprocess
 import time
 
-from rig import Cluster, SetUpFailed, Skipped
+from rig import Cluster, Skipped
 
 HANGING_SYNCS = r"""
 #define _GNU_SOURCE
@@ -40,15 +40,6 @@ class SickDisk(Cluster):
             self.stuck_shards()
             time.sleep(1)
 
-
-def grow(cluster):
-    def held():
-        return {tag for tag in cluster.tags if SICK in cluster.locate(tag)[2]}
-
-    before, deadline = held(), time.monotonic() + 40
-    cluster.start(5, 6)
-    while held() == before:
-        if time.monotonic() > deadline:
-            raise SetUpFailed("no replica left the node")
-        time.sleep(0.5)
-    time.sleep(8)
+    def add_user(self):
+        """No later map is published by a node until it has saved this one."""
+        self.client().insist("ACL", "SETUSER", "guest", "on", ">s3cret")

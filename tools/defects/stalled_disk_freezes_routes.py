@@ -1,21 +1,11 @@
 """One of five nodes has a disk whose syncs hang. It hands over its leaders, and goes on serving its clients, since it
-needs no disk to coordinate. The operator adds two nodes, so some of its replicas are to move, and later a shard
-that it has no part in splits. From then on its clients are refused every key of the new shard, and every DBSIZE, for as
-long as the disk hangs. That shard has three healthy replicas, and no link has failed.
-
-What must hold: every shard with a majority keeps serving (P6), "any node takes any command" (P43), and keys go on
-across a split, whose pause the nodes wait out (P163, P187).
-
-Cause: a map that changes the node's own replicas, the users or the nodes that are gone is published only once it is
-durable (`publish_if_harmless`, core/placement/src/local_map_store.rs). Each later map is compared with the last
-published one, so all of those are held back too. The coordinators route only by the published map
-(core/node/src/division.rs), so they keep asking the parent, which keeps telling them of a split that they cannot see.
-
-The control has the same hanging disk and the same split, but the nodes are added before the disk hangs.
+needs no disk to coordinate. The operator adds a user, which that node must save before it publishes another map. Later a
+shard that it has no part in splits. Its clients must still be served every key (P6, P43, P163 and P187;
+journal/bugs/cluster/stalled-disk-freezes-routes.md). In the control the user is added before the disk hangs.
 """
 
 from rig import CONTROL, SetUpFailed, at_once, brief, eventually, failed, judge
-from sick_disk import SICK, SickDisk, grow
+from sick_disk import SICK, SickDisk
 
 KEYS = [f"wallet:{n}" for n in range(200)]
 
@@ -32,10 +22,10 @@ def check():
         cluster.client().insist("MSET", *[word for key in KEYS for word in (key, 100)])
         cluster.settle()
         if CONTROL:
-            grow(cluster)
+            cluster.add_user()
         cluster.hang()
         if not CONTROL:
-            grow(cluster)
+            cluster.add_user()
         eventually(10, lambda: refusals(cluster, SICK), "before the split")
 
         key = next(key for key in KEYS if SICK not in cluster.locate(key)[2])

@@ -1,6 +1,6 @@
 """The node with the lowest cluster-mode address has a disk whose syncs hang, and goes on serving. A user is added, which
-that node must save before it publishes another map. Then a node with a still lower address joins. Soon only that one may
-count the keys. In the control no disk hangs.
+that node must save before it publishes another map. Then a node with a still lower address joins. As soon as that one
+counts the keys, no other may. In the control no disk hangs.
 
 Cause: `other_lister` (core/node/src/client_routes.rs) followed only the published map."""
 
@@ -9,6 +9,8 @@ from rig import CONTROL, eventually, failed, judge
 from sick_disk import SICK, SickDisk
 
 NEW = 5
+# A node hears of the join in the answer to its next report, and makes two of those a second.
+REPORT_AND_SLACK = 3
 
 
 class SickLister(ClusterMode, SickDisk):
@@ -30,9 +32,11 @@ def check():
         eventually(20, lambda: wrong_listers(cluster, SICK), "at first")
         if not CONTROL:
             cluster.hang()
-        cluster.client().insist("ACL", "SETUSER", "guest", "on", ">s3cret")
+        cluster.add_user()
         cluster.start(NEW)
-        eventually(40, lambda: wrong_listers(cluster, NEW), "after the join")
+        newcomer = cluster.client(cluster.mode_port(NEW) - cluster.port)
+        eventually(40, lambda: failed(newcomer("DBSIZE")) and "it does not count", "joining")
+        eventually(REPORT_AND_SLACK, lambda: wrong_listers(cluster, NEW), "once the newcomer counts")
 
 
 judge(check)

@@ -1,16 +1,8 @@
 """A seventh node joins six, and its disk hangs before it has been filled. It has no vote, so that should harm nothing.
-Later one of the six dies. Five healthy nodes have room for its replicas, but long after `--dead-after` some of its
-shards still have only two. The death of one more node then stops them.
+Later one of the six dies. Its replicas must be rebuilt on the five healthy nodes, so that the death of one more stops no
+shard (P67 and P147; journal/bugs/cluster/stalled-newcomer-blocks-repair.md).
 
-What must hold: after `--dead-after` replicas are rebuilt, before any move for balance (P67, P147).
-
-Cause: the planner gives up a new replica if its node is silent, full or damaged, but not if it makes no progress
-(`must_be_replaced`, core/placement/src/planner/repair.rs). So the moves for balance to the sick node stand for ever.
-A leader changes voters only once *all* new replicas have caught up (`next_step`, core/replication/src/membership.rs),
-so the replica that was made for the repair is never promoted either. The sick node is not called slow, and holds
-least, so `best_target` (planner/moves.rs) also gives it several of the repairs, that of the shard map included.
-
-In the control the seventh node is killed at the same moment, which the planner does handle.
+In the control the seventh node is killed at the same moment.
 """
 
 import time

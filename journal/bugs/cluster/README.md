@@ -9,7 +9,7 @@
 | [expired-leader-is-not-relayed](expired-leader-is-not-relayed.md) | A node whose certificate had expired went on leading over its open connections, and a peer that restarted could not reach it by any path. |
 | [decommission-counts-dead](decommission-counts-dead.md) | `tallyport decommission` neither refused nor ended if only a dead node could have taken the replicas, and it now refuses. |
 | [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
-| [hung-reads-keep-leader](hung-reads-keep-leader.md) | This bug is open: only writes count as a stalled disk, so a node that cannot read keeps its shards, and is given more. |
+| [hung-reads-keep-leader](hung-reads-keep-leader.md) | Only writes counted as a stalled disk, and now a load that gets no answer does too. |
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [many-broken-links](many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
 | [misread-settings](misread-settings.md) | `Rack1` and `rack1` were two zones, which put a majority of some shards in one rack, and `5M` was five months. |
@@ -24,8 +24,8 @@
 | [second-slow-node](second-slow-node.md) | A node that was well again still counted as its copyset's one slow node, so a second that became slow kept its leaders for up to five minutes. |
 | [slow-disk-bursts](slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [slow-node-gives-way](slow-node-gives-way.md) | A fix for too many slow nodes kept a second slow node from being found in a cluster that had grown, so it was undone. |
-| [stalled-disk-freezes-routes](stalled-disk-freezes-routes.md) | This bug is open: a node that cannot save a shard map routes by an old one. |
-| [stalled-newcomer-blocks-repair](stalled-newcomer-blocks-repair.md) | This bug is open: the planner never gives up a learner that makes no progress. |
+| [stalled-disk-freezes-routes](stalled-disk-freezes-routes.md) | A node that could not save a shard map routed by an old one, and it now routes by the newest. |
+| [stalled-newcomer-blocks-repair](stalled-newcomer-blocks-repair.md) | The planner never gave up a learner whose disk hung, and a node now tells it of that. |
 | [starved-read-back](starved-read-back.md) | A replica read entries back only if its worker's budget for logs had room at its turn, and busier replicas could always spend that first. |
 | [trimmed-under-follower](trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |
 | [two-slow-of-three](two-slow-of-three.md) | Delays that move between nodes within seconds can get two of three called slow, until a hold-down ends. |

@@ -13,9 +13,10 @@
 | [guard-crowd](guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
 | [guard-memory](guard-memory.md) | A cache now lets go of a long string although requests pin its key, and the threads that read such strings share their free memory. |
 | [keys-memory](keys-memory.md) | A long key scan now takes room among the large reads, and ends when its names would fill a reply. |
-| [long-keys-in-rows](long-keys-in-rows.md) | This bug is open: every row of a hash or set repeats its key, so small requests on keys of kilobytes can make many shards log tens of megabytes at once, far beyond `--memory`. |
+| [long-keys-in-rows](long-keys-in-rows.md) | Every row of a hash or set repeats its key, so small requests made many shards log tens of megabytes at once, far beyond `--memory`. They now log less, or take turns. |
 | [long-members](long-members.md) | A draw's effort was the number of names that it copied or passed over, and a long name now counts as several. |
 | [long-user-names](long-user-names.md) | A session kept a user's name of any length while its password waited to be hashed, and a name that no user can have is now refused at once. |
+| [old-versions-of-many-shards](old-versions-of-many-shards.md) | Each shard kept 4 MiB of old versions however little memory there was, and a node's shards now share 32 MiB. |
 | [open-blocks](open-blocks.md) | A block was charged for the bytes of its words and for its steps, and is now charged for the places of its words and the formats of its replies too. |
 | [patterns-for-each](patterns-for-each.md) | Each connection kept its own compiled copy of its user's key patterns, which nothing counted, and they now share one. |
 | [removed-members](removed-members.md) | Each listing passed over all the members that its request had removed, which counted for nothing, and they now count as its effort. |

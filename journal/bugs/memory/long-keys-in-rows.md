@@ -1,6 +1,6 @@
 # Long keys multiply what a small request logs
 
-This bug is open: every row of a hash or set repeats its key, so small requests on keys of kilobytes can make many shards log tens of megabytes at once, far beyond `--memory`.
+Every row of a hash or set repeats its key, so small requests made many shards log tens of megabytes at once, far beyond `--memory`. They now log less, or take turns.
 
 **How it showed.** One node had `--memory 256MiB`, two threads, 16 shards, history on, and keys of 4 KiB.
 
@@ -33,6 +33,30 @@ That cured the cases above that were tried again, but smaller pieces add up just
 With keys of 12 bytes, that last `DEL` still took 279 MiB. So a threshold low enough would reach ordinary keys. A set that is deleted by one change leaves no old values in history, and a large one's draws come from a pool,
 so an `SPOP` that the previous build had prepared could remove other members than it had returned. The attempt was undone.
 
-**The test** is the script `long_keys_in_rows`, which is an expected failure. It has twelve shards and no history, and the node grows to about 660 MiB.
+**The fix** has two parts.
 
-**The cost.** Nothing has changed. Keep the keys of hashes and sets short.
+- A collection whose key has 256 bytes or more, and whose rows repeat 64 KiB of it, is [emptied by one change](../../../core/shard/src/mvcc/overlay.rs) in the log. Unlike in the attempt, nothing differs in memory, so history keeps its old values and draws are as they were.
+- Any other change that logs at least 256 KiB of repeated keys, and four times what was sent, holds [room that the node's shards share](../../../core/shard/src/limits/repeated_names.rs) until the engine has it. While that is spent, an anchor refuses such a change as busy, the sweep leaves it for later, and a committed intent waits.
+  Room is given back after 2 seconds in any case, so a shard that cannot commit stops no other.
+
+These are single runs, with 16 shards, no history and a busy machine.
+
+| request | room for each worker, alone | room for the node, alone | both parts |
+|---|---|---|---|
+| one `DEL` of 1,600 sets of 58 members | 351 MiB, with history | 286 MiB | 218 MiB |
+| the same as 16 `DEL`s at once | 340 MiB, with history | | 237 MiB |
+| one `SPOP` of about 7,000 members for each shard | | 274 MiB | 270 MiB |
+| 448 `SPOP`s of about 250 members | | | 271 MiB |
+| one `DEL` of 14,400 sets of 100 members, with keys of 256 bytes | | | 275 MiB |
+| 96 sets of 1,000 members that expire together | | 257 MiB | 154 MiB |
+| a restore of those | | | 222 MiB |
+
+No start afterwards took more than 158 MiB.
+
+**Wrong guesses.** An intent cannot reserve its room before it votes, since a request whose parts do not fit together would then never commit.
+
+**The tests** are the script `long_keys_in_rows`, `a_hash_with_a_long_key_is_deleted_by_one_change` and `deletions_that_repeat_long_keys_take_turns_on_a_node_but_a_stalled_shard_keeps_its_turn_only_briefly`. The simulator shrinks both thresholds.
+
+**The cost, and what is left.** One change of nearly 32 MiB is copied several times, which takes the smallest node up to 8% past `--memory`. And a transaction's keys stay locked until its shards have had their turns, which took 5 to 10 seconds in the three rows near 270 MiB.
+`long_keys_in_draws` shows both, and is an expected failure. An intent whose coordinator waits for it never waits for room, or its client would get `UNKNOWN`. That is the one with the receipt, and every part of a long pipeline's batch, so such a batch can still take as much as before.
+A log that did not repeat the key would cure all of that. It needs a new form of entry, and was not tried.

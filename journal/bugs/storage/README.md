@@ -14,7 +14,7 @@
 | [early-deletion](early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
 | [empty-log-file](empty-log-file.md) | A crash that left the newest log file without a header made a later start call the disk damaged, and hid that file's writes from `salvage`, but both now read it. |
 | [empty-node-damaged](empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
-| [expired-keys-eat-the-reserve](expired-keys-eat-the-reserve.md) | Each expiry leaves a record while history is on, and those that no request needs now wait while the reserve is short. |
+| [expired-keys-eat-the-reserve](expired-keys-eat-the-reserve.md) | Each expiry leaves a record while history is on, and those are now rationed once the reserve is short. |
 | [expiries-eat-the-reserve](expiries-eat-the-reserve.md) | Writes that add no data still add history and rows of expiry, and a full shard now rations those as it does receipts. |
 | [failed-directory-sync](failed-directory-sync.md) | A failed sync of the log's directory made the node abort and blame a bug, and it now exits with advice, as it does after any other failed sync. |
 | [failed-manifest-sync](failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed. |
@@ -28,11 +28,12 @@
 | [full-manifest-sync](full-manifest-sync.md) | RocksDB hid a failed sync of its manifest behind an earlier want of space, so a change of options let it delete files that the manifest listed. |
 | [late-quarantine-alarm](late-quarantine-alarm.md) | Files in quarantine were compared with the forks only when they would have been deleted, so they are now compared as soon as every shard has a majority. |
 | [leaked-log-files](leaked-log-files.md) | Purged log files that lay before a gap in the numbers were never deleted after a kill, and a start now deletes them once the log has proved whole. |
-| [lifetimes-exhaust-followers](lifetimes-exhaust-followers.md) | This bug is open: a leader with room does not know how much reserve its followers have left. |
+| [lifetimes-exhaust-followers](lifetimes-exhaust-followers.md) | A leader with room did not know how much reserve its followers had left, and they now tell it. |
 | [lifetimes-rewrite-values](lifetimes-rewrite-values.md) | The first ration of lifetimes missed that a short value is written again with its expiry time, and that is now charged. |
 | [no-descriptors](no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [overlooked-log-file](overlooked-log-file.md) | If asking for a log file's status failed at a start, the node went on without that file, and called its disk damaged or lost its last write, but it now stops with an I/O error. |
 | [power-cut-reused-log-file](power-cut-reused-log-file.md) | A file was overwritten before its new name was durable, so the next start called the directory damaged, and the folder is now synced first. |
+| [quota-stops-nodes](quota-stops-nodes.md) | RocksDB stopped for good when a quota ran out, and it now takes that for a full disk. |
 | [salvage-drops-sound-writes](salvage-drops-sound-writes.md) | `salvage` ended a shard's log at its first damaged entry, and no command could read the sound writes after it, which it now lists. |
 | [scrub-misses-its-period](scrub-misses-its-period.md) | The scrub was charged for whole names, of which tables store only a part, so a pass over collections outlasted its period. |
 | [scrub-skips-table-ends](scrub-skips-table-ends.md) | Damage to a table's footer or to the manifest went unseen until the next start, so it could gather on every replica. |

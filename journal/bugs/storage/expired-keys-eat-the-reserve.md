@@ -1,6 +1,6 @@
 # Keys that expired used up the reserve of full disks
 
-This bug is open: each expiry leaves a record while history is on, and expiries are not rationed.
+Each expiry leaves a record while history is on, and those are now rationed once the reserve is short.
 
 **Who found it.** An independent model's test of [the ration of history](expiries-eat-the-reserve.md).
 
@@ -13,6 +13,10 @@ This bug is open: each expiry leaves a record while history is on, and expiries 
 - A pass over the index still counted as whole, so `DBSIZE` and a new snapshot showed keys whose time had passed (`held_expiries_are_seen.py`).
 - Large values that had expired were never freed, so the disks stayed full (`held_expiries_keep_disks_full.py`).
 
-A sound fix must hold back only the expiries that free less than they leave, and must keep such a pass from counting.
+**The fix.** An expiry is [charged as a delete is](../../../core/shard/src/limits/full_disk.rs), once its key is loaded, so one that frees more than it leaves always goes on.
+One that the sweep cannot pay for is refused like any other, which keeps that pass from counting. One that a request has begun is never refused, since the request expects its key to be gone.
+It can leave a debt instead, and requests that meet an overdue key are then refused before they begin one. The sweep and the requests have a bucket each, so neither starves the other, nor a cure.
 
-**The tests** are the script, which is expected to fail, and those two, which must hold.
+**The cost.** While history is on and over half of a full disk's reserve has gone, keys whose time has passed can stay stored, though no request sees them. Counts, new snapshots and backups are then refused, and after some thousands so are requests for those keys. Disabling history, or any cure, ends that.
+
+**The tests** are the script, those two, and `a_short_reserve_holds_back_the_expiries_that_history_would_record_and_shows_none_of_their_keys`.

@@ -9,7 +9,7 @@ Writes that add no data still add history and rows of expiry, and a full shard n
 **The cause.** A full shard judged a write by the kind of its steps, and rationed only receipts. Three more things grow: the record of each write in history, which a small delete also leaves; the index row of a key's first lifetime; and a receipt's reply, of up to 64 KiB, which cost the same one token as an empty one.
 
 **The fix.** The [allowance](../../../core/shard/src/limits/full_disk.rs) counts bytes. What a write leaves behind, less the values that it frees, comes from a second bucket, so that renewals cannot take the tokens of a cure's receipts.
-An expiry is never refused, since a key must not outlive its time, so [very many can still use up the reserve](expired-keys-eat-the-reserve.md).
+Expiries were at first exempt, and [have a ration of their own](expired-keys-eat-the-reserve.md).
 
 **The tests** are the script, `full_disks_ration_the_history_of_writes_that_free_nothing` and `full_disks_ration_new_lifetimes_and_large_receipts_by_their_size`.
 

@@ -8,8 +8,12 @@ The first [ration of history](expiries-eat-the-reserve.md) took no account of th
 
 **The cause.** The bucket of `3912915c` had a fixed size.
 
-**The fix.** A leader whose own disk is full, and has half of its reserve, charges nothing but receipts. With less than half it charges eight times as much. If only followers are full, it cannot see their reserves, and charges as before.
+**The fix.** A leader whose own disk is full, and has half of its reserve, charges nothing but receipts. With less than half it charges eight times as much. Followers [tell it of theirs](lifetimes-exhaust-followers.md).
 
 **The tests.** The first script holds. The second is still expected to fail: with a reserve of 20 MB, the last 10,000 of its 60,000 lifetimes are refused, since half of that reserve has gone.
+
+**Why that is left.** The space is really gone. In that script 48,000 lifetimes made the engine 6.8 MB larger, which it still was 13 seconds later, and left 11 MB free.
+The other 12,000 would leave about 9 MB, of which the next compaction of level 0 may need most. A larger ration would only bring back [the outage](lifetimes-exhaust-followers.md).
+The log then held 22 MB, so cutting it below its budget might make room. That was not tried, since the log's library frees nothing below the threshold with which it was opened.
 
 **The cost.** Deletes and lifetimes may use half of the reserve.
