@@ -49,7 +49,7 @@ pub fn room_for(plan: &Plan, evaluation: &Evaluation, cache: &Cache) -> usize {
 /// The same for an intent. Only one whose keys have many rows is run to find out.
 #[inline]
 pub fn room_for_intent(plan: &Plan, cache: &Cache) -> usize {
-    let stored = plan.keys().map(|id| cache[id].value.fields() as usize * cache[id].name.len());
+    let stored = plan.keys().map(|id| cache[id].value.fields() * cache[id].name.len());
     if stored.sum::<usize>() < LEAST_BYTES.get() {
         0
     } else {

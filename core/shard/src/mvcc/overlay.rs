@@ -228,7 +228,7 @@ impl Overlay {
     #[inline]
     pub fn empties_long_key(&self, key: &Key) -> bool {
         key.name.len() >= LONG_KEY_BYTES.get()
-            && key.name.len() * key.value.fields() as usize >= EMPTIED_BYTES.get()
+            && key.name.len() * key.value.fields() >= EMPTIED_BYTES.get()
             && self.value.fields() == 0
     }
 
