@@ -23,13 +23,22 @@ The clock is read after each batch of input, and not only as a turn begins, sinc
 
 A session [reads the keys first](../../core/redis/src/client/time_order.rs), then takes the time, and commits only if no key has been written since that read.
 
+## Between nodes
+
+Two clocks can differ by less than the agreed time shows, and a node whose own clock is wrong tells the earliest agreed time. Either [took the time back](../bugs/clocks/time-runs-back-across-shards.md) by up to a tenth of a second or so. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Wait out the uncertainty before telling the time | It costs over 100 ms for each script. |
+| Tell an estimate of the median clock | It makes the steps smaller, but does not end them. |
+| Raise the hybrid clock to each time told | The hybrid clock would leap, which [reorders unrelated commits](../bugs/clocks/effect-before-cause.md). |
+| A new step that carries the time to a key's leader | A new leader or a split's child would not know it, and would have to wait. |
+| Take each envelope's own wall clock as the floor | It does not pass through a third node, and if it did, a fast clock's echo would vouch for that clock. |
+| [Carry the latest time told in each envelope](../../core/model/src/types/told_time.rs) | Chosen. It follows every causal path, elections included. It fits in the spare bits of the envelope's wall clock, so nodes of the last release can still run beside it until the upgrade is finalized. |
+
 ## What is left
 
-The first and third of these have [expected failures](../bugs/clocks/time-runs-back-across-shards.md).
-
-- Two nodes' clocks may differ by less than the agreed time can show. Where successive commits on a key take their times on different nodes, the time can go back by that difference, less the time between them.
-- A node whose own clock is wrong tells the earliest agreed time, which can be about a tenth of a second early.
-- In a session, an add, a lifetime or a write of a field or a member is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md).
-- Before version 2 is active, a clause on another shard is not ordered, and two scripts that a node of the previous release sends to two leaders may be told two times.
+- In a session, an add, a lifetime, a removal or a new member of a set is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md). None of them replaces a stored time.
+- Before version 2 is active, no told time is passed on, a clause on another shard is not ordered, and two scripts that a node of the previous release sends to two leaders may be told two times.
 - Transactions across shards that lock different fields of one key may commit in another order than their times.
 - A leader of the previous release tells the time at which the request came.

@@ -48,7 +48,7 @@ pub use types::{
     slot::Slot,
     slot_map::{SlotMap, SlotRange, Split},
     time::{Clock, Instant, Mark, TimeLeft, Timestamp},
-    wall_time,
+    told_time, wall_time,
 };
 
 /// A map whose order depends only on what was put in it and on the [`ProcessSeed`], so that a

@@ -11,4 +11,5 @@ pub mod script_pace;
 pub mod slot;
 pub mod slot_map;
 pub mod time;
+pub mod told_time;
 pub mod wall_time;

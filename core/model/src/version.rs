@@ -15,6 +15,7 @@ pub const GATES: &[Gate] = &[
     crate::split::FROZEN_ROWS,
     crate::placement::INHERITED_SHARDS,
     crate::step::UNTOLD_TIME,
+    crate::told_time::TOLD_TIME,
     crate::wall_time::KERNELS,
     crate::pubsub::STEADY_ROUNDS,
     crate::sync_clock::PAGED_COUNTS,

@@ -13,6 +13,7 @@ use std::{
 use tallyport_model::{
     GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, coverage, placement::ShardMap,
     quorum_recovery::Inspection, replication::TERMS_PER_GENERATION, split::FROZEN_ROWS,
+    told_time::TOLD_TIME,
 };
 use tallyport_shard::SplitOrder;
 
@@ -91,6 +92,7 @@ impl WorkerContext {
     /// Routes by a new map.
     pub fn set_map(&mut self, map: &Arc<ShardMap>) {
         self.division.set_map(map);
+        self.router.passes_told_time = map.cluster_version().allows(TOLD_TIME);
         self.route_by(map);
     }
 

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
     Address, Clock, Endpoint, Envelope, Instant, Message, NodeId, Pressure, event::Event,
-    link::RelayPath, placement::HistoryId, wall_time::Witnesses,
+    link::RelayPath, placement::HistoryId, told_time::SentTimes, wall_time::Witnesses,
 };
 
 use crate::{
@@ -31,6 +31,8 @@ pub(crate) struct Router {
     pub history: HistoryId,
     /// How many shards this worker routes by.
     pub shards: u16,
+    /// Whether every node can read a told time.
+    pub passes_told_time: bool,
     index: u16,
     workers: u16,
     echo_local: bool,
@@ -55,6 +57,7 @@ impl Router {
             users_edition: 0,
             history: HistoryId::NONE,
             shards: 0,
+            passes_told_time: false,
             index: config.index,
             workers: config.workers,
             echo_local: config.echo_local,
@@ -76,7 +79,8 @@ impl Router {
     pub fn envelope(&self, from: Endpoint, to: Address, message: Message) -> Envelope {
         let from = Address { node: self.node, endpoint: from };
         let envelope = Envelope::new(from, to, self.clock.reading(), message);
-        let wall = self.clock.own_wall().0 / 1_000_000;
+        let told = self.clock.told_time().filter(|_| self.passes_told_time);
+        let wall = SentTimes::pack(self.clock.own_wall(), told);
         Envelope {
             wall,
             users_edition: self.users_edition,

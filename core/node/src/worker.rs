@@ -17,6 +17,7 @@ use tallyport_model::{
     health::PacketCount,
     placement::Topology,
     request::{Request, Ticket},
+    told_time::ToldTime,
     wall_time::Interval,
 };
 
@@ -145,6 +146,11 @@ impl Worker {
     /// Tells it again within a turn, so that no script is told an earlier time than a write before it was.
     pub fn set_wall_after_input(&mut self, wall: Timestamp) {
         self.ctx.router.clock.set_wall_after_input(wall);
+    }
+
+    /// What `TIME` is to tell a session's block or script, given this node's `own` wall clock.
+    pub fn tell_time(&self, now: Instant, own: Timestamp) -> Timestamp {
+        self.ctx.router.clock.tell_time(now, own).unwrap_or(own)
     }
 
     /// Bounds on the wall time that this node and others agree on.
@@ -349,6 +355,11 @@ impl Worker {
     /// from the other workers' followers.
     pub fn set_ack_table(&mut self, table: crate::AckTable) {
         self.ctx.coordinator_host.local_acks = crate::leader_acks::LocalAcks::new(table);
+    }
+
+    /// Gives it the told time that all of its node's workers share. Until then it has one of its own.
+    pub fn set_told_time(&mut self, told: ToldTime) {
+        self.ctx.router.clock.share_told_time(told);
     }
 
     /// Gives it its node's subscribers. Until then it has none.

@@ -154,9 +154,12 @@ pub struct Rights(Login);
 impl Rights {
     /// There are none to check if its user may do anything.
     pub fn of_script(script: &Script) -> Option<Rights> {
-        let (name, user) = script.user.as_deref()?;
+        script.user.as_deref().map(Rights::of_user)
+    }
+
+    pub fn of_user((name, user): &(String, User)) -> Rights {
         let (patterns, user) = (compile_patterns(user), Arc::new(user.clone()));
-        Some(Rights(Login { name: name.to_owned(), proven: None, user, patterns }))
+        Rights(Login { name: name.to_owned(), proven: None, user, patterns })
     }
 
     pub fn may_read(&self, key: &[u8]) -> bool {

@@ -120,6 +120,8 @@ pub struct Moment {
     pub now: Instant,
     /// By this node's own wall clock, in nanoseconds since 1970. It may be wrong by any amount.
     pub wall: Timestamp,
+    /// What `TIME` tells a block or a script, if enough clocks agree.
+    pub told: Timestamp,
     /// The earliest and the latest that the time can be, in milliseconds since 1970, if
     /// [enough clocks agree](tallyport_model::wall_time).
     pub agreed: Option<[i64; 2]>,

@@ -34,6 +34,7 @@ impl Waiter {
                 Call::Moment => Response::Moment(Moment {
                     now: self.now,
                     wall: Timestamp(0),
+                    told: Timestamp(0),
                     agreed: None,
                     serial: 0,
                 }),
@@ -116,7 +117,8 @@ fn keys_used(command: &str, kinds: [i64; 2], standing: &Standing, seconds: u64) 
         session.review_blocked(false, standing, now);
         while let Some((id, call)) = session.poll(now) {
             let Call::Request(mut request) = call else {
-                let moment = Moment { now, wall: Timestamp(0), agreed: None, serial: 0 };
+                let moment =
+                    Moment { now, wall: Timestamp(0), told: Timestamp(0), agreed: None, serial: 0 };
                 session.respond(id, Response::Moment(moment));
                 continue;
             };

@@ -39,6 +39,7 @@ impl Connection {
                 Call::Moment => Response::Moment(Moment {
                     now: Instant(0),
                     wall: Timestamp(1),
+                    told: Timestamp(1),
                     agreed: None,
                     serial: 0,
                 }),

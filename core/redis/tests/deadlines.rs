@@ -40,7 +40,13 @@ impl Harness {
             (id, Call::Request(request)) => Some((id, request, self.now)),
             (id, _) => {
                 let agreed = Some([now.0 as i64 / 1_000_000; 2]);
-                let moment = Moment { now, wall: Timestamp(now.0), agreed, serial: 0 };
+                let moment = Moment {
+                    now,
+                    wall: Timestamp(now.0),
+                    told: Timestamp(now.0),
+                    agreed,
+                    serial: 0,
+                };
                 self.session.respond(id, Response::Moment(moment));
                 self.poll()
             }
@@ -222,7 +228,7 @@ fn a_lifetime_does_not_run_while_the_client_leaves_its_replies_untaken() {
     let now = harness.instant();
     let Some((clock, Call::Moment)) = harness.session.poll(now) else { panic!() };
     let agreed = Some([now.0 as i64 / 1_000_000; 2]);
-    let moment = Moment { now, wall: Timestamp(now.0), agreed, serial: 0 };
+    let moment = Moment { now, wall: Timestamp(now.0), told: Timestamp(now.0), agreed, serial: 0 };
     harness.session.respond(clock, Response::Moment(moment));
     let outputs = vec![Output::String("v".repeat(MAX_VALUE_BYTES)[..].into())];
     harness.session.respond(read, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));

@@ -34,7 +34,13 @@ fn expect_two_steps(input: &str) {
                 steps if steps.iter().all(|step| step.script().is_none()) => break steps,
                 _ => Response::Answer(Answer::Outdated),
             },
-            _ => Response::Moment(Moment { now, wall: Timestamp(0), agreed: None, serial: 0 }),
+            _ => Response::Moment(Moment {
+                now,
+                wall: Timestamp(0),
+                told: Timestamp(0),
+                agreed: None,
+                serial: 0,
+            }),
         };
         session.respond(id, response);
     };

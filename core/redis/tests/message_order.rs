@@ -45,7 +45,8 @@ fn they_commit_in_the_order_sent_although_the_latest_call_is_always_answered_fir
     let (mut calls, mut published) = (Vec::new(), String::new());
     loop {
         while let Some((id, call)) = session.poll(now) {
-            let moment = Moment { now, wall: Timestamp(0), agreed: None, serial: 0 };
+            let moment =
+                Moment { now, wall: Timestamp(0), told: Timestamp(0), agreed: None, serial: 0 };
             match call {
                 Call::Request(request) => calls.push((id, request)),
                 _ => session.respond(id, Response::Moment(moment)),

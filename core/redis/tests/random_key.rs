@@ -38,7 +38,13 @@ fn draw(names: impl Iterator<Item = String>, times: u64) -> BTreeMap<Vec<u8>, f6
     for serial in 0..times {
         session.receive(b"RANDOMKEY\r\n", Instant(0));
         while let Some((id, call)) = session.poll(Instant(0)) {
-            let moment = Moment { now: Instant(0), wall: Timestamp(0), agreed: None, serial };
+            let moment = Moment {
+                now: Instant(0),
+                wall: Timestamp(0),
+                told: Timestamp(0),
+                agreed: None,
+                serial,
+            };
             let response = match call {
                 Call::Moment => Response::Moment(moment),
                 Call::Request(request) => Response::Answer(answer(request, &keys)),

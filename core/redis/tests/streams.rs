@@ -63,6 +63,7 @@ impl Harness {
                 Call::Moment => Response::Moment(Moment {
                     now: Instant(0),
                     wall: Timestamp(0),
+                    told: Timestamp(0),
                     agreed: Some([0; 2]),
                     serial: 0,
                 }),

@@ -160,11 +160,11 @@ impl Node {
                 let nanos = millis.parse::<u64>().unwrap() * 1_000_000;
                 let (now, wall) = (Instant(nanos), Timestamp(nanos));
                 let agreed = Some([nanos as i64 / 1_000_000; 2]);
-                return Response::Moment(Moment { now, wall, agreed, serial: 0 });
+                return Response::Moment(Moment { now, wall, told: wall, agreed, serial: 0 });
             }
             ["moment"] => {
                 let (now, wall) = Default::default();
-                return Response::Moment(Moment { now, wall, agreed: None, serial: 0 });
+                return Response::Moment(Moment { now, wall, told: wall, agreed: None, serial: 0 });
             }
             ["key_scan", others, next, ref names @ ..] => Answer::KeyScan(KeyScan {
                 names: names.iter().map(|&name| name.into()).collect(),

@@ -14,4 +14,4 @@ Once a script across shards had called `TIME`, its blind writes conflicted on th
 
 **Wrong guesses.** None but the cause.
 
-**The cost.** Of two scripts across shards that race to stamp one field without reading it, the earlier time may stay. Those that push times on one list still take turns.
+**The cost.** Scripts that raced to stamp one field [needed another fix](time-runs-back-across-shards.md). Those that push times on one list still take turns.

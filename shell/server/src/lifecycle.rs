@@ -15,6 +15,7 @@ use tallyport_model::{
     NodeId,
     disk::{DiskCondition, DiskEvent, Recovered},
     last_run::LastRun,
+    told_time::ToldTime,
     version::Release,
 };
 use tallyport_node::{self as node, AckTable, GiantGate, Input, Stop, Worker};
@@ -119,7 +120,7 @@ pub(crate) fn run_once(
 
     // Rebuild each worker from what the disk held. Only then may clients connect.
     let (mut drivers, giant_gate) = (Vec::new(), GiantGate::default());
-    let ack_table = AckTable::default();
+    let (ack_table, told_time) = (AckTable::default(), ToldTime::default());
     for (index, receiver) in (0..).zip(receivers) {
         let memory = shares.caches / usize::from(config.threads);
         let worker_config = worker_config(&shared, index, memory, files.is_separating());
@@ -127,6 +128,7 @@ pub(crate) fn run_once(
             Ok(mut worker) => {
                 worker.set_giant_gate(giant_gate.clone());
                 worker.set_ack_table(ack_table.clone());
+                worker.set_told_time(told_time.clone());
                 worker.set_subscribers(shared.clients.clone());
                 drivers.push(Driver::new(shared.clone(), index, worker, receiver)?);
             }

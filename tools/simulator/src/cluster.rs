@@ -283,6 +283,7 @@ impl Cluster {
         identity.release.speaks = self.releases.start(index, recovered.node.as_deref());
         let tuning = &setup.tuning;
         let ack_table = tallyport_node::AckTable::default();
+        let told_time = tallyport_model::told_time::ToldTime::default();
         let thread = |worker| {
             let config = Config {
                 node: machine.node,
@@ -298,6 +299,7 @@ impl Cluster {
             let worker = Worker::new(config, &recovered, clock.read(self.now));
             let mut worker = worker.expect("a node can read what it wrote");
             worker.set_ack_table(ack_table.clone());
+            worker.set_told_time(told_time.clone());
             Thread {
                 worker,
                 inbox: Vec::new(),

@@ -346,7 +346,7 @@ fn a_block_that_outgrows_the_clients_memory_after_exec_is_refused_too() {
                 Call::Request(request) => request,
                 _ => {
                     let (now, wall, agreed, serial) = Default::default();
-                    let moment = Moment { now, wall, agreed, serial };
+                    let moment = Moment { now, wall, told: wall, agreed, serial };
                     node.clients.respond(ticket, Response::Moment(moment));
                     continue;
                 }

@@ -64,7 +64,8 @@ pub struct Envelope {
     pub to: Address,
     /// The sender's clock, which keeps the receiver's in step.
     pub clock: Timestamp,
-    /// The sender's own wall clock in milliseconds, which shows a receiver that it may have slept.
+    /// The sender's own wall clock, which shows a receiver that it may have slept, and the latest time
+    /// that a script has been told. They are [packed together](crate::told_time::SentTimes).
     #[serde(with = "crate::codec::fixed::wire")]
     pub wall: u64,
     /// Times the round trip between the two nodes. A busy link's envelopes seldom have one.

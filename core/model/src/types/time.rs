@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
     step::UnixMillis,
+    told_time::ToldTime,
     wall_time::{AGREEMENT, DATE_MARGIN, DISPUTE, Interval, MAX_AGE, MAX_ROUND_TRIP, Witnesses},
 };
 
@@ -84,7 +85,7 @@ fn plausible<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error
 impl Timestamp {
     /// This reading of a node's own wall clock, or the [agreed time](Interval::if_agreed) if that shows
     /// the reading to be wrong.
-    pub fn corrected(self, agreed: [UnixMillis; 2]) -> Timestamp {
+    fn corrected(self, agreed: [UnixMillis; 2]) -> Timestamp {
         let [earliest, latest] =
             agreed.map(|millis| Timestamp((millis as u64).saturating_mul(1_000_000)));
         if earliest <= self && self <= latest + DATE_MARGIN { self } else { earliest }
@@ -117,6 +118,7 @@ pub struct Clock {
     own_wall: (Timestamp, Instant),
     /// That clock when the latest input had arrived.
     wall_after_input: Timestamp,
+    told: ToldTime,
     witnesses: Witnesses,
     /// The wall time that they and this node agreed on at that instant.
     agreed_wall: Interval,
@@ -154,6 +156,7 @@ impl Clock {
             base,
             own_wall,
             wall_after_input: wall,
+            told: ToldTime::default(),
             witnesses,
             agreed_wall,
             last_agreement: now,
@@ -195,7 +198,31 @@ impl Clock {
     /// What `TIME` tells a script that runs now, if enough clocks agree. It is never carried forward by
     /// the monotonic clock, which could take it past the next reading.
     pub fn script_time(&self) -> Option<Timestamp> {
-        Some(self.wall_after_input.corrected(self.agreed_wall(self.base.1).if_agreed()?))
+        self.tell_time(self.base.1, self.wall_after_input)
+    }
+
+    /// The same for a session, which has just read this node's `own` wall clock.
+    pub fn tell_time(&self, now: Instant, own: Timestamp) -> Option<Timestamp> {
+        let agreed = self.agreed_wall(now);
+        Some(self.told.tell(own.corrected(agreed.if_agreed()?), agreed.latest))
+    }
+
+    /// Gives it the told time that all of its node's workers share.
+    pub fn share_told_time(&mut self, told: ToldTime) {
+        self.told = told;
+    }
+
+    /// The told time that a message must pass on, if its receiver's clock may not have reached it.
+    #[inline]
+    pub fn told_time(&self) -> Option<Timestamp> {
+        let agreed = self.agreed_wall(self.base.1);
+        self.told.recent(agreed.earliest, agreed.latest)
+    }
+
+    /// Takes in the one that a message has passed on.
+    #[inline]
+    pub fn hear_told_time(&self, theirs: Timestamp) {
+        self.told.hear(theirs, self.agreed_wall(self.base.1).latest);
     }
 
     /// Tells what other nodes' wall clocks show.

@@ -1,8 +1,9 @@
 //! Which part of a worker each message goes to, and which messages are dropped.
 
 use tallyport_model::{
-    Endpoint, Envelope, GroupId, Message, Timestamp, placement,
+    Endpoint, Envelope, GroupId, Message, placement,
     protocol::{ToCoordinator, ToShard},
+    told_time::SentTimes,
 };
 
 use super::Worker;
@@ -33,7 +34,9 @@ impl Worker {
         ctx.hear_of_shards(shards, from.node);
         ctx.router.clock.observe(clock);
         if from.node != ctx.router.node {
-            ctx.router.clock.hear_wall(Timestamp(wall.saturating_mul(1_000_000)));
+            let SentTimes { own, told } = SentTimes::unpack(wall);
+            own.into_iter().for_each(|it| ctx.router.clock.hear_wall(it));
+            told.into_iter().for_each(|it| ctx.router.clock.hear_told_time(it));
         }
         self.client_routes.heard_from(from.node, ctx.router.now());
         // A node that wants to join contacts the agent without knowing whose it is.

@@ -76,6 +76,11 @@ impl Contention {
         steps.splice(..0, self.steps(is_last));
     }
 
+    /// The latest try depends on these too.
+    pub fn note_consulted(&mut self, places: impl Iterator<Item = Place>) {
+        self.consulted.extend(places.take(MAX_PLACES));
+    }
+
     /// The request that gives up its places, if it ends without any other that would.
     pub fn leave(&mut self) -> Option<Request> {
         self.is_queued.then(|| Request::Read(self.steps(true)))

@@ -15,7 +15,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    acl::Access,
+    acl::{Access, Rights},
     api::{Moment, Response},
     client::{
         checked_read::CheckedRead,
@@ -183,10 +183,10 @@ impl ReadModifyWrite {
             (response, _) => response,
         };
         match (response, self.ending.take()) {
-            (Response::Answer(Answer::Snapshot { at, .. }), _)
+            (Response::Answer(Answer::Snapshot { at, outputs }), _)
                 if self.time_order.stage == Stage::Reading =>
             {
-                self.time_order.stage = Stage::AwaitingTime(at);
+                self.time_order.end_read(at, outputs);
                 return Ok(Next::AskTime(self));
             }
             (Response::Moment(moment), _)
@@ -331,10 +331,10 @@ impl ReadModifyWrite {
     /// The same at a later time, unless it would make no difference. Random draws stay independent
     /// of other commands', because the read-modify-write keeps its own serial number.
     pub fn recompile_at(&mut self, later: Moment) -> Option<(Request, Ending)> {
-        let Moment { wall, agreed, .. } = later;
+        let Moment { wall, told, agreed, .. } = later;
         let earlier =
             self.plan.moment().ok().filter(|it| (it.wall, it.agreed) != (wall, agreed))?;
-        self.compile_at(Moment { wall, agreed, ..earlier })
+        self.compile_at(Moment { wall, told, agreed, ..earlier })
     }
 
     fn restart(&mut self, moment: Moment) {
@@ -342,9 +342,14 @@ impl ReadModifyWrite {
         let seed = self.plan.read_phase.as_ref().map_or_else(|| Seed::of(moment), |it| it.seed);
         // Only a lone `TIME` tells this node's own clock.
         let has_scripts = self.scripts.is_some() || self.plan.scripts().is_ok();
-        let agreed = moment.agreed.filter(|_| self.block.open || has_scripts);
-        let told =
-            Moment { wall: agreed.map_or(moment.wall, |it| moment.wall.corrected(it)), ..moment };
+        let mut told = moment;
+        if self.block.open || has_scripts {
+            told.wall = moment.told;
+        }
+        // A script's lifetimes count from no earlier than the time that it is told.
+        if let Some([_, latest]) = told.agreed.as_mut().filter(|_| has_scripts) {
+            *latest = (*latest).max((moment.told.0 / 1_000_000) as i64);
+        }
         let mut read_phase = Box::new(ReadPhase::new(told, seed, self.block.open, draws_first));
         read_phase.other_lister = self.other_lister.clone();
         if let Some(earlier) = &mut self.plan.read_phase {
@@ -412,7 +417,10 @@ impl ReadModifyWrite {
             Err(_) if steps.iter().any(|step| step.op.writes()) => Vec::new(),
             _ => return None,
         };
-        self.time_order.note_run(steps, seen);
+        let user = self.plan.scripts().ok().and_then(|it| it.setting.user.as_deref());
+        let rights = user.map(Rights::of_user);
+        self.time_order
+            .note_run(steps, seen, |key| rights.as_ref().is_none_or(|it| it.may_read(key)));
         self.time_order.begin_read()
     }
 
@@ -560,6 +568,7 @@ impl ReadModifyWrite {
         }
         self.contention.reserve_for(&mut request, ending.is_some());
         if ending.is_some() {
+            self.contention.note_consulted(self.time_order.places());
             request = self.read_phase().publications.attach(request);
         }
         self.ending = ending;

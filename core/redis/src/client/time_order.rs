@@ -4,17 +4,33 @@
 //! above every commit on them. Only then is the time taken, and the command runs again. It commits only
 //! if none of its keys has been written since that timestamp, so every earlier commit had an earlier time.
 //! A timestamp is never compared with the wall time, from which it may differ by any amount.
+//!
+//! Many scripts must be able to stamp different fields or members of one key at once. So those that a
+//! script overwrites unseen are read with the keys, and are checked by their values.
 
 use tallyport_model::{
-    Blob, Timestamp,
+    Blob, Timestamp, codec,
+    collections::{
+        CollectionOp, OrderedKind,
+        sorted_set::{SortedSet, SortedSetStep},
+    },
     request::Request,
-    step::{Op, Step},
+    step::{Op, Output, ScriptOp, Step, WriteOp},
 };
+
+use crate::plan::scripts::Place;
+
+/// Beyond so many overwritten fields and members, or so many bytes in one, their keys are checked instead.
+/// The checks then add little to any request.
+const MAX_STAMPS: usize = 128;
+const MAX_STAMP_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct TimeOrder {
     /// The keys of the latest run that was told the time.
     keys: Vec<Blob>,
+    /// Reads of what that run overwrites in other keys, each with its output from before the time was taken.
+    stamps: Vec<(Step, Output)>,
     pub stage: Stage,
 }
 
@@ -31,27 +47,68 @@ pub enum Stage {
 
 impl TimeOrder {
     /// Takes the steps of a run that was told the time, and the version checks of what its scripts saw.
-    pub fn note_run(&mut self, steps: &[Step], seen: Vec<Step>) {
-        self.keys = steps
-            .iter()
-            .filter(|it| it.has_order())
-            .chain(&seen)
-            .map(|step| step.key.clone())
-            .collect();
+    pub fn note_run(&mut self, steps: &[Step], seen: Vec<Step>, may_read: impl Fn(&[u8]) -> bool) {
+        let ordered = steps.iter().filter(|it| it.has_order()).chain(&seen);
+        let keys = ordered.map(|step| step.key.clone()).collect();
+        let earlier_keys = std::mem::replace(&mut self.keys, keys);
+        self.keys.sort_unstable();
+        let is_unordered = |step: &&Step| self.keys.binary_search(&step.key).is_err();
+        let reads =
+            Vec::from_iter(steps.iter().filter(is_unordered).flat_map(reads_of_overwritten));
+        let (earlier, are_few) = (std::mem::take(&mut self.stamps), reads.len() <= MAX_STAMPS);
+        for read in reads {
+            // One that only this run names, as by its time, must be new.
+            let before = earlier.iter().find(|(it, _)| (&it.key, &it.op) == (&read.key, &read.op));
+            let output = before.map_or(Output::Nil, |(_, output)| output.clone());
+            let is_plain = !matches!(output, Output::Failed(_)) && output.size() <= MAX_STAMP_BYTES;
+            if are_few
+                && is_plain
+                && earlier_keys.binary_search(&read.key).is_err()
+                && may_read(&read.key)
+            {
+                self.stamps.push((read, output));
+            } else {
+                self.keys.push(read.key);
+            }
+        }
         self.keys.sort_unstable();
         self.keys.dedup();
     }
 
     /// The read that must come before the time, if this try needs one and has not made it.
     pub fn begin_read(&mut self) -> Option<Request> {
-        (self.stage == Stage::Unread && !self.keys.is_empty()).then(|| {
+        let is_needed = !self.keys.is_empty() || !self.stamps.is_empty();
+        (self.stage == Stage::Unread && is_needed).then(|| {
             self.stage = Stage::Reading;
-            Request::Read(self.checks().map(|step| Step { answered: true, ..step }).collect())
+            let reads = self.key_checks().chain(self.stamps.iter().map(|(read, _)| read.clone()));
+            Request::Read(reads.map(|step| Step { answered: true, ..step }).collect())
         })
     }
 
-    /// The steps that fail if a key has been written since the time was taken.
+    /// Takes the answer to that read.
+    pub fn end_read(&mut self, at: Timestamp, outputs: Vec<Output>) {
+        self.stage = Stage::AwaitingTime(at);
+        for ((_, before), output) in self.stamps.iter_mut().rev().zip(outputs.into_iter().rev()) {
+            *before = output;
+        }
+    }
+
+    /// The steps that fail if a key or a stamp has been written since the time was taken.
     pub fn checks(&self) -> impl Iterator<Item = Step> {
+        let stamps = self.stamps.iter().flat_map(|(read, output)| {
+            let check =
+                ScriptOp::Returned { field: read.op.field().cloned(), output: output.clone() };
+            [read.clone(), Step { op: check.into(), ..read.clone() }]
+        });
+        self.key_checks().chain(stamps)
+    }
+
+    /// Where its stamps are, which a command that has lost a race must reserve.
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.stamps.iter().map(|(read, _)| (read.key.clone(), read.op.field().cloned()))
+    }
+
+    fn key_checks(&self) -> impl Iterator<Item = Step> {
         let since = if let Stage::Dated(at) = self.stage { at } else { Timestamp(0) };
         let op = Op::Unchanged { since };
         self.keys.iter().map(move |key| Step {
@@ -63,6 +120,30 @@ impl TimeOrder {
     }
 
     pub fn memory(&self) -> usize {
-        size_of_val(&*self.keys)
+        let values = self.stamps.iter().map(|(_, output)| output.size());
+        size_of_val(&*self.keys) + size_of_val(&*self.stamps) + values.sum::<usize>()
     }
+}
+
+/// Reads of the fields and scores in which a step would replace another script's time with its own.
+fn reads_of_overwritten(step: &Step) -> Vec<Step> {
+    let get = |field: &Blob| vec![Op::Get { field: Some(field.clone()) }];
+    let reads = match &step.op {
+        Op::Set { field: Some(field), .. } => get(field),
+        Op::WriteOp { field: Some(field), edit } if matches!(**edit, WriteOp::Store { .. }) => {
+            get(field)
+        }
+        Op::Collection(op)
+            if let CollectionOp::Step { kind: SortedSet::KIND, step, .. } = &**op
+                && let Ok(SortedSetStep::Add { members, only, .. }) = codec::decode(step)
+                && only.greater.is_none() =>
+        {
+            members.into_iter().map(|(_, it)| SortedSet::op(&SortedSetStep::Score(it))).collect()
+        }
+        _ => Vec::new(),
+    };
+    reads
+        .into_iter()
+        .map(|op| Step { key: step.key.clone(), op, answered: false, ..*step })
+        .collect()
 }

@@ -58,7 +58,7 @@ fn session_that_has_read_to_copy(room: usize) -> Session {
     session.receive(b"MULTI\r\nCOPY a b REPLACE\r\nCOPY c d REPLACE\r\nEXEC\r\n", NOW);
     let Some((id, Call::Moment)) = session.poll(NOW) else { panic!() };
     let (now, wall, agreed, serial) = Default::default();
-    session.respond(id, Response::Moment(crate::Moment { now, wall, agreed, serial }));
+    session.respond(id, Response::Moment(crate::Moment { now, wall, told: wall, agreed, serial }));
     let (id, _) = session.poll(NOW).unwrap();
     session.written(session.output().len());
     let value = Output::String("v".repeat(1 << 20)[..].into());
@@ -440,7 +440,8 @@ fn a_command_that_waits_behind_untaken_replies_does_not_keep_its_worker_busy() {
     session.receive(b"GET a\r\nGET b\r\nRENAME a b\r\n", NOW);
     let (now, wall, agreed, serial) = Default::default();
     let (clock, _) = session.poll(NOW).unwrap();
-    session.respond(clock, Response::Moment(crate::Moment { now, wall, agreed, serial }));
+    session
+        .respond(clock, Response::Moment(crate::Moment { now, wall, told: wall, agreed, serial }));
     let (read, _) = session.poll(NOW).unwrap();
     let outputs = vec![tallyport_model::step::Output::String("v".repeat(1 << 20)[..].into())];
     session.respond(read, Response::Answer(Answer::Snapshot { at: Default::default(), outputs }));

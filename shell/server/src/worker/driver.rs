@@ -452,9 +452,10 @@ impl Host for Dispatcher {
                 return Route::Elsewhere;
             }
             Call::Moment => {
-                let agreed = worker.agreed_wall(self.node.now()).if_agreed();
-                let wall = system::wall_time();
-                Response::Moment(Moment { now, wall, agreed, serial: ticket.0 })
+                let (present, wall) = (self.node.now(), system::wall_time());
+                let (agreed, told) =
+                    (worker.agreed_wall(present).if_agreed(), worker.tell_time(present, wall));
+                Response::Moment(Moment { now, wall, told, agreed, serial: ticket.0 })
             }
             Call::Topology => Response::Topology(worker.topology(now).map(Box::new)),
             Call::SlowLog(call) => Response::SlowLog(self.node.slow_log.serve(call)),

@@ -169,7 +169,13 @@ impl Server {
             for (table, thread) in self.tables.iter_mut().zip(&mut process.threads) {
                 let Thread { worker, intake, .. } = thread;
                 let agreed = worker.agreed_wall(now).if_agreed();
-                let moment = Moment { now, wall, agreed, serial: run.rng.bits() };
+                let moment = Moment {
+                    now,
+                    wall,
+                    told: worker.tell_time(now, wall),
+                    agreed,
+                    serial: run.rng.bits(),
+                };
                 let host = &mut Gatherer { moment, started: &mut started };
                 table.take_calls((worker, intake), host, &mut self.scratch, now);
                 table.flush(now);

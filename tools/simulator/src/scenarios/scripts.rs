@@ -80,7 +80,11 @@ impl Caller {
         self.moments += 1;
         let wall = wall_time(run.cluster.now);
         let agreed = Some([(wall.0 / 1_000_000) as i64; 2]);
-        Moment { now: NOW, wall, agreed, serial: self.moments }
+        // Its requests go to the first machine's first worker.
+        let process = run.cluster.machines[0].process.as_ref().unwrap();
+        let (now, own) = (process.clock.read(run.cluster.now), process.wall(run.cluster.now));
+        let told = process.threads[0].worker.tell_time(now, own);
+        Moment { now: NOW, wall, told, agreed, serial: self.moments }
     }
 
     /// Nobody listens on any channel.

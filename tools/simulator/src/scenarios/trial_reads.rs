@@ -22,7 +22,13 @@ fn say(run: &mut Run, lines: &[String], serial: u64) -> Reply {
                 run.await_answer(call).unwrap();
                 Response::Answer(run.cluster.history.answer_for_session(call).unwrap())
             }
-            _ => Response::Moment(Moment { now, wall: Timestamp(0), agreed: None, serial }),
+            _ => Response::Moment(Moment {
+                now,
+                wall: Timestamp(0),
+                told: Timestamp(0),
+                agreed: None,
+                serial,
+            }),
         };
         session.respond(id, response);
     }

@@ -206,8 +206,10 @@ impl Table {
         let told = self.told.filter(|&(then, _)| then == now);
         let agreed = told.map_or_else(|| worker.agreed_wall(now).if_agreed(), |(_, it)| it);
         self.told = Some((now, agreed));
+        let told = worker.tell_time(now, wall);
         let (open, history, started) = (&self.open, &mut cluster.history, Vec::new());
-        let mut host = Recorder { open, history, rng, now, wall, agreed, started, verdict: Ok(()) };
+        let mut host =
+            Recorder { open, history, rng, now, wall, told, agreed, started, verdict: Ok(()) };
         self.clients.take_calls((worker, intake), &mut host, &mut self.scratch, now);
         host.verdict.map(|()| host.started)
     }
@@ -256,6 +258,7 @@ struct Recorder<'a> {
     rng: &'a mut SeededRng,
     now: Instant,
     wall: Timestamp,
+    told: Timestamp,
     agreed: Option<[i64; 2]>,
     started: Vec<Started>,
     verdict: Verdict,
@@ -281,7 +284,13 @@ impl Host for Recorder<'_> {
                 exchanges.iter().for_each(|&it| self.history.exchanges[it].note_time(latest));
                 client.open_exchanges().for_each(|it| self.history.note_told(it, latest));
                 let (wall, agreed, serial) = (self.wall, self.agreed, self.rng.bits());
-                Route::Answered(Response::Moment(Moment { now, wall, agreed, serial }))
+                Route::Answered(Response::Moment(Moment {
+                    now,
+                    wall,
+                    told: self.told,
+                    agreed,
+                    serial,
+                }))
             }
             Call::Request(request) => {
                 let inner = match &request {

@@ -277,7 +277,7 @@ impl Calls<'_, '_> {
         arguments: Arguments,
     ) -> Result<(ReplyFormat, Vec<Step>)> {
         let Script { wall, agreed, seed, .. } = *self.script;
-        let moment = Moment { now: Instant(0), wall, agreed, serial: 0 };
+        let moment = Moment { now: Instant(0), wall, told: wall, agreed, serial: 0 };
         let mut read_phase =
             Box::new(ReadPhase::new(moment, Seed(seed).nth(self.count), true, true));
         read_phase.other_lister = self.surroundings.other_lister.clone();

@@ -137,36 +137,50 @@ fn a_leader_tells_the_time_unless_another_shard_has_an_order_to_keep() {
     }
 }
 
-/// An expected failure: journal/bugs/clocks/time-runs-back-across-shards.md says why.
 #[test]
-#[should_panic(expected = "the time ran back")]
 fn a_script_that_is_overtaken_on_a_field_that_it_never_reads_is_told_a_later_time() {
     let run = &mut cluster(3);
-    let command = format!(r#"EVAL "{NOW_IN_MICROS} redis.call('HSET', 'h', 'seen', now)" 0"#);
-    let mut times = Vec::new();
-    Caller::new().say_amid(run, &command, |run, request| {
-        if commits(request, "h") && times.is_empty() {
-            run.pass(crate::rng::millis(5)).unwrap();
-            say(run, &command);
-            times.extend(numbers(&say(run, "HGET h seen")));
+    let long = "string.rep('0', 5000) .. now";
+    for (key, write, read) in [
+        ("h", "'HSET', 'h', 'seen', now", "HGET h seen"),
+        ("z", "'ZADD', 'z', now, 'seen'", "ZSCORE z seen"),
+        ("long", &format!("'HSET', 'long', 'seen', {long}"), "HGET long seen"),
+    ] {
+        let command = format!(r#"EVAL "{NOW_IN_MICROS} redis.call({write})" 0"#);
+        // The field is missing, and then it is there.
+        for _ in 0..2 {
+            let mut times = Vec::new();
+            Caller::new().say_amid(run, &command, |run, request| {
+                if commits(request, key) && times.is_empty() {
+                    run.pass(crate::rng::millis(5)).unwrap();
+                    say(run, &command);
+                    times.extend(numbers(&say(run, read)));
+                }
+            });
+            times.extend(numbers(&say(run, read)));
+            assert!(times[0] <= times[1], "the time ran back in {key}: {times:?}");
         }
-    });
-    times.extend(numbers(&say(run, "HGET h seen")));
-    assert!(times[0] <= times[1], "the time ran back: {times:?}");
+    }
 }
 
-/// An expected failure, in the same entry of the journal.
+/// The list's leader and the session take turns, while one machine's clock is off by so many milliseconds.
 #[test]
-#[should_panic(expected = "the time ran back")]
-fn a_script_is_told_a_later_time_than_a_leader_with_a_slightly_fast_clock_has_told() {
-    let run = &mut cluster(3);
-    let [list, other] = keys_on(run, [0, 1]);
-    let (leader, fast) = (run.cluster.leaders()[&GroupId(0)].0, crate::rng::millis(80));
-    run.cluster.setup.skew = crate::rng::seconds(1);
-    run.cluster.machines[leader].process.as_mut().unwrap().wall_error = fast;
-    run.pass(crate::rng::seconds(3)).unwrap();
-    say(run, &stamp(&format!("1 {list}")));
-    say(run, &stamp(&format!("2 {list} {other}")));
-    let times = numbers(&say(run, &format!("LRANGE {list} 0 -1")));
-    assert!(times[0] <= times[1], "the time ran back: {times:?}");
+fn the_time_does_not_run_back_between_nodes_whose_clocks_differ() {
+    for (machine, error) in (0..3).flat_map(|it| [3, 80, 400, 60_000].map(|error| (it, error))) {
+        let run = &mut cluster(3);
+        run.cluster.setup.skew = crate::rng::seconds(100);
+        let process = run.cluster.machines[machine].process.as_mut().unwrap();
+        process.wall_error = crate::rng::millis(error);
+        run.pass(crate::rng::seconds(3)).unwrap();
+        for shard in 0..3 {
+            let [list, other] = keys_on(run, [shard, shard + 1]);
+            for _ in 0..3 {
+                say(run, &stamp(&format!("1 {list}")));
+                say(run, &stamp(&format!("2 {list} {other}")));
+            }
+            let times = numbers(&say(run, &format!("LRANGE {list} 0 -1")));
+            let is_rising = times.len() == 6 && times.is_sorted_by(|a, b| a < b);
+            assert!(is_rising, "the time ran back with m{machine} {error} ms fast: {times:?}");
+        }
+    }
 }
