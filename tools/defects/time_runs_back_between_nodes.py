@@ -37,7 +37,7 @@ def check() -> None:
             time.sleep(2)
             for tag in cluster.tags:
                 times = stamps(cluster, f"{tag}{error}")
-                back = max(earlier - later for earlier, later in zip(times, times[1:]))
+                back = max(earlier - later for earlier, later in zip(times, times[1:], strict=False))
                 require(back <= 0, f"with one clock {error} s fast, the time ran back by {back / 1000} ms")
 
 

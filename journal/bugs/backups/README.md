@@ -40,12 +40,15 @@
 | [restored-as-missing](restored-as-missing.md) | A test once found a restored key missing on a full disk. No way was found for a restore to lose one, and the test had not checked that its own writes were taken. |
 | [restored-over](restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |
 | [s3-create-condition-untested](s3-create-condition-untested.md) | The test of a bucket stopped at its first refusal, and it now tries each condition. |
+| [s3-empty-folder](s3-empty-folder.md) | A folder that had been made in a web console was called "not empty". |
 | [s3-errors](s3-errors.md) | A restore died after five seconds of 503s, and a continuous backup retried for ever with a token that had expired. |
 | [s3-late-manifest](s3-late-manifest.md) | An upload that a gateway had held landed on top of the last manifest, so the manifest is now replaced only by compare-and-swap. |
 | [s3-leaked-leases](s3-leaked-leases.md) | Each start that could not write its manifest left a lease under a new ID, so the ID is now stored first. |
+| [s3-missing-bucket](s3-missing-bucket.md) | A restore from a mistyped bucket said that the backup had no manifest. |
 | [s3-not-implemented](s3-not-implemented.md) | The status 501 was taken for an outage, and it is now final. |
 | [s3-one-hung-upload](s3-one-hung-upload.md) | An upload could use up all of the time for retries by itself, and it is now always tried a second time. |
 | [s3-outage](s3-outage.md) | A failed upload ended the command within seconds, and is now tried again for as long as an outage of the cluster is waited out. |
+| [s3-passing-conflict](s3-passing-conflict.md) | A 409 on a plain upload, which passes by itself, ended the command with status 1. |
 | [s3-silent](s3-silent.md) | A backup ignored `SIGTERM` for as long as a request to a silent bucket lasted, so the wait for each request ends with the command's time. |
 | [s3-slow-upload](s3-slow-upload.md) | Each request had 30 seconds in all, and a transfer now has as long as its size needs. |
 | [stale-follower-rewrites-users](stale-follower-rewrites-users.md) | A `restore --follow` that woke after the promotion gave the cluster its old users and periods, and the cluster now refuses those. |

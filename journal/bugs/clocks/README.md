@@ -60,4 +60,4 @@
 | [timed-scripts-conflict](timed-scripts-conflict.md) | Once a script across shards had called `TIME`, its blind writes conflicted on their whole keys. |
 | [read-sees-expired-key](read-sees-expired-key.md) | While an intent held up a key's expiry, reads still found that key, and they now wait for the intent. |
 | [small-errors](small-errors.md) | This bug is open: an error that is within the allowance for reading another clock misdates commits, and shortens or lengthens lifetimes. |
-| [time-runs-back-across-shards](time-runs-back-across-shards.md) | This bug is open: a blind write of a field is not ordered by its time, and nothing orders the times of two nodes' clocks. |
+| [time-runs-back-across-shards](time-runs-back-across-shards.md) | A blind write of a field was not ordered by its time, and nothing ordered the times of two nodes' clocks. |

@@ -20,8 +20,8 @@ use std::{
 
 use anyhow::{Chain, Context, Result, anyhow, bail, ensure};
 use object_store::{
-    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
-    UpdateVersion,
+    ClientConfigKey, Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    RetryError, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path as ObjectPath,
 };
@@ -43,6 +43,7 @@ const SILENCE: Duration = Duration::from_secs(30);
 /// The library does not say how far an upload has come, so each has the time that this rate needs.
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 8000;
 /// S3's names for errors that come with the status 400.
+const NO_BUCKET: &str = "NoSuchBucket";
 const EXPIRED_CODES: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
 const PASSING_CODES: [&str; 3] = ["RequestTimeout", "IncompleteBody", "Throttling"];
 
@@ -143,8 +144,12 @@ impl Store {
             Some(bucket) => {
                 let listed = bucket.run(bucket.client.list_with_delimiter(Some(&bucket.prefix)));
                 let listed = listed.map_err(classify)?;
-                let has_only_drafts =
-                    listed.objects.iter().all(|it| it.location.as_ref().ends_with(DRAFT));
+                // A console makes a folder by storing an empty object under the prefix itself.
+                let is_folder = |it: &ObjectMeta| it.location == bucket.prefix && it.size == 0;
+                let has_only_drafts = listed
+                    .objects
+                    .iter()
+                    .all(|it| is_folder(it) || it.location.as_ref().ends_with(DRAFT));
                 anyhow::Ok(has_only_drafts && listed.common_prefixes.is_empty())
             }
             None => {
@@ -271,7 +276,7 @@ impl Bucket {
             Ok(Version { contents: found.bytes().await?.into(), e_tag })
         };
         match self.run(read) {
-            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error @ Error::NotFound { .. }) if !has_code(&error, NO_BUCKET) => Ok(None),
             result => result.map(Some).map_err(classify),
         }
     }
@@ -307,7 +312,7 @@ impl Bucket {
                         .into())
                     }
                     Some(_) => Err(Superseded.into()),
-                    None => bail!("it or its bucket has been deleted; begin a new backup"),
+                    None => bail!("it has been deleted; begin a new backup"),
                 }
             }
             result => result.map_err(classify),
@@ -348,13 +353,23 @@ fn if_tag_is(e_tag: Option<String>) -> PutMode {
     PutMode::Update(UpdateVersion { e_tag, version: None })
 }
 
+fn reply_of(error: &Error) -> Option<&RetryError> {
+    Chain::new(error).find_map(|cause| cause.downcast_ref())
+}
+
+fn has_code(error: &Error, code: &str) -> bool {
+    let body = reply_of(error).and_then(RetryError::body).unwrap_or_default();
+    body.contains(&format!("<Code>{code}</Code>"))
+}
+
 /// Tells the failures that may pass from those that would only be repeated. The message of such an
 /// error already repeats those of its causes.
 fn classify(error: Error) -> anyhow::Error {
-    let reply = Chain::new(&error).find_map(|cause| cause.downcast_ref::<RetryError>());
-    let status = reply.and_then(RetryError::status).map(|status| status.as_u16());
-    let body = reply.and_then(RetryError::body).unwrap_or_default();
-    let has_code = |code: &&str| body.contains(&format!("<Code>{code}</Code>"));
+    let status = reply_of(&error).and_then(RetryError::status).map(|status| status.as_u16());
+    let has_code = |code: &&str| has_code(&error, code);
+    if has_code(&NO_BUCKET) {
+        return anyhow!("the bucket does not exist, or has been deleted");
+    }
     if EXPIRED_CODES.iter().any(has_code) {
         return anyhow!(
             "the credentials have expired; renew them, and run the same command again ({error})"
@@ -366,10 +381,13 @@ fn classify(error: Error) -> anyhow::Error {
         );
     }
     let is_final = matches!(status, Some(400..=499))
-        && !matches!(status, Some(408 | 429))
+        && !matches!(status, Some(408 | 409 | 429))
         && !PASSING_CODES.iter().any(has_code);
     match error {
-        Error::Generic { ref source, .. } if !is_final => {
+        // The library gives the second name to any conflict, as with an earlier try of one upload.
+        Error::Generic { ref source, .. } | Error::AlreadyExists { ref source, .. }
+            if !is_final =>
+        {
             let was_cut_short = source.is::<NoAnswer>();
             Outage { message: error.to_string(), is_reply: status.is_some(), was_cut_short }.into()
         }
