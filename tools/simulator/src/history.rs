@@ -109,6 +109,8 @@ pub struct Exchange {
     pub told_wall: UnixMillis,
     /// The times that it has been told since its first request, and that had fallen below `wall`.
     pub fallen_walls: Vec<UnixMillis>,
+    /// The times that its scripts have been told, and that were later than any agreed time.
+    pub script_walls: Vec<UnixMillis>,
     /// The calls that the session made for it, in order. Some may have served others too.
     pub calls: Vec<usize>,
     /// A block gets several. The last is the one that matters.
@@ -125,7 +127,8 @@ impl Exchange {
 
     /// The times from which its lifetimes may count, if it has a script that started again.
     pub fn restart_walls(&self) -> impl Iterator<Item = UnixMillis> {
-        (self.wall..=self.last_wall).chain(self.fallen_walls.iter().copied())
+        (self.wall..=self.last_wall)
+            .chain(self.fallen_walls.iter().chain(&self.script_walls).copied())
     }
 
     pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
@@ -138,6 +141,7 @@ impl Exchange {
             last_wall: 0,
             told_wall: 0,
             fallen_walls: Vec::new(),
+            script_walls: Vec::new(),
             calls,
             replies,
             heard: None,
@@ -194,8 +198,11 @@ pub struct History {
 
 impl History {
     /// The session of an exchange that is unanswered has been told the time.
-    pub fn note_told(&mut self, exchange: usize, wall: Option<UnixMillis>) {
+    pub fn note_told(&mut self, exchange: usize, wall: Option<UnixMillis>, to_scripts: UnixMillis) {
         let exchange = &mut self.exchanges[exchange];
+        if wall.is_some_and(|it| it < to_scripts) {
+            exchange.script_walls.push(to_scripts);
+        }
         if exchange.last_wall != 0 {
             exchange.told_wall = exchange.told_wall.max(wall.unwrap_or(0));
             exchange.fallen_walls.extend(wall.filter(|&it| it < exchange.wall));

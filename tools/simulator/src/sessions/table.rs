@@ -282,7 +282,10 @@ impl Host for Recorder<'_> {
         match call {
             Call::Moment => {
                 exchanges.iter().for_each(|&it| self.history.exchanges[it].note_time(latest));
-                client.open_exchanges().for_each(|it| self.history.note_told(it, latest));
+                let to_scripts = crate::rng::millis_of(self.told);
+                client
+                    .open_exchanges()
+                    .for_each(|it| self.history.note_told(it, latest, to_scripts));
                 let (wall, agreed, serial) = (self.wall, self.agreed, self.rng.bits());
                 Route::Answered(Response::Moment(Moment {
                     now,
