@@ -20,7 +20,7 @@ or not, and the anchor aborts the attempt unless it has decided.
 
 ## The experiment
 
-`make faults SCENARIOS='dead-coordinator-few-readers dead-coordinator dead-coordinator-and-anchor'`, one for each column below: five nodes, 16 shards. A node is made deaf and given 20 transactions of nine
+`make faults SCENARIOS='dead-coordinator-twice dead-coordinator dead-coordinator-and-anchor'`, one for each column below: five nodes, 16 shards. A node is made deaf and given 20 transactions of nine
 shards each, so that its Prepares go out and it never sends a Decide. It is killed 150 ms later. The readers all want the first transaction's
 eight keys, and nobody asks about the other 19. The figures are from one machine with a load average above 100 on 20 cores.
 
@@ -59,3 +59,4 @@ For a short while the scenario let them resend. An independent review rejected t
 - Once leaders were balanced by load, the first round's readers kept them moving into the second round, and a deaf coordinator cannot follow a leader.
   So the first round became *dead-coordinator-few-readers*, on a cluster of its own. Later deaths, on shards whose leaders have moved, are now a
   [scripted scenario of the simulator](../../tools/simulator/src/scenarios/dead_coordinators.rs), with the same limits.
+- That had hidden a real bug, in which retries made keys count as hot. With that fixed, *dead-coordinator-twice* has both rounds on one cluster again, and replaces *dead-coordinator-few-readers*.

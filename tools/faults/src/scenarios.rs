@@ -31,7 +31,7 @@ const fn plain(name: &'static str, execute: fn(&mut Testbed) -> Result<()>) -> S
 pub const ALL: &[Scenario] = &[
     plain("mixed", mixed::everything),
     plain("dead-coordinator", dead_coordinator::alone),
-    plain("dead-coordinator-few-readers", dead_coordinator::with_few_readers),
+    plain("dead-coordinator-twice", dead_coordinator::twice),
     plain("dead-coordinator-and-anchor", dead_coordinator::with_its_anchor),
     plain("failover-storm", failover_storm::execute),
     plain("lost-majority", |it| lost_majority::execute(it, 2)),

@@ -31,10 +31,9 @@ pub fn alone(testbed: &mut Testbed) -> Result<()> {
     execute(testbed, READERS, false)
 }
 
-/// This needs a cluster of its own. Leaders move for a while after a crowd of readers, and a deaf
-/// coordinator could not follow them.
-pub fn with_few_readers(testbed: &mut Testbed) -> Result<()> {
-    execute(testbed, READERS / 10, false)
+/// The second death meets whatever the first has left behind.
+pub fn twice(testbed: &mut Testbed) -> Result<()> {
+    [READERS / 10, READERS].into_iter().try_for_each(|readers| execute(testbed, readers, false))
 }
 
 pub fn with_its_anchor(testbed: &mut Testbed) -> Result<()> {
