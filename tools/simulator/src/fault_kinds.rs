@@ -78,6 +78,8 @@ pub enum Repair {
     Syncs(usize),
     /// The machine's disk was sound after all, and its node is restarted.
     Damage(usize),
+    /// No shard seems too large any more.
+    Sizes,
 }
 
 /// Two machines that have the files of one node.

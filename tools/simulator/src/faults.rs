@@ -198,6 +198,7 @@ impl Run {
                 self.cluster.network.cuts.retain(|link| !links.contains(link));
             }
             Repair::Unblock(machine) => self.cluster.network.blocked.retain(|it| it.0 != machine),
+            Repair::Sizes => self.cluster.report_sizes(|_, _| None),
             Repair::Syncs(machine) => {
                 self.cluster.machines[machine].disk.fails_syncs = false;
                 self.cluster.start(machine);

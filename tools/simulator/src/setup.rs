@@ -118,8 +118,6 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
     let Tuning { shard, coordinator, replication, placement, .. } = &mut all;
     // Some storms scale the links down, and every message must shrink with them.
     placement.bandwidth_test_bytes = 512;
-    // A single fault is aimed at shards that must stay as they are, so only the storms split them.
-    placement.splits_automatically = false;
     vary! {
         shard.wound_grace => [millis(0), millis(2)];
         shard.delegation_interval => [millis(0), millis(100)];

@@ -1,12 +1,16 @@
-//! An operator who splits shards while the storms last, and what the checks must know of that.
+//! An operator, or the planner by itself, who splits shards while the storms last, and what the checks must know of that.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use tallyport_model::{GroupId, Slot, SlotMap, Timestamp, placement::AdminRequest};
+use tallyport_model::{
+    GroupId, Slot, SlotMap, Timestamp, disk::DiskUsage, placement::AdminRequest,
+};
+use tallyport_node::Input;
 
 use crate::{
     cluster::Cluster,
     fault_kinds::Repair,
+    machine::Machine,
     network::Kind,
     rng::{Time, seconds},
     run::{Action, Run},
@@ -96,6 +100,18 @@ impl Cluster {
             && usize::from(planned.shard_count() - planned.formed_with()) < MAX_SPLITS
     }
 
+    /// Tells each node how large the shards are, which a simulated disk does not do by itself.
+    pub fn report_sizes(&mut self, size: impl Fn(&Machine, GroupId) -> Option<u64>) {
+        for index in self.running() {
+            let machine = &self.machines[index];
+            let sizes =
+                self.slots().shards().filter_map(|it| Some((it, size(machine, it)?))).collect();
+            let usage = Arc::new(DiskUsage { room: 1 << 40, sizes, ..DiskUsage::default() });
+            let workers = machine.process.as_ref().map_or(0, |it| it.workers());
+            (0..workers).for_each(|it| self.post(index, it, Input::DiskUsage(usage.clone())));
+        }
+    }
+
     pub fn owner(&self, key: &[u8]) -> GroupId {
         self.slots().owner_of_key(key)
     }
@@ -115,7 +131,14 @@ impl Run {
         let edge = self.rng.pick(&edges.chain([middle]).collect::<Vec<_>>());
         let at = self.rng.pick(&[middle, edge]);
         let parent = planned.owner(at);
-        self.cluster.admin(self.rng.pick(&running), AdminRequest::Split(at));
+        // A single fault is aimed at shards that must stay as they are, so this must end within the storm.
+        if self.cluster.now + seconds(3) < self.storm_until && self.rng.chance(0.4) {
+            let size = self.cluster.setup.tuning.placement.max_shard_bytes + 1;
+            self.cluster.report_sizes(|_, shard| (shard == parent).then_some(size));
+            self.schedule(seconds(1), Action::Repair(Repair::Sizes));
+        } else {
+            self.cluster.admin(self.rng.pick(&running), AdminRequest::Split(at));
+        }
         if self.cluster.now >= self.storm_until || self.faults.is_empty() {
             return;
         }

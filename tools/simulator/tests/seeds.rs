@@ -20,7 +20,7 @@ fn assert_passed(seed: u64, report: Report) {
 
 /// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
 /// one any more, then the seeds pass for want of trying.
-const MUST_BE_REACHED: [&str; 14] = [
+const MUST_BE_REACHED: [&str; 15] = [
     "feature: no fault",
     "a key that was in use is tried after a fault",
     "a request serves several statements",
@@ -35,6 +35,7 @@ const MUST_BE_REACHED: [&str; 14] = [
     "a failure is checked for being out of date",
     "connections: a connection moves",
     "connections: a move is given up",
+    "split: the planner begins one by itself",
 ];
 
 #[test]

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    GroupId, Instant, ReplicaId, Slot, SlotMap, Split,
+    GroupId, Instant, ReplicaId, Slot, SlotMap, Split, coverage,
     event::{Event, SplitReason},
     placement::{Assignment, PendingSplit, Property, Role, ShardMap},
 };
@@ -136,6 +136,9 @@ impl Planner {
         let is_capped = reason != SplitReason::Operator && planned_shards(map) >= MAX_SHARDS;
         if is_capped || !self.can_split(split.parent, now) {
             return;
+        }
+        if reason != SplitReason::Operator {
+            coverage::reached("split: the planner begins one by itself");
         }
         let (child, parent) = (GroupId(planned_shards(map) as u16), &map.groups[&split.parent]);
         let target: Vec<_> = parent.target.iter().map(|it| ReplicaId::new(it.node(), 0)).collect();

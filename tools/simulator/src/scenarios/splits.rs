@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
     Blob, GroupId, Slot, SlotMap,
-    disk::DiskUsage,
     placement::{AdminAnswer, AdminRequest},
     request::{Answer, IdempotencyKey, Outcome, Request},
     rows::names::Prefix,
@@ -82,18 +81,11 @@ impl Run {
         assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
     }
 
-    /// Tells each node how large its shards are, which a simulated disk does not do by itself.
     fn report_sizes(&mut self) {
-        for machine in self.cluster.running() {
-            let disk = &self.cluster.machines[machine].disk;
-            let size = |shard| {
-                let rows = disk.rows(shard)?.rows.iter();
-                Some((shard, rows.map(|(name, value)| (name.len() + value.len()) as u64).sum()))
-            };
-            let sizes = self.cluster.slots().shards().filter_map(size).collect();
-            let usage = Arc::new(DiskUsage { room: 1 << 40, sizes, ..DiskUsage::default() });
-            (0..2).for_each(|it| self.cluster.post(machine, it, Input::DiskUsage(usage.clone())));
-        }
+        self.cluster.report_sizes(|machine, shard| {
+            let rows = machine.disk.rows(shard)?.rows.iter();
+            Some(rows.map(|(name, value)| (name.len() + value.len()) as u64).sum())
+        });
     }
 }
 
