@@ -12,7 +12,7 @@ type oldValue string
 const omitted = "(omitted)"
 
 func (v *oldValue) UnmarshalJSON(text []byte) error {
-	if text[0] == '{' {
+	if string(text) == `{"omitted":true}` {
 		*v = omitted
 		return nil
 	}

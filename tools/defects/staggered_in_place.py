@@ -8,8 +8,8 @@ import random
 import signal
 import time
 
-from rig import CONTROL, eventually, failed, judge, require
-from staggered_volumes import REFUSAL, Copied
+from rig import CONTROL, eventually, judge, require
+from staggered_volumes import REFUSAL, Copied, require_refusals
 
 
 class Bank(Copied):
@@ -53,7 +53,7 @@ class Bank(Copied):
             return self.require_whole()
         time.sleep(2)
         require(any(REFUSAL in self.log(node) for node in self.nodes), "no log says why the snapshots wait")
-        require(all(failed(self.client(node)("MGET", *self.wallets)) for node in self.nodes), "refused snapshots serve")
+        require_refusals(self, self.wallets, 0)
 
 
 def staggered(size):

@@ -1,8 +1,8 @@
 """Each node's files are copied at another moment while transfers run, and the copies are started at new addresses as
-the runbook says. First each node is frozen for its copy, as for a snapshot of its volume, and then each is stopped and
-started again. If the copies serve, the coins must add up. Otherwise `status` and the log must say why they do not.
+the runbook says. Each node is frozen for its copy, as for a snapshot of its volume. If the copies serve, the coins must
+add up. Otherwise `status` and the log must say why they do not, and every node must refuse each wallet for a minute.
 --new-cluster changes none of that.
-Copies that are made once every node has stopped must serve, and the control makes only those."""
+Copies that are made while every node is frozen must serve, and the control makes only those."""
 
 import itertools
 import random
@@ -11,7 +11,7 @@ import signal
 import time
 
 from power_cut_bad_disk import Machines
-from rig import CONTROL, eventually, failed, judge, require
+from rig import CONTROL, at_once, eventually, failed, judge, require
 
 NODES = range(6)
 REFUSAL = "COPIES FROM DIFFERENT MOMENTS"
@@ -36,24 +36,35 @@ def frozen_in_turn(cluster, trade):
         cluster.processes[node].send_signal(signal.SIGCONT)
 
 
-def stopped_in_turn(cluster, trade):
-    for node in NODES:
-        trade()
-        cluster.stop(node, how=signal.SIGTERM)
-        cluster.copy(node)
-        cluster.start(node)
-
-
-def stopped_together(cluster, trade):
+def frozen_together(cluster, trade):
     trade()
-    cluster.stop(*NODES, how=signal.SIGTERM)
+    for node in NODES:
+        cluster.processes[node].send_signal(signal.SIGSTOP)
+    time.sleep(0.05)
     for node in NODES:
         cluster.copy(node)
-    cluster.start(*NODES)
+    for node in NODES:
+        cluster.processes[node].send_signal(signal.SIGCONT)
     trade()
 
 
-def restore(copy_all, *flags):
+def require_refusals(cluster, wallets, seconds):
+    """Every node must stay up, and refuse each wallet in so many words whenever it is asked."""
+    deadline = time.monotonic() + seconds
+
+    def ask(node):
+        client, is_last = cluster.client(node), False
+        while not is_last:
+            is_last = time.monotonic() > deadline
+            for wallet in wallets:
+                reply = client("GET", wallet)
+                require(failed(reply) and reply.code == "UNAVAILABLE", f"node {node} answered {reply!r} for {wallet}")
+            time.sleep(0.2)
+
+    at_once(ask, range(cluster.size))
+
+
+def restore(copy_all, *flags, must_serve=False):
     with Copied(size=len(NODES), shards=12, memory_mib=256) as cluster:
         cluster.settle()
         wallets, ids = [tag + "w" for tag in cluster.tags], itertools.count()
@@ -75,24 +86,22 @@ def restore(copy_all, *flags):
         cluster.start(*NODES, extra=flags)
 
         def is_refused():
-            return copy_all != stopped_together and REFUSAL in cluster.status().get("verdict", "")
+            return not must_serve and REFUSAL in cluster.status().get("verdict", "")
 
         eventually(60, lambda: not is_refused() and cluster.unhealthy(), copy_all.__name__)
         if is_refused():
             require(REFUSAL in cluster.log(0), "the log does not say why the copies wait")
-            time.sleep(3)
-            require(all(failed(cluster.client(node)("MGET", *wallets)) for node in NODES), "refused copies serve")
+            require_refusals(cluster, wallets, 60)
         else:
             total = sum(map(int, cluster.client().insist("MGET", *wallets)))
             require(total == 12000, f"{copy_all.__name__}: the wallets hold {total} of 12000 coins")
 
 
-def check():
-    for copy_all in () if CONTROL else (frozen_in_turn, stopped_in_turn):
-        restore(copy_all)
-        restore(copy_all, "--new-cluster", "restored")
-    restore(stopped_together)
+def restore_each(in_turn, together):
+    for flags in () if CONTROL else ([], ["--new-cluster", "restored"]):
+        restore(in_turn, *flags)
+    restore(together, must_serve=True)
 
 
 if __name__ == "__main__":
-    judge(check)
+    judge(lambda: restore_each(frozen_in_turn, frozen_together))

@@ -93,10 +93,10 @@ impl Resumed {
         })
     }
 
-    /// Sends writes of so many bytes for twelve seconds, in pieces of so many. Says whether the node hangs up.
+    /// Sends writes of so many bytes for fifty seconds, in pieces of so many. Says whether the node hangs up.
     fn hangs_up_on(&mut self, bytes: usize, piece: usize, millis: usize) -> bool {
         let write = format!("SET owner {}\r\n", "a".repeat(bytes - 12));
-        for piece in write.repeat(12_000 / millis * piece / bytes + 1).as_bytes().chunks(piece) {
+        for piece in write.repeat(50_000 / millis * piece / bytes + 1).as_bytes().chunks(piece) {
             self.wait(millis / 50, 50);
             assert!(!self.runs(str::from_utf8(piece).unwrap()));
             if self.node.clients.connections[0].ended {
