@@ -3,7 +3,7 @@
 
 # The stages that start real processes wait until the machine is quiet.
 QUIET := format deny mutants book lint clippy doc pure doctests
-CLUSTERS := faults defects clients
+CLUSTERS := faults defects roomy clients
 .PHONY: test check $(QUIET) $(CLUSTERS) rocksdb nextest release programs next-release packages shell unit seeds
 
 test: $(QUIET) shell $(CLUSTERS)
@@ -61,6 +61,7 @@ else
 share = scripts/isolate 0-100
 defects: faults
 clients: defects
+roomy: clients
 endif
 
 shell: $(QUIET) next-release
@@ -71,5 +72,7 @@ faults:
 # Most of these scripts sleep, so there are more jobs than cores.
 defects:
 	$(STAGE) $(call share,47-82) sh -c 'DEFECTS_JOBS=$$(($$(nproc) * 3 / 2)) DEFECTS_PORT=10000 scripts/defects --prepared gate'
+roomy: faults
+	$(STAGE) $(call share,0-47) env DEFECTS_PORT=22000 scripts/defects --prepared roomy
 clients:
 	$(STAGE) $(call share,82-100) env FIRST_PORT=23400 scripts/test-clients --prepared

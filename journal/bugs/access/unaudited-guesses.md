@@ -10,7 +10,7 @@ A login whose connection closed before the verdict left no line, and it now coun
 
 **The fix.** A connection that closes while it waits for a verdict notes a failed login.
 
-**The test.** The script.
+**The tests.** The script, and `a_login_that_is_abandoned_counts_as_failed`.
 
 **Wrong guesses.** The thread that hashes could not log it, since it knows neither the user nor whether the session will.
 
