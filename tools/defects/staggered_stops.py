@@ -18,13 +18,4 @@ def stopped_in_turn(cluster: Copied, trade: Callable[[], None]) -> None:
         cluster.start(node)
 
 
-def stopped_together(cluster: Copied, trade: Callable[[], None]) -> None:
-    trade()
-    cluster.stop(*NODES, how=signal.SIGTERM)
-    for node in NODES:
-        cluster.copy(node)
-    cluster.start(*NODES)
-    trade()
-
-
-judge(lambda: restore_each(stopped_in_turn, stopped_together))
+judge(lambda: restore_each(stopped_in_turn))

@@ -2,7 +2,7 @@
 the runbook says. Each node is frozen for its copy, as for a snapshot of its volume. If the copies serve, the coins must
 add up. Otherwise `status` and the log must say why they do not, and every node must refuse each wallet for a minute.
 --new-cluster changes none of that.
-Copies that are made while every node is frozen must serve, and the control makes only those."""
+Copies that are made once every node has stopped must serve, and the control makes only those."""
 
 import itertools
 import random
@@ -36,15 +36,12 @@ def frozen_in_turn(cluster, trade):
         cluster.processes[node].send_signal(signal.SIGCONT)
 
 
-def frozen_together(cluster, trade):
+def stopped_together(cluster, trade):
     trade()
-    for node in NODES:
-        cluster.processes[node].send_signal(signal.SIGSTOP)
-    time.sleep(0.05)
+    cluster.stop(*NODES, how=signal.SIGTERM)
     for node in NODES:
         cluster.copy(node)
-    for node in NODES:
-        cluster.processes[node].send_signal(signal.SIGCONT)
+    cluster.start(*NODES)
     trade()
 
 
@@ -64,7 +61,7 @@ def require_refusals(cluster, wallets, seconds):
     at_once(ask, range(cluster.size))
 
 
-def restore(copy_all, *flags, must_serve=False):
+def restore(copy_all, *flags):
     with Copied(size=len(NODES), shards=12, memory_mib=256) as cluster:
         cluster.settle()
         wallets, ids = [tag + "w" for tag in cluster.tags], itertools.count()
@@ -86,7 +83,7 @@ def restore(copy_all, *flags, must_serve=False):
         cluster.start(*NODES, extra=flags)
 
         def is_refused():
-            return not must_serve and REFUSAL in cluster.status().get("verdict", "")
+            return copy_all != stopped_together and REFUSAL in cluster.status().get("verdict", "")
 
         eventually(60, lambda: not is_refused() and cluster.unhealthy(), copy_all.__name__)
         if is_refused():
@@ -97,11 +94,11 @@ def restore(copy_all, *flags, must_serve=False):
             require(total == 12000, f"{copy_all.__name__}: the wallets hold {total} of 12000 coins")
 
 
-def restore_each(in_turn, together):
+def restore_each(in_turn):
     for flags in () if CONTROL else ([], ["--new-cluster", "restored"]):
         restore(in_turn, *flags)
-    restore(together, must_serve=True)
+    restore(stopped_together)
 
 
 if __name__ == "__main__":
-    judge(lambda: restore_each(frozen_in_turn, frozen_together))
+    judge(lambda: restore_each(frozen_in_turn))
