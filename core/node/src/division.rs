@@ -16,6 +16,7 @@ use std::{
 use tallyport_model::{
     GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, coverage, placement::ShardMap,
     quorum_recovery::Inspection, replication::TERMS_PER_GENERATION, split::FROZEN_ROWS,
+    told_time::TOLD_TIME,
 };
 use tallyport_shard::SplitOrder;
 
@@ -109,6 +110,7 @@ impl WorkerContext {
     /// Routes by the [newest map](Division::newest_map).
     pub fn set_routes(&mut self, map: &Arc<ShardMap>) {
         self.division.routed = map.slots_with(u16::MAX);
+        self.router.passes_told_time = map.cluster_version().allows(TOLD_TIME);
         self.route_by(map);
     }
 
