@@ -164,11 +164,13 @@ fn a_recovery_keeps_a_cut_that_may_have_committed() {
     }
 }
 
-/// The term of the parent's leader whose copy this machine's replica of the child has.
+/// The term of the parent's leader whose copy this machine's replica of the child has. It is 0 once the
+/// child has become a shard.
 fn term_of_copy(run: &Run, machine: usize) -> u64 {
     const RECEIVED: &[u8] = &[Prefix::Ledger as u8, 33];
     let rows = &run.cluster.machines[machine].disk.rows(CHILD).unwrap().rows;
-    codec::take::<Session>(&mut &rows[&Blob::new(RECEIVED)][..]).unwrap().term
+    rows.get(&Blob::new(RECEIVED))
+        .map_or(0, |row| codec::take::<Session>(&mut &row[..]).unwrap().term)
 }
 
 #[test]
@@ -199,11 +201,18 @@ fn a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first
 
 #[test]
 fn a_child_keeps_its_keys_although_a_lost_leaders_copy_reaches_it_only_after_the_listing() {
+    let taken = (0..8).filter(|&nth| takes_late_copy(millis(17) * nth)).count();
+    assert!(taken > 0, "the child never takes the chunk");
+}
+
+/// The chunk races with the rebuilt parent's handover. Returns whether it won.
+fn takes_late_copy(delay: Duration) -> bool {
     let mut split = Split::begin();
     let stranded = split.strand_cut(Split::begin().await_cut());
     let (run, lost) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
     lose(run, &lost);
     run.cluster.network.isolated_replicas.clear();
+    run.pass(delay).unwrap();
     let mut command = Command::new(run, stranded, &lost);
     command.list(run);
     command.poll(run, 600, |run| has_the_instruction(run, stranded));
@@ -215,13 +224,15 @@ fn a_child_keeps_its_keys_although_a_lost_leaders_copy_reaches_it_only_after_the
     let [from, to] = [PARENT, CHILD].map(|it| Address { node, endpoint: Endpoint::Group(it) });
     let late = Envelope::new(from, to, Timestamp(0), Message::Shard(ToShard::Split(chunk)));
     let deadline = run.cluster.now + seconds(5);
-    while term_of_copy(run, stranded) < term {
-        assert!(run.cluster.now < deadline, "the child never takes the chunk");
+    while term_of_copy(run, stranded) == term - 1 {
+        assert!(run.cluster.now < deadline, "the child takes neither the chunk nor the handover");
         run.cluster.post(stranded, to.endpoint.worker(2), Input::Envelope(late.clone()));
         run.pass(STEP).unwrap();
     }
+    let is_taken = term_of_copy(run, stranded) >= term;
     command.finish(run);
     split.expect_every_key();
+    is_taken
 }
 
 #[test]
