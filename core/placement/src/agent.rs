@@ -397,7 +397,9 @@ impl Agent {
         self.redundancy.tick(self.local_map_store.published().map(Arc::as_ref), now, &mut self.out);
         let outcome = self.bootstrap.as_mut().and_then(|init| init.tick(now, &mut self.out));
         self.conclude_init(outcome, now);
-        if self.has_learners {
+        // Only a planner has a use for the answer, and a disk that may be old must not add to its count of syncs.
+        let is_accepted = self.heartbeater.is_map_current() && !self.run_recorder.is_awaited();
+        if self.has_learners && is_accepted && !self.heartbeater.disk_damaged {
             self.local_map_store.probe(now);
         }
         self.local_map_store.tick(now, &mut self.out);
