@@ -1,25 +1,21 @@
-"""No node fails, but five share one core. Twelve clients keep sending HSETs of 120,000 fields, which is within the
+"""No node fails, but five share one core with three busy programs. Twelve clients keep sending HSETs of 120,000 fields, which is within the
 limits, while others trade on a few keys. Every request must get some reply within 3 seconds (docs/guarantees.md).
 Yet trades are answered later than that.
 
-Such a write runs in one turn, which lasts for seconds when its worker gets a fifth of a core. A request may wait
+Such a write runs in one turn, which lasts for seconds when its worker gets an eighth of a core. A request may wait
 out one such turn before it is read, and another after its deadline. The control's hashes have 120 fields."""
 
-import os
 import random
 import time
 
-from rig import CONTROL, Cluster, at_once, encode, judge, require
+from rig import CONTROL, at_once, encode, judge, require
+from scarce_cores import starved_cluster
 
 FIELDS, SECONDS, LIMIT = 120 if CONTROL else 120_000, 15, 3
 
 
 def check():
-    cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, {min(cores)})
-    with Cluster(size=5, shards=16, memory_mib=2048) as cluster:
-        os.sched_setaffinity(0, cores - {min(cores)} or cores)
-        cluster.settle()
+    with starved_cluster(neighbours=3) as cluster:
         fields = [word for n in range(FIELDS) for word in (n, "x")]
         giants = [encode(("HSET", f"giant{tag}", *fields)) for tag in cluster.tags[:12]]
         waits, end = [], time.monotonic() + SECONDS

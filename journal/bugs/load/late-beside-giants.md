@@ -24,7 +24,7 @@ These are the slowest replies in runs of that check, on a busy machine:
 
 **The tests** are `a_node_runs_one_giant_at_a_time`, `a_starved_node_pauses_for_other_giants_but_not_for_the_rest_of_the_same_one` and `a_turn_that_has_lasted_a_second_takes_no_second_huge_write`.
 
-**What is still open.** `tools/defects/late_beside_giants.py` puts all five nodes on one core, and some trades take more than 3 seconds.
+**What is still open.** `tools/defects/late_beside_giants.py` puts all five nodes on one core. That alone does not always show the bug, so three busy programs share the core too, and 75 of 493 trades then took more than 3 seconds.
 A node learns that it is starved only from a giant's turn, and nothing bounds the first. The cure is [to run one request over many turns](unavailable-beside-giants.md), which has not been tried.
 
 **Wrong guesses.** Choosing locks without sorting the fields made no difference that could be measured. Nor did planning in one turn and running in the next. Both were left out.

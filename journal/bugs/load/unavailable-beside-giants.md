@@ -27,7 +27,7 @@ Such a shard is now called `UNAVAILABLE` only after 3.4 seconds. A huge write al
 
 The longer silence is not enough either. On four cores of a very busy machine, five runs then had 0, 0, 2, 18 and 36 wrong replies. The last two had nine elections each, and seven turns of 1 to 1.7 seconds.
 
-A node now also [runs one such write at a time](late-beside-giants.md), which makes the wrong replies rarer and does not end them.
+A node now also [runs one such write at a time](late-beside-giants.md), which makes the wrong replies rarer and does not end them. On four cores the script can now pass, so it puts the nodes on one, beside a busy program.
 
 One such write still takes 0.3 to 0.6 seconds of CPU in one turn, and no one function has more than a twentieth of the profile. On shared cores that turn lasts for over a second, and causes elections.
 A coordinator cannot tell such a node from one that is paused, and must answer within 3 seconds. The cure is to run a large request's steps over many turns, which has not been tried.
