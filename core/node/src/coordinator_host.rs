@@ -24,7 +24,7 @@ use crate::{
     },
     leader_acks::LocalAcks,
     lifetime_check::LifetimeCheck,
-    pubsub::{Publisher, Receiver},
+    pubsub::{Doubts, Publisher, Receiver},
     router::Router,
 };
 
@@ -87,13 +87,14 @@ impl CoordinatorHost {
     pub fn new(config: &Config, may_be_new: bool, incarnation: u64) -> CoordinatorHost {
         let endpoint = Endpoint::Coordinator(config.index);
         let timeout = config.tuning.coordinator.deadline;
+        let doubts = Doubts::new(config.tuning.shard.max_attempt_age);
         CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone())
                 .with_read_batches(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             congestion: CongestionControl::default(),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
-            publisher: Publisher::new(endpoint, incarnation),
+            publisher: Publisher::new(endpoint, incarnation, doubts),
             receiver: Receiver::new(may_be_new),
             local_acks: LocalAcks::default(),
             ack_requests: Vec::new(),
@@ -202,9 +203,10 @@ impl CoordinatorHost {
 
     /// Stops the requests that were let in under rights which may be gone.
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
-        self.lifetime_check.revoke(&is_revoked);
-        self.publisher.revoke(&is_revoked, router);
-        for ticket in self.congestion.withdraw(&is_revoked) {
+        let is_revoked = |ticket| !Doubts::owns(ticket) && is_revoked(ticket);
+        self.lifetime_check.revoke(is_revoked);
+        self.publisher.revoke(is_revoked, router);
+        for ticket in self.congestion.withdraw(is_revoked) {
             self.refuse(ticket, router);
         }
         self.coordinator.revoke(is_revoked);
@@ -244,6 +246,9 @@ impl CoordinatorHost {
     pub fn tick(&mut self, router: &mut Router) {
         self.script_time.tick(router);
         self.publisher.tick(router);
+        for (ticket, read) in self.publisher.doubts.take_reads(router.now()) {
+            self.admit(ticket, read, router);
+        }
         self.receiver.note_clocks(router.clock.reading(), router.now());
         self.receiver.tick(router.now());
         self.coordinator.set_grace(router.grace());
@@ -262,6 +267,7 @@ impl CoordinatorHost {
         let others = self.lifetime_check.deadline().into_iter().chain(self.script_time.deadline());
         others
             .chain(self.publisher.deadline())
+            .chain(self.publisher.doubts.deadline())
             .chain(self.receiver.deadline())
             .chain(self.coordinator.deadline())
             .chain(self.congestion.deadline())
@@ -311,6 +317,7 @@ impl CoordinatorHost {
                 coordinator::Effect::Send { to, message } => {
                     router.send(self.endpoint, to, Message::Shard(message));
                 }
+                coordinator::Effect::Slow { ticket, .. } if Doubts::owns(ticket) => {}
                 coordinator::Effect::Slow { ticket, stages } => {
                     router.emit(Effect::Slow(ticket, stages))
                 }

@@ -6,6 +6,7 @@
 //! names the last that published anything. A node that has not served that one closes its subscribers, and
 //! so does a node for which the rounds stop.
 
+mod doubts;
 mod publisher;
 mod receiver;
 mod tally;
@@ -13,7 +14,7 @@ mod tally;
 use std::time::Duration;
 
 pub use receiver::Subscribers;
-pub(crate) use {publisher::Publisher, receiver::Receiver};
+pub(crate) use {doubts::Doubts, publisher::Publisher, receiver::Receiver};
 
 /// An idle publisher sends rounds to at most so many nodes in a second, on average.
 const HEARTBEATS_PER_SECOND: usize = 32;

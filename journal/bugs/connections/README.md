@@ -65,7 +65,7 @@
 | [publish-to-silent-zone-memory](publish-to-silent-zone-memory.md) | Every round went to every silent node too, and each link kept 8 MiB of copies. |
 | [published-out-of-order](published-out-of-order.md) | The messages of one connection's scripts came in the order in which their shards answered. |
 | [publisher-never-heard](publisher-never-heard.md) | This bug is open: a node publishes while it cannot reach another that is not expecting it, and then dies, so the other's subscribers are not closed. |
-| [commit-after-subscribers-return](commit-after-subscribers-return.md) | This bug is open: a block that publishes gets `UNKNOWN`, its subscribers are closed and return, and it then commits with no message and no second close. |
+| [commit-after-subscribers-return](commit-after-subscribers-return.md) | A block that publishes got `UNKNOWN`, its subscribers were closed and returned, and it then committed with no message and no second close. |
 | [quit-after-pause](quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
 | [read-before-moved](read-before-moved.md) | A `TXN` was answered `MOVED` although a read and then a write had run before it, so a client that resends whole pipelines got a read that saw the later write. |
 | [redirect-after-unordered](redirect-after-unordered.md) | A read that was sent while its connection was `UNORDERED` did not stop a later `MOVED`, although the writes after `CLIENT UNORDERED OFF` are ordered behind it. |

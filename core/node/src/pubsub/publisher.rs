@@ -17,7 +17,7 @@ use tallyport_model::{
     step::Output,
 };
 
-use super::{heartbeat_interval, tally::Tally};
+use super::{Doubts, heartbeat_interval, tally::Tally};
 use crate::{Effect, router::Router};
 
 /// A round takes no further op once it has so many, or so many bytes.
@@ -58,6 +58,8 @@ pub(crate) struct Publisher {
     heartbeat_at: Option<Instant>,
     /// Whether a transaction may have committed without its messages, since the latest round began.
     has_lost_messages: bool,
+    /// Such transactions may also commit later, so subscribers are closed again once they cannot.
+    pub doubts: Doubts,
     /// The latest map to have changed the members, which the disk may never save.
     newest_map: Option<Arc<ShardMap>>,
 }
@@ -74,6 +76,8 @@ struct Peer {
 struct Uncommitted {
     ops: Vec<PubSubOp>,
     memo: Blob,
+    /// See [`Doubts::key_of`].
+    key: Option<Blob>,
     begun: Instant,
 }
 
@@ -99,7 +103,7 @@ struct Round {
 }
 
 impl Publisher {
-    pub fn new(endpoint: Endpoint, sender: u64) -> Publisher {
+    pub fn new(endpoint: Endpoint, sender: u64, doubts: Doubts) -> Publisher {
         let (peers, uncommitted, queue, waiting_bytes, jobs, round, last_published, probe_at) =
             Default::default();
         let id = RoundId { sender, number: 0 };
@@ -116,6 +120,7 @@ impl Publisher {
             probe_at,
             heartbeat_at: None,
             has_lost_messages: false,
+            doubts,
             newest_map: None,
         }
     }
@@ -176,7 +181,8 @@ impl Publisher {
                     _ => Blob::default(),
                 };
                 self.waiting_bytes += size(&ops);
-                self.uncommitted.insert(ticket, Uncommitted { ops, memo, begun });
+                let key = Doubts::key_of(&request);
+                self.uncommitted.insert(ticket, Uncommitted { ops, memo, key, begun });
                 return Some(*request);
             }
             request => return Some(request),
@@ -187,8 +193,13 @@ impl Publisher {
     /// Passes on an answer of the coordinator's, after any messages that were waiting for it.
     #[inline]
     pub fn answer(&mut self, ticket: Ticket, answer: Answer, router: &mut Router) {
+        if Doubts::owns(ticket) {
+            self.has_lost_messages |= self.doubts.answer(ticket, &answer, router.now());
+            return;
+        }
         if !self.uncommitted.is_empty()
-            && let Some(Uncommitted { ops, memo: own, begun }) = self.uncommitted.remove(&ticket)
+            && let Some(Uncommitted { ops, memo: own, key, begun }) =
+                self.uncommitted.remove(&ticket)
         {
             self.waiting_bytes -= size(&ops);
             let has_succeeded = match &answer {
@@ -201,7 +212,10 @@ impl Publisher {
             if has_succeeded {
                 return self.enqueue(ticket, ops, Some(answer), begun, router);
             }
-            self.has_lost_messages |= answer == Answer::Unknown;
+            if answer == Answer::Unknown {
+                self.has_lost_messages = true;
+                key.into_iter().for_each(|key| self.doubts.add(key, router.now()));
+            }
         }
         router.emit(Effect::Answer(ticket, answer));
     }

@@ -30,7 +30,8 @@ impl Harness {
             echo_local: false,
             tuning: Tuning::default(),
         };
-        let mut publisher = Publisher::new(Endpoint::Coordinator(0), 1);
+        let mut publisher =
+            Publisher::new(Endpoint::Coordinator(0), 1, Doubts::new(Duration::ZERO));
         publisher.peers.extend((0..NODES).map(|node| (NodeId(node), Peer::default())));
         Harness { publisher, router: Router::new(&config, Instant(1)) }
     }
