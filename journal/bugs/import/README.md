@@ -12,6 +12,8 @@
 | [import-master-restarts](import-master-restarts.md) | When a replica's master restarted empty within one round, `--delete` emptied the cluster too, and a replica is now refused. |
 | [import-middle-replica-leaves](import-middle-replica-leaves.md) | `import` exited with 0 after the middle of a chain of replicas was promoted, and it now counts a silent replica's links as ended. |
 | [import-other-database](import-other-database.md) | Without `--delete`, an import deleted live keys whose names changed in another database, and it now deletes only keys that it has seen in the chosen one. |
+| [import-outlives-recovery](import-outlives-recovery.md) | `recover` took shards back during `import --follow`, which still exited with 0. |
 | [import-replica-replaced](import-replica-replaced.md) | A replica that joined from the address of a promoted one answered for it, and the import now fails when it sees such a replacement. |
 | [import-replicas-share-address](import-replicas-share-address.md) | An import knew replicas only by address, and it now counts how many it has seen at each. |
 | [import-sentinel-failover](import-sentinel-failover.md) | The import followed a deposed master and exited with 0, and it now needs a fresh acknowledgement from each replica. |
+| [import-spare-renewals](import-spare-renewals.md) | The import compared two sums over all of Redis's replicas, so a link that had ended unseen explained one that it had seen end. |

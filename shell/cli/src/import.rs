@@ -89,6 +89,7 @@ fn import(args: Args) -> Result<()> {
     source.readers().iter_mut().try_for_each(|reader| target(FIRST_TIMEOUT).check(reader))?;
     let tracker = Tracker::start(&source)?;
     let timeout = if args.follow { FOLLOW_TIMEOUT } else { COPY_TIMEOUT };
+    let rebuild_id = target(timeout).rebuild_id()?;
     let mut passes = Passes::new(&source, args.jobs, || target(timeout));
 
     if !args.replace {
@@ -101,6 +102,11 @@ fn import(args: Args) -> Result<()> {
     }
     passes.find_extra_keys(args.delete)?;
     let unasked = run_rounds(&args, &tracker, &replicas, &mut passes)?;
+    // A node of the last release has none.
+    ensure!(
+        rebuild_id.zip(target(timeout).rebuild_id()?).is_none_or(|(before, now)| before == now),
+        "a shard has been rebuilt by `recover` or `trust-disk`, and may have lost keys that had been copied; {AGAIN}"
+    );
 
     let mut omissions = source.omissions()?;
     omissions.extend(unasked.iter().map(|at| {

@@ -114,6 +114,7 @@ pub(crate) fn run_once(
         slow_log: Arc::new(SlowLog::new(config.threads)),
         events: EventLog::default(),
         cache_allowance: shares.caches.into(),
+        rebuild_id: Default::default(),
         worker_metrics: mailboxes.iter().map(|_| Mutex::default()).collect(),
         mailboxes,
     });

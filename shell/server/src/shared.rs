@@ -58,6 +58,8 @@ pub struct Shared {
     pub events: EventLog,
     /// What the workers' caches may hold between them just now.
     pub cache_allowance: AtomicUsize,
+    /// The latest map's [`rebuild_id`](tallyport_model::placement::ShardMap::rebuild_id).
+    pub rebuild_id: std::sync::atomic::AtomicU64,
     /// Each worker's mailbox.
     pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
     /// What each worker last published.

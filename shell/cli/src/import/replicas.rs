@@ -3,10 +3,12 @@
 //! A master that has been failed over goes on calling itself one. But a promotion ends the replica's
 //! link to it, and each Redis counts the links that it has accepted, so none can end unseen. The import
 //! succeeds only if every link that is listed acknowledges something new, and every link that has ended
-//! belonged to a process that has made another since.
+//! belonged to a process that has made another since. That is counted for each server by itself, so
+//! that a link which ended elsewhere explains nothing.
 
 use std::{
     collections::BTreeSet,
+    iter::repeat,
     sync::{Arc, Mutex, MutexGuard},
     thread::{self, sleep},
     time::{Duration, Instant},
@@ -51,8 +53,10 @@ struct Server {
     report: Report,
     ended_before_import: i64,
     has_lost_count: bool,
-    /// The links that it has been seen to have to a master.
-    own_links: BTreeSet<String>,
+    /// The latest link that it has been seen to have to a master, and that master's number once it is known.
+    own_link: Option<(String, Option<usize>)>,
+    /// How many of its replicas' links have been seen to give way to others.
+    renewed_links: i64,
 }
 
 impl<'a> Replicas<'a> {
@@ -64,6 +68,7 @@ impl<'a> Replicas<'a> {
         let (servers, masters) = (servers.collect(), source.masters.len());
         let mut tree = Tree { servers, masters, dialled: BTreeSet::new() };
         tree.ask_all();
+        tree.ask_again();
         let tree = Arc::new(Mutex::new(tree));
         let weak = Arc::downgrade(&tree);
         thread::spawn(move || {
@@ -82,7 +87,7 @@ impl<'a> Replicas<'a> {
         tree.dialled.clear();
         tree.ask_again();
         // These links were given up before the marks are taken, so they can never acknowledge one.
-        let renewed: usize = tree.replicas().map(|it| it.own_links.len().saturating_sub(1)).sum();
+        let renewed = Vec::from_iter(tree.servers.iter().map(|it| it.renewed_links));
         let masters = || self.source.masters.iter();
         let mut connections: Vec<_> = masters().map(|it| it.connect()).collect::<Result<_>>()?;
         let mut offsets = || -> Result<Vec<u64>> {
@@ -101,7 +106,10 @@ impl<'a> Replicas<'a> {
             sleep(ACK_INTERVAL);
         }
         ensure!(
-            tree.servers.iter().map(Server::ended_links).sum::<i64>() <= renewed as i64,
+            tree.servers
+                .iter()
+                .zip(renewed.into_iter().chain(repeat(0)))
+                .all(|(it, renewed)| it.ended_links() <= renewed),
             "Redis may have failed over, since a replica has left its master, and has not been seen to return; {AGAIN}"
         );
         Ok(tree.unasked())
@@ -134,11 +142,37 @@ impl Tree {
             if let Ok(own_link) = self.servers[number].ask()
                 && self.master_of(&self.servers[number].report).is_some()
             {
-                self.servers[number].own_links.extend(own_link);
+                own_link.into_iter().for_each(|it| self.note_own_link(number, it));
                 self.add_replicas_of(number);
             }
             number += 1;
         }
+    }
+
+    /// A link's master is the server that lists its replica between two sights of that link.
+    fn note_own_link(&mut self, replica: usize, name: String) {
+        let master = match self.servers[replica].own_link.take() {
+            Some((earlier, master)) if earlier == name => {
+                master.or_else(|| self.lister_of(replica))
+            }
+            Some((_, Some(master))) => {
+                self.servers[master].renewed_links += 1;
+                None
+            }
+            _ => None,
+        };
+        self.servers[replica].own_link = Some((name, master));
+    }
+
+    /// The one server that has answered, and lists this replica's address.
+    fn lister_of(&self, replica: usize) -> Option<usize> {
+        let lists = |server: &Server| {
+            let mut links = server.report.links().into_iter();
+            server.connection.is_some()
+                && links.any(|it| it.address() == self.servers[replica].address)
+        };
+        let mut listers = (0..self.servers.len()).filter(|&it| lists(&self.servers[it]));
+        listers.next().filter(|_| listers.next().is_none())
     }
 
     /// A replica that is found late cannot say when its own links ended, so they all count.
@@ -205,7 +239,8 @@ impl Server {
             report,
             ended_before_import,
             has_lost_count: false,
-            own_links: BTreeSet::new(),
+            own_link: None,
+            renewed_links: 0,
         }
     }
 

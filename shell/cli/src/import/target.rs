@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use tallyport_client::{
     Client, Error, Transaction,
-    redis::{Cmd, Pipeline, Value},
+    redis::{Cmd, InfoDict, Pipeline, Value},
 };
 use tallyport_model::Slot;
 
@@ -54,6 +54,13 @@ impl Target {
             skew / 1000
         );
         Ok(())
+    }
+
+    /// Changes whenever a shard is rebuilt. A read comes first, so that the node which tells is in touch.
+    pub fn rebuild_id(&mut self) -> Result<Option<String>> {
+        let replies = self.read_each([command(("EXISTS", "key")), command(("INFO", "server"))])?;
+        let info = replies.into_iter().last().context("INFO got no reply")?;
+        Ok(parse::<InfoDict>(info)?.get("rebuild_id"))
     }
 
     pub fn write(&mut self, key: &[u8], write: Cmd) {

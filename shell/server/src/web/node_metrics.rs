@@ -91,6 +91,8 @@ pub fn info_fields(node: &Shared) -> Vec<InfoField> {
         name: "cluster_id",
         value: format!("{:016x}", cluster.0),
     }));
+    let rebuild_id = format!("{:016x}", node.rebuild_id.load(Relaxed));
+    info_fields.push(InfoField { section: "Server", name: "rebuild_id", value: rebuild_id });
     let node_metrics = node_metrics(node, &node.worker_metrics()).into_iter();
     info_fields.extend(node_metrics.map(|(section, name, value)| InfoField {
         section,

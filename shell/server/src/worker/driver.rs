@@ -517,6 +517,7 @@ impl Dispatcher {
             Effect::Map(map) => {
                 self.supersede_other_directories(map.cluster);
                 self.node.events.set_map(map.clone());
+                self.node.rebuild_id.store(map.rebuild_id(), Relaxed);
                 self.node.address_book.set_version(map.cluster_version());
                 self.node.disk.sync_counts().track(&map);
                 self.update_addresses(map);

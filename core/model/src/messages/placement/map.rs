@@ -259,6 +259,12 @@ impl Delta {
 }
 
 impl ShardMap {
+    /// Changes whenever a group is rebuilt, and so may have lost commits.
+    pub fn rebuild_id(&self) -> u64 {
+        let latest = self.groups.values().filter_map(|it| it.cuts.last());
+        latest.fold(0, |sum, cut| sum.wrapping_add(cut.term))
+    }
+
     /// The version that `init` writes. Every later one was committed by the map's own group.
     pub const FIRST_VERSION: u64 = 1;
     /// No group for the map commits this many versions.
