@@ -26,6 +26,7 @@
 | [revoked-between-workers](revoked-between-workers.md) | A request that one worker passed to another went on under the newer users, and it is now refused unless both go by the same edition. |
 | [revoked-on-stalled-disk](revoked-on-stalled-disk.md) | A node enforced new users only once it had saved them, and went on coordinating meanwhile. |
 | [revoked-script-runs](revoked-script-runs.md) | A script that waited in a pipeline kept the rights that its user had when it was compiled. |
+| [revoked-user-reads-snapshot](revoked-user-reads-snapshot.md) | A leader that had been cut off and deposed served pinned reads to a user whose deletion had been confirmed. |
 | [revoked-without-seeds](revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
 | [stranger-files](stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |

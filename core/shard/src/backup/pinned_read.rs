@@ -1,7 +1,8 @@
 //! Reading a pinned snapshot: steps, and the pages of a backup.
 //!
 //! Rows come from the pin's view with its patch laid over them, and never from the leader's cache.
-//! They can no longer change, so an answer waits for no intent, batch or round. Steps count
+//! They can no longer change, so an answer waits for no intent or batch. It does wait for a round, since
+//! a leader that has been deposed may not know that its reader's rights are gone. Steps count
 //! against the [budget of the turn](crate::limits::turn_budget), like those of any other read.
 
 use std::{collections::BTreeMap, ops::Bound};
@@ -21,7 +22,7 @@ use crate::{
     backup::pin::{PinnedSnapshot, Pins},
     context::{Caller, Context},
     eval::plan::{Limits, Plan},
-    ids::{CacheLoad, LoadFor, LoadId},
+    ids::{BatchId, CacheLoad, LoadFor, LoadId},
     mvcc::{
         cache::{BlockedRequest, Cache},
         census::ReadPoint,
@@ -161,7 +162,8 @@ impl PinnedReads {
         else {
             unreachable!("an export has no steps")
         };
-        ctx.outbox.send(caller.reply(report_of(&read.plan, &read.cache, read.room)));
+        let report = report_of(&read.plan, &read.cache, read.room);
+        ctx.outbox.send_confirmed(BatchId::NONE, caller.reply(report));
         ctx.cache.cost.include(&read.cache.cost);
     }
 

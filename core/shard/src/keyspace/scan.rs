@@ -125,8 +125,8 @@ impl Scans {
             return outbox.send(caller.reply(ControlResponse::Lost));
         };
         let Scope::Names { from, count } = scope else {
-            return outbox
-                .send(reply(caller, KeyScan { others: frozen.key_count, ..KeyScan::default() }));
+            let count = KeyScan { others: frozen.key_count, ..KeyScan::default() };
+            return outbox.send_confirmed(BatchId::NONE, reply(caller, count));
         };
         // The view may lack the keys that were deleted just after the pin.
         let patched = frozen.patch.range(Blob::new(&row_keys::heads_from(from))..);
