@@ -53,7 +53,8 @@ impl Error {
         }
     }
 
-    /// Whether it says nothing of its command, and so must not become an ID's outcome.
+    /// Whether it says nothing of its command, and so must not become an ID's outcome. The client packages
+    /// know those that another copy may not meet by their first words, so begin a new one with `ERR script`.
     pub fn may_pass(&self) -> bool {
         matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN, TOO_MUCH_SOURCE, TOO_MANY_SCRIPTS].contains(&&**text))
             || matches!(self, Error::Reply(text) if text.starts_with(tallyport_lua::COMPILE_ERROR))

@@ -15,3 +15,5 @@ The packages took one node's `WRONGPASS` for final, although that node could not
 **Wrong guesses.** None.
 
 **The cost.** A wrong password costs up to five logins for each call. The node's own answer is unchanged, so a stock client still gets `WRONGPASS` there, and any client gets `NOPERM` for a right that was granted during the cut.
+
+`tools/defects/cut_off_node_denies_password.py` shows the node's own answer, and is expected to fail.

@@ -14,4 +14,4 @@ Containers that started while the other machines were down took their cluster fo
 
 **The cost.** In a cluster on one machine, one node asks one more question in each round.
 
-**What is left.** Nodes name their kernels only from cluster version 2, since `f4bd482c` cannot read that answer. Until the upgrade is finalized, containers are told apart only by their addresses.
+**What is left.** Nodes name their kernels only from cluster version 2, since `f4bd482c` cannot read that answer. Until the upgrade is finalized, containers are told apart only by their addresses. The expected failure is `containers_share_a_vote_before_the_upgrade_is_finalized`.

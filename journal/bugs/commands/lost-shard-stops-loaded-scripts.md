@@ -15,3 +15,5 @@ Every search for a script needed the shard that counts flushes.
 **Wrong guesses.** None.
 
 **The cost.** During such an outage a node may run a flushed script. `SCRIPT LOAD` still needs that shard, or it could store a script where no other node looks.
+
+`tools/defects/lost_shard_stops_script_load.py` shows that, and is expected to fail.

@@ -70,6 +70,7 @@
 | [read-before-moved](read-before-moved.md) | A `TXN` was answered `MOVED` although a read and then a write had run before it, so a client that resends whole pipelines got a read that saw the later write. |
 | [redirect-after-unordered](redirect-after-unordered.md) | A read that was sent while its connection was `UNORDERED` did not stop a later `MOVED`, although the writes after `CLIENT UNORDERED OFF` are ordered behind it. |
 | [redirected-for-good](redirected-for-good.md) | A client that sent commands faster than it read their replies was refused for ever after a `MOVED`, and its connection now ends two seconds after that reply is sent. |
+| [redis-rs-pays-twice](redis-rs-pays-twice.md) | A node that was cut off ended a connection of redis-rs in mid-pipeline, and its cluster client sent the whole pipeline again. |
 | [refused-read-before-moved](refused-read-before-moved.md) | A read that its session had refused for overload did not count as a read before a write, so a `MOVED` could follow the two. |
 | [refused-write-before-moved](refused-write-before-moved.md) | A plain write that was refused before it was compiled, or any command that was dropped for want of memory, did not keep a `MOVED` from following. |
 | [resent-after-hang-up](resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |

@@ -15,3 +15,5 @@ A snapshot that was older than the first use of `--accept-partial-transactions` 
 **The cost.** Real copies from different moments need two starts.
 
 **What is left.** Together with `--new-cluster`, the flag is the documented way to read lost disks or to make a staging cluster from copies, in one start. If both are left in, the disks and the command line are the same as in that use, so no node can tell.
+
+`tools/defects/both_flags_left_in.py` shows that, and is expected to fail.

@@ -15,3 +15,5 @@ A node's own disk, put back after an older copy was trusted, ignored the cluster
 **Wrong guesses.** None.
 
 **The cost.** The node exits, so only its log says why. The other nodes' `status` still shows it as down.
+
+`tools/defects/status_misses_diverged_exit.py` shows that, and is expected to fail.

@@ -15,3 +15,5 @@ Lettuce decodes a resent command's reply into the output that holds part of the 
 **Wrong guesses.** None.
 
 **The cost.** The fault is Lettuce's, and remains for its own outputs, such as those of `MGET` and `EXEC`. No reply of the node's can prevent it.
+
+`tools/defects/lettuce_garbles_own_output.py` shows that, and is expected to fail.

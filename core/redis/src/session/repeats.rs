@@ -11,8 +11,9 @@ use crate::api::Call;
 
 /// These libraries read replies while they send, and never resend a command that has had one.
 const RESEND_ONLY_UNANSWERED: [&str; 3] = ["Lettuce", "ioredis", "node-redis"];
-/// These share one connection among their callers, and read replies while they send.
-const MULTIPLEX: [&str; 3] = ["rueidis", "redis-rs", "SE.Redis"];
+/// These share one connection among their callers, and read replies while they send. So does redis-rs, but
+/// its cluster client resends a whole pipeline.
+const MULTIPLEX: [&str; 2] = ["rueidis", "SE.Redis"];
 
 /// The writes without IDs that a connection has begun.
 #[derive(Clone, Copy, PartialEq)]

@@ -14,6 +14,7 @@ use tallyport_model::{
     },
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, ReadOp, Test, UnixMillis, WriteOp},
+    version::Version,
 };
 
 use super::{SHARDS, cluster_with};
@@ -39,7 +40,11 @@ struct Drill {
 
 impl Drill {
     fn new() -> Drill {
-        let run = cluster_with(3, |setup| setup.skew = Duration::ZERO);
+        Drill::at(Version::NEWEST)
+    }
+
+    fn at(version: Version) -> Drill {
+        let run = cluster_with(3, |setup| (setup.skew, setup.version) = (Duration::ZERO, version));
         let mut drill = Drill { run, key: Blob::default() };
         let shard = drill.await_leadership(None);
         drill.key = drill.run.unused_key(shard);
@@ -565,11 +570,14 @@ fn move_beside_first(run: &mut Run, machine: usize) {
 impl Drill {
     /// The first two nodes share a machine.
     fn on_two_machines() -> Drill {
-        let mut drill = Drill::with_history();
-        move_beside_first(&mut drill.run, 1);
-        drill.run.recover().unwrap();
-        drill.await_leadership(Some(tallyport_model::Slot::of(&drill.key).shard(SHARDS)));
-        drill
+        Drill::with_history().with_two_machines()
+    }
+
+    fn with_two_machines(mut self) -> Drill {
+        move_beside_first(&mut self.run, 1);
+        self.run.recover().unwrap();
+        self.await_leadership(Some(tallyport_model::Slot::of(&self.key).shard(SHARDS)));
+        self
     }
 
     fn set_shared_clock(&mut self, seconds_fast: i64) {
@@ -600,7 +608,17 @@ fn two_nodes_on_one_machine_give_its_clock_one_vote() {
 
 #[test]
 fn containers_without_zones_share_a_vote_before_they_have_heard_another_machine() {
-    let mut drill = Drill::on_two_machines();
+    restart_containers_alone(Drill::on_two_machines());
+}
+
+/// An expected failure: journal/bugs/clocks/one-zone-outvotes.md says why.
+#[test]
+#[should_panic(expected = "stores_an_expiring_key")]
+fn containers_share_a_vote_before_the_upgrade_is_finalized() {
+    restart_containers_alone(Drill::at(Version::FIRST).with_two_machines());
+}
+
+fn restart_containers_alone(mut drill: Drill) {
     drill.set_until(drill.now() + i64::from(DAY) * 1000);
     drill.run.cluster.crash(2);
     for machine in [0, 1] {

@@ -122,7 +122,9 @@ fn many_callers_that_never_fall_quiet_are_sent_away_once_all_that_was_read_is_an
 
 #[test]
 fn a_pipeline_that_only_looks_like_many_callers_is_not_cut_short() {
-    for (library, is_ended) in [("\"\"", false), ("redis-py", false), ("rueidis", true)] {
+    for (library, is_ended) in
+        [("\"\"", false), ("redis-py", false), ("redis-rs", false), ("rueidis", true)]
+    {
         let mut cut_off = CutOff::new(true);
         cut_off.client.peer.send(format!("CLIENT SETINFO lib-name {library}\r\n"));
         for key in 0..100 {
