@@ -51,7 +51,7 @@ mod worker_loads;
 pub use agent::Agent;
 pub use api::{Effect, Identity, PlacementView, ReplicaAssignment, RunStatus, Tuning};
 pub use failure_domain::zone_key;
-pub use local_map_store::{history_in, required_version};
+pub use local_map_store::{history_in, parent_in, required_version};
 pub use planner::map_query;
 pub use startup::{relocation::has_moved, sync_check};
 pub use tallyport_model::disk::Stop;

@@ -18,7 +18,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    ClusterId, Instant, NodeId,
+    ClusterId, GroupId, Instant, NodeId,
     codec::{self, Malformed},
     consistency::Consistency,
     event::Event,
@@ -46,6 +46,12 @@ pub fn required_version(record: Option<&[u8]>) -> Version {
 pub fn history_in(record: Option<&[u8]>) -> HistoryId {
     let map = Record::decode(record).ok().and_then(|record| record.map);
     map.map_or(HistoryId::NONE, |map| map.lineage.current())
+}
+
+/// The shard whose split makes this one, by the map in this record.
+pub fn parent_in(record: &[u8], child: GroupId) -> Option<GroupId> {
+    let map = Record::decode(Some(record)).ok()?.map?;
+    Some(map.slots_with(u16::MAX).origin(child)?.parent)
 }
 
 fn take_required(record: &mut &[u8]) -> Result<Version, Malformed> {

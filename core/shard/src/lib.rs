@@ -56,6 +56,6 @@ pub use leader::Leader;
 pub use limits::full_disk::Reserve;
 pub use loss_scan::{Barrier, LogScan};
 pub use mvcc::cache::prefetch::Prefetch;
-pub use split::{SplitOrder, child::Child, cut_in};
+pub use split::{SplitOrder, child::Child, cut_in, keeps_rows_of};
 pub use transferee_warm_up::Standby;
 pub use txn::records::{commits_in, drops_in};

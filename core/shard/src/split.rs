@@ -101,6 +101,15 @@ pub fn cut_in(row: &[u8], value: &[u8]) -> Option<(GroupId, Timestamp)> {
     ownership.children.last().map(|&(child, _)| (child, ownership.cut_at)).or(ownership.born)
 }
 
+/// Whether a parent, whose rows these are, still has all that it has copied to a child.
+pub fn keeps_rows_of(child: GroupId, row: &dyn Fn(&[u8]) -> Option<Blob>) -> bool {
+    let Some(ownership) = row(crate::row_keys::OWNERSHIP) else { return true };
+    codec::decode(&ownership).is_ok_and(|Ownership { children, .. }| match children.last() {
+        Some(&(latest, _)) if latest == child => row(crate::row_keys::FROZEN).is_some(),
+        latest => latest.is_none_or(|&(it, _)| it < child),
+    })
+}
+
 /// What a load is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum SplitLoad {

@@ -53,6 +53,8 @@
 | [recover-waits-for-ever](recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
 | [revived-cut](revived-cut.md) | **Fixed at cluster version 2,** where the parent keeps its rows until the child serves. The first fix, which is described first, is still used at every version. |
 | [revived-cut-tears-trades](revived-cut-tears-trades.md) | `recover` again discards a cut that is proved stale, and revives the commits of a kept cut's intents if it rebuilds both halves. Other cases are open. |
+| [salvage-lists-sold-swords](salvage-lists-sold-swords.md) | A split's unfinished copy was listed as lost although the old shard had lost nothing, and repairing its keys made second swords. |
+| [salvage-waits-for-room](salvage-waits-for-room.md) | It waited for ever, in silence, for room for its second copy of the log. |
 | [split-hidden-from-status](split-hidden-from-status.md) | **Who found it.** The simulator, with the revived cut. |
 | [split-loses-settings](split-loses-settings.md) | **Who found it.** An independent model's review of the code. |
 | [split-suspicions](split-suspicions.md) | An independent model's review of the code and of this journal raised these. The trials were tests of the protocol, and were not kept. |

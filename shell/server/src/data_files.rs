@@ -265,6 +265,8 @@ pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
     let describe = tallyport_node::describe_entry;
     Ok(storage::salvage(&storage::Config {
         describe,
+        parent_in: tallyport_node::parent_in,
+        keeps_rows_of: tallyport_node::keeps_rows_of,
         ..storage::Config::new(dir, SALVAGE_MEMORY, 1)
     })?)
 }

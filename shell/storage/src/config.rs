@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::placement::HistoryId;
+use tallyport_model::{Blob, GroupId, placement::HistoryId};
 
 pub(crate) const MIB: u64 = 1 << 20;
 
@@ -63,7 +63,14 @@ pub struct Config {
     pub describe: fn(&[u8], Lines),
     /// Gives the history that a node's record is in.
     pub history_in: fn(Option<&[u8]>) -> HistoryId,
+    /// Gives the shard whose split makes another, by a node's record.
+    pub parent_in: fn(&[u8], GroupId) -> Option<GroupId>,
+    /// Says whether a parent with these rows still has all that it has copied to a child.
+    pub keeps_rows_of: fn(GroupId, RowSource) -> bool,
 }
+
+/// Gives the value of a shard's row, if it has that row.
+pub type RowSource<'a> = &'a dyn Fn(&[u8]) -> Option<Blob>;
 
 impl Config {
     /// Derives every budget from `memory` and the number of workers.
@@ -81,6 +88,8 @@ impl Config {
             scrub_period: Duration::ZERO,
             damage_count: Arc::default(),
             history_in: |_| HistoryId::NONE,
+            parent_in: |_, _| None,
+            keeps_rows_of: |_, _| false,
             describe: |body, line| line(format_args!("{}", body.escape_ascii())),
         }
     }

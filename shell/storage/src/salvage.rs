@@ -21,6 +21,7 @@ use tallyport_model::{
     disk::{Applied, Entry, Position, ReplicaRecord},
 };
 
+use self::unfinished_copy::Verdict;
 use crate::{
     Config, OpenError,
     config::Access,
@@ -91,18 +92,30 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let losses = replicas.iter().map(|replica| (replica.group, replica.lost)).collect();
     let (mut stranded, mut unfinished_copies, mut stored_copies) =
         (Vec::new(), Vec::new(), Vec::new());
+    let mut superseded = Vec::new();
+    let may_have_lost = |it: &Replica| it.lost > 0 || has_lost_records || lost_writes != Some(0);
+    for replica in replicas.iter().filter(|it| it.group != GroupId::MAP && may_have_lost(it)) {
+        let (group, parent) = (replica.group, (config.parent_in)(&node, replica.group));
+        let parent = replicas.iter().find(|it| Some(it.group) == parent && !may_have_lost(it));
+        match unfinished_copy::judge(replica, parent, &engine, config) {
+            Some(Verdict::Superseded) => superseded.push(group),
+            Some(Verdict::Needed) => unfinished_copies.push(group),
+            None => {}
+        }
+    }
     for replica in &mut replicas {
         let group = replica.group;
-        let may_have_lost = replica.lost > 0 || has_lost_records || lost_writes != Some(0);
-        if may_have_lost && group != GroupId::MAP && unfinished_copy::is_one(replica, &engine) {
-            unfinished_copies.push(group);
+        if superseded.contains(&group) {
+            replica.stranded.clear();
+        }
+        if unfinished_copies.contains(&group) {
             stored_copies.extend(replica.stored.map(|_| group));
             let unstored =
                 replica.entries.iter().filter(|it| Some(it.position.index) > replica.stored);
             stranded.extend(unstored.map(|entry| (group, entry.clone())));
         }
         stranded.extend(replica.stranded.drain(..).map(|entry| (group, entry)));
-        replica.record.verification.is_rolled_back |= may_have_lost;
+        replica.record.verification.is_rolled_back |= may_have_lost(replica);
         replica.record.verification.is_salvaged = true;
     }
 
@@ -111,9 +124,15 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let sync_seq = surviving.sync_seq.max(witnessed);
     let (path, new_path) = (config.dir.join(LOG), config.dir.join(NEW_LOG));
     fs_util::if_found(fs::remove_dir_all(&new_path))?;
+    // Nothing here would ever make room.
+    space.stop_waiting();
     let files = Files::new(config, space, notifier, Access::ReadWrite);
     let logs = replicas.into_iter().map(|it| Ok((it.group, it.record, 0, it.entries)));
-    log::create(config, &new_path, files, (directory.secret(), sync_seq), Some(node), logs)?;
+    log::create(config, &new_path, files, (directory.secret(), sync_seq), Some(node), logs)
+        .map_err(|error| {
+        _ = fs::remove_dir_all(&new_path);
+        io::Error::other(format!("nothing has changed, since a second copy of the log could not be written; check that the disk has room ({error})"))
+    })?;
 
     let original = keep_original(&config.dir)?;
     let list = |mut listing: Listing| {

@@ -175,7 +175,7 @@ impl Space {
     /// Called when a write found no room. Returns whether to try again.
     pub fn wait_for_room(&self) -> bool {
         if self.is_stopping() {
-            return false;
+            return self.drop_ballast();
         }
         self.announce(&mut self.level.lock().expect("not poisoned"), Level::Critical);
         if !self.drop_ballast() {

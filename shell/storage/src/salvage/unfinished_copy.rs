@@ -1,9 +1,10 @@
 //! A new shard that has lost the end of its split is a mere copy again.
 //!
 //! Part of a copy is no state that the parent ever had, so a recovery deletes it. The parent may have deleted
-//! those keys already, so a salvage lists all of them.
+//! those keys already, so a salvage lists all of them. But the copy is behind a parent that still has them,
+//! and would then list keys that have since been deleted.
 
-use std::io;
+use std::{cell::Cell, io};
 
 use tallyport_model::{
     Blob, GroupId,
@@ -12,24 +13,60 @@ use tallyport_model::{
 };
 
 use super::Replica;
-use crate::{engine::Engine, listing::Listing};
+use crate::{Config, engine::Engine, listing::Listing};
 
 /// The row in which a split counts the chunks received. It exists until the group becomes a shard.
 const RECEIVED: &[u8] = &[Prefix::Ledger as u8, 33];
 const PAGE_BYTES: usize = 1 << 20;
 
-pub(super) fn is_one(replica: &Replica, engine: &Engine) -> bool {
+pub(super) enum Verdict {
+    /// The parent has all of the copy's keys, as they are now.
+    Superseded,
+    /// It may be all that is left of some.
+    Needed,
+}
+
+/// Judges the replica, if it is such a copy.
+pub(super) fn judge(
+    replica: &Replica,
+    whole_parent: Option<&Replica>,
+    engine: &Engine,
+    config: &Config,
+) -> Option<Verdict> {
+    row(replica, RECEIVED, engine).ok()??;
+    let is_superseded = |parent| {
+        let is_readable = Cell::new(true);
+        let read = |name: &[u8]| {
+            row(parent, name, engine).inspect_err(|()| is_readable.set(false)).ok()?
+        };
+        (config.keeps_rows_of)(replica.group, &read) && is_readable.get()
+    };
+    Some(if whole_parent.is_some_and(is_superseded) {
+        Verdict::Superseded
+    } else {
+        Verdict::Needed
+    })
+}
+
+/// One of a replica's own records, as the entries that are kept leave it. It fails at damage in the engine.
+fn row(replica: &Replica, name: &[u8], engine: &Engine) -> Result<Option<Blob>, ()> {
     let changes = replica.entries.iter().filter(|it| it.kind == EntryKind::Rows);
     let changes = changes.flat_map(|entry| Changes::decode(&entry.body).map_while(Result::ok));
     let logged = changes.filter_map(|change| match change {
-        Change::Put { row: RECEIVED, .. } | Change::Create { row: RECEIVED, .. } => Some(true),
-        Change::Delete { row: RECEIVED } => Some(false),
+        Change::Put { row, value } | Change::Create { row, value } if row == name => {
+            Some(Some(value))
+        }
+        Change::Delete { row } if row == name => Some(None),
         _ => None,
     });
-    logged.last().unwrap_or_else(|| {
-        let rows = engine.load(replica.group, &Query::Row(Blob::new(RECEIVED)));
-        replica.stored.is_some() && rows.is_ok_and(|rows| !rows.is_empty())
-    })
+    match logged.last() {
+        Some(value) => Ok(value.map(Blob::new)),
+        None if replica.stored.is_none() => Ok(None),
+        None => {
+            let rows = engine.load(replica.group, &Query::Row(Blob::new(name))).map_err(drop)?;
+            Ok(rows.first().map(|it| Blob::new(&it.value)))
+        }
+    }
 }
 
 /// Lists the part that the engine has. Damage there ends only this part of the listing.
