@@ -12,6 +12,8 @@
 //! Among hundreds of nodes it asks only a sample, and slowly. Those questions would each need a connection,
 //! and after a reboot or an overload, a great many nodes would ask them at once.
 
+mod former_leaders;
+
 use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::Coordinator;
@@ -21,6 +23,7 @@ use tallyport_model::{
     transport,
 };
 
+use self::former_leaders::FormerLeaders;
 use crate::Config;
 
 /// A node that answered for a shard this recently is taken to lead it, whatever the map prefers.
@@ -61,6 +64,7 @@ pub(crate) struct ClientRoutes {
     /// Whom each of this node's replicas follows, and since when. A shard's silence is known only
     /// while requests want it, which ends when its clients have left.
     followed: HashMap<GroupId, (Option<NodeId>, Instant)>,
+    former_leaders: FormerLeaders,
 }
 
 impl ClientRoutes {
@@ -80,6 +84,7 @@ impl ClientRoutes {
             lister_version: 0,
             exits,
             followed,
+            former_leaders: FormerLeaders::default(),
         }
     }
 
@@ -87,6 +92,9 @@ impl ClientRoutes {
         self.exits.retain(|&(_, at)| now - at < EXIT_DELAY);
         (self.map, self.map_changed) = (Some(map.clone()), now);
         self.set_members(map);
+        if !self.me.cluster_mode.is_empty() {
+            self.former_leaders.set_map(map, now);
+        }
     }
 
     /// Finds the lister by the newest map, even if the disk never saves that.
@@ -125,7 +133,8 @@ impl ClientRoutes {
         let map = self.map.clone()?;
         let leaders = (0..map.shards).map(|it| self.choose(&map, GroupId(it), coordinator, now));
         let (leaders, exited) = (leaders.collect(), self.exits.iter().map(|it| it.0).collect());
-        Some(Topology { map, me: self.me.clone(), leaders, exited })
+        let former_leaders = self.former_leaders.list(now);
+        Some(Topology { map, me: self.me.clone(), leaders, former_leaders, exited })
     }
 
     pub fn is_cut_off(&self) -> bool {

@@ -109,7 +109,13 @@ fn topology() -> Box<Topology> {
         users: Default::default(),
     };
     let (leaders, exited) = (vec![NodeId(2), NodeId(1)], Vec::new());
-    Box::new(Topology { map: Arc::new(map), me: profile(1), leaders, exited })
+    Box::new(Topology {
+        map: Arc::new(map),
+        me: profile(1),
+        leaders,
+        former_leaders: Vec::new(),
+        exited,
+    })
 }
 
 #[test]
@@ -132,6 +138,18 @@ fn cluster_describes_each_shard_with_its_leader_first() {
     assert_eq!(send("CLUSTER MYID"), "$40 n1");
     assert_eq!(send("CLUSTER KEYSLOT x{foo}"), ":12182");
     assert!(send("INFO cluster").contains("cluster_enabled:1"));
+}
+
+#[test]
+fn a_node_that_has_just_exchanged_all_its_shards_keeps_a_slot_of_each() {
+    let mut connection = Connection::new(true);
+    connection.send("CLUSTER NODES");
+    connection.topology.former_leaders = vec![(NodeId(1), GroupId(0)), (NodeId(3), GroupId(1))];
+    let nodes = connection.send("CLUSTER NODES");
+    assert!(
+        nodes.contains("connected 8191 8192-16383\n") && nodes.ends_with("connected 0-8190"),
+        "{nodes}"
+    );
 }
 
 #[test]

@@ -20,6 +20,7 @@
 | [queued-without-watch](queued-without-watch.md) | The Python client sent commands that had been queued after a lost watch if a later `WATCH` came before the block's end, and it now refuses that block. |
 | [read-after-exec](read-after-exec.md) | The Python client ran a block twice if its `EXEC` was sent by hand and a later read on the same pipeline lost its connection. |
 | [read-locks-expire](read-locks-expire.md) | The script that renews them cost the square of its length across shards, and was refused, and a long script now reads ahead. |
+| [redisson-cluster-loses-node](redisson-cluster-loses-node.md) | A node came back from a short cut to lead wholly different shards, and Redisson in cluster mode never used it again. |
 | [refused-block-id](refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
 | [refused-watch-reads-as-final](refused-watch-reads-as-final.md) | `EXEC` answered `EXECABORT` after a `WATCH` that had only been refused as `UNAVAILABLE` or `OVERLOADED`, and now treats it as any other `WATCH` that failed. |
 | [rounded-integer-reply](rounded-integer-reply.md) | An integer reply near or beyond 2^53 came out of the TypeScript client as another number, so the outcome of a block could show a balance that never was. |

@@ -102,10 +102,11 @@ struct ReplyCache {
 
 impl ReplyCache {
     fn get_or_write(&mut self, topology: &Topology, variant: Variant) -> &[u8] {
-        let Topology { map, me, leaders, exited } = topology;
+        let Topology { map, me, leaders, former_leaders, exited } = topology;
         let is_same = |old: &Topology| {
             Arc::ptr_eq(&old.map, map)
                 && (&old.me, &old.leaders, &old.exited) == (me, leaders, exited)
+                && old.former_leaders == *former_leaders
         };
         if !self.topology.as_ref().is_some_and(is_same) {
             *self = ReplyCache { topology: Some(topology.clone()), replies: Vec::new() };
@@ -259,13 +260,38 @@ fn nodes(topology: &Topology) -> String {
             format!("{} {host}:{port}@0 {flags} - 0 0 {epoch} connected", name.escape_ascii()),
         );
     }
-    for ((_, first, last), leader) in ranges(topology).zip(&topology.leaders) {
-        let line = lines.get_mut(leader).expect("every leader has an address");
+    let kept = kept_slots(topology);
+    let mut owned = Vec::from_iter(kept.iter().map(|(&slot, &node)| (slot, slot, node)));
+    for ((_, mut first, last), &leader) in ranges(topology).zip(&topology.leaders) {
+        for (&slot, _) in kept.range(first..=last) {
+            owned.extend((first < slot).then(|| (first, slot - 1, leader)));
+            first = slot + 1;
+        }
+        owned.extend((first <= last).then_some((first, last, leader)));
+    }
+    owned.sort_unstable();
+    for (first, last, leader) in owned {
+        let line = lines.get_mut(&leader).expect("every leader has an address");
         let written =
             if first == last { write!(line, " {first}") } else { write!(line, " {first}-{last}") };
         written.expect("a string takes any text");
     }
     lines.into_values().map(|line| line + "\n").collect()
+}
+
+/// A slot of each shard that a leader has [just lost](Topology::former_leaders), which it is still said to have.
+fn kept_slots(topology: &Topology) -> BTreeMap<u16, NodeId> {
+    let (slots, mut kept) = (topology.map.slots(), BTreeMap::new());
+    for &(node, shard) in &topology.former_leaders {
+        if let Some(range) = slots.range(shard)
+            && topology.leaders[usize::from(shard.0)] != node
+            && topology.leaders.contains(&node)
+        {
+            let free = (range.first.0 + 1..=range.last.0).rfind(|it| !kept.contains_key(it));
+            kept.extend(free.map(|slot| (slot, node)));
+        }
+    }
+    kept
 }
 
 /// The state is always `ok`, because a client that is told otherwise stops using the shards that serve.

@@ -613,7 +613,7 @@ fn containers_without_zones_share_a_vote_before_they_have_heard_another_machine(
 
 /// An expected failure: journal/bugs/clocks/one-zone-outvotes.md says why.
 #[test]
-#[should_panic(expected = "stores_an_expiring_key")]
+#[should_panic(expected = "to have come")]
 fn containers_share_a_vote_before_the_upgrade_is_finalized() {
     restart_containers_alone(Drill::at(Version::FIRST).with_two_machines());
 }

@@ -15,6 +15,8 @@ pub struct Topology {
     pub me: Profile,
     /// For each shard, the node to which clients should send its commands.
     pub leaders: Vec<NodeId>,
+    /// The nodes that have lately lost all the shards that they led, each with one of those.
+    pub former_leaders: Vec<(NodeId, crate::GroupId)>,
     /// The nodes whose processes have been seen to end.
     pub exited: Vec<NodeId>,
 }
