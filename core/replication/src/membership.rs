@@ -188,8 +188,12 @@ impl MembershipTarget {
         // Swap the voters, once the new ones and a majority of the target have caught up.
         let is_ready =
             |id| id == ctx.replica || leadership.peer(id).is_some_and(|peer| peer.caught_up);
-        let is_safe =
-            promote.iter().all(|&id| is_ready(id)) && quorum::is_majority(target, is_ready);
+        // One whose disk hangs looks caught up until it has had something to log, such as the last step.
+        let has_last_step = |id| {
+            ctx.progress(id).is_some_and(|progress| progress.matched >= ctx.raft.pending_conf_index)
+        };
+        let is_safe = promote.iter().all(|&id| is_ready(id))
+            && quorum::is_majority(target, |id| is_ready(id) && has_last_step(id));
         (target != voters && !target.is_empty() && is_safe && !self.defers_promotion)
             .then(|| ConfChange::EnterJoint { promote, demote: missing(voters, target) })
     }

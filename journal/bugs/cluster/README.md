@@ -22,6 +22,7 @@
 | [ready-too-soon](ready-too-soon.md) | `/ready` said 200 on a node that was empty or far behind, so an orchestrator that went on to the next machine stopped every shard or erased the cluster. |
 | [ready-while-replaced](ready-while-replaced.md) | A node judged only the replicas that it was to keep, and it now judges every replica of its own that votes. |
 | [second-slow-node](second-slow-node.md) | A node that was well again still counted as its copyset's one slow node, so a second that became slow kept its leaders for up to five minutes. |
+| [shrinks-onto-hung-disks](shrinks-onto-hung-disks.md) | A leader changed its voters on the word of followers that had had nothing to log, and they must now have logged its last step. |
 | [slow-disk-bursts](slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [slow-node-gives-way](slow-node-gives-way.md) | A fix for too many slow nodes kept a second slow node from being found in a cluster that had grown, so it was undone. |
 | [stalled-disk-freezes-routes](stalled-disk-freezes-routes.md) | A node that could not save a shard map routed by an old one, and it now routes by the newest. |

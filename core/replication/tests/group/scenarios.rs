@@ -785,6 +785,20 @@ fn no_leader_goes_back_to_an_earlier_target_than_its_group_has_adopted() {
 }
 
 #[test]
+fn a_group_does_not_shrink_onto_a_follower_whose_log_has_just_hung() {
+    let mut harness = Harness::new();
+    harness.write(1);
+    harness.run(1000);
+    harness.nodes[2].disk.log_stalled = true;
+    harness.set_target(&[0, 2], None);
+    harness.group(0).set_target_generation(1);
+    harness.run(2000);
+    harness.write(1);
+    harness.nodes[2].disk.log_stalled = false;
+    harness.within(3000, |harness| harness.report(0).membership.voters == [replica(0), replica(2)]);
+}
+
+#[test]
 fn a_voter_is_removed_before_its_replacement_on_the_same_node_is_waited_for() {
     let mut harness = Harness::new();
     harness.kill(2);
