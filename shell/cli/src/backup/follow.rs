@@ -3,7 +3,7 @@
 //! The command keeps nothing. The shards say where they are, so it can be killed and run anywhere else.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, RandomState},
     sync::Mutex,
     thread::sleep,
@@ -129,7 +129,8 @@ impl Follower<'_> {
         };
         let mut unfinalized_at = (!cluster.allows(FENCED_SETTINGS)?).then(Instant::now);
         let mut has_gone_back = note_backup()?;
-        let mut applied = self.standby.take_over()?;
+        let mut marks = self.standby.take_over()?;
+        let mut applied = *marks.iter().max().context("the standby has no shards")?;
         void_earlier_edits(cluster)?;
         println!("following {} from {}", self.reader.store, format_time(applied.time));
         let (mut progress, mut given_settings, mut cycles) = (Progress::new(), None, 0);
@@ -149,10 +150,13 @@ impl Follower<'_> {
                 new.map_or(Ok(()), |new| new.give_to(authority, true))?;
                 given_settings.clone_from(settings);
             }
-            let is_new = to > applied;
+            // A shard that has lost part of its log is behind the others, and has a round of its own.
+            let behind: BTreeSet<_> = marks.iter().copied().filter(|&it| it < to).collect();
+            let is_new = to >= applied && !behind.is_empty();
             if is_new {
-                self.stage(applied, to)?;
+                behind.into_iter().try_for_each(|from| self.stage(&marks, from, to))?;
                 self.standby.apply(to)?;
+                marks.fill(to);
                 applied = to;
             }
             // A promotion takes cycles for proof that nothing is left, but another backup may have more.
@@ -186,8 +190,8 @@ impl Follower<'_> {
         }
     }
 
-    /// Stages the round between two checkpoints on every shard, a few segments at a time.
-    fn stage(&self, from: Mark, to: Mark) -> Result<()> {
+    /// Stages the round between two checkpoints on every shard whose mark is `from`, a few segments at a time.
+    fn stage(&self, marks: &[Mark], from: Mark, to: Mark) -> Result<()> {
         let first = first_segment(&self.reader, from)?;
         let names = self.reader.manifest.changes.names_from(CHANGES, first);
         let stage = Stage::new("staged", self.reader.jobs, None);
@@ -203,7 +207,11 @@ impl Follower<'_> {
             }
             stage.run(shards.len(), "shards", |shard| {
                 let outgoing = &mut *shards[shard].lock().expect("no holder panics");
-                let mut chunks = chunks_of(std::mem::take(&mut outgoing.unsent))?;
+                let unsent = std::mem::take(&mut outgoing.unsent);
+                if marks[shard] != from {
+                    return Ok(());
+                }
+                let mut chunks = chunks_of(unsent)?;
                 chunks.resize(chunks.len().max(rest.is_empty().into()), Vec::new());
                 let (epoch, end) = (self.standby.epoch, outgoing.chunks + chunks.len() as u32);
                 for (number, items) in (outgoing.chunks..).zip(chunks) {

@@ -9,10 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tallyport_client::redis;
 use tallyport_model::backup::standby::{
-    FENCED_SETTINGS, PROMOTION, RestoreReport, StandbyOrder, StandbyState,
+    FENCED_SETTINGS, PROMOTION, RestoreReport, StandbyOrder, StandbyState, settle,
 };
 
 use super::{
@@ -24,6 +24,9 @@ use super::{
     standby::{ORDER_INTERVAL, Standby, reports},
 };
 use crate::{admin::Admin, options::Hosts, progress::Progress, values};
+
+const DIVERGED: &str =
+    "the standby's shards have no moment in common, since one has lost part of its log";
 
 #[derive(clap::Args)]
 pub struct PromoteArgs {
@@ -54,9 +57,16 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
             .and_then(|has_edited| await_follower(states, args.wait, latest, has_edited))
             .context("nothing was promoted")?;
 
+    ensure_common_moment(latest).context("nothing was promoted")?;
+
     let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };
     let unfinished = "the promotion is unfinished";
-    let mark = standby.take_over().context(unfinished)?;
+    let marks = standby.take_over().context(unfinished)?;
+    let mark = marks[0];
+    ensure!(
+        marks.iter().all(|it| *it == mark),
+        "{DIVERGED}; restore the backup into a new cluster"
+    );
     void_earlier_edits(&cluster).context(unfinished)?;
     let open = || standby.order_all(StandbyOrder::Open(mark)).context(unfinished);
     while open()?.iter().any(|it| it.is_shut) {
@@ -67,6 +77,21 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
     match is_drained {
         true => println!("that is all that the backup had"),
         false => println!("the backup may have more; `tallyport restore --check` shows its end"),
+    }
+    Ok(())
+}
+
+/// A promotion shuts out the follower for good, and only that can bring a shard back what it has lost.
+fn ensure_common_moment(latest: impl Fn() -> Result<Vec<StandbyState>>) -> Result<()> {
+    let mut states = latest()?;
+    // The shards answer at different moments, so only states that stand still prove anything.
+    while settle(&states).is_none() && states.iter().all(|it| it.epoch != PROMOTION) {
+        sleep(ORDER_INTERVAL);
+        let earlier = std::mem::replace(&mut states, latest()?);
+        ensure!(
+            states != earlier,
+            "{DIVERGED}; run `tallyport restore --follow` until it has caught up"
+        );
     }
     Ok(())
 }

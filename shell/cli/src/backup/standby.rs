@@ -14,8 +14,7 @@ use crate::progress::Progress;
 
 /// How often the shards are asked whether they have carried out an order.
 pub const ORDER_INTERVAL: Duration = Duration::from_millis(50);
-const DIVERGED: &str = "the standby's shards have no moment in common, since one has lost part of \
-                        its log; restore the backup into a new cluster";
+const LOST_LOG: &str = "a shard has lost part of its log; run the command again";
 
 /// Another command has taken the standby over.
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -52,12 +51,20 @@ pub struct Standby<'a> {
 }
 
 impl Standby<'_> {
-    /// Shuts out every earlier follower, and brings all shards to one checkpoint.
-    pub fn take_over(&self) -> Result<Mark> {
-        let reports = self.order_all(StandbyOrder::Fence { epoch: self.epoch, cycles: 0 })?;
-        let states = reports.iter().map(|it| self.state_in(it)).collect::<Result<Vec<_>>>()?;
-        let mark = settle(&states).context(DIVERGED)?;
-        self.apply(mark).map(|()| mark)
+    /// Shuts out every earlier follower, and returns the checkpoint at which each shard comes to rest. They
+    /// all have the same, unless one has lost part of its log.
+    pub fn take_over(&self) -> Result<Vec<Mark>> {
+        loop {
+            let reports = self.order_all(StandbyOrder::Fence { epoch: self.epoch, cycles: 0 })?;
+            let states = reports.iter().map(|it| self.state_in(it)).collect::<Result<Vec<_>>>()?;
+            if let Some(mark) = settle(&states) {
+                return self.apply(mark).map(|()| vec![mark; states.len()]);
+            }
+            if states.iter().all(|it| it.round.is_none_or(|round| round.next.is_none())) {
+                return Ok(states.iter().map(|it| it.applied).collect());
+            }
+            sleep(ORDER_INTERVAL);
+        }
     }
 
     /// Applies a round that is whole on every shard, and waits until all have done so.
@@ -69,8 +76,8 @@ impl Standby<'_> {
             for report in &reports {
                 let state = self.state_in(report)?;
                 if state.applied != to {
-                    let round = state.round.filter(|round| round.to == to).context(DIVERGED)?;
-                    left += 1 + round.chunks - round.next.context(DIVERGED)?.0;
+                    let round = state.round.filter(|round| round.to == to).context(LOST_LOG)?;
+                    left += 1 + round.chunks - round.next.context(LOST_LOG)?.0;
                 }
             }
             if left == 0 {
@@ -93,11 +100,8 @@ impl Standby<'_> {
     /// A shard's state, unless that is no longer this command's to change.
     pub fn state_in(&self, report: &RestoreReport) -> Result<StandbyState> {
         let state =
-            report.notes.standby.filter(|_| report.id == Some(self.id)).context(DIVERGED)?;
-        ensure!(
-            state.epoch >= self.epoch,
-            "a shard has lost part of its log; run the command again"
-        );
+            report.notes.standby.filter(|_| report.id == Some(self.id)).context(LOST_LOG)?;
+        ensure!(state.epoch >= self.epoch, LOST_LOG);
         match state.epoch {
             epoch if epoch == self.epoch => Ok(state),
             PROMOTION => bail!(Fenced::ByPromotion),
