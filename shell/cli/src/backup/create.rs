@@ -4,14 +4,15 @@
 //! All of a backup's state is in its manifest, so the same command resumes one that was stopped.
 
 mod checkpoint;
+mod stop;
 
 use std::{
     collections::BTreeMap,
     hash::{BuildHasher, RandomState},
     path::PathBuf,
     sync::{
-        Arc, Mutex, MutexGuard,
-        atomic::AtomicBool,
+        Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
     thread::{self, sleep},
@@ -21,11 +22,6 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use serde::Serialize;
-use signal_hook::{
-    consts::{SIGINT, SIGTERM},
-    flag,
-    iterator::Signals,
-};
 use tallyport_client::Members;
 use tallyport_model::{
     Blob, GroupId, Timestamp,
@@ -67,8 +63,6 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 const PINS_PER_JOB: u8 = 8;
 /// A round that asks every shard for little has a thread for so many shards, and at least one for each job.
 const SHARDS_PER_THREAD: usize = 16;
-/// After a signal, a continuous backup has this long to reach a last checkpoint.
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Nodes can read each other's clocks in this time.
 const CLOCK_ROUND_TRIP: Duration = Duration::from_millis(50);
 
@@ -116,6 +110,8 @@ struct Backup {
     settings: Mutex<Option<(Settings, String)>>,
     /// When any job last got a page.
     paged_at: Mutex<Instant>,
+    /// Whether it has made the checkpoint that a signal asked for.
+    has_last_checkpoint: AtomicBool,
 }
 
 /// A shard has split before its pages were copied. That happens only while the backup has no lease on
@@ -136,15 +132,18 @@ pub fn backup(args: BackupArgs) -> Result<()> {
 
 fn try_backup(args: &BackupArgs, starts_over: bool) -> Result<()> {
     let backup = Backup::open(args, starts_over)?;
-    let mut signals = catch_first_signal()?;
+    let mut signals = stop::catch_first_signal()?;
     let (signals_handle, (running, ended)) = (signals.handle(), mpsc::channel::<()>());
+    let (busy, idle) = mpsc::channel::<()>();
     let result = thread::scope(|scope| {
         let backup = &backup;
-        scope.spawn(move || signals.forever().for_each(|_| backup.stop()));
-        scope.spawn(move || backup.renew_leases(ended));
+        scope.spawn(move || signals.forever().next().map(|_| backup.stop(args.follow, idle)));
+        let renewals = scope.spawn(move || backup.renew_leases(ended));
         let result = backup.run(args.follow.then_some(args.interval));
-        signals_handle.close();
         drop(running);
+        renewals.join().expect("it does not panic");
+        signals_handle.close();
+        drop(busy);
         result
     });
     result.with_context(|| format!("the backup to {} cannot go on", backup.store))?;
@@ -217,6 +216,7 @@ impl Backup {
             manifest: Mutex::new((manifest, Instant::now())),
             stored: Mutex::new(stored),
             paged_at: Mutex::new(Instant::now()),
+            has_last_checkpoint: AtomicBool::new(false),
         };
         if is_new {
             backup.begin()?
@@ -286,17 +286,14 @@ impl Backup {
             (began, is_last) = (Instant::now(), is_stopping());
             let clocks_read = if is_last { self.await_clocks() } else { Ok(()) };
             match clocks_read.and_then(|()| self.make_checkpoint()) {
-                Err(error) if error.is::<Stopped>() => bail!(
-                    "it was stopped before it could make a last checkpoint, and has only {}; run the \
-                     same command to resume it",
-                    self.describe()
-                ),
+                Err(error) if error.is::<Stopped>() => bail!(self.describe_cut_short()),
                 result => result?,
             }
             progress.show(format!("following, with {}", self.describe()));
         }
         drop(progress);
         println!("stopped, with {}", self.describe());
+        self.has_last_checkpoint.store(true, Relaxed);
         self.end_with(|shard| self.lease(shard))
     }
 
@@ -306,12 +303,6 @@ impl Backup {
         self.read_clocks(&Stage::new("copied changes of", self.round_threads(), None))?;
         sleep(CLOCK_ROUND_TRIP);
         Ok(())
-    }
-
-    fn stop(&self) {
-        let is_following = self.manifest().0.checkpoints.is_some();
-        let timeout = if is_following { STOP_TIMEOUT } else { Duration::ZERO };
-        self.cluster.patience.stop_after(timeout);
     }
 
     fn describe(&self) -> String {
@@ -563,16 +554,6 @@ fn await_page(
             other => return Err(unexpected(shard, other)),
         }
     }
-}
-
-/// A second signal ends the process at once, as it must if the storage does not answer.
-fn catch_first_signal() -> Result<Signals> {
-    let was_signalled = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM] {
-        flag::register_conditional_default(signal, was_signalled.clone())?;
-        flag::register(signal, was_signalled.clone())?;
-    }
-    Ok(Signals::new([SIGINT, SIGTERM])?)
 }
 
 /// Returns `None` if the store is empty. A finished backup is resumed only by `--follow`.
