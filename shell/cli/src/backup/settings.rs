@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     authority::{Authority, provenance},
     cluster::Cluster,
-    strangers::{lets_in, rules_for_default},
+    strangers::{has_password, lets_in, rules_for_default},
 };
 
 /// Beyond this many, the user that was deleted first is forgotten.
@@ -140,7 +140,10 @@ impl Settings {
             match step {
                 Step::Set(rules) => Some(hash_of(name, rules)),
                 Step::Delete => Some(hash_of(name, "")),
-                Step::Matches if *name != DEFAULT_USER => Some(old),
+                // Each hash has its own salt, so one that both clusters have was copied from one to the other.
+                Step::Matches if *name != DEFAULT_USER || has_password(self.rules(name)) => {
+                    Some(old)
+                }
                 _ => given.get(&old).copied(),
             }
         };
@@ -159,12 +162,13 @@ impl Settings {
         let names: BTreeSet<_> = listed.chain([DEFAULT_USER]).collect();
         let step_for = |name: &'a str| {
             let (old, backed_up) = (own.rules(name), self.rules(name));
+            let is_given = known.users.contains(&hash_of(name, old));
             let new = match name {
-                DEFAULT_USER => rules_for_default(backed_up, &known.chosen_default, old),
+                DEFAULT_USER => rules_for_default(backed_up, &known.chosen_default, old, is_given),
                 _ => backed_up.into(),
             };
             // A `default` that lets strangers in must go if the first cluster has none.
-            let is_own = !(known.users.contains(&hash_of(name, old))
+            let is_own = !(is_given
                 || name == DEFAULT_USER && lets_in(old)
                 || self.deleted.iter().any(|it| it == name));
             let step = match new {
@@ -269,6 +273,11 @@ mod tests {
         for shut in ["", locked] {
             expect([(OPEN, shut, Step::Leave), (OFF, shut, set(off)), (OPEN, off, Step::Leave)]);
         }
+        expect([
+            (locked, locked, Step::Matches),
+            (OPEN, locked, set(off)),
+            (OPEN, off, Step::Leave),
+        ]);
         let renewed = "on #new ~* +@all";
         expect([(renewed, locked, set(renewed)), (OPEN, renewed, set(off))]);
     }

@@ -14,13 +14,25 @@ pub fn lets_in(rules: &str) -> bool {
     rules.starts_with(LETS_IN)
 }
 
+/// Whether these rules have a password.
+pub fn has_password(rules: &str) -> bool {
+    rules.split(' ').any(|word| word.starts_with('#'))
+}
+
 /// The rules for `default`, given the backup's, those that the cluster's operator last chose, and those in
-/// force. Empty rules stand for no such user.
-pub fn rules_for_default(backup: &str, chosen: &str, in_force: &str) -> String {
+/// force. Empty rules stand for no such user. `were_backed_up` says whether a backup has had those in force.
+pub fn rules_for_default(
+    backup: &str,
+    chosen: &str,
+    in_force: &str,
+    were_backed_up: bool,
+) -> String {
     match (lets_in(backup), lets_in(chosen)) {
         (true, true) => common_rules(backup, chosen),
-        (true, false) if in_force == chosen || in_force.is_empty() => in_force.into(),
-        // The backup has dropped the passwords in force, and an earlier one replaced the operator's.
+        (true, false) if in_force == chosen && !were_backed_up || in_force.is_empty() => {
+            in_force.into()
+        }
+        // The backup has dropped the passwords in force, which an earlier one had.
         (true, false) => backup.replacen(LETS_IN, "off ", 1),
         (false, _) if chosen == OPEN || chosen == backup => backup.into(),
         // Switching it on must not let strangers in.
@@ -105,7 +117,7 @@ mod tests {
 
     fn common(backup: &str, chosen: &str) -> String {
         let [backup, chosen] = [backup, chosen].map(|it| format!("{LETS_IN}{it}"));
-        rules_for_default(&backup, &chosen, &chosen).replacen(LETS_IN, "", 1)
+        rules_for_default(&backup, &chosen, &chosen, false).replacen(LETS_IN, "", 1)
     }
 
     #[test]
@@ -136,9 +148,9 @@ mod tests {
     fn no_backup_lets_in_strangers_whom_the_operator_has_shut_out() {
         let off = "off nopass ~* +@all";
         for shut in ["", off, "on #hash ~* +@all"] {
-            assert_eq!(rules_for_default(OPEN, shut, shut), shut);
-            assert_eq!(rules_for_default(shut, OPEN, OPEN), shut);
+            assert_eq!(rules_for_default(OPEN, shut, shut, false), shut);
+            assert_eq!(rules_for_default(shut, OPEN, OPEN, false), shut);
         }
-        assert_eq!(rules_for_default(off, "", ""), "off ~* +@all");
+        assert_eq!(rules_for_default(off, "", "", false), "off ~* +@all");
     }
 }
