@@ -20,6 +20,7 @@ pub const GATES: &[Gate] = &[
     crate::sync_clock::PAGED_COUNTS,
     crate::backup::standby::FENCED_SETTINGS,
     crate::backup::standby::GAPLESS_FILL,
+    crate::backup::standby::SHUT_FOR_RESTORE,
     crate::users::RECENT_EDITIONS,
 ];
 

@@ -82,6 +82,14 @@ impl Division {
         groups.filter(|(_, it)| !it.cuts.is_empty()).map(|(&shard, _)| shard).collect()
     }
 
+    /// Whether this shard may have lost a restore's claim, while the other shards are shut.
+    pub fn may_have_lost_claim(&self, shard: GroupId) -> bool {
+        self.map.as_ref().is_some_and(|map| {
+            map.is_shut_for_restore()
+                && map.groups.get(&shard).is_some_and(|it| !it.cuts.is_empty())
+        })
+    }
+
     pub fn nodes_of(&self, group: GroupId) -> Vec<NodeId> {
         self.map.as_ref().map_or_else(Vec::new, |map| map.nodes_of(group))
     }

@@ -148,10 +148,13 @@ impl Replica {
         }
     }
 
-    /// Tells its leader, if it has one, which splits a new map asks for. Returns whether any are asked for.
-    pub fn order_splits(&mut self, ctx: &WorkerContext) -> bool {
+    /// Tells its leader, if it has one, what a new map asks of it. Returns whether that includes a split.
+    pub fn take_orders(&mut self, ctx: &WorkerContext) -> bool {
         let orders = ctx.division.orders_for(self.group);
-        self.leader_state.leader_mut().into_iter().for_each(|leader| leader.order_splits(orders));
+        if let Some(leader) = self.leader_state.leader_mut() {
+            leader.order_splits(orders);
+            leader.require_claim(ctx.division.may_have_lost_claim(self.group));
+        }
         !orders.is_empty()
     }
 

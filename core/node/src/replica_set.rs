@@ -234,7 +234,7 @@ impl ReplicaSet {
         for (group, wanted) in assignments {
             let assignment = &view.map.groups[&group];
             if let Some(slot) = self.running.get_mut(&group) {
-                if slot.replica.reassign(assignment) | slot.replica.order_splits(ctx) {
+                if slot.replica.reassign(assignment) | slot.replica.take_orders(ctx) {
                     slot.touch(group, &mut self.touched);
                 }
             } else if !self.damaged.contains_key(&group) {

@@ -38,6 +38,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId,
+    backup::standby::SHUT_FOR_RESTORE,
     codec::Malformed,
     consistency::Consistency,
     coverage,
@@ -194,6 +195,20 @@ impl Planner {
         }
     }
 
+    /// Records whether a restore keeps the cluster shut, for a shard that a rebuild takes back to before
+    /// its claim. One shard's word is enough to set that, and every shard's is needed to clear it.
+    fn note_restore(&mut self, now: Instant) {
+        let map = self.map_store.draft();
+        let mut claims = (0..map.shards).map(|shard| {
+            Some(self.liveness.group(GroupId(shard), now)?.leading.restoring.is_some())
+        });
+        let was_shut = map.is_shut_for_restore();
+        let is_shut = claims.any(|is_claimed| is_claimed.unwrap_or(was_shut));
+        if is_shut != was_shut && map.cluster_version().allows(SHUT_FOR_RESTORE) {
+            self.map_store.set_property(Property::ShutForRestore(is_shut));
+        }
+    }
+
     fn change_setting(&mut self, setting: Setting, now: Instant) {
         self.renew_maintenance(&setting, now);
         self.configured_in = self.map_store.draft().version + 1;
@@ -226,16 +241,24 @@ impl Planner {
     /// Withdraws a recovery's instruction once its group has settled and has resolved the intents
     /// that it inherited, so that no old copy of a disk can act on the instruction again.
     fn finish_rebuilds(&mut self, now: Instant) {
+        // A group that a split is filling notes its loss and inherits its intents only as it becomes a
+        // shard. The map may call that split finished, on the word of replicas that are now lost.
+        let map = self.map_store.draft();
+        for (&group, _) in map.groups.iter().filter(|(_, it)| it.rebuild.is_some()) {
+            let state = self.liveness.group(group, now);
+            if state.is_none_or(|it| it.leading.split.shards == 0)
+                && map.slots_with(u16::MAX).origin(group).is_some()
+            {
+                self.liveness.note_group_change(group, now);
+            }
+        }
         let is_finished = |group, assignment: &Assignment, rebuild: &Rebuild| {
             self.liveness.group(group, now).is_some_and(|state| {
                 let settled_for = state.unchanged_for(now);
                 let is_held = rebuild.is_vouched_for()
                     && assignment.awaits_survivors(&state.leading.membership.voters);
-                // A group that a split is filling can note its loss only once it is a shard.
-                let is_unborn = self.map_store.draft().pending_splits().any(|it| it.0 == group);
                 state.leading.term >= rebuild.term
                     && !is_held
-                    && !is_unborn
                     && settled_for >= self.tuning.rebalance_delay
                     && state.leading.oldest_intent < settled_for / 2
             })
@@ -446,6 +469,7 @@ impl Planner {
         self.detect_replaced_disks(now);
         self.retire_empty_nodes();
         self.finish_rebuilds(now);
+        self.note_restore(now);
         self.liveness.update_weights(now);
         self.liveness.raise_size_estimates(self.map_store.draft(), now);
 

@@ -16,6 +16,7 @@
 //! [`trust`] runs the same steps for `tallyport trust-disk`, but fences the absent members before the
 //! second, and has no need of the third and fourth.
 
+mod handovers;
 mod plan;
 mod poll;
 mod report;
@@ -282,6 +283,7 @@ impl Run {
         &mut self,
         map: &ShardMap,
         must_hold: impl Fn(GroupId) -> bool,
+        reads_parents: bool,
         out: &mut Outbox,
     ) -> Result<BTreeMap<GroupId, GroupState>, AdminAnswer> {
         let groups = self.poll.groups(map);
@@ -297,6 +299,9 @@ impl Run {
         let mut awaited = Vec::new();
         for (&group, state) in groups.iter().filter(|(_, state)| state.leader.is_none()) {
             awaited.extend(state.surviving.iter().map(|&replica| (group, replica)));
+        }
+        if reads_parents {
+            awaited.extend(handovers::parents_to_read(map, &groups, &self.survivors));
         }
         self.survivors.retain(|replica, _| awaited.contains(replica));
         self.stale_cuts.shortened.retain(|replica, _| self.survivors.contains_key(replica));
@@ -319,7 +324,7 @@ impl Run {
         map: &ShardMap,
         out: &mut Outbox,
     ) -> AdminAnswer {
-        let groups = match self.summarize(map, |_| false, out) {
+        let groups = match self.summarize(map, |_| false, true, out) {
             Ok(groups) => groups,
             Err(answer) => return answer,
         };
@@ -343,7 +348,9 @@ impl Run {
             let source = self.survivors.get(&(group, source));
             (group, source.and_then(|source| source.transactions.clone()))
         });
-        let audit = Arc::new(AuditRequest { rebuilt: summaries.collect() });
+        let mut audit = AuditRequest { rebuilt: summaries.collect() };
+        handovers::add_carried_intents(&mut audit, map, &self.survivors);
+        let audit = Arc::new(audit);
         self.inspected.clear();
         self.phase = Phase::Auditing(plan, audit.clone());
         self.audit(audit, map, out)
@@ -351,8 +358,12 @@ impl Run {
 
     fn audit(&mut self, audit: Arc<AuditRequest>, map: &ShardMap, out: &mut Outbox) -> AdminAnswer {
         let Phase::Auditing(plan, _) = &mut self.phase else { unreachable!("this is the audit") };
+        let groups = self.poll.groups(map);
+        if plan::has_group_returned(plan, &groups) {
+            return AdminAnswer::Refused(CHANGED.into());
+        }
         let mut awaited = Vec::new();
-        for (&shard, state) in self.poll.groups(map).range(..GroupId::MAP) {
+        for (&shard, state) in groups.range(..GroupId::MAP) {
             let auditor = match audit.rebuilt.get(&shard) {
                 _ if audit.rebuilt.is_empty() || self.audits.contains_key(&shard) => continue,
                 Some(None) => continue,
@@ -370,7 +381,8 @@ impl Run {
             self.audits
                 .retain(|shard, it| it.in_doubt.is_empty() || audit.rebuilt.contains_key(shard));
             self.inspected.clear();
-            return self.audit(audit, map, out);
+            // The nodes then report once more, and say whether any group has returned meanwhile.
+            return waiting("for the logs to be read again");
         }
         if awaited.is_empty() {
             let doubts = doubts(&self.audits, &self.given_up, &audit, &self.poll, map);
@@ -440,12 +452,8 @@ impl Run {
             self.phase = Phase::Spreading { version: map.version, since_round: self.round };
             return self.await_result(map.version, self.round, map);
         }
-        let groups = self.poll.groups(map);
-        let has_returned = |(group, rebuild): (_, &Rebuild)| {
-            groups[&group].leader.is_some_and(|(_, term)| term < rebuild.term)
-        };
         let has_lost_source = |(group, rebuild)| !self.can_obey(group, rebuild);
-        if plan::rebuilds(&plan).any(has_returned)
+        if plan::has_group_returned(&plan, &self.poll.groups(map))
             || plan::rebuilds(&plan).any(has_lost_source)
             || amend(map, &plan).is_none()
             || plan.lost.iter().any(|&node| self.poll.has_answered(node))

@@ -186,6 +186,7 @@ impl Leader {
             next_collection: None,
             batch_due: None,
         };
+        let mut found_commits = Vec::new();
         for (name, row) in &rows {
             let recovered = match RecordRow::parse(name)? {
                 RecordRow::ExpiredThrough => leader.cache.census.recover(row),
@@ -201,6 +202,10 @@ impl Leader {
                 RecordRow::SplitProgress => Ok(()),
                 RecordRow::Backups => leader.history.backups.recover(row),
                 RecordRow::Emptied(attempt) => leader.intents.recover_emptied(attempt, row),
+                RecordRow::FoundCommit(attempt) => {
+                    let commit = leader.intents.recover_found_commit(attempt, row);
+                    commit.map(|commit| found_commits.push((attempt, commit)))
+                }
                 _ => unreachable!("the standby has read the other rows"),
             };
             recovered.map_err(|error| error.in_row(name))?;
@@ -217,12 +222,20 @@ impl Leader {
                 leader.txn_records.cover(clock.reading(), &leader.tuning, &mut leader.outbox);
             leader.outbox.expedite(first.max(followed.next()));
         }
+        for (attempt, commit) in found_commits {
+            leader.replay_commit(attempt, commit, clock);
+        }
         Ok(leader)
     }
 
     /// Says which slots the shard began with. It takes no message that names a key or an ID outside them.
     pub fn set_range(&mut self, range: SlotRange) {
         self.range = range;
+    }
+
+    /// Says whether the shard is to serve nobody unless its log shows that a restore has finished.
+    pub fn require_claim(&mut self, is_required: bool) {
+        self.restoration.needs_claim = is_required;
     }
 
     /// Takes a message from a coordinator or another shard.

@@ -4,6 +4,7 @@
 //! 0 0                          GC threshold, read-timestamp bound, highest commit and the number of keys
 //! 0 1 attempt                  an intent
 //! 0 1 attempt 0                when a hash was last emptied under that intent, if one was
+//! 0 1 attempt 1                that intent's commit, if a recovery found it while a handover carried the intent
 //! 0 2 number                   a page of the record table
 //! 0 3                          the retention of outcomes, and its retention cutoff
 //! 0 4                          how far a restore has come
@@ -110,6 +111,7 @@ pub enum RecordRow {
     Backups,
     Intent(Attempt),
     Emptied(Attempt),
+    FoundCommit(Attempt),
     Page(u64),
     Ownership,
     Handover,
@@ -146,6 +148,9 @@ impl RecordRow {
             [LEDGER, INTENT, rest @ .., 0] if rest.len() == 16 => {
                 attempt(rest).map(RecordRow::Emptied)
             }
+            [LEDGER, INTENT, rest @ .., 1] if rest.len() == 16 => {
+                attempt(rest).map(RecordRow::FoundCommit)
+            }
             [LEDGER, INTENT, rest @ ..] => attempt(rest).map(RecordRow::Intent),
             _ => Err(bad_name(name)),
         }
@@ -162,6 +167,10 @@ pub fn intent(attempt: Attempt) -> RowName {
 
 pub fn emptied(attempt: Attempt) -> RowName {
     join(&[&intent(attempt), &[0]])
+}
+
+pub fn found_commit(attempt: Attempt) -> RowName {
+    join(&[&intent(attempt), &[1]])
 }
 
 pub fn page(number: u64) -> RowName {

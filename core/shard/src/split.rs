@@ -35,6 +35,7 @@ use tallyport_model::{
 };
 
 pub use self::count::Tally;
+pub(crate) use self::handover::ledger_rows;
 use self::{copy::Transfer, load_sample::LoadSample};
 use crate::{Effect, ids::BatchId};
 
@@ -148,6 +149,14 @@ struct Owed {
     handover: Handover,
     logged_in: BatchId,
     sent: Option<(Address, Instant)>,
+    /// Whether it has been given the commits that a recovery found.
+    is_amended: bool,
+}
+
+impl Owed {
+    fn new(handover: Handover, logged_in: BatchId) -> Owed {
+        Owed { handover, logged_in, sent: None, is_amended: false }
+    }
 }
 
 /// An intent on both halves cannot be carried, so new ones are refused for a while before a cut.
@@ -166,7 +175,7 @@ impl Splitter {
 
     pub fn recover_handover(&mut self, row: &[u8]) -> Result<(), Malformed> {
         let handover = codec::decode(row)?;
-        self.owed = Some(Owed { handover, logged_in: BatchId::NONE, sent: None });
+        self.owed = Some(Owed::new(handover, BatchId::NONE));
         Ok(())
     }
 

@@ -105,6 +105,7 @@ impl Standby {
             | RecordRow::Frozen
             | RecordRow::SplitProgress
             | RecordRow::Intent(_)
+            | RecordRow::FoundCommit(_)
             | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);
             }

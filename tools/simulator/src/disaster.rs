@@ -7,8 +7,9 @@
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, SlotMap, coverage,
-    placement::{AdminAnswer, AdminRequest, RecoverRequest, Role},
+    Blob, GroupId, ReplicaId, SlotMap, coverage,
+    disk::Membership,
+    placement::{AdminAnswer, AdminRequest, Participation, RecoverRequest, Role},
     quorum_recovery::{AffectedTxn, PartState, RecoveryReport, TxnOutcome},
     request::{Answer, IdempotencyKey, Outcome, Request, Ties},
     step::{Op, Output},
@@ -56,6 +57,8 @@ struct Disaster<'a> {
     abandoned: BTreeSet<usize>,
     /// The groups' generations in the asked node's map, when a run last said that it had no plan yet.
     planned_from: Vec<u16>,
+    /// The groups that have served at each poll of the present run.
+    served_throughout: BTreeSet<GroupId>,
     was_overtaken: bool,
 }
 
@@ -77,7 +80,7 @@ impl Run {
         self.commit_on_every_shard()?;
 
         let (trades, lost, reports, abandoned) = Default::default();
-        let (planned_from, was_overtaken) = Default::default();
+        let (planned_from, served_throughout, was_overtaken) = Default::default();
         let mut disaster = Disaster {
             run: self,
             trades,
@@ -88,6 +91,7 @@ impl Run {
             first_reported_at: Time::NEVER,
             abandoned,
             planned_from,
+            served_throughout,
             was_overtaken,
         };
         disaster.inject()?;
@@ -210,12 +214,22 @@ impl Disaster<'_> {
 
     fn recover_within(&mut self, polls: usize) -> Result<Option<AdminAnswer>, Violation> {
         let (asked, mut request) = self.new_command();
+        self.served_throughout = self.serving_groups();
         match self.poll(asked, &request, MAX_POLLS)? {
             Some(AdminAnswer::RecoveryReport(report)) => {
                 self.check_nothing_survives(&report)?;
                 self.note_abandoned_reports();
                 self.reports.push(*report);
                 self.first_reported_at = self.first_reported_at.min(self.run.cluster.now);
+            }
+            // A group had kept a majority, which has caught up and serves by now.
+            Some(AdminAnswer::Refused(why))
+                if why.contains("cluster changed")
+                    && !self.serving_groups().is_subset(&self.served_throughout)
+                    && !mem::replace(&mut self.was_overtaken, true) =>
+            {
+                coverage::reached("disaster: a group regains its majority during the audit");
+                return self.recover_within(polls);
             }
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
@@ -234,10 +248,10 @@ impl Disaster<'_> {
         let report = self.reports.last().expect("it has just been added");
         let after = self.generations(asked);
         // It does so too if a shard had kept a majority, which has caught up and serves by now.
-        let leaders = self.run.cluster.leaders();
+        let serving = self.serving_groups();
         let is_overtaken = |shard: u16| {
             before.get(usize::from(shard)) != after.get(usize::from(shard))
-                || leaders.contains_key(&GroupId(shard))
+                || serving.contains(&GroupId(shard))
         };
         if matches!(&answer, Some(AdminAnswer::Refused(why)) if why.contains("cluster changed"))
             && (report.shards.iter().any(|loss| is_overtaken(loss.shard))
@@ -305,6 +319,7 @@ impl Disaster<'_> {
         let mut answer = None;
         for count in 0..polls {
             let generations = self.generations(asked);
+            self.served_throughout = &self.served_throughout & &self.serving_groups();
             answer = self.run.ask(asked, AdminRequest::Recover(request.clone()))?;
             let has_no_plan = |why: &str| BEFORE_THE_PLAN.iter().any(|words| why.contains(words));
             if matches!(&answer, Some(AdminAnswer::Waiting(why)) if has_no_plan(why)) {
@@ -604,6 +619,24 @@ impl Disaster<'_> {
         say!(self.run.cluster, "== m{machine} loses power, and with it its evidence");
         self.run.cluster.machines[machine].disk.last_marks.clear();
         self.run.cluster.start(machine);
+    }
+
+    /// The groups that have a leader, and a majority of its voters running and taking part.
+    fn serving_groups(&self) -> BTreeSet<GroupId> {
+        let processes = self.run.cluster.machines.iter().flat_map(|it| &it.process);
+        let threads = processes.flat_map(|process| &process.threads);
+        let replicas = threads.flat_map(|thread| thread.worker.report().replicas);
+        let taking_part = replicas.filter(|it| it.participation == Participation::Normal);
+        let live: BTreeSet<_> = taking_part.map(|it| (it.group, it.replica)).collect();
+        let is_majority = |group, voters: &[ReplicaId]| {
+            2 * voters.iter().filter(|&&it| live.contains(&(group, it))).count() > voters.len()
+        };
+        let leaders = self.run.cluster.leaders().into_iter();
+        let serving = leaders.filter(|(group, (_, led))| {
+            let Membership { voters, outgoing, .. } = &led.membership;
+            is_majority(*group, voters) && (outgoing.is_empty() || is_majority(*group, outgoing))
+        });
+        serving.map(|(group, _)| group).collect()
     }
 
     fn generations(&self, machine: usize) -> Vec<u16> {

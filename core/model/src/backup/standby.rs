@@ -41,6 +41,12 @@ pub const GAPLESS_FILL: Gate = Gate {
     ],
 };
 
+/// Whether the shard map says that a restore keeps the cluster shut, for shards that have lost their claims.
+pub const SHUT_FOR_RESTORE: Gate = Gate {
+    version: Version(2),
+    forms: &["model::messages::placement::properties::Property::ShutForRestore"],
+};
+
 /// The epoch of a promotion.
 pub const PROMOTION: u64 = u64::MAX;
 /// A chunk has at most so many items and bytes, or else a single item.

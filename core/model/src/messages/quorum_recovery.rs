@@ -331,6 +331,9 @@ pub struct LostNode {
     pub addr: String,
     /// As in [`NodeStatus`](crate::placement::NodeStatus).
     pub id: String,
+    /// The cluster has taken a new ID without this node, so that address is from the original cluster.
+    #[serde(default)]
+    pub never_joined: bool,
 }
 
 /// A shard that has lost its majority.

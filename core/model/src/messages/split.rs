@@ -35,6 +35,7 @@ pub const FROZEN_ROWS: Gate = Gate {
         "model::messages::split::Message::OnlySettings",
         "model::messages::split::Stage::in_doubt",
         "shard::row_keys::the mark of frozen rows",
+        "shard::row_keys::a commit found for a carried intent",
     ],
 };
 

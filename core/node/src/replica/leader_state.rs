@@ -196,6 +196,7 @@ impl LeaderState {
                 leader.set_range(range);
             }
             leader.begin_splits(self.group, ctx.division.orders_for(self.group));
+            leader.require_claim(ctx.division.may_have_lost_claim(self.group));
             leader.set_term(self.term);
             ctx.hear_of_shards(leader.shards(), ctx.router.node);
             ctx.leader_states_changed = true;

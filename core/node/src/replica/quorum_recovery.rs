@@ -93,6 +93,7 @@ impl Replica {
         if !rebuild.is_vouched_for() {
             leader.note_rebuilt(rebuild.term, &ctx.router.clock);
         }
+        leader.amend_handover(&rebuild.commits);
         for (attempt, commit) in rebuild.commits.iter().cloned() {
             leader.replay_commit(attempt, commit, &mut ctx.router.clock);
         }
@@ -167,7 +168,8 @@ impl Replica {
                 }
                 held.index.is_some_and(|index| index <= log.committed)
             }
-            _ if log.last.index < report.last_index => {
+            // The log of a leader that goes on leading may never be still, and is no rebuild's source.
+            _ if log.last.index < report.last_index && !(is_overdue && self.has_won()) => {
                 self.held_inspection = Some(held);
                 return;
             }

@@ -26,7 +26,7 @@ const MAX_CUTS: usize = 32;
 
 pub(super) type Survivors = BTreeMap<(GroupId, ReplicaId), Survivor>;
 
-fn survivors_of(survivors: &Survivors, group: GroupId) -> Vec<&Survivor> {
+pub(super) fn survivors_of(survivors: &Survivors, group: GroupId) -> Vec<&Survivor> {
     let all = (group, ReplicaId(0))..=(group, ReplicaId(u64::MAX));
     survivors.range(all).map(|(_, survivor)| survivor).collect()
 }
@@ -235,6 +235,15 @@ pub(super) fn add_commits(plan: &mut RecoveryPlan, commits: &[(GroupId, Attempt,
 
 pub(super) fn rebuilds(plan: &RecoveryPlan) -> impl Iterator<Item = (GroupId, &Rebuild)> {
     plan.groups.iter().filter_map(|(&group, it)| Some((group, it.rebuild.as_ref()?)))
+}
+
+/// Whether a group that was to be rebuilt has elected a leader by itself.
+pub(super) fn has_group_returned(
+    plan: &RecoveryPlan,
+    groups: &BTreeMap<GroupId, GroupState>,
+) -> bool {
+    rebuilds(plan)
+        .any(|(group, rebuild)| groups[&group].leader.is_some_and(|(_, term)| term < rebuild.term))
 }
 
 /// The node that founds a new group for the map, if the plan needs one.

@@ -22,7 +22,10 @@ pub(super) fn write(
     audits: &BTreeMap<GroupId, Audit>,
 ) -> RecoveryReport {
     let address = |node: NodeId| Some(map.profile(node)?.client.clone());
-    let lost_node = |&node| Some(LostNode { addr: address(node)?, id: format!("{node:?}") });
+    let lost_node = |&node| {
+        let never_joined = map.profile(node)?.peer.is_empty();
+        Some(LostNode { addr: address(node)?, id: format!("{node:?}"), never_joined })
+    };
     let rebuilt = plan::rebuilds(plan).filter(|(group, _)| *group != GroupId::MAP);
     let shards = rebuilt.map(|(shard, rebuild)| {
         let source = survivors.get(&(shard, rebuild.source));

@@ -246,7 +246,7 @@ impl Attempt {
         }
 
         let must_hold = |group| self.fencing.as_ref().is_some_and(|it| it.held.contains(&group));
-        let groups = run.summarize(map, must_hold, out)?;
+        let groups = run.summarize(map, must_hold, false, out)?;
         let short = plan::short_of_trusted_disks(map, &groups, &run.survivors, &run.poll);
         if !short.is_empty() {
             return Ok(Some(what_is_missing(&short, map, run)));

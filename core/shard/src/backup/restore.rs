@@ -76,6 +76,8 @@ pub struct Restoration {
     inspection: Option<Inspection>,
     /// Until when new requests are refused, so that a claim can find the shard idle.
     drains_until: Instant,
+    /// The other shards are shut, and a rebuild may have taken this one back to before its claim.
+    pub needs_claim: bool,
     /// Whether the check has a load in flight.
     is_loading: bool,
     /// Whether it has got on since a caller was last told so.
@@ -132,7 +134,7 @@ impl Restoration {
     /// Whether clients' requests are to be refused.
     #[inline]
     pub fn shuts_shard(&self, now: Instant) -> bool {
-        self.is_under_way() || now < self.drains_until
+        self.is_under_way() || now < self.drains_until || self.needs_claim && self.mark.is_none()
     }
 
     /// Carries out one stage of a restore. A stage that cannot run yet gets no answer, and is sent again.

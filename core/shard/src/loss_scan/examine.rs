@@ -183,12 +183,20 @@ impl LogScan {
             let (mut is_revived, mut is_dropped) = (false, false);
             for &participant in &record.unresolved {
                 let shard = self.slots.owner(participant);
-                let Some(summary) = request.rebuilt.get(&shard) else { continue };
-                let is_held = self.may_hold_intent(shard, attempt, request);
-                if is_held {
+                let holder =
+                    self.holder_of_intent(participant, attempt, &record.unresolved, request);
+                if let Some(holder) = holder {
                     let commit = record.commit_for(participant).expect("it committed");
-                    self.audit.commits.push((shard, attempt, commit));
+                    self.audit.commits.push((holder, attempt, commit));
                 }
+                let Some(summary) = request.rebuilt.get(&shard) else {
+                    // The commit goes with the handover, unless the upgrade is not finalized.
+                    if let Some(parent) = holder {
+                        (fate, is_dropped) = (fate.max(Some(TxnOutcome::InDoubt)), true);
+                        rebuilt.push(parent);
+                    }
+                    continue;
+                };
                 let here = match summary.as_ref().map(|it| (it.attempts.get(&attempt), it)) {
                     // Its part is there only if the parent still has the handover, or the copy had come so far.
                     _ if self.lacks_handover(shard, request) => {
@@ -199,7 +207,7 @@ impl LogScan {
                         is_dropped = true;
                         TxnOutcome::InDoubt
                     }
-                    _ if is_held => TxnOutcome::Completed,
+                    _ if holder.is_some() => TxnOutcome::Completed,
                     // A deposed leader aborts an intent that its anchor has forgotten. But one that
                     // had nothing to write looks the same.
                     Some((Some(AttemptState::Dropped { .. }), _)) => {
@@ -267,8 +275,10 @@ impl LogScan {
                 let commit = Commit { at: done.at, receipt: None, relay };
                 self.audit.commits.push((shard, attempt, commit));
             }
-            for shard in unresolved.iter().map(|participant| self.slots.owner(*participant)) {
-                if self.may_hold_intent(shard, attempt, request) {
+            for &participant in &unresolved {
+                if let Some(shard) =
+                    self.holder_of_intent(participant, attempt, &unresolved, request)
+                {
                     let commit = Commit { at: done.at, receipt: None, relay: None };
                     self.audit.commits.push((shard, attempt, commit));
                 }

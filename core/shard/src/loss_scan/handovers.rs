@@ -1,27 +1,26 @@
 //! Finding the intents that a split's cut has taken from its parent, and that its child's survivor lacks.
 
 use tallyport_model::{
-    GroupId,
+    GroupId, Slot,
     codec::{self, Malformed},
     protocol::Attempt,
     quorum_recovery::{AttemptState, AuditRequest, TxnSummary},
-    rows::{Change, Changes},
     split::Handover,
 };
 
 use super::LogScan;
-use crate::row_keys::{self, RecordRow};
+use crate::{
+    row_keys::{self, RecordRow},
+    split::ledger_rows,
+};
 
 impl LogScan {
     /// The intents in a handover that this shard still owes. No other surviving row may have them.
     pub(super) fn carried_intents(&self) -> Result<Vec<(Attempt, AttemptState)>, Malformed> {
         let Some(row) = self.txn_records.get(row_keys::HANDOVER) else { return Ok(Vec::new()) };
         let (handover, mut carried) = (codec::decode::<Handover>(row)?, Vec::new());
-        for change in handover.chunks.iter().flat_map(|it| Changes::decode(&it.changes)) {
-            if let Change::Put { row, value } | Change::Create { row, value } = change?
-                && row.starts_with(row_keys::TXN_RECORDS)
-                && let RecordRow::Intent(attempt) = RecordRow::parse(row)?
-            {
+        for (row, value) in ledger_rows(&handover) {
+            if let RecordRow::Intent(attempt) = RecordRow::parse(row)? {
                 let anchor = self.decode_intent(value)?.anchor;
                 carried.push((attempt, AttemptState::Prepared { anchor }));
             }
@@ -46,20 +45,33 @@ impl LogScan {
         request.rebuilt.get(&self.slots.origin(shard)?.parent)?.as_ref()
     }
 
-    /// Whether this rebuilt shard has the attempt's intent, or may yet get it with its handover.
-    pub(super) fn may_hold_intent(
+    /// The rebuilt shard that has this participant's intent, or may yet get it or pass it on in a handover.
+    /// `participants` are all of the attempt's.
+    pub(super) fn holder_of_intent(
         &self,
-        shard: GroupId,
+        participant: Slot,
         attempt: Attempt,
+        participants: &[Slot],
         request: &AuditRequest,
-    ) -> bool {
-        let holder = match self.lacks_handover(shard, request) {
-            true => self.parents_summary(shard, request),
-            false => request.rebuilt.get(&shard).and_then(Option::as_ref),
+    ) -> Option<GroupId> {
+        let has_intent = |summary: &TxnSummary| {
+            matches!(summary.attempts.get(&attempt), Some(AttemptState::Prepared { .. }))
         };
-        matches!(
-            holder.and_then(|it| it.attempts.get(&attempt)),
-            Some(AttemptState::Prepared { .. })
-        )
+        let shard = self.slots.owner(participant);
+        // The intent of an attempt that has a part on the parent too is the parent's own.
+        let carrier = self.slots.origin(shard).map(|it| it.parent).filter(|&parent| {
+            self.parents_summary(shard, request).is_some_and(has_intent)
+                && participants.iter().all(|&it| self.slots.owner(it) != parent)
+        });
+        match request.rebuilt.get(&shard) {
+            Some(summary) => {
+                let is_carried = carrier.is_some() && self.lacks_handover(shard, request);
+                (is_carried || summary.as_ref().is_some_and(has_intent)).then_some(shard)
+            }
+            // The parent's survivor must have the cut, or its intent is only a copy of the child's.
+            None => carrier.filter(|_| {
+                self.parents_summary(shard, request).is_some_and(|it| it.shards > shard.0)
+            }),
+        }
     }
 }

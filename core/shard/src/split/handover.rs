@@ -8,25 +8,72 @@
 //! their keys off the count, and scans, exports and expiry pass over the slots that were given away. Only
 //! retired receipts are still deleted, and a copy carries the cutoff that retired them.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use tallyport_model::{
-    Address, Blob, Clock, Instant, Slot, coverage,
+    Address, Blob, Clock, Instant, Slot, codec, coverage,
+    protocol::{Attempt, Commit},
     rows::{Change, Changes},
     split::{Handover, Message, Progress, Session},
 };
 
 use super::{Owed, rows, send};
-use crate::{Leader, outbox::Outbox, row_keys};
+use crate::{
+    Leader,
+    outbox::Outbox,
+    row_keys::{self, RecordRow},
+};
+
+/// The names and values that a handover puts among its child's transaction records.
+pub(crate) fn ledger_rows(handover: &Handover) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let changes = handover.chunks.iter().flat_map(|it| Changes::decode(&it.changes).flatten());
+    changes.filter_map(|change| match change {
+        Change::Put { row, value } | Change::Create { row, value } => {
+            row.starts_with(row_keys::TXN_RECORDS).then_some((row, value))
+        }
+        Change::Delete { .. } | Change::DeleteAll { .. } => None,
+    })
+}
 
 impl Leader {
     /// Logs a handover, so that any later leader can send it too.
     pub(super) fn owe(&mut self, handover: Handover, child: Address, now: Instant) {
         self.outbox.put(row_keys::HANDOVER, &handover);
-        self.splitter.owed =
-            Some(Owed { handover, logged_in: self.outbox.open_batch(), sent: None });
+        self.splitter.owed = Some(Owed::new(handover, self.outbox.open_batch()));
         self.splitter.next_question = now + self.tuning.resend;
         self.send_handover(child, now);
+    }
+
+    /// Adds to a handover the commits that a recovery has found for its intents. Their anchors may have
+    /// forgotten them, and a child that is not rebuilt hears of them in no other way. Since they travel
+    /// with the intents, the child cannot have one without the other.
+    pub fn amend_handover(&mut self, commits: &[(Attempt, Commit)]) {
+        let may_amend = self.splitter.may_freeze;
+        let Some(owed) = self.splitter.owed.as_mut().filter(|it| may_amend && !it.is_amended)
+        else {
+            return;
+        };
+        owed.is_amended = true;
+        let mut open = BTreeSet::new();
+        for (row, _) in ledger_rows(&owed.handover) {
+            match RecordRow::parse(row) {
+                Ok(RecordRow::Intent(attempt)) => _ = open.insert(attempt),
+                Ok(RecordRow::FoundCommit(attempt)) => _ = open.remove(&attempt),
+                _ => {}
+            }
+        }
+        let mut found = Changes::default();
+        for (attempt, commit) in commits.iter().filter(|(attempt, _)| open.contains(attempt)) {
+            let (row, value) = (&row_keys::found_commit(*attempt), &codec::encode(commit));
+            found.push(Change::Put { row, value });
+        }
+        if let Some(last) = owed.handover.chunks.last_mut().filter(|_| found.size() > 0) {
+            coverage::reached("split: a recovery's commits are added to a handover");
+            last.changes = [&last.changes, found.encoded()].concat().into();
+            self.outbox.put(row_keys::HANDOVER, &owed.handover);
+            owed.logged_in = self.outbox.open_batch();
+            self.outbox.expedite(owed.logged_in);
+        }
     }
 
     pub(super) fn freeze_rows(&mut self, slots: Range<Slot>) {
@@ -58,7 +105,7 @@ impl Leader {
 
     fn send_handover(&mut self, to: Address, now: Instant) {
         let wrap = if self.splitter.has_frozen_rows() { Message::Offer } else { Message::Handover };
-        let Some(Owed { handover, logged_in, sent }) = &mut self.splitter.owed else { return };
+        let Some(Owed { handover, logged_in, sent, .. }) = &mut self.splitter.owed else { return };
         if sent.is_none_or(|(last, at)| last != to || now - at >= self.tuning.resend) {
             *sent = Some((to, now));
             self.outbox.send_after(*logged_in, send(to, wrap(handover.clone())));

@@ -50,6 +50,7 @@ pub fn is_copied(row: &[u8], slots: &Range<Slot>) -> bool {
         | RecordRow::Epochs
         | RecordRow::Intent(_)
         | RecordRow::Emptied(_)
+        | RecordRow::FoundCommit(_)
         | RecordRow::Page(_)
         | RecordRow::Ownership
         | RecordRow::Handover

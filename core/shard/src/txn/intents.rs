@@ -72,6 +72,8 @@ pub struct Intent {
     pub logged_in: BatchId,
     /// The latest commit that took the last field from a hash while this held another of its fields.
     emptied: Option<Timestamp>,
+    /// Whether it has the row of a commit that a recovery has found.
+    has_found_commit: bool,
     /// When its coordinator is presumed dead.
     suspect_at: Instant,
     /// When it was first and last pushed.
@@ -375,6 +377,7 @@ impl Intents {
             logged_at: 0,
             logged_in,
             emptied: None,
+            has_found_commit: false,
             suspect_at,
             pushed: None,
             lookup: None,
@@ -435,6 +438,9 @@ impl Intents {
         if intent.emptied.is_some() {
             ctx.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
         }
+        if intent.has_found_commit {
+            ctx.outbox.log(Change::Delete { row: &row_keys::found_commit(attempt) });
+        }
         ctx.txn_records.resolve(attempt);
         ctx.locks.release(&intent.holder, &intent.requests);
         intent.plan.finish(ctx.cache);
@@ -442,9 +448,23 @@ impl Intents {
 
     /// Takes the row that says when a hash was last emptied under this intent.
     pub fn recover_emptied(&mut self, attempt: Attempt, row: &[u8]) -> Result<(), Malformed> {
-        let missing = || Malformed::new("the row's intent is missing");
-        self.open.get_mut(&attempt).ok_or_else(missing)?.emptied = Some(codec::decode(row)?);
+        self.of_row(attempt)?.emptied = Some(codec::decode(row)?);
         Ok(())
+    }
+
+    /// Takes the row of a commit that came with this intent in a handover.
+    pub fn recover_found_commit(
+        &mut self,
+        attempt: Attempt,
+        row: &[u8],
+    ) -> Result<Commit, Malformed> {
+        self.of_row(attempt)?.has_found_commit = true;
+        codec::decode(row)
+    }
+
+    fn of_row(&mut self, attempt: Attempt) -> Result<&mut Intent, Malformed> {
+        let intent = self.open.get_mut(&attempt).map(|intent| &mut **intent);
+        intent.ok_or_else(|| Malformed::new("the row's intent is missing"))
     }
 }
 

@@ -1033,30 +1033,24 @@ fn audit_after_cut(is_carried: bool, rebuilt: &[GroupId]) -> Audit {
     anchor.scan_with(slots, &mut harness, &request).finish(true, &request).unwrap()
 }
 
-fn expect_carried_intent_completed(rebuilt: &[GroupId]) {
+fn expect_commit_given_to(shard: GroupId, rebuilt: &[GroupId]) {
     let told = Vec::from_iter(audit_after_cut(true, rebuilt).commits.iter().map(|it| it.0));
-    assert_eq!(told, [CHILD], "the child is not given the commit");
+    assert_eq!(told, [shard]);
+    assert!(audit_after_cut(false, rebuilt).commits.is_empty());
 }
 
 #[test]
 fn an_intent_that_survives_only_in_a_handover_is_completed() {
-    expect_carried_intent_completed(&[PARENT, CHILD]);
-    assert!(audit_after_cut(false, &[PARENT, CHILD]).commits.is_empty());
-}
-
-/// An expected failure, like the next two: journal/bugs/recovery/revived-cut-tears-trades.md says why.
-#[test]
-#[should_panic(expected = "the child is not given the commit")]
-fn a_carried_intent_is_completed_if_only_the_parent_is_rebuilt() {
-    expect_carried_intent_completed(&[PARENT]);
+    expect_commit_given_to(CHILD, &[PARENT, CHILD]);
 }
 
 #[test]
-#[should_panic(expected = "the child is not given the commit")]
-fn a_carried_intent_is_completed_if_only_the_child_is_rebuilt() {
-    expect_carried_intent_completed(&[CHILD]);
+fn a_carried_intents_commit_goes_to_the_parent_and_is_listed_if_only_that_is_rebuilt() {
+    expect_commit_given_to(PARENT, &[PARENT]);
+    assert_eq!(fates(&audit_after_cut(true, &[PARENT])), [Some(TxnOutcome::InDoubt)]);
 }
 
+/// An expected failure: journal/bugs/recovery/revived-cut-tears-trades.md says why.
 #[test]
 #[should_panic(expected = "a whole trade is listed")]
 fn a_trade_that_was_resolved_before_a_cut_is_not_in_doubt() {

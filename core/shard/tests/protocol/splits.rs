@@ -4,21 +4,21 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Endpoint, GroupId, NodeId, Slot, SlotMap, Split, Timestamp,
+    Address, Blob, Clock, Endpoint, GroupId, NodeId, Slot, SlotMap, Split, Timestamp,
     backup::Export,
     control::{ControlRequest, Pin, PinId},
     key_scan::{Cursor, Scope},
-    protocol::{RequestId, ToCoordinator, ToShard},
+    protocol::{Commit, RequestId, ToCoordinator, ToShard},
     replication::TERMS_PER_GENERATION,
     rows::{Change, Changes, MAX_ENTRY_BYTES, names::Prefix},
     split::{Chunk, Message, Session, Stage},
 };
-use tallyport_shard::{Child, Effect, Leader, SplitOrder};
+use tallyport_shard::{Child, Effect, Leader, LogScan, SplitOrder};
 
 use crate::{
     harness::{Harness, Kind::*, TRANSFER},
     script::{SHARDS, key, shard_number},
-    shard::apply,
+    shard::{Shard, apply},
 };
 
 const CHILD: GroupId = GroupId(SHARDS);
@@ -258,6 +258,56 @@ fn a_child_that_is_copied_again_gets_the_intents_that_the_cut_carried() {
     let child = Leader::new(ledger, Default::default(), 1, clock).unwrap();
     assert_eq!((child.report(clock.now()).open_intents, child.shards()), (1, SHARDS + 1));
     harness.fail_over('d');
+}
+
+#[test]
+fn a_child_takes_the_handover_of_a_revived_cut_if_no_later_copy_has_begun() {
+    for may_freeze in [false, true] {
+        let mut harness = Harness::new();
+        let mut copy = Copy::make_whole(&mut harness);
+        let before = contents(&harness.shard('d').committed_rows());
+        copy.cut(&mut harness, may_freeze);
+        elect_parent(&mut harness, 2 * TERMS_PER_GENERATION);
+        assert_eq!(contents(&copy.finish(&mut harness)), before);
+        harness.fail_over('d');
+    }
+}
+
+#[test]
+fn a_child_applies_the_commits_that_were_added_to_its_handover_once_the_upgrade_is_finalized() {
+    for (may_freeze, is_copied_again) in [(true, false), (true, true), (false, false)] {
+        let mut harness = Harness::new();
+        let mut copy = Copy::make_whole(&mut harness);
+        harness.prepare("SET a 1, SET d 1");
+        harness.kill_coordinator();
+        let rows = Leader::txn_records_query().answer(&harness.shard('d').committed_rows());
+        let summary = LogScan::new(group('d'), SlotMap::even(SHARDS), rows).summarize().unwrap();
+        let at = harness.shard('d').clock.issue();
+        let commit = |&attempt| (attempt, Commit { at, receipt: None, relay: None });
+        let commits = Vec::from_iter(summary.attempts.keys().map(commit));
+        copy.cut(&mut harness, may_freeze);
+        harness.shard('d').leader.amend_handover(&commits);
+        harness.pass(10);
+        if is_copied_again {
+            copy.begin_again(&mut harness);
+            harness.shard('d').leader.amend_handover(&commits);
+        }
+
+        let mut rows = copy.finish(&mut harness);
+        // The second leader finds that the first has left nothing behind.
+        for _ in 0..2 {
+            let clock = Clock::new(harness.now, Timestamp(0));
+            let mut child = Shard::elect(rows, &Default::default(), clock);
+            for _ in 0..100 {
+                child.clock.advance(child.clock.now() + Duration::from_millis(1));
+                while child.turn(&mut Vec::new()) {}
+            }
+            let open = child.leader.report(child.clock.now()).open_intents;
+            assert_eq!(open, (!may_freeze).into());
+            rows = child.committed_rows();
+        }
+        harness.fail_over('d');
+    }
 }
 
 /// An expected failure: journal/bugs/recovery/carried-intents-forgotten.md says why.

@@ -27,7 +27,7 @@ pub fn ensure_gone(lost: &[LostNode], ours: &Status, credentials: &Credentials) 
 }
 
 fn judge(
-    LostNode { addr, id }: &LostNode,
+    LostNode { addr, id, never_joined }: &LostNode,
     ours: &Status,
     reply: Result<String, Error>,
 ) -> Result<()> {
@@ -47,7 +47,9 @@ fn judge(
         Err(error) if is_silence(&error) || is_from_no_member(&error) => return Ok(()),
         Err(error) => error.to_string(),
     };
-    if ours.nodes.iter().any(|it| it.up && it.addr == *addr && it.id != *id) {
+    // The original of a copy need not accept the copy's login or certificates.
+    let is_replaced = ours.nodes.iter().any(|it| it.up && it.addr == *addr && it.id != *id);
+    if *never_joined || is_replaced {
         return Ok(());
     }
     bail!(

@@ -589,9 +589,7 @@ fn a_recovery_with_no_lost_node_ends_a_wait_and_keeps_every_survivor_as_a_voter(
     assert!(keys.iter().all(|key| is_present(&mut run, key)));
 }
 
-/// An expected failure: journal/bugs/simulator/last-campaign.md says why.
 #[test]
-#[should_panic(expected = "it offers to rebuild a shard that serves")]
 fn a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority() {
     let mut run = cluster(3);
     run.pass(seconds(10)).unwrap();
@@ -601,7 +599,7 @@ fn a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority() {
     run.pass(seconds(3)).unwrap();
 
     // The survivors have been read, and the plan has been chosen, by the time of the audit.
-    let mut command = Command::new(&mut run, SURVIVOR, &[]);
+    let command = Command::new(&mut run, SURVIVOR, &[]);
     let is_auditing = |answer: AdminAnswer| matches!(answer, AdminAnswer::Waiting(it) if it.contains("for the logs of"));
     assert!((0..600).any(|_| is_auditing(command.poll(&mut run, 1, |_| false))));
     run.cluster.network.blocked.clear();
@@ -609,13 +607,11 @@ fn a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority() {
     assert_eq!(run.cluster.leaders().len(), usize::from(SHARDS) + 1);
 
     let answer = command.poll(&mut run, 600, |_| false);
-    let is_listed = matches!(&answer, AdminAnswer::RecoveryReport(it) if !it.shards.is_empty());
-    if is_listed {
-        command.request.accept_data_loss = true;
-        let end = command.poll(&mut run, 600, |_| false);
-        assert!(matches!(&end, AdminAnswer::Refused(it) if it.contains("run it again")), "{end:?}");
-    }
-    assert!(!is_listed, "it offers to rebuild a shard that serves");
+    assert!(
+        matches!(&answer, AdminAnswer::Refused(it) if it.contains("run it again")),
+        "{answer:?}"
+    );
+    assert_eq!(Command::new(&mut run, SURVIVOR, &[]).list(&mut run).shards, []);
 }
 
 /// An expected failure: journal/bugs/recovery/recover-waits-for-child.md says why.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp, codec,
-    disk::Cut,
+    disk::{Cut, DiskEvent},
     placement::AdminRequest,
     protocol::ToShard,
     quorum_recovery::{PartState, RecoveryReport},
@@ -45,7 +45,10 @@ impl Split {
     }
 
     fn begin_at(version: Version) -> Split {
-        let mut run = cluster_with(3, |setup| setup.version = version);
+        Split::begin_in(cluster_with(3, |setup| setup.version = version), |_| {})
+    }
+
+    fn begin_in(mut run: Run, last_step: impl FnOnce(&mut Run)) -> Split {
         let keys = Vec::from_iter((0..20).map(|_| run.unused_key(PARENT)));
         assert!(keys.iter().any(|key| Slot::of(key) >= MIDDLE));
         for key in &keys {
@@ -53,6 +56,7 @@ impl Split {
             run.retry_until_final(Request::Write { steps, idempotency_key: None }).unwrap();
         }
         run.pass(seconds(20)).unwrap();
+        last_step(&mut run);
         let leaders = run.cluster.leaders();
         run.cluster.admin(leaders[&GroupId::MAP].0, AdminRequest::Split(MIDDLE));
         Split { run, keys }
@@ -164,6 +168,128 @@ fn a_recovery_keeps_a_cut_that_may_have_committed() {
     }
 }
 
+/// Blocks these kinds of message, and no others.
+fn block(run: &mut Run, kinds: &[Kind]) {
+    let blocked = (0..3).flat_map(|machine| kinds.iter().map(move |&kind| (machine, kind)));
+    run.cluster.network.blocked = blocked.collect();
+}
+
+/// A split, and the key of an acknowledged trade whose intent the cut will carry.
+fn split_over_an_intent(version: Version) -> (Split, Blob) {
+    let mut carried = Blob::default();
+    let run = cluster_with(3, |setup| {
+        // A coordinator that remembered the commit would tell the child.
+        (setup.version, setup.tuning.coordinator.max_outcome_bytes) = (version, 0);
+    });
+    let split = Split::begin_in(run, |run| {
+        let mut keys = std::iter::repeat_with(|| run.unused_key(PARENT));
+        carried = keys.find(|key| Slot::of(key) >= MIDDLE).unwrap();
+        let leaders = run.cluster.leaders();
+        let is_elsewhere = |it: &GroupId| leaders[it].0 != leaders[&PARENT].0;
+        let anchor = (1..super::SHARDS).map(GroupId).rfind(is_elsewhere).unwrap();
+        let anchored = run.unused_key(anchor);
+        let steps =
+            vec![set(&anchored, None, Blob::new(&[b'x'; 200])), set(&carried, None, "x".into())];
+        block(run, &[Kind::Resolve, Kind::Status]);
+        let trade = Request::Write { steps, idempotency_key: None };
+        let call = run.cluster.request_of(leaders[&anchor].0, 0, trade);
+        run.await_answer(call).unwrap();
+    });
+    (split, carried)
+}
+
+fn replicas_of(shard: GroupId) -> impl Iterator<Item = (usize, GroupId)> {
+    (0..3).map(move |machine| (machine, shard))
+}
+
+/// Once the anchor has forgotten the trade, damages every replica of these shards but these.
+fn leave_only(run: &mut Run, survivors: &[(usize, GroupId)]) {
+    block(run, &[]);
+    run.pass(seconds(30)).unwrap();
+    lose(run, &[]);
+    let replicas = survivors.iter().flat_map(|&(_, shard)| replicas_of(shard));
+    for (machine, shard) in replicas.filter(|it| !survivors.contains(it)) {
+        run.cluster.machines[machine].disk_spoiled = true;
+        let event = DiskEvent::Damaged { group: Some(shard), detail: "a bad checksum".into() };
+        run.cluster.post_disk_event(machine, event);
+    }
+    run.pass(seconds(5)).unwrap();
+}
+
+/// After the recovery, a handover between machines takes as long as a large copy would.
+fn expect_completion(mut split: Split, carried: &Blob, rebuilt: &[GroupId]) {
+    let run = &mut split.run;
+    run.cluster.network.isolated_replicas.clear();
+    block(run, &[Kind::Handover]);
+    run.pass(seconds(5)).unwrap();
+    let mut command = Command::new(run, 0, &[]);
+    let report = command.list(run);
+    assert_eq!(Vec::from_iter(report.shards.iter().map(|it| GroupId(it.shard))), rebuilt);
+    command.finish(run);
+    run.pass(seconds(20)).unwrap();
+    split.expect_every_key();
+    assert!(is_present(&mut split.run, carried), "the carried intent is aborted");
+}
+
+#[test]
+fn a_carried_intent_is_completed_if_only_the_parent_is_rebuilt() {
+    rebuild_only_the_parent(Version::NEWEST);
+}
+
+/// An expected failure: journal/bugs/recovery/revived-cut-tears-trades.md says why.
+#[test]
+#[should_panic(expected = "the carried intent is aborted")]
+fn a_carried_intent_is_completed_before_the_upgrade_is_finalized() {
+    rebuild_only_the_parent(Version::FIRST);
+}
+
+fn rebuild_only_the_parent(version: Version) {
+    let until_cut = split_over_an_intent(version).0.await_cut();
+    let (mut split, carried) = split_over_an_intent(version);
+    let stranded = split.strand_cut(until_cut);
+    // The successor resolves the intent, and finds no child whose new copy would disprove the cut.
+    let run = &mut split.run;
+    run.cluster.network.isolated_replicas = replicas_of(PARENT).chain(replicas_of(CHILD)).collect();
+    run.pass(seconds(5)).unwrap();
+    run.cluster.network.isolated_replicas.retain(|&it| it.1 == CHILD || it.0 == stranded);
+    leave_only(run, &[(stranded, PARENT)]);
+    expect_completion(split, &carried, &[PARENT]);
+}
+
+#[test]
+fn a_carried_intent_is_completed_if_only_the_child_is_rebuilt() {
+    let (mut split, carried) = split_over_an_intent(Version::NEWEST);
+    split.await_cut();
+    let (leader, run) = (split.leader().unwrap(), &mut split.run);
+    let survivor = ((run.cluster.leaders()[&CHILD].0 + 1) % 3, CHILD);
+    run.cluster.network.isolated_replicas.push(survivor);
+    // The parent commits its cut, and can commit nothing more until the child is lost.
+    while run.cluster.leaders()[&PARENT].1.split.shards == 0 {
+        run.pass(STEP).unwrap();
+    }
+    run.cluster.network.isolated_replicas.extend(replicas_of(PARENT));
+    leave_only(run, &[survivor]);
+    run.cluster.network.isolated_replicas = vec![(leader, PARENT)];
+    run.pass(seconds(5)).unwrap();
+    expect_completion(split, &carried, &[CHILD]);
+}
+
+#[test]
+fn a_carried_intent_is_completed_although_the_map_calls_its_split_finished() {
+    let (mut split, carried) = split_over_an_intent(Version::NEWEST);
+    split.await_cut();
+    // One machine has the cut and hears no more of the parent, and another lacks the handover.
+    let run = &mut split.run;
+    let leader = run.cluster.leaders()[&CHILD].0;
+    let survivors = [(leader, PARENT), ((leader + 1) % 3, CHILD)];
+    run.cluster.network.isolated_replicas.extend(replicas_of(CHILD));
+    run.pass(seconds(3)).unwrap();
+    run.cluster.network.isolated_replicas = survivors.into();
+    leave_only(run, &survivors);
+    assert!(!run.cluster.is_splitting());
+    expect_completion(split, &carried, &[PARENT, CHILD]);
+}
+
 /// The term of the parent's leader whose copy this machine's replica of the child has.
 fn term_of_copy(run: &Run, machine: usize) -> u64 {
     const RECEIVED: &[u8] = &[Prefix::Ledger as u8, 33];
@@ -248,7 +374,7 @@ fn a_child_keeps_its_keys_although_trusted_old_disks_revive_a_cut() {
 #[test]
 fn status_is_not_healthy_while_a_child_awaits_its_handover() {
     let mut split = Split::begin();
-    split.run.cluster.network.blocked.extend((0..3).map(|machine| (machine, Kind::Handover)));
+    block(&mut split.run, &[Kind::Handover]);
     split.run.pass(seconds(3)).unwrap();
     let status = split.run.status();
     assert!(!status.healthy && status.shards.unavailable == 1, "{}", status.verdict);

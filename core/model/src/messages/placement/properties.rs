@@ -30,6 +30,8 @@ pub enum Property {
     SpansMachines(bool),
     /// How many shards the cluster took over from each earlier history.
     InheritedShards(super::InheritedShards),
+    /// Whether a restore keeps the cluster shut, as far as the planner could last tell.
+    ShutForRestore(bool),
 }
 
 /// At most one [`Property`] of each variant. One that is missing has its default.
@@ -67,6 +69,11 @@ impl super::ShardMap {
     /// Whether the cluster is known to have several machines, and so several wall clocks.
     pub fn spans_machines(&self) -> bool {
         self.properties.0.iter().any(|it| **it == Property::SpansMachines(true))
+    }
+
+    /// Whether the cluster is known to be a standby, or to be in the middle of a restore.
+    pub fn is_shut_for_restore(&self) -> bool {
+        self.properties.0.iter().any(|it| **it == Property::ShutForRestore(true))
     }
 }
 
