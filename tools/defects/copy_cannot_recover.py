@@ -1,10 +1,10 @@
 """A copy of one node's disk is started as a separate cluster, in order to read it. The original runs on, and its admin's
-password has been changed since. `recover` on the copy refuses, and says to stop the original's nodes. The control keeps the password.
+password has been changed since. `recover` on the copy used to refuse, and say to stop the original's nodes. The control keeps the password.
 
 docs/runbook/lost-nodes.md: such a copy "serves once you have run `tallyport recover` on that separate cluster, naming all the other
 nodes as lost. That does nothing to the original."
 
-Cause: `judge` (shell/cli/src/recover/probe.rs) takes any refused login for a lost member, even in a --new-cluster."""
+Cause: `judge` (shell/cli/src/recover/probe.rs) took any refused login for a lost member, even in a --new-cluster."""
 
 import shutil
 import time

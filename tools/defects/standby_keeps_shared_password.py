@@ -1,10 +1,10 @@
 """Both clusters get `default`'s password from one line of rules with its hash, as ACL LIST shows it. It leaks, and in one edit
-the first cluster drops it and lets strangers read prices, and nothing else. On the standby the leaked password keeps an
+the first cluster drops it and lets strangers read prices, and nothing else. On the standby the leaked password kept an
 admin's rights, also after the promotion.
 
 Promise (docs/operate/standby.md): "If the first cluster switches off, narrows or lacks the user `default`, so does the standby".
 
-Cause: the arm `(true, false) if in_force == chosen` of `rules_for_default` (shell/cli/src/backup/strangers.rs) takes the
+Cause: the arm `(true, false) if in_force == chosen` of `rules_for_default` (shell/cli/src/backup/strangers.rs) took the
 rules for the operator's alone, though the backup had them too. The control types the same password on each cluster, so
 that the salts differ."""
 

@@ -29,7 +29,7 @@
 | [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
 | [promote-waits-for-other-edits](promote-waits-for-other-edits.md) | `promote` took any change to the users for a follower's progress, and it now counts only the users that came from a backup. |
 | [recovered-standby-lacks-outcomes](recovered-standby-lacks-outcomes.md) | A shard that lost the end of its log during a restore took the later entries and opened, and it now refuses both. |
-| [recovered-standby-serves](recovered-standby-serves.md) | `recover` now refuses to restart a standby's shard empty, but a shard that it takes back to before the fill still serves. |
+| [recovered-standby-serves](recovered-standby-serves.md) | `recover` now refuses to restart a standby's shard empty, and the shard map keeps a shard shut that it takes back to before the fill. |
 | [restore-beside-snapshot](restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
 | [restore-drops-default-password](restore-drops-default-password.md) | A restore said nothing about the user that it had logged in as, and it now names that user if it differs from the backup's. |
 | [restore-large-outcomes](restore-large-outcomes.md) | A restore could put two large outcomes in one order, which the node refused, and it now sends such an outcome alone. |
@@ -53,7 +53,9 @@
 | [standby-follows-ended-backup](standby-follows-ended-backup.md) | A supervisor's restart of the old follower made a planned promotion lose trades, and a standby now refuses to go back to an older backup. |
 | [standby-ignores-narrowing](standby-ignores-narrowing.md) | A follower took any rules without a password for opening the standby's own `default`, and it now takes those that only remove rights. |
 | [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
-| [standby-keeps-shared-password](standby-keeps-shared-password.md) | This bug is open: rules of `default` that always matched the backup's count as the operator's alone. |
+| [standby-keeps-shared-password](standby-keeps-shared-password.md) | Rules of `default` that had always matched the backup's counted as the operator's alone. |
+| [standby-shard-falls-behind](standby-shard-falls-behind.md) | A standby was of no use once a recovery had cost one shard a round, and the follower now catches that shard up. |
+| [stop-among-frozen](stop-among-frozen.md) | `backup --follow` took 34 seconds to stop among frozen nodes, since it looked at the time only between tries. |
 | [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | It dropped a narrowing whose patterns it could not compare, and kept one that the first cluster had undone. Strangers now get what both operators allow. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
 | [standby-reopens-default](standby-reopens-default.md) | A follower took the operator's rules for `default` for a backup's, and the standby now remembers the very rules that a backup gave. |

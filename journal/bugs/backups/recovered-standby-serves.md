@@ -1,6 +1,6 @@
 # A standby's shard served after it had been restarted empty
 
-`recover` now refuses to restart a standby's shard empty, but a shard that it takes back to before the fill still serves.
+`recover` now refuses to restart a standby's shard empty, and the shard map keeps a shard shut that it takes back to before the fill.
 
 **Who found it.** An independent model's test of the operator's tools.
 
@@ -16,6 +16,16 @@
 
 **Wrong guesses.** Having `recover` claim the shard afterwards would leave a moment in which it serves, and one write in that moment makes the claim fail.
 
+## A survivor from before the claim
+
+The command cannot see that a survivor's log ends before the row. Nor does it know a standby while no shard has a leader, or during the first fill.
+
+So the planner now sets `Property::ShutForRestore` as soon as any shard reports that a restore keeps it shut, and clears it once every shard has reported otherwise. While it is set, a shard that has ever been rebuilt, and whose log has no trace of a restore, serves nobody. It can still be claimed. `tools/defects/unclaimed_standby_serves.py` failed before this, and passes.
+
+The property does not keep itself set, on purpose. If a shard's wait counted as a report, a cluster that lost a shard just after its promotion would stay shut with no command to open it. The cost is two edits of the map for each restore, and a new form under a gate of version 2.
+
 ## What is left
 
-The command cannot see that a survivor's log ends before the row. Nor does it know a standby while no shard has a leader, or during the first fill, which must be able to resume after a recovery. `tools/defects/unclaimed_standby_serves.py` shows the first case, and is expected to fail. The shard map could record that the cluster is shut. That needs a gated form, and has not been tried.
+If every shard goes back to before its claim, the cluster serves as the empty one that it then is. `tools/defects/whole_standby_unclaimed.py` shows that, and is expected to fail. There the survivor has been down since before the restore began, so its disk is the same as in a run with no restore, in which `recover` must bring the cluster back into service.
+
+One such shard also serves if the upgrade is not finalized. If the map restarts from a copy that is older than the restore, it serves until the planner has heard from a shard that is shut.

@@ -12,6 +12,6 @@ The library's tries end after a minute. Shorter timeouts alone were not tried, s
 
 **Also.** S3 answers a conditional upload of a deleted manifest with 404, which the library reports as a failed condition. The command blamed that on another run, and it says that the file has been deleted instead.
 
-**What is left.** With all five nodes of a cluster frozen, a stop took 34 seconds, probably because a try goes through the nodes before it looks at the time. The status and the message were right.
+[Frozen nodes](stop-among-frozen.md) delayed a stop in the same way.
 
 **The tests.** `s3_silent`, `a_request_that_gets_no_answer_ends_when_the_command_is_stopped` and `a_file_that_was_deleted_is_not_blamed_on_another_run` all failed before the fix.

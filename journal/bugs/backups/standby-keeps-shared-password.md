@@ -1,6 +1,6 @@
-# A standby keeps a password that both clusters shared
+# A standby kept a password that both clusters shared
 
-This bug is open: rules of `default` that always matched the backup's count as the operator's alone.
+Rules of `default` that had always matched the backup's counted as the operator's alone.
 
 **Who found it.** An independent model's test of the fixes to a standby's users.
 
@@ -8,6 +8,8 @@ This bug is open: rules of `default` that always matched the backup's count as t
 
 **The cause.** `rules_for_default` leaves the operator's rules in force when a backup would let strangers in.
 
-**No fix has been tried.** The standby could note that a backup had the same password.
+**The fix.** Each hash has its own salt, so rules that match and have a password were copied from one cluster to the other. The standby now notes them as the backup's too. When a backup drops them and lets strangers in, `default` is switched off and loses the password, as it already did if a backup had set that password.
 
-**The test** is the script, which is expected to fail.
+**The cost.** Such a `default` is also deleted if the first cluster deletes its own. The note is kept only once the upgrade is finalized.
+
+**The tests** are the script, which failed before the fix, and a case in `a_standby_follows_the_default_user_unless_that_opens_what_its_operator_has_shut`.

@@ -3,7 +3,7 @@
 | bug | |
 |---|---|
 | [availability-fences-running-node](availability-fences-running-node.md) | The automatic trust took a node that holds back for an absent one, and now waits for it as the command does. |
-| [copy-cannot-recover](copy-cannot-recover.md) | This bug is open: `recover` on a separate copy is refused if the original rejects the copy's login. |
+| [copy-cannot-recover](copy-cannot-recover.md) | `recover` on a separate copy was refused if the original rejected the copy's login. |
 | [crash-after-recover](crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
 | [crash-after-refounding](crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
 | [late-generation](late-generation.md) | From generation 4,096 on, a rebuilt group had a term that its peers took for nonsense, so it never got a second replica, and the limit on terms now covers every generation. |
@@ -33,6 +33,7 @@
 | [recover-known-retry](recover-known-retry.md) | A second `tallyport recover` could list a write only as not applied, although a retry had made it, so an operator would have made it twice. |
 | [recover-loses-running-node](recover-loses-running-node.md) | The one node with a current disk held back and ignored the poll, so `recover` advised naming it as lost, and then rebuilt every shard without it. |
 | [recover-open-beside-retry](recover-open-beside-retry.md) | `tallyport recover` could list a write only as not applied although a retry had applied it, if the intent of the first attempt was still open. |
+| [recover-plans-for-serving-shard](recover-plans-for-serving-shard.md) | `tallyport recover` listed a shard that had regained its majority, and refused only once that listing had been accepted. |
 | [recover-record-copies](recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
 | [recover-remembered-commit](recover-remembered-commit.md) | `tallyport recover` could list a write as not applied, which a coordinator then had the rebuilt shard apply, so an operator would have made it twice. |
 | [recover-revived-abort](recover-revived-abort.md) | A survivor that was a deposed leader could abort its part of a committed transaction, and `tallyport recover` did not list that transaction. |
@@ -52,7 +53,7 @@
 | [recover-waits-for-child](recover-waits-for-child.md) | Open: `tallyport recover` waits 20 to 30 seconds for the child of a split that cannot finish, and afresh whenever its leader changes. |
 | [recover-waits-for-ever](recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
 | [revived-cut](revived-cut.md) | **Fixed at cluster version 2,** where the parent keeps its rows until the child serves. The first fix, which is described first, is still used at every version. |
-| [revived-cut-tears-trades](revived-cut-tears-trades.md) | `recover` again discards a cut that is proved stale, and revives the commits of a kept cut's intents if it rebuilds both halves. Other cases are open. |
+| [revived-cut-tears-trades](revived-cut-tears-trades.md) | `recover` discards a cut that is proved stale, and revives the commits of a kept cut's intents, whichever halves it rebuilds. Two cases are open. |
 | [split-hidden-from-status](split-hidden-from-status.md) | **Who found it.** The simulator, with the revived cut. |
 | [split-loses-settings](split-loses-settings.md) | **Who found it.** An independent model's review of the code. |
 | [split-suspicions](split-suspicions.md) | An independent model's review of the code and of this journal raised these. The trials were tests of the protocol, and were not kept. |

@@ -1,6 +1,6 @@
-# A copy cannot be recovered beside its original
+# A copy could not be recovered beside its original
 
-This bug is open: `recover` on a separate copy is refused if the original rejects the copy's login.
+`recover` on a separate copy was refused if the original rejected the copy's login.
 
 **Who found it.** An independent model's test of [the probe of lost nodes](recover-beside-live-nodes.md).
 
@@ -8,6 +8,8 @@ This bug is open: `recover` on a separate copy is refused if the original reject
 
 **The cause.** Any refused login counts as an answer from a lost member. That fix was kept, since the bug before it lost confirmed writes.
 
-**No fix has been tried.** A cluster that has taken a new ID could skip the members that never joined it.
+**The fix.** When a cluster takes a new ID, each member that did not come with it loses its peer address in the map. The listing now marks those members as `never_joined`, and an answer from their old addresses counts only if it says that they are alive in this cluster.
 
-**The test** is the script, which is expected to fail.
+**The cost.** Suppose that two parts of a cluster took the same `--new-cluster` name without ever reaching each other, kept their client addresses, and then came to differ in their passwords. The probe no longer stops one part from declaring the other lost.
+
+**The test** is the script, which failed before the fix.
