@@ -71,7 +71,6 @@ const COLLECTIONS_PER_SWEEP: u32 = 8;
 /// [batch](Leader::take_batch), its [round](Leader::take_round) and its [effects](Leader::effects).
 /// The node counts batches and rounds from 1, in the order in which it takes them.
 pub struct Leader {
-    pub(crate) acknowledgements: crate::txn::acknowledgements::Acknowledgements,
     /// The node that it runs on, if it has been told.
     pub(crate) node: Option<NodeId>,
     /// The slots that the shard began with. It may since have given the upper ones away.
@@ -176,7 +175,6 @@ impl Leader {
             log_queue: LogQueue::default(),
             turn_budget: TurnBudget::default(),
             postponed: VecDeque::new(),
-            acknowledgements: Default::default(),
             awaiting_log_room: VecDeque::new(),
             expirer: Expirer::default(),
             serial: seed >> 1,

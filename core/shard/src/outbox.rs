@@ -142,12 +142,6 @@ impl Outbox {
         self.awaiting_batch[place].push(effect);
     }
 
-    /// Counts the batch as awaited, as if a message were to be sent after it.
-    pub fn await_batch(&mut self, batch: BatchId) {
-        let count = batch.0.saturating_sub(self.committed.0) as usize;
-        self.awaiting_batch.resize_with(count.max(self.awaiting_batch.len()), Vec::new);
-    }
-
     /// The first round that will begin after now, if anybody asks for one.
     pub fn next_round(&self) -> RoundId {
         self.rounds_begun.next()

@@ -4,7 +4,6 @@
 //! transaction, the *anchor*, decides by logging a *transaction record*, so no coordinator keeps
 //! anything durable. Whoever is kept waiting by an intent asks its anchor for the outcome.
 
-pub mod acknowledgements;
 pub mod context;
 pub mod delegation;
 pub mod intents;

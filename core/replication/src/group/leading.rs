@@ -74,17 +74,6 @@ impl Group {
         self.flush();
     }
 
-    /// How many proposals each other voter has, and how many it may have been sent.
-    pub fn reach_of_voters(&self) -> impl Iterator<Item = (u64, u64)> {
-        let voters =
-            self.followers().filter(|(peer, _)| self.ctx.membership.voters.contains(&peer.id));
-        voters.filter_map(|(_, progress)| {
-            let count = |index| Some(self.leadership.as_ref()?.proposals.count_through(index));
-            let window = self.ctx.tuning.appends_in_flight as u64;
-            count(progress.matched).zip(count(progress.next_idx.max(progress.matched + window)))
-        })
-    }
-
     fn append(&mut self, entry: eraftpb::Entry) -> u64 {
         assert!(self.ctx.raft.append_entry(&mut [entry]), "raft-rs is given no limit of its own");
         self.ctx.raft.bcast_append();

@@ -7,11 +7,10 @@ use tallyport_model::{
     Address, Clock, Instant, Slot,
     activity::Action,
     coverage,
-    protocol::{Attempt, Commit, Status, ToCoordinator},
+    protocol::{Attempt, Commit, Status, ToCoordinator, ToShard},
 };
 
 use super::{
-    acknowledgements::Acknowledgement,
     context::{TxnContext, txn_context},
     intents::begin_resolution,
     records::Record,
@@ -41,11 +40,7 @@ impl Leader {
         // A deposed leader may never have seen the intent, so only a committed batch proves that
         // it is gone.
         coverage::reached("a Resolve finds no intent");
-        let (prepared_in, resolved_in) = (BatchId::NONE, self.outbox.open_batch());
-        self.acknowledge(
-            attempt,
-            Acknowledgement { anchor, participant, prepared_in, resolved_in, routine: false },
-        );
+        acknowledge(attempt, anchor, participant, false, &mut self.outbox);
     }
 
     /// The anchor has logged the commit, so its writes can be read at once, unless a successor might
@@ -107,12 +102,7 @@ impl Leader {
             report(ToCoordinator::ReceiptLogged { attempt }, intent.coordinator, &mut self.outbox);
         }
         keep_copy(attempt, intent.anchor, commit, txn_context!(self));
-        let (anchor, participant) = (intent.anchor, intent.participant);
-        let (prepared_in, resolved_in) = (intent.logged_in, self.outbox.open_batch());
-        self.acknowledge(
-            attempt,
-            Acknowledgement { anchor, participant, prepared_in, resolved_in, routine: true },
-        );
+        acknowledge(attempt, intent.anchor, intent.participant, true, &mut self.outbox);
         self.intents.release_intent(attempt, intent, txn_context!(self));
     }
 
@@ -215,6 +205,17 @@ impl Leader {
         }
         self.intents.ask_anchors(due, clock, txn_context!(self));
     }
+}
+
+fn acknowledge(
+    attempt: Attempt,
+    anchor: Slot,
+    participant: Slot,
+    routine: bool,
+    outbox: &mut Outbox,
+) {
+    let message = ToShard::Resolved { attempt, participant };
+    outbox.send_eventually(outbox.open_batch(), Effect::Tell { to: anchor, message, routine });
 }
 
 /// The copy is logged with the receipt, so it exists before any client can learn of the commit.
