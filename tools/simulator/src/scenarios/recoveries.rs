@@ -589,9 +589,7 @@ fn a_recovery_with_no_lost_node_ends_a_wait_and_keeps_every_survivor_as_a_voter(
     assert!(keys.iter().all(|key| is_present(&mut run, key)));
 }
 
-/// An expected failure: journal/bugs/simulator/last-campaign.md says why.
 #[test]
-#[should_panic(expected = "it offers to rebuild a shard that serves")]
 fn a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority() {
     let mut run = cluster(3);
     run.pass(seconds(10)).unwrap();
@@ -601,7 +599,7 @@ fn a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority() {
     run.pass(seconds(3)).unwrap();
 
     // The survivors have been read, and the plan has been chosen, by the time of the audit.
-    let mut command = Command::new(&mut run, SURVIVOR, &[]);
+    let command = Command::new(&mut run, SURVIVOR, &[]);
     let is_auditing = |answer: AdminAnswer| matches!(answer, AdminAnswer::Waiting(it) if it.contains("for the logs of"));
     assert!((0..600).any(|_| is_auditing(command.poll(&mut run, 1, |_| false))));
     run.cluster.network.blocked.clear();
@@ -609,13 +607,11 @@ fn a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority() {
     assert_eq!(run.cluster.leaders().len(), usize::from(SHARDS) + 1);
 
     let answer = command.poll(&mut run, 600, |_| false);
-    let is_listed = matches!(&answer, AdminAnswer::RecoveryReport(it) if !it.shards.is_empty());
-    if is_listed {
-        command.request.accept_data_loss = true;
-        let end = command.poll(&mut run, 600, |_| false);
-        assert!(matches!(&end, AdminAnswer::Refused(it) if it.contains("run it again")), "{end:?}");
-    }
-    assert!(!is_listed, "it offers to rebuild a shard that serves");
+    assert!(
+        matches!(&answer, AdminAnswer::Refused(it) if it.contains("run it again")),
+        "{answer:?}"
+    );
+    assert_eq!(Command::new(&mut run, SURVIVOR, &[]).list(&mut run).shards, []);
 }
 
 /// An expected failure: journal/bugs/recovery/recover-waits-for-child.md says why.
@@ -691,4 +687,35 @@ fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_firs
         let states = parts.filter(|part| part.writes.contains(&write)).map(|part| part.state);
         assert_eq!(Vec::from_iter(states), [PartState::SplitAway], "{splits_again}");
     }
+}
+
+/// An expected failure: journal/bugs/recovery/trimmed-commit.md says why.
+#[test]
+#[should_panic(expected = "the commit went with the log")]
+fn a_survivors_intent_is_completed_although_the_anchors_log_is_trimmed() {
+    let mut run = cluster_with(3, |setup| setup.tuning.coordinator.max_outcome_bytes = 0);
+    run.pass(seconds(20)).unwrap();
+    let (leaders, participant) = (run.cluster.leaders(), GroupId(0));
+    let is_elsewhere = |it: &GroupId| leaders[it].0 != leaders[&participant].0;
+    let anchor = (1..SHARDS).map(GroupId).find(is_elsewhere).unwrap();
+    let survivor = leaders[&anchor].0;
+    let [anchored, key] = [anchor, participant].map(|it| run.unused_key(it));
+    let steps = vec![set(&anchored, None, Blob::new(&[b'x'; 200])), set(&key, None, "x".into())];
+    run.cluster.network.blocked.push((leaders[&participant].0, Kind::Resolve));
+    let call = run.cluster.request_of(survivor, 0, Request::Write { steps, idempotency_key: None });
+    run.await_answer(call).unwrap();
+    run.cluster.network.isolated_replicas.push((survivor, participant));
+    run.cluster.network.blocked.clear();
+    for _ in 0..1000 {
+        run.retry_until_final(write(std::slice::from_ref(&anchored))).unwrap();
+        run.pass(millis(30)).unwrap();
+    }
+
+    let lost = [1, 2].map(|it| (survivor + it) % 3);
+    lose(&mut run, &lost);
+    run.cluster.network.isolated_replicas.clear();
+    let mut command = Command::new(&mut run, survivor, &lost);
+    command.list(&mut run);
+    command.finish(&mut run);
+    assert!(is_present(&mut run, &key), "the commit went with the log");
 }
