@@ -1,21 +1,17 @@
 """Each of these scripts must give the answer that Redis gives, or an error. Each silently gives another answer.
 
-Cause: Luau follows later versions of Lua in some things, and differs where Lua 5.1 leaves the answer undefined.
+Cause: Luau lays tables out otherwise than Lua 5.1, and writes numbers in full. No script can be told from one that
+relies on either.
 The control runs only a script that has none of those."""
 
 from rig import CONTROL, Cluster, failed, judge, require
 
 IN_REDIS = {
-    r'return "\x41"': b"x41",
-    r'return "a\z  b"': b"az  b",
-    r'return "\u{41}"': b"u{41}",
-    "return tostring(math.log(8, 2))": b"2.0794415416798",
-    'return {string.find("ag", "%g")}': [2, 2],
-    "return #setmetatable({}, {__len = function() return 5 end})": 0,
-    "local t = {} t[1], t[1] = 1, 2 return t[1]": 1,
     "return #{1, nil, 3, nil}": 1,
-    r'return tostring(cmsgpack.unpack("\207\255\255\255\255\255\255\255\255"))': b"-1",
-    "return {cmsgpack.unpack_limit(cmsgpack.pack(1, 2), 0)}": [1, 2],
+    "return ({'b', [1] = 'a'})[1]": b"b",
+    "return 1 / 3 .. ''": b"0.33333333333333",
+    "for i = 1e-20, 1 do return tostring(i) end": b"0",
+    "math.randomseed(42) return math.random(100)": 75,
 }
 
 

@@ -4,7 +4,7 @@
 //! with others that change it: many can add to one counter at once. Lua does not tell a function whether
 //! its result is wanted, so that is read from the source. In any doubt a call is left as it is.
 
-use crate::tokens::{is_in_word, tokenize};
+use crate::tokens::{is_in_word, may_end_statement, tokenize};
 
 /// The source with its blind calls renamed. No line or column moves.
 pub fn mark(source: &[u8]) -> Vec<u8> {
@@ -45,16 +45,4 @@ fn find(source: &[u8]) -> Option<Vec<usize>> {
         }
     }
     Some(found)
-}
-
-/// Whether a name after this token must begin a statement.
-fn may_end_statement(token: &[u8]) -> bool {
-    match token {
-        b"and" | b"or" | b"not" | b"if" | b"elseif" | b"while" | b"until" | b"in" | b"return" => {
-            false
-        }
-        b"function" | b"local" | b"for" => false,
-        [b')' | b']' | b'}' | b';' | b'"' | b'\'', ..] | [b'[', _, ..] => true,
-        _ => is_in_word(token[0]),
-    }
 }

@@ -8,7 +8,9 @@ use std::cell::Cell;
 use memchr::memmem;
 use mlua::chunk::Compiler;
 
-use crate::{MAX_SOURCE_BYTES, blind_calls, error_text, library, shebang, tokens, varargs};
+use crate::{
+    MAX_SOURCE_BYTES, assignments, blind_calls, error_text, library, shebang, tokens, varargs,
+};
 
 /// How the error for a script that does not compile begins.
 pub const COMPILE_ERROR: &str = "ERR Error compiling script";
@@ -58,8 +60,12 @@ pub fn has_hazard(source: &[u8]) -> bool {
 fn forbid_hazards(code: &[u8]) -> Result<(), String> {
     // Luau would take it for the end of the script, and run the part before it.
     if let Some(at) = memchr::memchr(0, code) {
-        let line = 1 + memchr::memchr_iter(b'\n', &code[..at]).count();
-        return Err(refusal(&format!("{line}: a script may not hold a zero byte; write \\000")));
+        return Err(refusal_at(code, at, "a script may not hold a zero byte; write \\000"));
+    }
+    for (at, token) in tokens::tokenize(code).unwrap_or_default() {
+        if let Some(reason) = ambiguity(token) {
+            return Err(refusal_at(code, at, reason));
+        }
     }
     // It would turn the optimiser on.
     if code.contains(&b'@')
@@ -71,13 +77,39 @@ fn forbid_hazards(code: &[u8]) -> Result<(), String> {
     Ok(())
 }
 
+/// Why a token is refused, if it means one thing to Luau and another to Redis.
+fn ambiguity(token: &[u8]) -> Option<&'static str> {
+    let text = match token {
+        [b'"' | b'\'', text @ .., _] => text,
+        word => word,
+    };
+    let mut bytes = text.iter();
+    match token {
+        _ if matches!(text, b"__len" | b"__iter") => {
+            Some("a script may not use __len or __iter, which Redis ignores")
+        }
+        [b'0', b'x' | b'X', digits @ ..] => {
+            let digits = digits.iter().skip_while(|&&it| it == b'0').filter(|&&it| it != b'_');
+            (digits.count() > 16).then_some("a hexadecimal number may have only 64 bits")
+        }
+        [b'"' | b'\'', ..] => {
+            std::iter::from_fn(|| bytes.find(|&&it| it == b'\\').and(bytes.next()))
+                .any(|escaped| b"xzu".contains(escaped))
+                .then_some(
+                    "Redis has no escapes \\x, \\z or \\u; write bytes in decimal, as in \\255",
+                )
+        }
+        _ => None,
+    }
+}
+
 /// Compiles without optimising, which could take any time, and would call Luau's own library unpaid.
 pub fn bytecode(code: &[u8]) -> mlua::Result<Vec<u8>> {
     let code = blind_calls::mark(code);
-    let declared = varargs::declare(code.clone());
-    let has_arg = declared.len() > code.len();
+    let adapted = assignments::reverse(varargs::declare(code.clone()));
+    let is_changed = adapted.len() > code.len();
     // A function may have no room for another local. Then `arg` is a missing global, as in version 1.
-    translate(declared).or_else(|error| if has_arg { translate(code) } else { Err(error) })
+    translate(adapted).or_else(|error| if is_changed { translate(code) } else { Err(error) })
 }
 
 fn translate(mut code: Vec<u8>) -> mlua::Result<Vec<u8>> {
@@ -92,6 +124,10 @@ fn translate(mut code: Vec<u8>) -> mlua::Result<Vec<u8>> {
 /// The reply for a script that Luau has refused.
 pub fn fault(error: &mlua::Error) -> String {
     refusal(&error_text(library::message_of(error).as_bytes()))
+}
+
+fn refusal_at(code: &[u8], at: usize, reason: &str) -> String {
+    refusal(&format!("{}: {reason}", 1 + memchr::memchr_iter(b'\n', &code[..at]).count()))
 }
 
 fn refusal(line_and_reason: &str) -> String {

@@ -12,12 +12,13 @@
 //! | `overrun` | the CPU time of all the runs of a request, and of a turn |
 //! | `library`, `prelude.lua` | what a script can reach: the parts in Rust, and those in Lua |
 //! | `blind_calls`, `tokens` | finding the commands whose replies a script ignores |
-//! | `varargs` | Lua 5.1's table `arg` |
+//! | `varargs`, `assignments` | Lua 5.1's table `arg`, and its order of assignments |
 //! | `shebang` | the flags on a script's first line |
 //! | `reply`, `number` | values to and from RESP, and numbers to and from text |
 
 #![warn(missing_docs)]
 
+mod assignments;
 mod blind_calls;
 mod compiler;
 mod interpreter;
@@ -43,7 +44,7 @@ pub use crate::{
 
 /// A longer script is refused, since it is compiled in one go.
 pub const MAX_SOURCE_BYTES: usize = 64 << 10;
-/// The most that one run may allocate in all.
+/// The most that one run may allocate in all, unless it is given more than the usual work.
 pub const MAX_MEMORY_BYTES: usize = 8 << 20;
 
 /// Renews what this thread may compile and run before it must attend to its other requests.

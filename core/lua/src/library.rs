@@ -53,6 +53,7 @@ pub fn natives(lua: &Lua) -> Result<Table> {
     let is_builtin =
         |_: &Lua, it: Value| Ok(it.as_function().is_some_and(|it| it.info().what == "C"));
     natives.raw_set("is_builtin", lua.create_function(is_builtin)?)?;
+    natives.raw_set("screen_pattern", lua.create_function(screen_pattern)?)?;
     natives.raw_set("afford", lua.create_function(|_, units| afford(units))?)?;
     for (library, name) in [("math", c"max"), ("math", c"min"), ("string", c"char")] {
         let library: Table = lua.globals().get(library)?;
@@ -148,6 +149,25 @@ fn find_literal(lua: &Lua, arguments: &Arguments) -> Result<(Value, usize)> {
     meter::charge(found.unwrap_or(text.len() - from) / 4)?;
     let positions = |at| (Value::Number((from + at + 1) as f64), from + at + pattern.len());
     Ok(found.map_or((Value::Nil, 0), positions))
+}
+
+/// Refuses a pattern that means one thing to Luau and another to Redis.
+fn screen_pattern(_: &Lua, pattern: Value) -> Result<()> {
+    let Value::String(pattern) = pattern else { return Ok(()) };
+    meter::charge(pattern.as_bytes().len() / 4)?;
+    let mut is_escaped = false;
+    for &byte in pattern.as_bytes().iter() {
+        let reason = match byte {
+            0 => "Redis ends a pattern at a zero byte; write %z",
+            b'g' | b'G' if is_escaped => "Redis has no %g or %G in patterns",
+            _ => {
+                is_escaped = byte == b'%' && !is_escaped;
+                continue;
+            }
+        };
+        return Err(Error::runtime(reason));
+    }
+    Ok(())
 }
 
 /// A replacement for `string.gsub`, in which Lua 5.1 lets any character be escaped, and Luau only `%` and

@@ -41,7 +41,8 @@ pub fn spell(number: f64, digits: i32) -> Result<String> {
     meter::charge(80 + (number.abs().log2().abs() as usize).min(1024))?;
     let scientific = format!("{number:.*e}", digits as usize - 1);
     let Some((mantissa, exponent)) = scientific.split_once('e') else {
-        return Ok(scientific.to_ascii_lowercase());
+        let sign = if number.is_nan() && number.is_sign_negative() { "-" } else { "" };
+        return Ok(format!("{sign}{}", scientific.to_ascii_lowercase()));
     };
     Ok(match exponent.parse::<i32>().expect("an exponent is an integer") {
         exponent if (-4..digits).contains(&exponent) => {

@@ -4,7 +4,7 @@
 -- is wrapped, so that it pays beforehand.
 
 local native = ...
-local charge, afford = native.charge, native.afford
+local charge, afford, screen_pattern = native.charge, native.afford, native.screen_pattern
 
 local function pick(library, names)
   local picked = {}
@@ -26,6 +26,17 @@ local function text(value)
     return string.format("%.14g", value)
   end
   return value
+end
+
+local MAX_INT = 2 ^ 31 - 1
+
+-- Of a number that is too large for an `int`, Redis keeps the lowest bits of 64, and Luau none.
+local function int(value)
+  value += 0
+  if value >= -MAX_INT and value <= MAX_INT then
+    return value
+  end
+  return math.abs(value) < 2 ^ 63 and (math.modf(value) % 2 ^ 32 + 2 ^ 31) % 2 ^ 32 - 2 ^ 31 or 0
 end
 
 local globals = pick(_G, "assert error getmetatable ipairs next pairs rawequal rawget rawset select setmetatable type")
@@ -88,17 +99,20 @@ end
 ---------------------------------------------------------------------------------------------------- base
 
 function globals.tostring(value)
-  return tostring(text(value))
+  return rawequal(value, native.cjson.null) and "userdata: (nil)" or tostring(text(value))
 end
 
 function globals.tonumber(value, base)
   if type(value) == "string" and #value > 32 then
     charge(#value)
   end
-  return tonumber(value, base)
+  return tonumber(base and tonumber(base) ~= 10 and text(value) or value, base)
 end
 
 function globals.unpack(list, first, last)
+  if first and math.abs(first) > MAX_INT or last and math.abs(last) > MAX_INT then
+    first, last = first and int(first), last and int(last)
+  end
   local count = (last or length(list)) - (first or 1)
   if count >= 8000 then
     error("too many results to unpack", 2)
@@ -107,10 +121,27 @@ function globals.unpack(list, first, last)
   return unpack(list, first, last)
 end
 
+-- What the values of an assignment go through, if its targets have been turned round.
+function globals.__reversed(count, ...)
+  if count == 2 then
+    local first, second = ...
+    return second, first
+  end
+  local given, turned = { ... }, table.create(count)
+  for place = 1, count do
+    turned[place] = given[count + 1 - place]
+  end
+  return unpack(turned, 1, count)
+end
+
 ---------------------------------------------------------------------------------------------------- string
 
-local strings = pick(string, "char len")
+local strings = pick(string, "char")
 globals.string = strings
+
+function strings.len(subject)
+  return type(subject) == "string" and #subject or string.len(text(subject))
+end
 
 -- A result that exists already is not allocated again.
 for _, name in { "lower", "reverse", "upper" } do
@@ -121,12 +152,10 @@ for _, name in { "lower", "reverse", "upper" } do
   end
 end
 
--- Luau takes any index beyond 32 bits for the lowest there is.
-local MAX_INDEX = 2 ^ 31 - 1
-
+-- Luau takes any index beyond 32 bits for the lowest there is, and Redis only one beyond 64.
 function strings.sub(subject, first, last)
-  first = first and first + 0 > MAX_INDEX and MAX_INDEX or first
-  last = last and last + 0 > MAX_INDEX and MAX_INDEX or last
+  first = first and first + 0 > MAX_INT and first + 0 < 2 ^ 63 and MAX_INT or first
+  last = last and last + 0 > MAX_INT and last + 0 < 2 ^ 63 and MAX_INT or last
   local part = string.sub(text(subject), first, last)
   if #part > 256 then
     charge(#part / 16)
@@ -135,8 +164,9 @@ function strings.sub(subject, first, last)
 end
 
 function strings.byte(subject, first, last)
-  first = first and first + 0 > MAX_INDEX and MAX_INDEX or first
-  last = last and last + 0 > MAX_INDEX and MAX_INDEX or last
+  first = first and first + 0 > MAX_INT and first + 0 < 2 ^ 63 and MAX_INT or first
+  last = last and last + 0 > MAX_INT and last + 0 < 2 ^ 63 and MAX_INT or last
+  subject = type(subject) == "number" and text(subject) or subject
   if last then
     charge(math.min(length(subject), 8000))
   end
@@ -144,19 +174,44 @@ function strings.byte(subject, first, last)
 end
 
 function strings.rep(unit, count)
-  local repeated = string.rep(text(unit), count)
+  local repeated = string.rep(text(unit), int(count))
   charge(#repeated / 32)
   return repeated
 end
 
+-- Redis passes most values through C, which ends a string at a zero byte.
+local function screen_format(template, values)
+  local place = 0
+  for options, letter in string.gmatch(template, "%%([^%a%%]*)(.)") do
+    place += letter == "%" and 0 or 1
+    local value = values[place]
+    if letter == "q" then
+      values[place] = text(value)
+    elseif letter == "c" and math.modf(value) % 256 == 0 then
+      error("Redis drops a zero byte that is formatted with %c; use string.char")
+    elseif letter == "s" and type(value) == "string" and (#value < 100 or string.find(options, ".", 1, true)) then
+      local most = tonumber(string.match(options, "%.(%d+)")) or 100
+      if string.find(string.sub(value, 1, most), "\0", 1, true) then
+        error("Redis ends a string at a zero byte when it is formatted with %s; use ..")
+      end
+    end
+  end
+  return string.format(template, unpack(values, 1, values.n))
+end
+
 function strings.format(template, ...)
+  template = type(template) == "number" and text(template) or template
   local values, work = table.pack(...), length(template) / 2
   for place = 1, values.n do
     local value = values[place]
     work += 30 + (type(value) == "number" and math.abs(select(2, math.frexp(value))) or length(value) / 2)
   end
   charge(work)
-  return string.format(template, ...)
+  local result = string.format(template, ...)
+  if string.find(result, "\0", 1, true) or string.find(template, "%q", 1, true) then
+    return screen_format(template, values)
+  end
+  return result
 end
 
 -- Luau counts a pattern's moves, but not its runs along the subject. This is the most that they can be.
@@ -181,6 +236,7 @@ local function find(subject, pattern, start, is_plain)
   elseif first == nil then
     return nil
   end
+  screen_pattern(pattern)
   afford(scanning(length(subject), pattern))
   return paid(pattern, string.find(subject, pattern, last))
 end
@@ -194,15 +250,30 @@ local function matched(subject, first, last, ...)
 end
 
 function strings.match(subject, pattern, start)
+  screen_pattern(pattern)
   return matched(text(subject), find(subject, pattern, start))
 end
 
 function strings.gmatch(subject, pattern)
+  screen_pattern(pattern)
   charge(scanning(length(subject), pattern))
-  return string.gmatch(text(subject), pattern)
+  return string.gmatch(text(subject), text(pattern))
+end
+
+-- A function or a table of replacements, whose numbers are written as in Redis.
+local function spelling(with)
+  local is_table = type(with) == "table"
+  return function(...)
+    local value = if is_table then with[...] else with(...)
+    return type(value) == "number" and text(value) or value
+  end
 end
 
 function strings.gsub(subject, pattern, with, most)
+  screen_pattern(pattern)
+  if type(with) == "table" or type(with) == "function" then
+    with = spelling(with)
+  end
   local template = type(with) == "string" and #with or 0
   if template > 1 and string.find(with, "%", 1, true) then
     with = native.unescape(with)
@@ -210,7 +281,8 @@ function strings.gsub(subject, pattern, with, most)
   charge(scanning(length(subject), pattern))
   -- Each match goes through all of the template, even if that adds nothing.
   local affordable = afford(0) // (template + 1) + 1
-  local result, count = string.gsub(text(subject), pattern, text(with), math.min(most or affordable, affordable))
+  most = most and math.min(int(most), affordable) or affordable
+  local result, count = string.gsub(text(subject), text(pattern), text(with), most)
   charge(count * (template + 1) + 1 + template / 32)
   return result, count
 end
@@ -224,6 +296,9 @@ globals.table = tables
 
 function tables.insert(list, ...)
   if select("#", ...) > 1 then
+    if ... + 0 < 1 or ... + 0 > MAX_INT then
+      error("bad argument #2 to 'insert' (position out of bounds)")
+    end
     charge((length(list) - ...) / 4)
   end
   table.insert(list, ...)
@@ -231,6 +306,7 @@ end
 
 function tables.remove(list, place)
   if place then
+    place = int(place)
     charge((length(list) - place) / 4)
   end
   return table.remove(list, place)
@@ -259,17 +335,29 @@ end
 ---------------------------------------------------------------------------------------------------- math
 
 globals.math = pick(math, [[
-  abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log log10
+  abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge log10
   max min modf pi pow rad sin sinh sqrt tan tanh
 ]])
 globals.math.mod = math.fmod
+
+function globals.math.ldexp(number, exponent)
+  return math.ldexp(number, int(exponent))
+end
+
+function globals.math.log(number, base)
+  if base ~= nil then
+    error("Redis ignores the base of math.log; divide by the logarithm of the base")
+  end
+  return math.log(number)
+end
+
 globals.math.random, globals.math.randomseed = native.math.random, native.math.randomseed
 
 ---------------------------------------------------------------------------------------------------- redis
 
 local redis = {
   LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3,
-  REDIS_VERSION = "7.0.0", REDIS_VERSION_NUM = 0x070000,
+  REDIS_VERSION = "7.0.15", REDIS_VERSION_NUM = 0x07000f,
   sha1hex = native.sha1hex,
 }
 globals.redis = redis

@@ -52,6 +52,11 @@ pub fn to_resp(value: &Value, has_booleans: bool) -> Result<Vec<u8>> {
     writer.value(value, 0).map(|()| writer.output)
 }
 
+/// Redis takes a status or an error for a string of C.
+fn before_zero(text: &[u8]) -> &[u8] {
+    &text[..memchr::memchr(0, text).unwrap_or(text.len())]
+}
+
 struct Writer {
     /// After `redis.setresp(3)`.
     has_booleans: bool,
@@ -96,8 +101,8 @@ impl Writer {
         for name in ["err", "ok", "double", "big_number", "verbatim_string", "map", "set"] {
             meter::charge(WORK_PER_VALUE)?;
             match (name, table.raw_get(name)?) {
-                ("err", Value::String(text)) => self.line(b'-', &text.as_bytes())?,
-                ("ok", Value::String(text)) => self.line(b'+', &text.as_bytes())?,
+                ("err", Value::String(text)) => self.line(b'-', before_zero(&text.as_bytes()))?,
+                ("ok", Value::String(text)) => self.line(b'+', before_zero(&text.as_bytes()))?,
                 ("big_number", Value::String(text)) => self.line(b'(', &text.as_bytes())?,
                 ("double", value) if let Some(it) = number_in(&value) => {
                     self.line(b',', number::spell(it, 17)?.as_bytes())?;

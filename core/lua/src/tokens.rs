@@ -49,3 +49,15 @@ fn quoted_length(text: &[u8]) -> Option<usize> {
     }
     Some(at + 1)
 }
+
+/// Whether a name after this token must begin a statement.
+pub fn may_end_statement(token: &[u8]) -> bool {
+    match token {
+        b"and" | b"or" | b"not" | b"if" | b"elseif" | b"while" | b"until" | b"in" | b"return" => {
+            false
+        }
+        b"function" | b"local" | b"for" => false,
+        [b')' | b']' | b'}' | b';' | b'"' | b'\'', ..] | [b'[', _, ..] => true,
+        _ => is_in_word(token[0]),
+    }
+}

@@ -1,12 +1,30 @@
 # Some corners of Lua silently give other answers than in Redis
 
-This bug is open: Luau has escapes, patterns and rules that Lua 5.1 lacks, and a script that meets one gets no error.
+This bug is open: most such corners now give Redis's answer or an error, but those that come from the layout of Luau's tables, or that the last release promised, do not.
 
-**Who found it.** Two independent models' comparisons with Redis.
+**Who found it.** Two independent models' comparisons with Redis, and then 260 small scripts that were run beside Redis 7.0.15.
 
-**How it shows.** Of 25 small scripts that were run beside a real Redis, 10 gave its answer, 4 gave an error, and 11 gave another answer. `tools/defects/lua_differs_silently.py` has each kind of those, and is expected to fail.
-The errors were for `sha1hex(nil)`, `cjson.new`, `string.gfind` and a size above 8 in `struct`. `gsub` with `%-`, `arg` and `c0` no longer differ.
+**How it showed.** Of the first 25 scripts, 11 silently gave another answer. The 260 showed about 20 more kinds.
 
-**The cause.** The escapes, `%g`, `__len` and the base of `math.log` come from later versions of Lua. Lua 5.1 leaves the order of a multiple assignment and the length of a table with holes undefined. Redis's `cmsgpack` reads integers from 2^63 as negative, and takes a limit of zero for none.
+**The cause.** Luau follows later versions of Lua, has its own casts from numbers to C's integers, and lets strings hold zero bytes where Lua 5.1 passes them to C.
 
-**What is left to try.** No fix was tried. The escapes can be refused before compiling, and the functions can be wrapped. The assignments and the holes need changes to Luau itself.
+**The fix.** There are two rules.
+
+- Where a writer for Luau and a writer for Redis would each expect an answer of their own, the script gets an error that says what to write. That is `\x`, `\z`, `\u`, `__len`, `__iter`, long hexadecimal numbers, `%g`, zero bytes in patterns and in `string.format`, a base for `math.log`, and `table.insert` below 1. To give Redis's `x41` for `\x41` would have silently changed what stored scripts do.
+- Elsewhere it gets Redis's answer: the order of a statement's assignments, `cmsgpack`'s limit of zero and its integers from 2^63, numbers as subjects, patterns and replacements, integers beyond 32 bits, and the sign of a NaN.
+
+The assignments are turned round in the source (`assignments.rs`). Moving the targets into locals was worked through and dropped, since both languages read a local index after the values, and that would have read it before.
+
+**What it costs.** A script that used one of the refused forms must be changed. A swap of two fields costs a call, and so does each match of a `gsub` with a function or a table.
+
+**The tests.** `what_luau_would_take_otherwise_than_redis_is_refused`, and the last ten cases of `as_in_redis.txt`, whose replies are a real Redis's.
+
+## What is left
+
+`tools/defects/lua_differs_silently.py` is expected to fail.
+
+- **The order of `pairs`, and `#` of a table with holes,** depend on the sizes and hashes inside a table. An error for every hole would refuse `unpack({1, nil, 3})`, on which the two agree, and finding holes would make each `#` go through its table.
+- **`..`, `%s` and `table.concat` write all of a number's digits.** The manual of 0.2.0 promised that, so keys that users have stored may hold 16 digits. The seeds of `math.random` are kept for the like reason.
+- **A few oddities of Lua 5.1's compiler,** which the [manual](../../../docs/reference/scripts.md#the-language) lists.
+
+Only Lua 5.1 itself would end the first and the last. It [has no hook](../../decisions/lua-interpreter.md) inside a pattern, so the sandbox would have to be built again.

@@ -106,6 +106,12 @@ fn unpack_from_offset(
     let (all, offset) = (arguments.string(lua, 0)?.as_bytes(), arguments.integer_or(place, 0)?);
     let input = usize::try_from(offset).ok().and_then(|offset| all.get(offset..));
     let mut input = input.ok_or_else(|| arguments.bad(place, "offset is outside the input"))?;
+    // As in Redis, zero for both is a plain `unpack`.
+    let limit = match (limit, offset) {
+        (..0, _) => return Err(arguments.bad(1, "limit is negative")),
+        (0, 0) => return unpack_some(lua, &mut input, i64::MAX),
+        _ => limit,
+    };
     let mut values = unpack_some(lua, &mut input, limit)?;
     values.push_front(Value::Number(if input.is_empty() {
         -1.0
@@ -137,7 +143,8 @@ fn unpack_value(lua: &Lua, input: &mut &[u8], depth: usize) -> Result<Value> {
     };
     let number = take_number(input, size)? | in_tag;
     Ok(Value::Number(match tag {
-        0x00..=0x7f | 0xcc..=0xcf => number as f64,
+        // Redis takes an unsigned integer of 64 bits for a signed one.
+        0x00..=0x7f | 0xcc..=0xcf => number as i64 as f64,
         0xe0..=0xff => (tag as i8).into(),
         0xd0..=0xd3 => ((number << (64 - 8 * size)) as i64 >> (64 - 8 * size)) as f64,
         0xca => f32::from_bits(number as u32).into(),

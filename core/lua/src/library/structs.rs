@@ -118,8 +118,8 @@ fn pack(lua: &Lua, arguments: &Arguments) -> Result<LuaString> {
                 let bits = match (kind, size, arguments.number(place)?) {
                     (Kind::Float, 4, number) => (number as f32).to_bits().into(),
                     (Kind::Float, _, number) => number.to_bits(),
-                    (.., number @ ..0.0) => number::truncate(number) as u64,
-                    (.., number) => number as u64,
+                    (.., number @ 0.0..) => (number as u128).try_into().unwrap_or(0),
+                    (.., number) => number::truncate(number) as u64,
                 };
                 output.extend(&bits.to_le_bytes()[..size]);
                 layout.reorder(&mut output[at..]);
