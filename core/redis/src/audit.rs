@@ -1,6 +1,11 @@
 //! A connection's logins and denials, which wait here until the node takes them for its audit log.
 //!
-//! Rights are checked in many places, so a denial is noted where its error is written.
+//! Rights are checked in many places, so a denial is noted where its error is written. A script may
+//! catch that error, or imitate it, so there it is noted where the script is run.
+
+use std::sync::{Arc, Mutex};
+
+use crate::error::Error;
 
 /// A longer name is cut short.
 const MAX_NAME_CHARS: usize = 128;
@@ -31,14 +36,43 @@ pub enum AuditKind {
     Denied,
 }
 
+/// The users and errors of a connection's scripts that have been denied a call.
+#[derive(Clone, Default)]
+pub struct ScriptDenials(Arc<Mutex<Vec<(String, Error)>>>);
+
+impl ScriptDenials {
+    pub fn note(&self, user: &str, denial: Error) {
+        self.0.lock().expect("a panic stops the node").push((user.into(), denial));
+    }
+
+    fn take(&self) -> Vec<(String, Error)> {
+        std::mem::take(&mut self.0.lock().expect("a panic stops the node"))
+    }
+}
+
 #[derive(Default)]
 pub struct AuditTrail {
     /// Whom the connection has logged in as, unless it is the default user.
     pub user: Option<String>,
-    pub entries: Vec<AuditEntry>,
+    entries: Vec<AuditEntry>,
+    /// Nothing until it has sent a script.
+    of_scripts: Option<ScriptDenials>,
 }
 
 impl AuditTrail {
+    pub fn script_denials(&mut self) -> ScriptDenials {
+        self.of_scripts.get_or_insert_default().clone()
+    }
+
+    #[inline]
+    pub fn take_entries(&mut self) -> Vec<AuditEntry> {
+        for (user, denial) in self.of_scripts.as_ref().map(ScriptDenials::take).unwrap_or_default()
+        {
+            self.note(AuditKind::Denied, user, &denial.into_text());
+        }
+        std::mem::take(&mut self.entries)
+    }
+
     pub fn note_login(&mut self, user: &str, has_succeeded: bool) {
         let user: String = user.chars().take(MAX_NAME_CHARS).collect();
         if has_succeeded {
@@ -47,10 +81,10 @@ impl AuditTrail {
         self.note(if has_succeeded { AuditKind::Login } else { AuditKind::FailedLogin }, user, "");
     }
 
-    pub fn note_error(&mut self, line: &str) {
-        if line.starts_with("NOPERM ")
-            || line.starts_with("EXECABORT") && line.contains(": NOPERM ")
-        {
+    pub fn note_error(&mut self, error: &Error) {
+        let Error::Reply(line) = error else { return };
+        let cause = line.split_once(": ").filter(|_| line.starts_with("EXECABORT"));
+        if cause.map_or(&**line, |(_, cause)| cause).starts_with("NOPERM ") {
             let user = self.user.as_deref().unwrap_or(tallyport_model::users::DEFAULT_USER);
             self.note(AuditKind::Denied, user.into(), line);
         }

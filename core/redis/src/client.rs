@@ -231,7 +231,7 @@ impl Client {
         self.call(Call::Moment, Awaited::ReadModifyWrite(Box::new(read_modify_write)))
     }
 
-    fn setting_of(&self, block: &Block) -> Setting {
+    fn setting_of(&mut self, block: &Block) -> Setting {
         let (policy, id) =
             (self.access.policy().clone(), block.idempotency_key(&[]).map(|it| it.id));
         Setting {
@@ -244,6 +244,7 @@ impl Client {
             },
             is_pinned: self.pin.is_some(),
             is_txn: block.txn.is_some(),
+            denials: self.replies.audit.script_denials(),
             policy,
             id,
         }

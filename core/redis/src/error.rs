@@ -15,6 +15,8 @@ use crate::limits::{
 pub enum Error {
     /// The text of an error reply, prefix included.
     Reply(Cow<'static, str>),
+    /// The same, in a script's own words. They may imitate any other error, so they are never looked at.
+    Raised(String),
     /// The command needs a [read phase](crate::plan::read_phase) before it can say what its steps
     /// are. This is never sent to a client.
     Deferred,
@@ -49,6 +51,7 @@ impl Error {
     pub fn into_text(self) -> Cow<'static, str> {
         match self {
             Error::Reply(text) => text,
+            Error::Raised(text) => text.into(),
             Error::Deferred => "ERR the command must wait for an answer".into(),
         }
     }
@@ -78,12 +81,10 @@ impl Error {
     /// `EXEC`'s reply when this error, perhaps in a known command, ends its block.
     pub fn aborting(self, command: Option<u32>) -> Error {
         let culprit = command.map(|number| format!(" because of command {number}"));
-        format!(
-            "EXECABORT Transaction discarded{}: {}",
-            culprit.unwrap_or_default(),
-            self.into_text()
-        )
-        .into()
+        let is_raised = matches!(self, Error::Raised(_));
+        let (culprit, text) = (culprit.unwrap_or_default(), self.into_text());
+        let text = format!("EXECABORT Transaction discarded{culprit}: {text}");
+        if is_raised { Error::Raised(text) } else { text.into() }
     }
 
     pub fn unknown_command(name: &[u8]) -> Error {

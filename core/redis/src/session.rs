@@ -273,7 +273,7 @@ impl Session {
     /// Takes the logins and denials since this was last called.
     #[inline]
     pub fn take_audit_entries(&mut self) -> Vec<crate::AuditEntry> {
-        std::mem::take(&mut self.client.replies.audit.entries)
+        self.client.replies.audit.take_entries()
     }
 
     /// Whether [`Session::poll`] may have something to do.

@@ -34,3 +34,4 @@
 | [unaudited-guesses](unaudited-guesses.md) | A login whose connection closed before the verdict left no line, and it now counts as failed. |
 | [user-edit-acts-twice](user-edit-acts-twice.md) | A node that passed over the edition which it had proposed made its edit again, and it now does so only if it knows that the edit lost. |
 | [users-after-two-trusts](users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
+| [script-evades-audit](script-evades-audit.md) | A denial was noted where its error was written, and is now noted where its script runs. |

@@ -48,4 +48,6 @@
 | [uncompiled-script-is-refused](uncompiled-script-is-refused.md) | A script on one key was sent to its session when its leader had compiled too much in that turn, and failed there. |
 | [upgrade-refuses-resend](upgrade-refuses-resend.md) | A resend got an error instead of its first reply if the previous release had committed a script that this one refuses. |
 | [upgrade-refuses-resent-load](upgrade-refuses-resent-load.md) | A committed ID got an error after an upgrade if its block loaded a source with a zero byte, or if its script named `arg` beside 200 locals. |
-| [lua-differs-silently](lua-differs-silently.md) | This bug is open: Luau has escapes, patterns and rules that Lua 5.1 lacks, and a script that meets one gets no error. |
+| [lua-differs-silently](lua-differs-silently.md) | This bug is open: most corners in which Luau differs now give Redis's answer or an error, but those that come from the layout of its tables do not. |
+| [blind-call-gets-other-error](blind-call-gets-other-error.md) | A call whose reply a script ignored failed only at the commit, which knew neither the command nor its line. |
+| [many-scripts-exist](many-scripts-exist.md) | `SCRIPT EXISTS` went through all of its names again after each question to a shard. |

@@ -234,6 +234,12 @@ impl ReadModifyWrite {
                 coverage::reached("a listing starts again");
                 return Ok(Next::AskTime(self));
             }
+            (Response::Answer(Answer::Final(Outcome::Aborted(fault))), Some(_))
+                if self.block.idempotency_key(&[]).is_none()
+                    && self.plan.scripts().is_ok_and(|it| it.suspect_blind_calls(fault)) =>
+            {
+                return Ok(Next::AskTime(self));
+            }
             (response, Some(ending)) => return Ok(Next::Finish(ending, response)),
             (Response::Answer(answer @ (Answer::Snapshot { .. } | Answer::KeyScan(_))), None) => {
                 self.read_phase().tell(answer);

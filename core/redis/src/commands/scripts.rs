@@ -179,10 +179,7 @@ fn script(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         (b"exists", 1..) => {
             let mut reply = Replies::default();
             reply.array(arguments.len());
-            for word in arguments.iter() {
-                let found = parse_sha(word).map(|sha| library::find(&sha, plan)).transpose()?;
-                reply.integer(found.flatten().is_some().into());
-            }
+            library::exist(arguments, plan)?.iter().for_each(|&it| reply.integer(it.into()));
             Ok(ReplyFormat::Script(reply.unsent().into()))
         }
         // It is a transaction of its own, which the block could not undo.

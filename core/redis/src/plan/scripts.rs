@@ -8,13 +8,14 @@ use tallyport_model::{
     Blob, SlotMap,
     key_scan::Scope,
     request::{Answer, Outcome},
-    step::{Op, Output, Reason, SHORT_SCRIPT_WORK, Step, Writes},
+    step::{Op, Output, Reason, SHORT_SCRIPT_WORK, Step, StepError, Writes},
     users::User,
 };
 
 pub use self::snapshot::{Place, Snapshot};
 use crate::{
     acl::Policy,
+    audit::ScriptDenials,
     error::{Result, SCRIPT_WAITS_TOO_OFTEN},
     reply::outcome::settled,
 };
@@ -33,6 +34,7 @@ pub struct Setting {
     pub id: Option<Blob>,
     /// A `TXN` has no reply formats, so a script's reply must be the output of a step.
     pub is_txn: bool,
+    pub denials: ScriptDenials,
 }
 
 /// What a script's question was for.
@@ -71,6 +73,8 @@ pub struct Scripts {
     /// The library's generation, once it has been looked up.
     pub generation: Option<u64>,
     pub is_library_unavailable: bool,
+    /// By the position of each `SCRIPT EXISTS`, its answers so far.
+    pub existing: BTreeMap<u32, Vec<bool>>,
 }
 
 impl Scripts {
@@ -89,6 +93,7 @@ impl Scripts {
             texts: BTreeMap::new(),
             generation: None,
             is_library_unavailable: false,
+            existing: BTreeMap::new(),
         }
     }
 
@@ -102,6 +107,14 @@ impl Scripts {
     pub fn note_later_time(&mut self) {
         self.has_time = false;
         self.snapshots.values_mut().for_each(|snapshot| snapshot.is_stale = true);
+    }
+
+    /// A commit has failed. Only a run that is told of the failure can say which call met it first, and in
+    /// what words. Returns whether a script that ran here is at fault, and has yet to make such a run.
+    pub fn suspect_blind_calls(&mut self, fault: StepError) -> bool {
+        let snapshot = self.snapshots.get_mut(&fault.position);
+        fault.reason != Reason::TooLarge
+            && snapshot.is_some_and(|it| !std::mem::replace(&mut it.suspects_blind_calls, true))
     }
 
     /// Steps that fail if a key that a script up to this position has looked at has been written since.

@@ -152,7 +152,7 @@ pub fn reply_to_exec(
 
 /// The error with which a script stopped its transaction.
 pub fn error_of(stop: &Stop) -> Error {
-    String::from_utf8_lossy(&stop.text).into_owned().into()
+    Error::Raised(String::from_utf8_lossy(&stop.text).into_owned())
 }
 
 /// Which command of a block is at fault, counted from 1.

@@ -202,8 +202,9 @@ impl Replies {
     }
 
     pub fn error(&mut self, error: impl Into<Error>) {
-        let text = error.into().into_text();
-        self.audit.note_error(&text);
+        let error = error.into();
+        self.audit.note_error(&error);
+        let text = error.into_text();
         // A line break would let the rest of the text pass for another reply.
         self.line(b'-', text.replace(['\r', '\n'], " ").as_bytes());
     }

@@ -33,7 +33,15 @@ fn the_audit_log_names_who_logged_in_was_denied_or_used_an_operators_powers() {
     let (tls, web) = (showing(&cluster, None), cluster.http_address(0));
     let script =
         "AUTH shop hush-password\r\nEVAL \"return redis.call('GET','vault')\" 0\r\nQUIT\r\n";
-    for commands in [script, "AUTH \"eve\\nforged\" hush\r\nQUIT\r\n"] {
+    let sly = [
+        "AUTH shop hush-password",
+        "EVAL \"redis.pcall('GET','caught') return 1\" 1 shop:a",
+        "EVAL \"error({err='NOPERM made up'})\" 1 shop:a",
+        "EVAL \"error({err='NOPERM made up'})\" 0",
+        "MULTI\r\nEVAL \"return {err='NOPERM made up'}\" 1 shop:a\r\nEXEC",
+        "EVAL \"redis.pcall('GET','last') return 1\" 0\r\nQUIT\r\n",
+    ];
+    for commands in [script, &sly.join("\r\n"), "AUTH \"eve\\nforged\" hush\r\nQUIT\r\n"] {
         converse(&tls, cluster.host(0), cluster.host(0), commands.as_bytes());
     }
     let login = BASE64_STANDARD.encode("shop:hush-password");
@@ -53,6 +61,8 @@ fn the_audit_log_names_who_logged_in_was_denied_or_used_an_operators_powers() {
         ("denied", "shop", "'mint'"),
         ("denied", "shop", "'treasury'"),
         ("denied", "shop", "'vault'"),
+        ("denied", "shop", "'caught'"),
+        ("denied", "shop", "'last'"),
         ("denied", "shop", "HTTP"),
         ("users", "admin", "set shop on >(redacted) %R~price:* ~shop:* +@read +@write"),
         ("users", "admin", "delete shop"),
@@ -66,5 +76,7 @@ fn the_audit_log_names_who_logged_in_was_denied_or_used_an_operators_powers() {
     }
     let log = log();
     assert_eq!(count("backup", "admin", ""), 1, "{log}");
+    assert_eq!(["'vault'", "'caught'"].map(|key| count("denied", "shop", key)), [1, 1], "{log}");
+    assert!(!log.contains("made up"), "{log}");
     assert!(!log.contains("hush") && !log.contains("\nforged"), "{log}");
 }

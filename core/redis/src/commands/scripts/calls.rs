@@ -52,6 +52,10 @@ pub fn evaluate_script(
     if side_effects.has_told_time && script.wall == Timestamp(0) {
         expansion.end = ScriptEnd::NeedsTime;
     }
+    // Only its session can tell the audit log.
+    if let Some(denial) = side_effects.denial {
+        expansion.end = forbidden(denial);
+    }
     expansion
 }
 
@@ -75,6 +79,8 @@ pub struct Surroundings<'a> {
 pub struct SideEffects {
     pub messages: Vec<PubSubOp>,
     pub has_told_time: bool,
+    /// The latest error for want of a right.
+    pub denial: Option<Error>,
     /// If it was given a guess, how many steps it had made by then.
     pub steps_before_guess: Option<usize>,
 }
@@ -101,7 +107,6 @@ pub fn expand(
         surroundings,
         side_effects: SideEffects::default(),
         rights,
-        denial: None,
         read_ahead: ReadAhead::default(),
         steps,
         end,
@@ -135,7 +140,7 @@ pub fn expand(
         Err(Failure::Halt(Halt::Time)) => ScriptEnd::TooSlow,
         Err(Failure::Halt(Halt::Call)) => calls.end.expect("a call that ends the run says why"),
     };
-    let end = match (end, calls.denial) {
+    let end = match (end, calls.side_effects.denial.clone()) {
         _ if calls.side_effects.steps_before_guess.is_some() => ScriptEnd::Waiting,
         // With the right it might have succeeded, even if it has caught the denial.
         (ScriptEnd::Error(_), Some(denial)) if script.is_in_block => forbidden(denial),
@@ -155,8 +160,6 @@ struct Calls<'a, 'b> {
     surroundings: Surroundings<'a>,
     side_effects: SideEffects,
     rights: Option<Rights>,
-    /// The latest error for want of a right.
-    denial: Option<Error>,
     read_ahead: ReadAhead,
     steps: Vec<Step>,
     /// Set by a call that the script cannot go on from.
@@ -182,7 +185,9 @@ impl Commands for Calls<'_, '_> {
                 return Some((guess, self.work as u64));
             }
             Err(Error::Deferred) => return None,
-            Err(error) if error.is_denial() => replies.error(self.denial.insert(error).clone()),
+            Err(error) if error.is_denial() => {
+                replies.error(self.side_effects.denial.insert(error).clone());
+            }
             Err(error) => replies.error(error),
         }
         Some((replies.take_unsent(), self.work as u64))

@@ -62,6 +62,16 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         calls::expand(script, position, &mut work_left, try_step, surroundings);
     *has_told_time |= side_effects.has_told_time;
     let tried = replay.steps;
+    let has_looked = steps.iter().any(|step| step.answered || step.validates());
+    // A run that went on from a guess or from old values may have made a call that no true run makes.
+    let is_true = side_effects.steps_before_guess.is_none() && !(snapshot.is_stale && has_looked);
+    if let (Some(denial), Some((user, _))) = (side_effects.denial, script.user.as_deref())
+        && is_true
+        && !matches!(end, ScriptEnd::Forbidden(_) | ScriptEnd::Waiting)
+        && !std::mem::replace(&mut snapshot.has_been_denied, true)
+    {
+        scripts.setting.denials.note(user, denial);
+    }
     for step in &mut steps {
         if let Op::Unchanged { since } = &mut step.op {
             *since = snapshot.at;
@@ -84,6 +94,10 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let shares_commit = script.is_in_block && !scripts.setting.is_pinned;
     let rights = LazyCell::new(|| Rights::of_script(script));
     let may_read = |key: &Blob| rights.as_ref().is_none_or(|rights| rights.may_read(key));
+    let has_failed = match end {
+        ScriptEnd::Reply(_) => snapshot.suspects_blind_calls,
+        ref end => matches!(end, ScriptEnd::Error(_)),
+    };
     match end {
         ScriptEnd::Listing(scope) => {
             Err(plan.ask_for_script(Request::KeyScan(scope), Purpose::KeyScan(position, scope)))
@@ -95,7 +109,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         ScriptEnd::Waiting => read(tried, plan),
         // A call that the script did not wait for may have failed first.
-        ScriptEnd::Error(_) if unproven.iter().any(may_read) => {
+        _ if has_failed && unproven.iter().any(may_read) => {
             let fallible = tried.iter().filter(|step| step.may_fail() && may_read(&step.key));
             snapshot.seen.extend(fallible.map(place_of));
             read(tried, plan)
@@ -113,7 +127,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
             end_with(ScriptOp::Stop(text), script, plan)
         }
         ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) => {
-            Err(String::from_utf8_lossy(&text).into_owned().into())
+            Err(Error::Raised(String::from_utf8_lossy(&text).into_owned()))
         }
         ScriptEnd::Reply(reply) => {
             publications.messages.extend(side_effects.messages);

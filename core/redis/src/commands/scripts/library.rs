@@ -19,7 +19,8 @@ use crate::{
     error::Result,
     limits::MAX_ID_BYTES,
     plan::{Plan, scripts::Purpose},
-    script_cache::{Cached, Sha, sha_of},
+    resp::Arguments,
+    script_cache::{Cached, Sha, parse_sha, sha_of},
 };
 
 /// The name under which each generation but the first is begun.
@@ -36,7 +37,30 @@ pub fn find_to_run(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
     }
 }
 
-pub fn find(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
+/// Says which of these scripts exist. Each that the node lacks takes a question, after which this goes
+/// on from where it was, so that its work is in proportion to their number.
+pub fn exist<'a>(shas: Arguments, plan: &'a mut Plan) -> Result<&'a [bool]> {
+    let position = plan.position;
+    let scripts = plan.scripts()?;
+    // Learning the generation may empty the cache, from which earlier answers came.
+    let may_go_on = scripts.generation.is_some();
+    let mut found = scripts.existing.remove(&position).unwrap_or_default();
+    let result = shas.skip(found.len()).iter().try_for_each(|word| {
+        let source = parse_sha(word).map(|sha| find(&sha, plan)).transpose()?;
+        found.push(source.flatten().is_some());
+        if may_go_on {
+            plan.scripts()?.texts.clear();
+        }
+        Ok(())
+    });
+    if result.is_err() && !may_go_on {
+        found.clear();
+    }
+    let found = plan.scripts()?.existing.entry(position).or_insert(found);
+    result.map(|()| &found[..])
+}
+
+fn find(sha: &Sha, plan: &mut Plan) -> Result<Option<Blob>> {
     Library { plan, is_optional: false }.find(sha)
 }
 

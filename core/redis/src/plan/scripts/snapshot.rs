@@ -39,6 +39,10 @@ pub struct Snapshot {
     /// Whether that run went on from guesses, and whether a read of what such a run wanted has failed.
     pub has_guessed: bool,
     pub forbids_guesses: bool,
+    /// Whether a call whose reply it did not wait for has failed its commit.
+    pub suspects_blind_calls: bool,
+    /// Whether the audit log has been told that it was denied a call.
+    pub has_been_denied: bool,
 }
 
 struct Reading {
