@@ -28,3 +28,20 @@ Bounding one run left [a block of thousands](../bugs/load/block-of-slow-scripts-
 | Charge a run's time as work. | Being out of work is final under an ID, and must not depend on the machine. |
 | Give each request one deadline. | It misses pipelines and crowds, and counts the time of the block's other commands. |
 | Add up the time that work does not account for, by request and by turn. | Chosen. The longest stall was 0.05 s for a block of 9,999 slow scripts, and 0.08 s for a pipeline of 2,000. |
+
+## Long replies
+
+A fixed limit [jammed a rate limiter](../bugs/client-packages/limiter-jams-after-lull.md) for ever at about 2,500 lapsed permits. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Make `struct.unpack` cheaper. | It would move the jam to about 7,000. |
+| Raise the limit for all scripts. | Every endless loop would hold a thread for longer. |
+| Pause a run between turns. | Each slice would have to check its reads again, and the listing alone takes longer than a slice. Callers that took turns would all run out of time. |
+| Give work in proportion to the longest reply. | Chosen. It depends only on the data, and a loop that reads nothing gains nothing. A run that wastes it keeps the next such run waiting for a hundred times its allowance, so the p99 stays. |
+
+## What one request can wait
+
+The promise was once that an endless script delays no other request by over 10 ms. Commit `9eb1e96c` made that the p99, without saying why. The first wording cannot be kept.
+A command that a script calls is not interrupted, and takes as long as it would alone, which for a large range is tens of milliseconds. Nor is compiling, and a request can meet a run on each node that it passes through.
+The [known bugs](../../docs/known-bugs.md#speed) give those times.

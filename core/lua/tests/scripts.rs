@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use tallyport_lua::{Call, Commands, Failure, Halt, Input};
 use tallyport_model::{
     Blob,
-    step::{MAX_SCRIPT_WORK, ReplyToken},
+    step::{MAX_SCRIPT_WORK, ReplyToken, script_work_for},
 };
 
 /// Answers each command with its number, and notes which were blind.
@@ -56,6 +56,65 @@ fn every_endless_script_is_stopped_by_its_count_and_the_next_runs() {
         assert!(["Work", "Memory"].contains(&&*run(source)), "{source} gave {}", run(source));
         assert_eq!(run("return 1"), ":1");
     }
+}
+
+/// Answers every command with so many of the permits of Redisson's rate limiter.
+struct Permits(usize);
+
+impl Commands for Permits {
+    fn call(&mut self, _: Call) -> Option<(Vec<u8>, u64)> {
+        let permits = (0..self.0).map(|it| format!("$21\r\n\x10{it:016}\x01\0\0\0\r\n"));
+        Some((format!("*{}\r\n{}", self.0, String::from_iter(permits)).into(), 0))
+    }
+}
+
+fn run_over(source: &str, items: usize) -> Result<Vec<u8>, Failure> {
+    let work = &mut script_work_for(items);
+    tallyport_lua::run(&source.into(), &Input::default(), work, &mut Permits(items))
+}
+
+#[test]
+fn the_work_for_a_long_reply_is_enough_to_go_through_it() {
+    let source = "local sum = 0 for _, permit in ipairs(redis.call('list')) do
+        local _, count = struct.unpack('Bc0I', permit) sum = sum + count end return sum";
+    for items in [999, 3000, 20_000, 50_000] {
+        assert_eq!(run_over(source, items), Ok(format!(":{items}\r\n").into()));
+    }
+}
+
+#[test]
+fn memory_that_runs_out_within_the_library_cannot_be_caught() {
+    let source = "local nearly_all = string.rep('x', 16e6)
+        pcall(function() for i = 1, 1e9 do struct.pack('I', i) end end) return 1";
+    assert_eq!(run_over(source, 20_000), Err(Failure::Halt(Halt::Memory)));
+}
+
+#[test]
+fn what_luau_would_take_otherwise_than_redis_is_refused() {
+    for source in [
+        r#"return "\x41""#,
+        r"return 'a\z  b'",
+        r"return '\\\u{41}'",
+        "return 0x10000000000000000",
+        "return #setmetatable({}, {__len = function() return 5 end})",
+        "local meta = {} meta['__iter'] = ipairs",
+        "return math.log(8, 2)",
+        "return {('ag'):find('%g')}",
+        "return {('ag'):gsub('[%G]', '')}",
+        r"return ('a\0b'):match('\0b')",
+        r"return ('a\0b'):gmatch('.\0')()",
+        r"return ('%s'):format('a\0b')",
+        "return ('%c'):format(0)",
+        "table.insert({1, 2}, 0, 'x')",
+    ] {
+        assert!(run(source).starts_with("-ERR"), "{source} gave {}", run(source));
+    }
+}
+
+#[test]
+fn a_statement_that_is_turned_round_moves_no_later_line() {
+    let source = "local t = {} t[1], -- a\n t[2] -- b\n =\n 1, 2 -- c\n error('x')";
+    assert_eq!(run(source), "-ERR user_script:5: x");
 }
 
 #[test]
@@ -273,7 +332,14 @@ proptest! {
     }
 
     #[test]
-    fn any_source_is_run_or_refused(source in soup("#!lua flags= no-writes \n redis.call( ) [[ ]] [=[ -- ' \" \\ { } ; if ` x")) {
+    fn turning_assignments_round_changes_no_result_on_different_places(a in expressions(), b in expressions()) {
+        let statements = [format!("t.a, t['b'] = {a}, {b}"), format!("local a, b = {a}, {b} t.a = a t.b = b")];
+        let [turned, plain] = statements.map(|it| run(&format!("local t, x = {{}} {it} return {{{{t.a}}, {{t.b}}, x}}")));
+        prop_assert!(turned == plain || turned.starts_with("-ERR") && plain.starts_with("-ERR"), "{turned} {plain}");
+    }
+
+    #[test]
+    fn any_source_is_run_or_refused(source in soup("#!lua flags= no-writes \n redis.call( ) [[ ]] [=[ -- ' \" \\ { } ; if ` x x, x[x], x.x= = ] function end")) {
         _ = run_with(&source, &[], &mut Counter::default());
     }
 
