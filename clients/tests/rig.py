@@ -130,6 +130,13 @@ class Cluster(ExitStack):
             return response.status, response.read().decode()
 
 
+def start_redis(cluster, port, *options):
+    command = ["redis-server", "--bind", "127.0.0.1", "--port", port, "--dir", cluster.dir, "--save", "", *options]
+    cluster.start(list(map(str, command)), stdout=subprocess.DEVNULL)
+    eventually(lambda: is_open(port))
+    return cluster.enter_context(redis.Redis("127.0.0.1", port, protocol=2))
+
+
 class Proxy(socketserver.ThreadingTCPServer):
     """Lets the first `command` run, throws its reply away, and hangs up. All else passes."""
 

@@ -13,17 +13,10 @@ from pathlib import Path
 import pytest
 import redis
 
-from rig import BINARY, PATIENCE, Cluster, Proxy, claim_ports, eventually, is_open
+from rig import BINARY, PATIENCE, Cluster, Proxy, claim_ports, eventually, start_redis
 
 MIB = 1 << 20
 LATER = 4_000_000_000_123
-
-
-def start_redis(cluster, port, *options):
-    command = ["redis-server", "--bind", "127.0.0.1", "--port", port, "--dir", cluster.dir, "--save", "", *options]
-    cluster.start(list(map(str, command)), stdout=subprocess.DEVNULL)
-    eventually(lambda: is_open(port))
-    return cluster.enter_context(redis.Redis("127.0.0.1", port, protocol=2))
 
 
 class Move:
