@@ -60,9 +60,10 @@ WORDS = {
     "whole": "0 99999 99999",
     "x": "1 0.5 -0.25 1e2 0.1",
 }
+NUMBERS = {"b", "i", "l", "n", "r", "s", "u", "x"}
 KEYS_OF_TYPE = {"string": "string", "hash": "hash", "plain": "set", "zset": "zset", "list": "list"}
 # These lie on either side of the sizes at which Redis or Tallyport changes its way of working.
-SIZES = [3, 3, 3, 8, 8, 30, 140, 600, 1100, 2500]
+SIZES = [3, 3, 3, 8, 8, 30, 140, 600, 1100, 2500, 9000]
 LAYOUTS = [["{a}1", "{a}2", "{a}3", "{a}4"], ["a", "b", "c", "d", "e"], ["{a}1", "{a}2", "{a}3", "b", "c"]]
 LISTINGS = {"H": ["HKEYS"], "S": ["SMEMBERS"], "Z": ["ZRANGE", "0", "-1"]}
 
@@ -101,10 +102,11 @@ class Command:
 
 @dataclass
 class Request:
-    """The form is `lone`, `block`, `block with ID` or `TXN`."""
+    """The form is `lone`, `block`, `block with ID`, `TXN`, or `watched` for a command after a WATCH."""
 
     form: str
     commands: list[Command]
+    watched: list[str] = field(default_factory=list)
 
 
 class Dealer:
@@ -184,6 +186,8 @@ class Dealer:
                 self.types[self.key] = {"text": "string", "lex": "zset"}.get(kind, kind)
         else:
             form = dice.choice(FORMS[held])
+            if numbers := [at for at, pattern in enumerate(form) if pattern in NUMBERS and dice.random() < 0.03]:
+                form = [*form[: numbers[0]], "z|-1|1.5|nan|", *form[numbers[0] + 1 :]]
         words = [word for pattern in form for word in self.word(pattern, form[0])]
         # Redis had nothing to dump. A bad argument is refused here whatever its key holds.
         return self.command() if words[0] == "RESTORE" and len(words[3]) < 2 else Command(words)
@@ -205,7 +209,11 @@ class Dealer:
         self.types = {key: self.redis(["TYPE", key])[1:] for key in self.keys}
         self.key = dice.choice(self.keys)
         form = dice.choice(["lone", "lone", "block"] + ["block with ID", "TXN"] * has_ids)
+        if dice.random() < 0.1:
+            return Request("watched", [self.command()], [dice.choice([self.key, *self.keys])])
         kind, scripted = "clause" if form == "TXN" else None, 0.4 if form == "lone" else 0.2
+        # A script could not go through the largest keys.
+        scripted *= self.size < max(SIZES)
         count = 1 if form == "lone" else dice.randint(1, 6)
         commands = [self.script(has_ids) if dice.random() < scripted else self.command(kind) for _ in range(count)]
         return Request(form, commands)

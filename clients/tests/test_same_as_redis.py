@@ -102,6 +102,8 @@ def outcome(request, reply):
     """What two servers must agree on, from the reply to a lone command or to a block without an ID."""
     if request.form == "lone":
         return canonical(request.commands[0], reply)
+    if request.form == "watched":
+        return reply
     if is_error(reply) or any(map(is_error, reply[1:])):
         return "aborted"
     pairs = zip(request.commands, reply[1:], strict=True)
@@ -114,6 +116,8 @@ def outcome(request, reply):
 
 def as_block(request):
     commands = [command.words for command in request.commands]
+    if request.form == "watched":
+        return [["WATCH", *request.watched], *commands, ["MULTI"], ["PING"], ["EXEC"]]
     return commands if request.form == "lone" else [["MULTI"], *commands, ["EXEC"]]
 
 
@@ -147,8 +151,6 @@ def for_cluster(request, keys, dice):
 
 
 def from_cluster(request, reply):
-    if is_error(reply) and reply.startswith(NOT_FINAL):
-        raise NotFinal(reply)
     if is_error(reply) and request.form != "lone":
         return "aborted" if reply.startswith("-EXECABORT") else reply
     if request.form == "TXN":
@@ -162,9 +164,11 @@ def from_cluster(request, reply):
 def compare(node, pairs, keys, dice):
     batches = [for_cluster(request, keys, dice) for request, _ in pairs]
     replies = node.pipeline([words for batch in batches for words in batch])
+    if refusals := [reply for reply in replies if is_error(reply) and reply.startswith(NOT_FINAL)]:
+        raise NotFinal(refusals[0])
     for (request, expected), end in zip(pairs, itertools.accumulate(map(len, batches)), strict=True):
         if from_cluster(request, reply := replies[end - 1]) != expected:
-            sent = "".join(f"\n  {it.form}" + "".join(f"\n    {describe(c)}" for c in it.commands) for it, _ in pairs)
+            sent = "".join(f"\n  {it.form} {it.watched}" + "".join(f"\n    {describe(c)}" for c in it.commands) for it, _ in pairs)
             pytest.fail(f"{sent}\nThe {request.form} got {brief(reply)}\nand Redis gave {brief(expected)}", False)
 
 

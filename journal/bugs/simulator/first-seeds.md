@@ -193,7 +193,7 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Symptom.** `scripts/redis-compare`: for a key that expires at the greatest 64-bit millisecond, one second less than Redis.
 - **Cause.** The half second that rounds to the nearest was added with saturation.
 - **Fix.** It is added without a sign, where it cannot overflow.
-- **Test.** `scripts/redis-compare`, which draws that time.
+- **Test.** `clients/tests/test_same_as_redis.py`, which draws that time.
 
 ## A full disk was refused as a lost majority, or not named at all
 
