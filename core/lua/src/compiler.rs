@@ -62,8 +62,9 @@ fn forbid_hazards(code: &[u8]) -> Result<(), String> {
     if let Some(at) = memchr::memchr(0, code) {
         return Err(refusal_at(code, at, "a script may not hold a zero byte; write \\000"));
     }
+    let has_metatables = memmem::find(code, b"setmetatable").is_some();
     for (at, token) in tokens::tokenize(code).unwrap_or_default() {
-        if let Some(reason) = ambiguity(token) {
+        if let Some(reason) = ambiguity(token, has_metatables) {
             return Err(refusal_at(code, at, reason));
         }
     }
@@ -78,14 +79,14 @@ fn forbid_hazards(code: &[u8]) -> Result<(), String> {
 }
 
 /// Why a token is refused, if it means one thing to Luau and another to Redis.
-fn ambiguity(token: &[u8]) -> Option<&'static str> {
+fn ambiguity(token: &[u8], has_metatables: bool) -> Option<&'static str> {
     let text = match token {
         [b'"' | b'\'', text @ .., _] => text,
         word => word,
     };
     let mut bytes = text.iter();
     match token {
-        _ if matches!(text, b"__len" | b"__iter") => {
+        _ if has_metatables && matches!(text, b"__len" | b"__iter") => {
             Some("a script may not use __len or __iter, which Redis ignores")
         }
         [b'0', b'x' | b'X', digits @ ..] => {

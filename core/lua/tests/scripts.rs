@@ -97,7 +97,7 @@ fn what_luau_would_take_otherwise_than_redis_is_refused() {
         r"return '\\\u{41}'",
         "return 0x10000000000000000",
         "return #setmetatable({}, {__len = function() return 5 end})",
-        "local meta = {} meta['__iter'] = ipairs",
+        "local meta = {} setmetatable({}, meta) meta['__iter'] = ipairs",
         "return math.log(8, 2)",
         "return {('ag'):find('%g')}",
         "return {('ag'):gsub('[%G]', '')}",
@@ -109,6 +109,7 @@ fn what_luau_would_take_otherwise_than_redis_is_refused() {
     ] {
         assert!(run(source).starts_with("-ERR"), "{source} gave {}", run(source));
     }
+    assert_eq!(run("return '__len'"), "$5 __len");
 }
 
 #[test]
