@@ -172,7 +172,8 @@ class Dealer:
         }
         return makers[pattern]() if pattern in makers else [choice(pattern.split("|"))]
 
-    def command(self, kind=None):
+    def command(self, kind=None, slips=0):
+        """A bad argument is refused whatever its key holds, so only a command whose key fits it may have one."""
         dice = self.dice
         self.key = self.key if dice.random() < 0.6 else dice.choice(self.keys)
         held = self.types[self.key]
@@ -186,10 +187,10 @@ class Dealer:
                 self.types[self.key] = {"text": "string", "lex": "zset"}.get(kind, kind)
         else:
             form = dice.choice(FORMS[held])
-            if numbers := [at for at, pattern in enumerate(form) if pattern in NUMBERS and dice.random() < 0.03]:
+            if numbers := [at for at, pattern in enumerate(form) if pattern in NUMBERS and dice.random() < slips]:
                 form = [*form[: numbers[0]], "z|-1|1.5|nan|", *form[numbers[0] + 1 :]]
         words = [word for pattern in form for word in self.word(pattern, form[0])]
-        # Redis had nothing to dump. A bad argument is refused here whatever its key holds.
+        # Redis may have had nothing to dump.
         return self.command() if words[0] == "RESTORE" and len(words[3]) < 2 else Command(words)
 
     def script(self, has_ids):
@@ -215,5 +216,6 @@ class Dealer:
         # A script could not go through the largest keys.
         scripted *= self.size < max(SIZES)
         count = 1 if form == "lone" else dice.randint(1, 6)
-        commands = [self.script(has_ids) if dice.random() < scripted else self.command(kind) for _ in range(count)]
-        return Request(form, commands)
+        slips = 0.1 * (count == 1 and form != "TXN")
+        draws = (dice.random() for _ in range(count))
+        return Request(form, [self.script(has_ids) if it < scripted else self.command(kind, slips) for it in draws])
