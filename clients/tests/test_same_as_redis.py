@@ -200,13 +200,25 @@ def servers():
         yield Server(cluster, cluster.spare_port), [Server(cluster, port) for port in cluster.ports]
 
 
-@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
-def test_random_requests_get_the_replies_and_leave_the_data_that_they_do_in_redis(servers, seed):
+def insist(attempt):
     for _ in range(TRIES - 1):
         try:
-            return play(seed, *servers)
+            return attempt()
         except NotFinal as refusal:
             # A write whose outcome is unknown cannot commit once it is 4 seconds old.
             print(refusal)
             time.sleep(5)
-    return play(seed, *servers)
+    return attempt()
+
+
+def test_restoring_a_key_whose_time_has_passed_breaks_no_watch(servers):
+    redis, nodes = servers
+    dumped = redis(["SET", "gone", "1"], ["DUMP", "gone"])[1:]
+    request = Request("watched", [Command(["RESTORE", "gone", "1", dumped, "ABSTTL"])], ["gone"])
+    expected = redis(["DEL", "gone"], *as_block(request))
+    insist(lambda: compare(nodes[0], [(request, expected)], ["gone"], random))
+
+
+@pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
+def test_random_requests_get_the_replies_and_leave_the_data_that_they_do_in_redis(servers, seed):
+    insist(lambda: play(seed, *servers))

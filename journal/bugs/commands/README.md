@@ -51,3 +51,4 @@
 | [lua-differs-silently](lua-differs-silently.md) | This bug is open: most corners in which Luau differs now give Redis's answer or an error, but those that come from the layout of its tables do not. |
 | [blind-call-gets-other-error](blind-call-gets-other-error.md) | A call whose reply a script ignored failed only at the commit, which knew neither the command nor its line. |
 | [many-scripts-exist](many-scripts-exist.md) | `SCRIPT EXISTS` went through all of its names again after each question to a shard. |
+| [expired-restore-breaks-watch](expired-restore-breaks-watch.md) | `RESTORE` with a time that had passed made its key and deleted it, which broke a watch. |

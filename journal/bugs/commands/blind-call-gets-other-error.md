@@ -12,4 +12,4 @@ A call whose reply a script ignored failed only at the commit, which knew neithe
 
 **What it costs.** A script that fails in this way takes one more read. Under an ID the failure is final at once, so `EXECABORT` still gives only its kind.
 
-**The test.** `clients/tests/test_same_as_redis.py`. Of its 60 seeds, 12 fail on `f4bd482c`: seven in this way, four with a request that is `OVERLOADED` every time, and one with a listing that misses a key.
+**The test.** `clients/tests/test_same_as_redis.py`. Of its first 60 seeds, 12 failed on `f4bd482c`: seven in this way, four with a request that is `OVERLOADED` every time, and one with a listing that misses a key.

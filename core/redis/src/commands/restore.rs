@@ -11,7 +11,7 @@ use tallyport_model::{
         list::{ListStep, Side},
         sorted_set::{Only, SortedSetStep},
     },
-    step::{Conditions, Op, Test},
+    step::{Conditions, Lifetime, Op, Test},
 };
 
 use self::payload::Value;
@@ -72,6 +72,10 @@ pub fn restore(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
             Op::Guard { field: None, test: Test::Absent }
         },
     )?;
+    // A key that came and went at once would break a watch on its name.
+    if matches!(lifetime, Some(Lifetime::Over(_))) {
+        return Ok(ReplyFormat::Restored);
+    }
     let expiry = lifetime.map(|it| expiry::change(it, Conditions::default()));
     ops.into_iter().chain(expiry).try_for_each(|op| plan.apply(key, op))?;
     Ok(ReplyFormat::Restored)
