@@ -26,7 +26,8 @@ WHOLE |= {"+list": ["LRANGE", "0", "-1"]}
 MAX_SCRIPTED_WORDS, MAX_BYTES_UNDER_ID = 1500, 30_000
 COUNT_ALL_THEY_READ = {"HKEYS", "HVALS", "HRANDFIELD", "HSCAN", "SSCAN", "ZSCAN", "SINTER", "SINTERCARD", "SUNION"}
 COUNT_ALL_THEY_READ |= {"SDIFF", "ZINTER", "ZINTERCARD", "ZUNION", "ZDIFF"}
-NOT_FINAL = ("-UNAVAILABLE", "-OVERLOADED", "-UNKNOWN", "-ERR script used too much CPU")
+TOO_SLOW = "-ERR script used too much CPU"
+NOT_FINAL = ("-UNAVAILABLE", "-OVERLOADED", "-UNKNOWN", TOO_SLOW)
 IDS = itertools.count()
 
 
@@ -78,7 +79,7 @@ def brief(thing):
 
 
 def describe(command):
-    return brief(command.words) + "".join(f"\n      calls {brief(call.words)}" for call in command.calls)
+    return f"\n    {brief(command.words)}" + "".join(f"\n      calls {brief(call.words)}" for call in command.calls)
 
 
 def canonical(command, reply):
@@ -164,11 +165,11 @@ def from_cluster(request, reply):
 def compare(node, pairs, keys, dice):
     batches = [for_cluster(request, keys, dice) for request, _ in pairs]
     replies = node.pipeline([words for batch in batches for words in batch])
+    sent = "".join(f"\n  {it.form} {it.watched}" + "".join(map(describe, it.commands)) for it, _ in pairs)
     if refusals := [reply for reply in replies if is_error(reply) and reply.startswith(NOT_FINAL)]:
-        raise NotFinal(refusals[0])
+        raise NotFinal(refusals[0] + sent)
     for (request, expected), end in zip(pairs, itertools.accumulate(map(len, batches)), strict=True):
         if from_cluster(request, reply := replies[end - 1]) != expected:
-            sent = "".join(f"\n  {it.form} {it.watched}" + "".join(f"\n    {describe(c)}" for c in it.commands) for it, _ in pairs)
             pytest.fail(f"{sent}\nThe {request.form} got {brief(reply)}\nand Redis gave {brief(expected)}", False)
 
 
@@ -183,7 +184,13 @@ def play(seed, redis, nodes):
         has_ids = dice.random() < 0.5
         requests = (dealer.request(has_ids) for _ in range(dice.choice([1, 1, 2, 6])))
         pairs = [(request, ask_redis(redis, request, dealer)) for request in requests]
-        compare(dice.choice(nodes), [pair for pair in pairs if pair[1] is not None], dealer.keys, dice)
+        try:
+            compare(dice.choice(nodes), [pair for pair in pairs if pair[1] is not None], dealer.keys, dice)
+        except NotFinal as refusal:
+            # Whether a script gets through large keys in its 5 ms depends on the machine.
+            if dealer.is_small or not str(refusal).startswith(TOO_SLOW):
+                raise
+            return
         if number % 5 == 0:
             reads = [["KEYS", "*"]]
             for key in dealer.keys:
