@@ -83,10 +83,16 @@ fn the_work_for_a_long_reply_is_enough_to_go_through_it() {
 }
 
 #[test]
-fn memory_that_runs_out_within_the_library_cannot_be_caught() {
-    let source = "local nearly_all = string.rep('x', 16e6)
-        pcall(function() for i = 1, 1e9 do struct.pack('I', i) end end) return 1";
-    assert_eq!(run_over(source, 20_000), Err(Failure::Halt(Halt::Memory)));
+fn memory_that_runs_out_within_the_library_passes_for_no_other_error() {
+    for taken in (8_200_000..9_200_000).step_by(20_000) {
+        let source = format!(
+            "local taken, permits = string.rep('x', {taken}), redis.call('list')
+            for _, it in ipairs(permits) do struct.unpack('Bc0I', it) end
+            return {{redis.call('list'), struct.pack('I', 1)}}"
+        );
+        let result = run_over(&source, 2000);
+        assert!(matches!(result, Ok(_) | Err(Failure::Halt(Halt::Memory))), "{taken}: {result:?}");
+    }
 }
 
 #[test]
