@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tallyport_model::{
     GroupId,
     disk::Recovered,
-    placement::ShardMap,
+    placement::{Role, ShardMap},
     replication::{Body, Credibility},
     sync_clock::{LostWrite, SyncCounts, VerifiedCounts},
 };
@@ -41,7 +41,9 @@ impl LostWrites {
     }
 
     pub fn set_map(&mut self, map: &ShardMap) {
-        let mut present = map.members.values().filter(|member| !member.role.is_gone());
+        // A member that has been replaced has no disk any more, and so has heard of nothing.
+        let roles = map.members.values().map(|member| member.role);
+        let mut present = roles.filter(|role| matches!(role, Role::Active | Role::Leaving));
         self.has_bystanders = present.nth(ALL_ARE_WITNESSES).is_some();
     }
 

@@ -210,3 +210,41 @@ fn one_disk_that_has_lost_writes_is_healed_by_the_other_two() {
         assert!(status.healthy, "{nodes} nodes: {}", status.verdict);
     }
 }
+
+#[test]
+fn a_member_that_has_been_replaced_is_no_fourth_node() {
+    let mut story = Story::among(3);
+    story.run.cluster.erase(story.third);
+    story.run.start_all([story.third]);
+    let early = story.run.disks().swap_remove(story.pair[0]);
+    story.run.pass(seconds(20)).unwrap();
+    story.commit_through(story.third);
+    story.run.pass(seconds(1)).unwrap();
+    (0..3).for_each(|machine| story.switch_off(machine));
+    let mut disks = story.run.disks();
+    disks[story.pair[0]] = early;
+    story.replace_disks(&disks);
+    story.run.start_all(0..3);
+    story.run.pass(seconds(10)).unwrap();
+    story.commit_through(story.third);
+}
+
+/// No node can tell this from a power cut with one old disk, which therefore waits.
+/// See journal/bugs/old-disks/one-old-disk-of-four.md.
+#[test]
+fn among_four_nodes_one_loss_that_was_heard_stops_the_pair_after_a_power_cut_too() {
+    let mut story = Story::among(4);
+    let early = story.run.disks().swap_remove(story.pair[0]);
+    story.commit_through(story.third);
+    story.run.pass(seconds(1)).unwrap();
+    let pair = story.pair;
+    (0..4).filter(|it| !pair.contains(it)).for_each(|machine| story.switch_off(machine));
+    story.run.pass(seconds(3)).unwrap();
+    let mut snapshots = story.run.disks();
+    snapshots[pair[0]] = early;
+    story.commit_through(pair[0]);
+    story.replace_disks(&snapshots);
+    story.run.start_all(0..4);
+    story.run.pass(seconds(10)).unwrap();
+    story.check_unread();
+}
