@@ -253,6 +253,7 @@ impl Group {
         } else if replaying
             || !self.is_keeping_up()
             || self.disk_status.is_silent()
+            || self.is_unverified_learner()
             || self.transfer.declines_to_lead(&self.ctx)
             || self.slow_nodes.hosts(self.ctx.replica)
         {

@@ -17,7 +17,7 @@ use raft::{
     eraftpb::{self, ConfChangeTransition, ConfChangeType, ConfChangeV2},
 };
 use serde::{Deserialize, Serialize};
-use tallyport_model::{ReplicaId, codec, coverage, disk::Membership};
+use tallyport_model::{ReplicaId, codec, coverage, disk::Membership, replication::Health};
 
 use crate::{context::Context, leader::Leadership, quorum};
 
@@ -188,8 +188,10 @@ impl MembershipTarget {
         // Swap the voters, once the new ones and a majority of the target have caught up.
         let is_ready =
             |id| id == ctx.replica || leadership.peer(id).is_some_and(|peer| peer.caught_up);
-        let is_safe =
-            promote.iter().all(|&id| is_ready(id)) && quorum::is_majority(target, is_ready);
+        // Nobody can vouch for an only voter, so a new one must have evidence on its disk, and so be fit.
+        let is_fit = |id| leadership.peer(id).is_some_and(|peer| peer.health == Health::Fit);
+        let is_safe = promote.iter().all(|&id| is_ready(id) && (target.len() > 1 || is_fit(id)))
+            && quorum::is_majority(target, is_ready);
         (target != voters && !target.is_empty() && is_safe && !self.defers_promotion)
             .then(|| ConfChange::EnterJoint { promote, demote: missing(voters, target) })
     }

@@ -50,7 +50,7 @@ pub struct KnownIncarnations(pub BTreeMap<ReplicaId, u64>);
 pub enum Health {
     /// It would make a good leader.
     Fit,
-    /// It is behind with its disk, or has lately stalled or resigned.
+    /// It is behind with its disk, has yet to verify it, or has lately stalled or resigned.
     Busy,
     /// Its disk is full. From a leader: the group takes no new writes for want of space, and
     /// the receiver should spend its reserve on these entries.

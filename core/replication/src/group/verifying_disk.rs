@@ -126,7 +126,14 @@ impl Group {
         }
     }
 
+    /// Such a replica must not become the only voter, for nobody could vouch for it after a crash.
+    pub(super) fn is_unverified_learner(&self) -> bool {
+        !self.disk_status.is_current()
+            && quorum::voters(&self.ctx.membership).all(|id| id != self.ctx.replica)
+    }
+
     pub(super) fn tick_recovery(&mut self) {
+        let was_learner = self.is_unverified_learner();
         let is_waiting = self.participation() == Participation::Waiting;
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         if is_waiting {
@@ -136,6 +143,11 @@ impl Group {
             self.disk_status = DiskStatus::Verified;
             self.is_rolled_back = false;
             self.writer.mark_record_stale();
+            // A learner says that it is fit only once a crash would leave it with evidence.
+            if was_learner {
+                self.write(Discard::Nothing);
+                self.writer.hold_messages();
+            }
         } else if recovery.take_repeat(&self.ctx) {
             self.ask_witnesses();
         } else {

@@ -32,11 +32,9 @@ fn the_operator_finds_the_disk_that_waits_although_newcomers_have_no_map() {
     }
 }
 
-/// An expected failure: see journal/bugs/old-disks/sole-heir-crashes.md. The crash is tried at each
-/// millisecond from the moment at which the new node is given a shard.
+/// The crash is tried at each millisecond from the moment at which the new node is given a shard.
 #[test]
-#[should_panic(expected = "is not served after a crash")]
-fn expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to() {
+fn a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to() {
     const HEIR: usize = 1;
     let shards = || (0..SHARDS).map(GroupId);
     for delay in (0..1000).map(millis) {
