@@ -147,12 +147,14 @@ fn has_lost_majority(
     poll: &Poll,
 ) -> bool {
     state.leader.is_none()
-        && !survivors.iter().any(|it| can_be_elected(it, survivors, |voter| voter.votes_from))
+        && !survivors
+            .iter()
+            .any(|it| is_voter(it) && has_support(it, survivors, |it| it.votes_from))
         && !is_being_rebuilt(assignment, survivors, poll)
 }
 
-/// Whether a survivor could be elected if the trusted disks voted. If those are current it has every
-/// commit, and so has any log that is more up to date.
+/// Whether a survivor's log would have a majority if the trusted disks voted. If those are current it has
+/// every commit, and so has any log that is more up to date. That holds for a learner's log too.
 fn has_trusted_majority(
     assignment: &Assignment,
     state: &GroupState,
@@ -173,7 +175,13 @@ fn has_trusted_majority(
         })
     };
     let mut candidates = survivors.iter().filter(|it| it.knows_voters && knows_rebuild(it));
-    candidates.any(|candidate| can_be_elected(candidate, survivors, votes_from))
+    // Only silent replicas are held for a rebuild, so voters that need none of them could commit past it.
+    let voting = survivors.iter().filter(|it| it.votes_from.is_some());
+    let voting: Vec<_> = voting.map(|it| it.replica).collect();
+    candidates.any(|candidate| {
+        (is_voter(candidate) || !is_quorum(&candidate.membership, &voting))
+            && has_support(candidate, survivors, votes_from)
+    })
 }
 
 fn is_trusted(survivor: &Survivor, poll: &Poll) -> bool {
@@ -184,9 +192,13 @@ fn doubt(survivor: &Survivor, group: GroupId, poll: &Poll) -> Option<DiskDoubt> 
     poll.report(survivor.replica.node())?.replicas.iter().find(|it| it.group == group)?.doubt
 }
 
-/// Whether the candidate would win an election, in which each survivor votes for a log that is as good as
-/// its own and as the one that `votes_from` gives.
-fn can_be_elected(
+fn is_voter(Survivor { replica, membership, .. }: &Survivor) -> bool {
+    membership.voters.contains(replica) || membership.outgoing.contains(replica)
+}
+
+/// Whether the candidate would get a majority, if each survivor votes for a log that is as good as its own
+/// and as the one that `votes_from` gives.
+fn has_support(
     candidate: &Survivor,
     survivors: &[&Survivor],
     votes_from: impl Fn(&Survivor) -> Option<Position>,
@@ -195,13 +207,9 @@ fn can_be_elected(
         |it: &Survivor| votes_from(it).is_some_and(|least| least.max(it.last) <= candidate.last);
     let supporters: Vec<_> =
         survivors.iter().filter(|it| supports(it)).map(|it| it.replica).collect();
-    let membership = &candidate.membership;
-    let is_voter = membership.voters.contains(&candidate.replica)
-        || membership.outgoing.contains(&candidate.replica);
-    is_voter
-        && supports(candidate)
+    supports(candidate)
         && candidate.transactions.is_some()
-        && is_quorum(membership, &supporters)
+        && is_quorum(&candidate.membership, &supporters)
 }
 
 /// Whether an earlier recovery has chosen a source that is about to lead.

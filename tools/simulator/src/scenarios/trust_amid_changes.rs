@@ -119,9 +119,7 @@ fn trust_after_a_change(does_only_the_demoted_voter_hear: bool) -> Option<String
     panic!("the command does not end");
 }
 
-/// An expected failure: journal/bugs/simulator/last-campaign.md says why.
 #[test]
-#[should_panic(expected = "no majority on disks that are trusted or verified; start the nodes")]
 fn a_wait_can_be_ended_although_only_a_demoted_voter_has_the_end_of_the_log() {
     assert!(trust_after_a_change(false).is_none());
     assert_eq!(trust_after_a_change(true), None);
