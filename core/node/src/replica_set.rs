@@ -327,7 +327,7 @@ impl ReplicaSet {
                 && (!is_new || self.is_run_unrecorded)
                 && wanted.replica.generation() == 0 =>
             {
-                Group::found_late(identity, &wanted.initial_voters, tuning, now)
+                Group::found_late(identity, &wanted.initial_voters, is_new, tuning, now)
             }
             None => Group::found(identity, &wanted.initial_voters, tuning, now),
         };

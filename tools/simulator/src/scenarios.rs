@@ -21,6 +21,7 @@ mod restarts;
 mod scripts;
 mod slow_nodes;
 mod sole_voters;
+mod split_restarts;
 mod splits;
 mod staggered_disks;
 mod stale_cuts;

@@ -42,27 +42,29 @@ impl Group {
         group
     }
 
-    /// Like [`found`](Group::found), on a disk that may be from before this replica ran.
-    /// It asks the others first.
+    /// Like [`found`](Group::found), on a disk that may be from before this replica ran. It asks the
+    /// others first. If the group was planned under the disk's present evidence, the replica is just as
+    /// if it had been founded then, and had restarted since.
     pub fn found_late(
         identity: Identity,
         initial_voters: &[ReplicaId],
+        has_evidence: bool,
         tuning: Tuning,
         now: Instant,
     ) -> Group {
         let voters = quorum::sorted(initial_voters.iter().copied());
-        Group::create(identity, ORIGIN, voters, tuning, now).unverified()
+        Group::create(identity, ORIGIN, voters, tuning, now).unverified(has_evidence)
     }
 
     /// A blank replica, which waits to be added as a learner and sent a snapshot. It is verified
     /// like any other, since its disk may be from before it ran.
     pub fn join(identity: Identity, tuning: Tuning, now: Instant) -> Group {
-        Group::create(identity, Position::default(), Vec::new(), tuning, now).unverified()
+        Group::create(identity, Position::default(), Vec::new(), tuning, now).unverified(false)
     }
 
-    fn unverified(mut self) -> Group {
-        self.is_rolled_back = self.evidence.is_rolled_back;
-        self.begin_recovery(false);
+    fn unverified(mut self, has_evidence: bool) -> Group {
+        self.is_rolled_back = self.evidence.is_rolled_back && !has_evidence;
+        self.begin_recovery(has_evidence);
         self.write(Discard::Everything);
         self
     }
