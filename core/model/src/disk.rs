@@ -99,6 +99,10 @@ pub struct ReplicaRecord {
 }
 
 impl ReplicaRecord {
+    /// A silent replica that is read for a rebuild gives it its vote, which outlasts any restart. No
+    /// replica has this name, so a release that knows nothing of the hold finds only a vote that is spent.
+    pub const VOTE_FOR_REBUILD: ReplicaId = ReplicaId(u64::MAX);
+
     /// The last entry that the record knows to be committed.
     pub fn committed(&self) -> Position {
         let run = self.terms.iter().rfind(|run| run.index <= self.commit);

@@ -6,7 +6,17 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{
+    NodeId,
+    placement::DiskDoubt,
+    version::{Gate, Version},
+};
+
+/// Whether a node's record may end with [`RestartNotes`].
+pub const RESTART_NOTES: Gate = Gate {
+    version: Version(2),
+    forms: &["model::last_run::RestartNotes", "model::last_run::StoredWord"],
+};
 
 /// The last start of a node as a member of its cluster.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +61,27 @@ impl LastRun {
         let heard = last.map(|last| last.heard.clone()).unwrap_or_default();
         LastRun { number, evidence, heard, seal: None }
     }
+}
+
+/// What a process leaves in its node's record, so that its successor can go on as if it had only paused.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartNotes {
+    /// The [number](LastRun::number) of a run, if no run before it has sealed the disk since the shard map
+    /// last recorded one.
+    pub unsealed_run: Option<u64>,
+    /// An operator's word for the disk, while it stands.
+    pub word: Option<StoredWord>,
+}
+
+/// What `tallyport trust-disk` has said of a disk.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredWord {
+    /// The word holds only under this evidence, since any copy of the disk has it too.
+    pub evidence: u64,
+    /// What spoke against the disk when the word was given.
+    pub despite: Option<DiskDoubt>,
+    /// Who gave it.
+    pub user: String,
 }
 
 /// What one member's files can show about the moment at which they were copied.

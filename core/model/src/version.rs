@@ -18,6 +18,7 @@ pub const GATES: &[Gate] = &[
     crate::wall_time::KERNELS,
     crate::pubsub::STEADY_ROUNDS,
     crate::sync_clock::PAGED_COUNTS,
+    crate::last_run::RESTART_NOTES,
     crate::backup::standby::FENCED_SETTINGS,
     crate::backup::standby::GAPLESS_FILL,
     crate::users::RECENT_EDITIONS,

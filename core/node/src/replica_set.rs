@@ -54,6 +54,8 @@ pub(crate) struct ReplicaSet {
     has_run_before: bool,
     /// The shard map has yet to record this run of the node.
     is_run_unrecorded: bool,
+    /// See [`RunStatus::Unsealed`].
+    is_disk_unsealed: bool,
     disk_full: bool,
     has_spare_reserve: bool,
     disk_usage: Arc<DiskUsage>,
@@ -96,6 +98,7 @@ impl ReplicaSet {
             peer_address,
             has_run_before: recovered.node.is_some(),
             is_run_unrecorded: false,
+            is_disk_unsealed: false,
             disk_full: false,
             has_spare_reserve: false,
             disk_usage: Arc::default(),
@@ -313,6 +316,7 @@ impl ReplicaSet {
         let (mut tuning, now) = (ctx.tuning.replication.clone(), ctx.router.now());
         // The map's own group cannot wait for the map. It has more voters instead.
         tuning.is_run_unrecorded = self.is_run_unrecorded && wanted.group != GroupId::MAP;
+        tuning.is_disk_unsealed = self.is_disk_unsealed;
         let seed = ctx.seeds.u64(..);
         let identity = Identity {
             group: wanted.group,
@@ -375,6 +379,7 @@ impl ReplicaSet {
     pub fn set_run_status(&mut self, status: RunStatus, ctx: &mut WorkerContext) {
         self.is_run_unrecorded |= status == RunStatus::Unrecorded;
         self.is_run_unrecorded &= status != RunStatus::Recorded;
+        self.is_disk_unsealed |= status == RunStatus::Unsealed;
         ctx.is_run_witnessed |= self.is_run_unrecorded;
         self.lost_writes.is_run_witnessed = ctx.is_run_witnessed;
         for (&group, slot) in &mut self.running {
@@ -384,7 +389,7 @@ impl ReplicaSet {
                 // The map's word is only as good as its own replicas, so none of those may rest on it.
                 RunStatus::Sealed(evidence) if group != GroupId::MAP => raft.honour_seal(evidence),
                 RunStatus::Redeemed(evidence) => raft.honour_ticket(evidence),
-                RunStatus::Unrecorded | RunStatus::Sealed(_) => {}
+                RunStatus::Unrecorded | RunStatus::Unsealed | RunStatus::Sealed(_) => {}
             }
         }
     }

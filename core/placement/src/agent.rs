@@ -105,6 +105,8 @@ impl Agent {
         now: Instant,
     ) -> Result<Agent, Malformed> {
         let mut record = Record::decode(disk.node.as_deref())?;
+        // This speaks of the last run, so no save may repeat it.
+        let unsealed_run = record.notes.unsealed_run.take();
         let relocation = Relocation::new(&record, disk, &identity, &tuning, now);
         if relocation.is_some() {
             record = Record::default();
@@ -117,7 +119,9 @@ impl Agent {
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         heartbeater.evidence = disk.evidence.id;
         heartbeater.release = identity.release;
-        let run_recorder = RunRecorder::new(heartbeater.incarnation, &record, disk, &mut out);
+        let run_recorder =
+            RunRecorder::new(heartbeater.incarnation, &record, unsealed_run, disk, &mut out);
+        let word = record.notes.word.clone();
         let mut agent = Agent {
             run_recorder,
             reboot_tickets: RebootTickets::new(heartbeater.incarnation, disk, now),
@@ -137,7 +141,7 @@ impl Agent {
                 rng.u64(..),
                 now,
             ),
-            recoveries: Recoveries::new(Trust::new(disk, &tuning, rng.fork(), now)),
+            recoveries: Recoveries::new(Trust::new(disk, word, &tuning, rng.fork(), now)),
             decommissions: Decommissions::new(tuning.report_interval * 2),
             setting_changes: SettingChanges::default(),
             user_confirmations: UserConfirmations::default(),
@@ -423,6 +427,10 @@ impl Agent {
             if local_map_store::has_left(map, self.out.me.id) {
                 self.exit_at.get_or_insert(now + EXIT_DELAY);
             }
+        }
+        let word = self.recoveries.trust.stored_word();
+        if self.local_map_store.record().notes.word.as_ref() != word {
+            self.local_map_store.edit_runs(|_, it| it.word = word.cloned(), now, &mut self.out);
         }
         let is_due = self.exit_at.is_some_and(|at| now >= at);
         if self.local_map_store.record().declared_lost

@@ -22,6 +22,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     consistency::Consistency,
     event::Event,
+    last_run::{RESTART_NOTES, RestartNotes},
     placement::{Claim, HistoryId, Role, ShardMap},
     users::Enforced,
     verify,
@@ -66,14 +67,22 @@ pub(crate) struct Record {
     pub duplicate_at: Option<String>,
     /// A recovery has declared this node lost, so it must never run a replica of this cluster again.
     pub declared_lost: bool,
-    /// This is stored after the other fields, and the map's properties after it. Either is left out if
-    /// there is no more to say.
+    /// This is stored after the other fields, then the map's properties, and then the notes. Each is left
+    /// out if there is no more to say.
     #[serde(skip)]
     pub runs: RunHistory,
+    /// These are not stored before the cluster's version allows it.
+    #[serde(skip)]
+    pub notes: RestartNotes,
 }
 
 #[cfg(test)]
-tallyport_golden::stored_types!(Record, RunHistory, tallyport_model::placement::Properties);
+tallyport_golden::stored_types!(
+    Record,
+    RunHistory,
+    tallyport_model::placement::Properties,
+    RestartNotes
+);
 
 impl Record {
     pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
@@ -87,7 +96,10 @@ impl Record {
         }
         if !saved.is_empty() {
             let map = record.map.as_mut().ok_or_else(|| Malformed::new("a record is too long"))?;
-            Arc::make_mut(map).properties = codec::decode(saved)?;
+            Arc::make_mut(map).properties = codec::take(&mut saved)?;
+        }
+        if !saved.is_empty() {
+            record.notes = codec::decode(saved)?;
         }
         if record.map.as_ref().is_some_and(|map| !map.is_sound()) {
             return Err(Malformed::new("the saved shard map is incomplete"));
@@ -108,6 +120,9 @@ impl Record {
         }
         if let Some(properties) = properties {
             codec::encode_into(properties, &mut bytes);
+            if version.allows(RESTART_NOTES) && self.notes != RestartNotes::default() {
+                codec::encode_into(&self.notes, &mut bytes);
+            }
         }
         #[cfg(feature = "next-release")]
         if version.allows(tallyport_model::version::NEXT_RELEASE) {
@@ -205,11 +220,11 @@ impl LocalMapStore {
     /// Changes what the disk knows of the node's runs, and saves that at once.
     pub fn edit_runs(
         &mut self,
-        edit: impl FnOnce(&mut RunHistory),
+        edit: impl FnOnce(&mut RunHistory, &mut RestartNotes),
         now: Instant,
         out: &mut Outbox,
     ) {
-        edit(&mut self.record.runs);
+        edit(&mut self.record.runs, &mut self.record.notes);
         self.save_at = Some(now);
         self.tick(now, out);
     }

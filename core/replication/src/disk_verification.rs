@@ -29,7 +29,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
-    disk::{Membership, Position},
+    disk::{Membership, Position, ReplicaRecord},
     event::Event,
     placement::Participation,
     replication::{Body, Credibility, Health, RecoveryState, TERMS_PER_GENERATION},
@@ -47,9 +47,7 @@ const AWAIT_RECORD_FOR: u32 = 2;
 const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
-/// A silent replica that is read for a rebuild gives it its vote, which outlasts any restart. No
-/// replica has this name, so a release that knows nothing of the hold finds only a vote that is spent.
-const VOTE_FOR_REBUILD: u64 = u64::MAX;
+const VOTE_FOR_REBUILD: u64 = ReplicaRecord::VOTE_FOR_REBUILD.0;
 
 /// What is known of this replica's disk.
 pub(crate) enum DiskStatus {
@@ -463,7 +461,10 @@ impl Recovery {
             && self.required == Credibility::Unverified
             && !self.responses().any(|witness| witness.leads);
         let are_enough = |voters: &Vec<ReplicaId>| {
-            let missing = voters.iter().filter(|&&id| id != ctx.replica && !self.has_answered(id));
+            let is_vouched_for =
+                self.is_as_if_paused(ctx) && voters.iter().any(|&id| self.has_answered(id));
+            let counts = |id| self.has_answered(id) || is_vouched_for && self.has_granted(id);
+            let missing = voters.iter().filter(|&&id| id != ctx.replica && !counts(id));
             missing.count() <= usize::from(may_spare && voters.len() >= VOTERS_WITH_ONE_TO_SPARE)
         };
         let have_answered = |it: &Membership| are_enough(&it.voters) && are_enough(&it.outgoing);
@@ -489,6 +490,15 @@ impl Recovery {
             && have_answered(&ctx.membership)
             && !((self.is_superseded || self.has_moved) && latest.is_some_and(is_pair))
             && latest.is_some_and(|latest| have_answered(latest) && !may_commit_alone(latest))
+    }
+
+    /// Whether the replica has evidence, and waits for the map only to learn that no copy of it has run. A
+    /// copy that has no seal must claim from every voter. So any one that is current would know of it, and
+    /// the others need only grant our claim.
+    fn is_as_if_paused(&self, ctx: &Context) -> bool {
+        ctx.tuning.is_run_unrecorded
+            && ctx.tuning.is_disk_unsealed
+            && (self.has_evidence || self.had_evidence)
     }
 
     /// A leader is known to be current only if a majority without us knows of no later term.

@@ -86,6 +86,7 @@ impl Script {
             map: Arc::new(map),
             recoveries: Recoveries::new(Trust::new(
                 &Default::default(),
+                None,
                 &Default::default(),
                 fastrand::Rng::with_seed(1),
                 Instant(0),

@@ -7,6 +7,7 @@
 //! An absent member may only be cut off, and could make a majority with any one survivor. So every survivor
 //! first fences it, durably, and only then are the logs read from which the plan is made. A group's wait
 //! could also end by itself, so the replicas that are read then are held in it, until some rebuild comes.
+//! A hold outlasts the process, so the word does too, if the disk has a hold and the same evidence.
 //!
 //! Disks that are known to be old may have users who have since been deleted. If only an absent member
 //! could say, every user is switched off but the one who gave the word.
@@ -16,7 +17,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use fastrand::Rng;
 use tallyport_model::{
     GroupId, Instant, NodeId, coverage,
-    disk::Recovered,
+    disk::{Recovered, ReplicaRecord},
+    last_run::StoredWord,
     placement::{AdminAnswer, DiskDoubt, Message, Participation, ReplicaReport, Role, ShardMap},
 };
 
@@ -32,6 +34,9 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Trust {
     word: Option<Word>,
+    /// An operator's word. One that an earlier process stored waits here until no more speaks against
+    /// the disk than did then.
+    stored: Option<StoredWord>,
     attempt: Option<Attempt>,
     next_attempt: Instant,
     command: Option<Command>,
@@ -73,14 +78,28 @@ struct Command {
 }
 
 impl Trust {
-    pub fn new(disk: &Recovered, tuning: &Tuning, rng: Rng, now: Instant) -> Trust {
+    pub fn new(
+        disk: &Recovered,
+        stored: Option<StoredWord>,
+        tuning: &Tuning,
+        rng: Rng,
+        now: Instant,
+    ) -> Trust {
         // A flag was given before anyone knew of a rollback, but whoever salvages a log is told its loss.
         let is_salvaged = disk.replicas.iter().any(|it| it.record.verification.is_salvaged);
         let covers_old = tuning.is_separating || is_salvaged;
         let despite = Some(if covers_old { DiskDoubt::RolledBack } else { DiskDoubt::Copied });
         let word = (tuning.prefer_availability || tuning.is_separating)
             .then_some(Word { despite, user: None });
-        Trust { word, attempt: None, next_attempt: now, command: None, started: now, rng }
+        let is_held =
+            disk.replicas.iter().any(|it| it.record.vote == Some(ReplicaRecord::VOTE_FOR_REBUILD));
+        let stored = stored.filter(|it| is_held && it.evidence == disk.evidence.id);
+        Trust { word, stored, attempt: None, next_attempt: now, command: None, started: now, rng }
+    }
+
+    /// What the node's record must say.
+    pub fn stored_word(&self) -> Option<&StoredWord> {
+        self.stored.as_ref()
     }
 
     /// Takes an operator's word, if any replica waits for it, and says how far that has come.
@@ -100,7 +119,9 @@ impl Trust {
         if let Some(command) = &mut self.command {
             command.asked_at = now;
         } else if replicas > 0 {
-            self.word = Some(Word { despite: node.doubt(), user: Some(user) });
+            let (evidence, despite) = (node.evidence, node.doubt());
+            self.word = Some(Word { despite, user: Some(user.clone()) });
+            self.stored = Some(StoredWord { evidence, despite, user });
             self.command = Some(Command {
                 replicas,
                 fenced: Vec::new(),
@@ -134,7 +155,7 @@ impl Trust {
         now: Instant,
         out: &mut Outbox,
     ) {
-        if self.word.is_some() {
+        if self.word.is_some() || self.stored.is_some() {
             let has_settled = || {
                 let normal =
                     node.count(Participation::Normal) + node.count(Participation::Diverged);
@@ -142,6 +163,18 @@ impl Trust {
                     && normal + node.lost.len() >= map.replicas_on(out.me.id).count()
             };
             self.word.take_if(|word| node.doubt() > word.despite || has_settled());
+            // A restart makes the run unrecorded, which passes.
+            let is_void =
+                |it: &mut StoredWord| node.doubt() > it.despite.max(Some(DiskDoubt::Unrecorded));
+            self.stored.take_if(|it| is_void(it) || has_settled());
+        }
+        if let Some(StoredWord { despite, user, .. }) = &self.stored
+            && self.word.is_none()
+            && node.count(Participation::Waiting) > 0
+            && node.doubt() <= *despite
+        {
+            coverage::reached("placement: an operator's word outlasts a restart");
+            self.word = Some(Word { despite: *despite, user: Some(user.clone()) });
         }
         node.is_trusted = self.word.is_some();
 

@@ -3,11 +3,12 @@
 use tallyport_model::{
     Blob, GroupId,
     request::{Answer, Request},
+    version::Version,
 };
 
 use tallyport_node::Input;
 
-use super::cluster;
+use super::{SHARDS, cluster, cluster_with};
 use crate::{
     disk::Contents,
     faults::single::write,
@@ -20,6 +21,35 @@ const SHARD: GroupId = GroupId(0);
 impl Run {
     fn voters(&self) -> [usize; 3] {
         self.machines_of(SHARD).try_into().unwrap()
+    }
+
+    /// Kills a majority of the map's voters, none of which is among `voters`, and returns them.
+    fn lose_the_map(&mut self, voters: [usize; 3]) -> Vec<usize> {
+        let mut map = self.machines_of(GroupId::MAP);
+        map.retain(|machine| !voters.contains(machine));
+        map[..3].iter().for_each(|&machine| self.cluster.crash(machine));
+        map[..3].to_vec()
+    }
+
+    /// Lets balancing end, and returns a shard whose voters are no majority of the map's.
+    fn shard_apart_from_the_map(&mut self) -> (GroupId, [usize; 3]) {
+        self.pass(seconds(60)).unwrap();
+        let map = self.machines_of(GroupId::MAP);
+        let mut shards = (0..SHARDS).map(|it| (GroupId(it), self.machines_of(GroupId(it))));
+        let (shard, voters) = shards.find(|it| it.1.iter().any(|it| !map.contains(it))).unwrap();
+        (shard, voters.try_into().unwrap())
+    }
+
+    /// Stops these processes together, cleanly or not, and starts them again on their evidence.
+    fn restart(&mut self, machines: &[usize], is_clean: bool) {
+        for &machine in machines {
+            match is_clean {
+                true => self.cluster.stop_cleanly(machine, None),
+                false => self.cluster.crash(machine),
+            }
+        }
+        machines.iter().for_each(|&machine| self.cluster.start(machine));
+        self.pass(seconds(4)).unwrap();
     }
 
     fn reboot(&mut self, machine: usize) {
@@ -185,9 +215,7 @@ fn a_power_cut_that_costs_two_voters_of_the_map_stops_no_other_shard() {
 fn without_the_map_a_restarted_node_joins_a_shard_whose_other_voters_serve_and_no_other() {
     let mut run = cluster(9);
     let voters = run.voters();
-    let mut map = run.machines_of(GroupId::MAP);
-    map.retain(|machine| !voters.contains(machine));
-    map[..3].iter().for_each(|&machine| run.cluster.crash(machine));
+    let map = run.lose_the_map(voters);
     for machine in [voters[0], voters[1]] {
         run.cluster.crash(machine);
         run.cluster.start(machine);
@@ -202,7 +230,72 @@ fn without_the_map_a_restarted_node_joins_a_shard_whose_other_voters_serve_and_n
     run.pass(seconds(4)).unwrap();
     assert!(!run.serves(voters[0], SHARD));
     assert!(run.status().verdict.contains("wait for the shard map's group to confirm"));
-    map[..3].iter().for_each(|&machine| run.cluster.start(machine));
+    map.into_iter().for_each(|machine| run.cluster.start(machine));
     run.pass(seconds(3)).unwrap();
     assert!(run.serves(voters[0], SHARD));
+}
+
+#[test]
+fn without_the_map_two_processes_that_were_killed_go_on_beside_a_third_that_kept_running() {
+    for version in [Version::NEWEST, Version::FIRST] {
+        let mut run = cluster_with(9, |setup| setup.version = version);
+        let (shard, voters @ [a, b, c]) = run.shard_apart_from_the_map();
+        // The map records a run after these seals, so they no longer matter.
+        run.restart(&[b, c], true);
+        run.lose_the_map(voters);
+        for pair in [[b, c], [a, b], [c, a]] {
+            run.restart(&pair, false);
+            assert_eq!(run.serves(a, shard), version == Version::NEWEST, "{pair:?}");
+        }
+    }
+}
+
+/// An expected failure: journal/bugs/old-disks/restart-without-map.md says why.
+#[test]
+#[should_panic(expected = "the pair waits for the map")]
+fn without_the_map_two_processes_that_stopped_cleanly_go_on_too() {
+    let mut run = cluster(9);
+    let (shard, voters @ [third, pair @ ..]) = run.shard_apart_from_the_map();
+    run.lose_the_map(voters);
+    run.restart(&pair, true);
+    assert!(run.serves(third, shard), "the pair waits for the map");
+}
+
+#[test]
+fn what_two_clones_leave_behind_serves_nothing_beside_a_third_that_is_cut_off_from_the_map() {
+    for (is_sealed, does_third_run_on) in [(true, true), (false, true), (false, false)] {
+        let mut run = cluster(9);
+        let (shard, voters @ [third, pair @ ..]) = run.shard_apart_from_the_map();
+        // Sealed clones serve without the third. Other clones claim from it, or from its own clone.
+        if is_sealed {
+            run.cut(seconds(9), |from, to| from == third || to == third);
+        }
+        let cloned = if does_third_run_on { &pair[..] } else { &voters };
+        let mut leftovers = Vec::new();
+        for &machine in cloned {
+            match is_sealed {
+                true => run.cluster.stop_cleanly(machine, None),
+                false => run.cluster.crash(machine),
+            }
+            let disk = &mut run.cluster.machines[machine].disk;
+            leftovers.push((disk.contents.clone(), std::mem::take(&mut disk.last_marks)));
+        }
+        cloned.iter().for_each(|&machine| run.cluster.start(machine));
+        run.pass(seconds(5)).unwrap();
+        assert!(run.serves(pair[0], shard));
+
+        cloned.iter().for_each(|&machine| run.cluster.crash(machine));
+        run.pass(seconds(5)).unwrap();
+        run.cut(seconds(60), |from, to| voters.contains(&from) != voters.contains(&to));
+        for (&machine, leftover) in cloned.iter().zip(leftovers) {
+            let machine = &mut run.cluster.machines[machine];
+            (machine.disk.contents, machine.disk.last_marks) = leftover;
+            machine.disk_spoiled = true;
+        }
+        // A kill after a clean stop must not hide the seal.
+        for _ in 0..3 {
+            run.restart(cloned, false);
+            assert!(!run.serves(pair[0], shard), "{is_sealed}, {does_third_run_on}");
+        }
+    }
 }

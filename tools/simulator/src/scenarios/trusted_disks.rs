@@ -9,6 +9,7 @@ use tallyport_model::{
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::Output,
     users::{User, Users},
+    version::Version,
 };
 
 use super::{cluster, cluster_with};
@@ -263,8 +264,8 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
 }
 
 /// Machines 1 and 2 are trusted, and restart between the reading of their logs and the rebuild.
-fn restarted_before_the_rebuild() -> Run {
-    let mut run = cluster(3);
+fn restarted_before_the_rebuild(version: Version, do_reboot: bool) -> Run {
+    let mut run = cluster_with(3, |setup| setup.version = version);
     run.pass(seconds(5)).unwrap();
     // Machine 0 answers the command, so it is not fenced, but it is no witness for now.
     run.cluster.network.blocked = vec![(0, Kind::Replication)];
@@ -280,7 +281,9 @@ fn restarted_before_the_rebuild() -> Run {
 
     // For all that they know afterwards, the plan is on its way.
     (1..3).for_each(|machine| run.cluster.crash(machine));
-    (1..3).for_each(|machine| run.cluster.start(machine));
+    for machine in 1..3 {
+        if do_reboot { reboot(&mut run, machine) } else { run.cluster.start(machine) }
+    }
     run.cluster.network.blocked.clear();
     run.pass(seconds(20)).unwrap();
     run
@@ -288,20 +291,21 @@ fn restarted_before_the_rebuild() -> Run {
 
 #[test]
 fn a_wait_that_was_read_for_a_rebuild_outlasts_restarts_and_ends_on_the_next_word() {
-    let mut run = restarted_before_the_rebuild();
-    let key = run.unused_key(SHARD);
-    assert!(!is_committed(&mut run, 0, &key));
-    let verdict = run.status().verdict;
-    assert!(verdict.contains("trust-disk"), "{verdict}");
-    assert!(run.trust_disk(1).unwrap());
-    run.commit_on_every_shard().unwrap();
+    // The first word is not stored before the upgrade is finalized, and a reboot voids it.
+    for (version, do_reboot) in [(Version::FIRST, false), (Version::NEWEST, true)] {
+        let mut run = restarted_before_the_rebuild(version, do_reboot);
+        let key = run.unused_key(SHARD);
+        assert!(!is_committed(&mut run, 0, &key));
+        let verdict = run.status().verdict;
+        assert!(verdict.contains("trust-disk"), "{verdict}");
+        assert!(run.trust_disk(1).unwrap());
+        run.commit_on_every_shard().unwrap();
+    }
 }
 
-/// An expected failure: journal/bugs/old-disks/wait-ends-under-plan.md says why.
 #[test]
-#[should_panic(expected = "the command must be run again")]
 fn a_rebuild_that_a_restart_has_interrupted_is_finished_with_no_second_word() {
-    let mut run = restarted_before_the_rebuild();
+    let mut run = restarted_before_the_rebuild(Version::NEWEST, false);
     let key = run.unused_key(SHARD);
     assert!(is_committed(&mut run, 0, &key), "the command must be run again");
 }

@@ -11,6 +11,8 @@ pub struct Runs {
     seal: Option<(u64, u64)>,
     /// The ticket that the last run got, and the evidence that it gave up for that.
     ticket: Option<(u64, u64)>,
+    /// No run has sealed the disk since the map last recorded one.
+    pub is_unsealed: bool,
 }
 
 impl Runs {
@@ -19,12 +21,13 @@ impl Runs {
             ids: self.ids.clone(),
             seal: self.ids.last().map(|&run| (run, evidence)),
             ticket: None,
+            is_unsealed: false,
         }
     }
 
     /// The seal that a process found is gone from its disk.
     pub fn unsealed(&self) -> Runs {
-        Runs { ids: self.ids.clone(), seal: None, ticket: None }
+        Runs { ids: self.ids.clone(), seal: None, ticket: None, is_unsealed: self.is_unsealed }
     }
 
     pub fn begin(&mut self, run: u64) {
@@ -63,6 +66,7 @@ impl World {
             return;
         }
         recorded[process.node] = Some(run);
+        process.runs.is_unsealed = true;
         if self.is_traced {
             println!("== {} p{index}'s run is recorded", self.steps);
         }
