@@ -47,5 +47,5 @@ The leftovers in that script have the same disks, evidence and messages as two p
 | A machine is restored with its memory while its witness is away, or every node goes back to one moment. | These are the same as a pause, and as a power cut. |
 | Nodes that a rebuild left out return as a majority, and reach no survivor. | [They share no message](../bugs/old-disks/two-majorities.md) with those that know. |
 | `"healthy"` stays true after writes were set aside. | The field is defined by leaders and replicas alone. The verdict and `set_aside_files` report the loss. |
-| A node that restarts forgets a `trust-disk`. | The command says that it cannot tell what was done, which is true. The [wait that can follow](../bugs/old-disks/wait-ends-under-plan.md) is a known bug. |
+| A node that restarts forgets a `trust-disk`. | The command says that it cannot tell what was done, which is true. The wait that could follow [is fixed](../bugs/old-disks/word-forgotten-at-restart.md). |
 | `status` misnames what a replica waits for. | One such case showed, and [is fixed](../bugs/old-disks/heard-writes.md). It still [does not know who votes](../bugs/cluster/no-replica-is-down.md), which its advice allows for. |

@@ -1,7 +1,7 @@
 # Having the shard map witness each node's runs
 
 **Conclusion.** From five nodes up, the map has five voters and records a random ID for each node's latest run. A restarted replica of a shard is in doubt until its node has swapped in a new ID.
-That refuses two disks of one shard that were copied unseen while stopped, and nodes that were declared lost. The price is that a restart waits while the map has no majority, unless the shard's other voters all serve.
+That refuses two disks of one shard that were copied unseen while stopped, and nodes that were declared lost. The price is that a restart waits while the map has no majority, unless the shard's other voters all serve, or [one does and the process was killed](../bugs/old-disks/restart-without-map.md).
 [The manual](../../docs/internals/restarts.md) has the rules.
 
 ## The problem
@@ -34,7 +34,7 @@ The planner did remember how far each disk had synced. But that was a race, sinc
 - **A disk names its last 32 runs, and the last that it knows to be recorded.** A crash can come between the swap and its answer. Reusing an unanswered ID would let two copies have it.
 - **A disk waits for the map until a recorded run has seen the cluster shrink.** Otherwise a leftover could learn a small map and escape at its next start.
 - **A missing record accepts any disk.** That covers the directories of earlier releases, a cluster that has just grown, and a map that `recover` has founded anew. Running nodes ask again whenever the map's group changes.
-- **A claim in the map's group may leave out one of four or five voters, if no witness leads and the claimant is not in doubt.** Any majority that counts the original has two other voters, so one is a witness, and its votes and acceptances carry the number. It may not leave out two, which the expected failure `a_power_cut_that_costs_two_voters_of_the_map_stops_no_other_shard` shows.
+- **A claim in the map's group may leave out one of four or five voters, if no witness leads and the claimant is not in doubt.** Any majority that counts the original has two other voters, so one is a witness, and its votes and acceptances carry the number. It may not leave out two, which the expected failure `a_power_cut_that_costs_two_voters_of_the_map_stops_no_other_shard` shows. The three that are left see the same if one of them is on an old disk, and has recorded a run with the missing two.
 - **The map's group keeps one dead voter for which there is no other node, and gives up two.** At first it shrank to four, so that `status` could say `HEALTHY`. Four voters need the same three for a majority, and when the dead node returned beside two old disks there were only two, so every shard waited for an operator (seeds 224, 1786 and 3900259 of their day). `status` now counts four sound voters on four nodes as whole.
 
 ## How it was checked

@@ -3,8 +3,8 @@ comes back on a snapshot of its volume. Two disks are current, so every shard mu
 
 docs/internals/restarts.md: among three nodes, "one old disk in a power cut stops nothing".
 
-Cause: `LostWrites::set_map` (core/node/src/replica_set/lost_writes.rs) counts the replaced member, which stays in the saved map
-for `save_delay` (10 s), as a fourth node. So the old disk believes only current witnesses, and the other two wait for it."""
+The replaced member stays in the saved map for `save_delay` (10 s). If `LostWrites::set_map` counted it as a fourth node, the old
+disk would believe only current witnesses, and the other two would wait for it."""
 
 import shutil
 import signal

@@ -14,6 +14,7 @@
 | [commit-between-grants](commit-between-grants.md) | An original could help to commit an entry between the two grants of its clone's claim, and neither answer named that entry if the leader then crashed, so a replica now claims twice and goes by the second answers. |
 | [crossed-sole-voters](crossed-sole-voters.md) | After a power cut in a growing cluster, the simulator's operator left two sole voters waiting for good, and `status` blamed a missing replica although none was missing. |
 | [damaged-witness](damaged-witness.md) | A replica that had stopped as damaged was deleted with the commits that a fork had left out, and those are now set aside, and the replica is kept as diverged. |
+| [demoted-voter-has-the-end](demoted-voter-has-the-end.md) | `trust-disk` found no majority if only a demoted voter had the end of the log, and it now counts the support for any survivor's log. |
 | [demoted-witness](demoted-witness.md) | A witness that was demoted stopped counting although its successor had not answered as a voter, so an old disk could elect an old log, and a witness now counts for any disk that has missed its change of voters. |
 | [fenced-newcomer](fenced-newcomer.md) | A node that the map had admitted, but that had yet to receive it, ignored the news that it was fenced or lost, so it now heeds that without a map. |
 | [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
@@ -34,7 +35,7 @@
 | [leftover-lowers-log](leftover-lowers-log.md) | An old disk must match the shortest log that each witness has reported, and that included reports from a disk that was known to be old, so now only answers that count are compared. |
 | [moved-demands-unwritten](moved-demands-unwritten.md) | A replica that had just moved supported no log shorter than one that its leader had reported from memory and then lost in a power cut, so three sound replicas elected nobody, and a grant now names only what was written with it. |
 | [new-shards-of-two-histories](new-shards-of-two-histories.md) | **Fixed,** unless the trusted disks are at cluster version 1. |
-| [old-disk-after-replacement](old-disk-after-replacement.md) | This bug is open: three nodes wait as four do if the old disk is from within ten seconds of a replacement. |
+| [old-disk-after-replacement](old-disk-after-replacement.md) | Three nodes waited as four do if the old disk was from just after a replacement, so a replaced member no longer counts. |
 | [old-disk-without-remedy](old-disk-without-remedy.md) | A node whose disk a shard found old before the shard map did was not told to put its latest disk back. |
 | [old-machines-in-turn](old-machines-in-turn.md) | A disk that was told that it had been superseded only asked again, as after a reboot, so two such disks and a node that was behind lost acknowledged writes, and such a disk now counts as known to be old. |
 | [old-machines-return](old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |
@@ -55,15 +56,16 @@
 | [preferred-old-disk](preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
 | [proved-old-witness](proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
 | [restart-hides-witness](restart-hides-witness.md) | An old disk that restarted without rows took a snapshot's voters for those of its log and could elect an old log, so such a replica now counts every witness that names voters. |
-| [restart-without-map](restart-without-map.md) | This bug is open: from five nodes up, two replicas that restart together cannot use their evidence until the map has a majority. |
+| [restart-without-map](restart-without-map.md) | Two replicas that restart together without the shard map now go on if they were killed and the third has kept running, and the bug stays open after a clean stop. |
 | [restored-beside](restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
 | [second-leap](second-leap.md) | Leaps of terms could put two trusted histories in the wrong order, so there are no leaps any more, and histories have names and never merge. |
 | [set-aside-damages-log](set-aside-damages-log.md) | A turn that only set entries aside made a write that the next start took for damage, so a replaced node that had said `DIVERGED` lost its files when it was started again. |
 | [set-aside-fails](set-aside-fails.md) | A node that had been replaced did not ask whether its last writes had been set aside before it gave up its files, and it now stops and keeps them if that failed. |
 | [set-aside-lacks-new-shard](set-aside-lacks-new-shard.md) | Files that were set aside listed only the shards that had cuts, and a shard that the trusted map never had has none. |
 | [snapshot-hides-witness](snapshot-hides-witness.md) | An old disk that had taken a snapshot's membership but not yet its rows stopped counting a demoted witness and could elect an old log, so it now compares witnesses with the voters that its own log has reached. |
-| [sole-heir-crashes](sole-heir-crashes.md) | This bug is open: if a shard's only replica is being moved, and the new node's process crashes after it has caught up and before it has recorded its evidence, the shard waits for `trust-disk` although both nodes run and both disks are sound. |
+| [sole-heir-crashes](sole-heir-crashes.md) | A learner could become a shard's only voter before it had recorded its evidence, so that a crash left the shard waiting, and it must now be fit first. |
 | [sole-voter-in-change](sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
+| [split-beside-restart](split-beside-restart.md) | A node that restarted just as a split began did not count its evidence for the new shard, which could then wait for an operator, and it now does. |
 | [staggered-among-many](staggered-among-many.md) | The check of the disks took a count that it lacked for a write that was not lost, so more than 64 nodes served half a trade. |
 | [staggered-out-of-reach](staggered-out-of-reach.md) | This bug is open: a node cannot tell silent nodes with earlier snapshots from nodes that a power cut has destroyed, and in the second case it must serve. |
 | [staggered-then-restarted](staggered-then-restarted.md) | A node kept its open question only in memory, so after a restart it never learnt that late nodes were from an earlier moment. |
@@ -82,5 +84,6 @@
 | [witness-without-rows](witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |
 | [forced-term-without-entry](forced-term-without-entry.md) | Survivors that learnt a rebuild's term could elect a log without its entry, and such a log is now refused. |
 | [wait-ends-under-plan](wait-ends-under-plan.md) | A group could elect a leader by itself after `trust-disk` had read its logs, and the replicas that are read are now held. |
+| [word-forgotten-at-restart](word-forgotten-at-restart.md) | A node that restarted after `trust-disk` had read its logs waited for the command to be run again, so the word is now stored too. |
 | [map-shrinks-onto-lost-voter](map-shrinks-onto-lost-voter.md) | The shard map's group could be left shrinking towards a lost voter and one that waited for it, and now keeps a leaving voter instead. |
 | [ticket-holder-dies](ticket-holder-dies.md) | A node waits after a planned reboot if the peer that gave it its ticket has died meanwhile, which is open. |

@@ -17,3 +17,8 @@ In the last step of 3, B's disk and memory are as in 1, and C has seen nothing t
 The token avoids that only by giving up 2. Even then an operator would end the wait in 2 with `trust-disk`, rightly, and 3 would follow with a disk that is refused today.
 
 **So the wait stays after SIGTERM.** The proof assumes that the node cannot know that future 2 is ruled out, and that there is nobody else to ask. Otherwise serving in 1 needs something on B's machine that outlives a reboot and that no restore brings back, such as a hardware counter. No test fails for a wrong answer here. `tools/defects/reboot_beside_dead_node.py` has the cases that serve.
+
+## In containers
+
+The Helm chart sends no SIGUSR1, because a pod that is told to stop cannot know whether its machine will reboot. To send it at every stop would give up future 2 in each rolling restart. So three or four pods can meet this wait, and five cannot.
+The nodes of `deploy/compose.yaml` share one machine, so a reboot takes every ticket with it, and all three come back together.

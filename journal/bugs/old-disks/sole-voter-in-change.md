@@ -22,3 +22,5 @@ A disk that has applied the change holds all that was committed alone.
 
 **What is open.** That wait stops a shard whose disks are all sound. Its expected failure is `a_voter_that_is_about_to_be_the_only_one_serves_again_after_a_reboot`, and seeds 201, 398, 1101 and 4078 of `faults_cost_only_time`, which are beyond the usual range, end in the same way. In each, the only incoming voter of a joint change has rebooted, and the seed passes if that voter's disk is trusted.
 If a leaving voter holds the end of the change, no answer can show that the only voter did not commit alone. If none holds it, the wait could be ended, but an answer does not say which entries a witness holds, so that needs a new format. The same reboot a moment later would wait in any case.
+
+**The two runs.** A is the only incoming voter, B and C have accepted the end of the change, and A's disk is snapshotted. In one run A reboots at once. In the other it hears their acceptances, commits a write alone, and reboots on the snapshot. All three then have the same disks, and only the first run may serve.

@@ -6,6 +6,11 @@
 
 So the seed had two faults where its check allows one. The simulator ought to wait for a node that is shutting down. That has not been changed.
 
-Tickets from several peers would not do, since two copies of the disk could each redeem one.
+Tickets from several peers would not do, since two copies of the disk could each redeem one. B shuts down beside A and C.
+
+1. A dies. B reboots, and meets C.
+2. C is cut off. B reboots, meets A, and they commit. A dies, B is put back to the disk with which it shut down, and it meets C.
+
+B and C see the same in both. A design that serves whichever peer is missing gets through the first half of the second run, and must then serve in its second half, without those commits. So only one peer can hold a ticket.
 
 **The test.** `a_planned_reboot_serves_whichever_peer_dies_meanwhile` is expected to fail. It first shows that the death of the other peer stops nothing.

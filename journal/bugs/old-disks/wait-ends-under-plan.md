@@ -30,8 +30,8 @@ A held replica goes on asking and claiming. It takes part as soon as a witness l
 The hold is the replica's Raft vote, cast for a name that no replica has. A silent replica never changes its term, so the vote stands until the silence ends. That needs no new field and no gate: an older release finds a vote that is spent. The replica answers the inspection only once the vote is on its disk.
 Since a hold now lasts, only the groups that needed a rebuild before the fence are held.
 
-**The price.** If the trusted node restarts between the reading and the plan, which is about half a second, the group waits for the next `trust-disk`, even if its witness returns. `--prefer-availability` gives that word by itself at each start.
+**The price.** If the trusted node reboots between the reading and the plan, which is about half a second, the group waits for the next `trust-disk`, even if its witness returns. `--prefer-availability` gives that word by itself at each start.
 `replicas_go_on_by_themselves_if_the_rebuild_never_comes` required the timeout, and so the bug. It was replaced by its opposite.
-`a_rebuild_that_a_restart_has_interrupted_is_finished_with_no_second_word` is an expected failure that shows this price.
+A restart of the process had that price too, until [the word was stored](word-forgotten-at-restart.md).
 
 The tests are `replicas_that_were_read_for_a_rebuild_elect_nobody_before_it_and_follow_it_at_once`, the two after it, and `a_wait_that_was_read_for_a_rebuild_outlasts_restarts_and_ends_on_the_next_word`.

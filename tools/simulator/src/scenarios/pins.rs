@@ -58,3 +58,18 @@ fn balancing_waits_for_a_snapshot_but_only_for_half_a_minute() {
     audit.run.pass(seconds(11)).unwrap();
     assert!(audit.is_lost() && audit.has_moved_a_leader());
 }
+
+/// An expected failure: journal/bugs/cluster/late-snapshot-lost.md says why.
+#[test]
+#[should_panic(expected = "the short snapshot is lost")]
+fn a_short_snapshot_is_not_lost_although_balancing_has_long_waited_for_another() {
+    let mut audit = Audit::begin();
+    audit.run.pass(seconds(29)).unwrap();
+    let answer = audit.run.call(audit.coordinator, Request::Pin).unwrap();
+    let Some(Answer::Pinned(pin)) = answer else { panic!("{answer:?}") };
+    audit.pin = pin;
+    audit.run.keep_pins();
+    assert!(!audit.is_lost());
+    audit.run.pass(seconds(11)).unwrap();
+    assert!(!audit.is_lost(), "the short snapshot is lost");
+}
