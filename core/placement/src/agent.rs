@@ -121,7 +121,7 @@ impl Agent {
         heartbeater.release = identity.release;
         let run_recorder =
             RunRecorder::new(heartbeater.incarnation, &record, unsealed_run, disk, &mut out);
-        let word = record.notes.word.clone();
+        let word = Trust::inherited_word(&record, disk);
         let mut agent = Agent {
             run_recorder,
             reboot_tickets: RebootTickets::new(heartbeater.incarnation, disk, now),

@@ -7,7 +7,7 @@
 //! An absent member may only be cut off, and could make a majority with any one survivor. So every survivor
 //! first fences it, durably, and only then are the logs read from which the plan is made. A group's wait
 //! could also end by itself, so the replicas that are read then are held in it, until some rebuild comes.
-//! A hold outlasts the process, so the word does too, if the disk has a hold and the same evidence.
+//! A fence or a hold outlasts the process, so the word then does too, for as long as the disk has the same evidence.
 //!
 //! Disks that are known to be old may have users who have since been deleted. If only an absent member
 //! could say, every user is switched off but the one who gave the word.
@@ -23,7 +23,7 @@ use tallyport_model::{
 };
 
 use super::{Phase, ROUND_INTERVAL, Run, plan, waiting};
-use crate::{Tuning, heartbeater::Heartbeater, outbox::Outbox};
+use crate::{Tuning, heartbeater::Heartbeater, local_map_store::Record, outbox::Outbox};
 
 /// The pause after an attempt that has not ended the wait.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -91,10 +91,19 @@ impl Trust {
         let despite = Some(if covers_old { DiskDoubt::RolledBack } else { DiskDoubt::Copied });
         let word = (tuning.prefer_availability || tuning.is_separating)
             .then_some(Word { despite, user: None });
+        Trust { word, stored, attempt: None, next_attempt: now, command: None, started: now, rng }
+    }
+
+    /// The last process's word, if it still stands. A restart takes back one that has changed nothing.
+    pub fn inherited_word(record: &Record, disk: &Recovered) -> Option<StoredWord> {
         let is_held =
             disk.replicas.iter().any(|it| it.record.vote == Some(ReplicaRecord::VOTE_FOR_REBUILD));
-        let stored = stored.filter(|it| is_held && it.evidence == disk.evidence.id);
-        Trust { word, stored, attempt: None, next_attempt: now, command: None, started: now, rng }
+        let has_fenced = record.map.iter().any(|map| fenced_holders(map).next().is_some());
+        record
+            .notes
+            .word
+            .clone()
+            .filter(|it| (is_held || has_fenced) && it.evidence == disk.evidence.id)
     }
 
     /// What the node's record must say.
@@ -289,8 +298,7 @@ impl Attempt {
         if self.fencing.is_none() {
             coverage::reached("placement: trusted disks are a majority of every group");
             // An interrupted attempt may have left some survivors without a fence that this node has.
-            let is_unreplaced = |node: &NodeId| map.replicas_on(*node).next().is_some();
-            let nodes = absent.into_iter().chain(map.with_role(Role::Fenced).filter(is_unreplaced));
+            let nodes = absent.into_iter().chain(fenced_holders(map));
             let awaited = run.poll.live_nodes().into_iter().collect();
             let held = plan::rebuilds(&plan).map(|(group, _)| group).collect();
             self.fencing = Some(Fencing { nodes: nodes.collect(), awaited, held });
@@ -306,6 +314,11 @@ impl Attempt {
         }
         Err(run.accept(Arc::new(plan), map))
     }
+}
+
+/// The members that are fenced, and whose replicas have yet to be replaced.
+fn fenced_holders(map: &ShardMap) -> impl Iterator<Item = NodeId> {
+    map.with_role(Role::Fenced).filter(|&node| map.replicas_on(node).next().is_some())
 }
 
 fn what_is_missing(short: &[GroupId], map: &ShardMap, run: &Run) -> String {

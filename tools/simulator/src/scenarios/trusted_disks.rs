@@ -263,6 +263,25 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
     assert!(has_fenced(&run) && !is_committed(&mut run, 2, &key));
 }
 
+#[test]
+fn a_restart_takes_the_word_back_only_until_a_node_has_been_fenced() {
+    for has_fenced in [false, true] {
+        let mut run = waiting_beside_a_dead_node();
+        run.ask(1, trust_request()).unwrap();
+        let is_due = |run: &Run| {
+            let map = run.cluster.machines[1].process.as_ref().and_then(|it| it.map.as_ref());
+            !has_fenced || map.is_some_and(|map| map.with_role(Role::Fenced).count() == 1)
+        };
+        run.pass(millis(100)).unwrap();
+        creep_until(&mut run, seconds(10), is_due);
+        run.cluster.crash(1);
+        run.cluster.start(1);
+        run.pass(seconds(20)).unwrap();
+        let key = run.unused_key(SHARD);
+        assert_eq!(is_committed(&mut run, 2, &key), has_fenced);
+    }
+}
+
 /// Machines 1 and 2 are trusted, and restart between the reading of their logs and the rebuild.
 fn restarted_before_the_rebuild(version: Version, do_reboot: bool) -> Run {
     let mut run = cluster_with(3, |setup| setup.version = version);
