@@ -34,7 +34,7 @@ The planner did remember how far each disk had synced. But that was a race, sinc
 - **A disk names its last 32 runs, and the last that it knows to be recorded.** A crash can come between the swap and its answer. Reusing an unanswered ID would let two copies have it.
 - **A disk waits for the map until a recorded run has seen the cluster shrink.** Otherwise a leftover could learn a small map and escape at its next start.
 - **A missing record accepts any disk.** That covers the directories of earlier releases, a cluster that has just grown, and a map that `recover` has founded anew. Running nodes ask again whenever the map's group changes.
-- **A claim in the map's group may leave out one of four or five voters, if no witness leads and the claimant is not in doubt.** Any majority that counts the original has two other voters, so one is a witness, and its votes and acceptances carry the number. It may not leave out two, which the expected failure `a_power_cut_that_costs_two_voters_of_the_map_stops_no_other_shard` shows. The three that are left see the same if one of them is on an old disk, and has recorded a run with the missing two.
+- **A claim in the map's group may leave out one of four or five voters, if the claimant is not in doubt.** Any majority that counts the original has two other voters, so one is a witness, and its votes and acceptances carry the number. It may not leave out two, which the expected failure `a_power_cut_that_costs_two_voters_of_the_map_stops_no_other_shard` shows. The three that are left see the same if one of them is on an old disk, and has recorded a run with the missing two.
 - **The map's group keeps one dead voter for which there is no other node, and gives up two.** At first it shrank to four, so that `status` could say `HEALTHY`. Four voters need the same three for a majority, and when the dead node returned beside two old disks there were only two, so every shard waited for an operator (seeds 224, 1786 and 3900259 of their day). `status` now counts four sound voters on four nodes as whole.
 
 ## How it was checked
@@ -44,7 +44,7 @@ Both change members throughout. The simulator copies two stopped disks of a shar
 
 ## What went wrong
 
-- **The first rule left a voter out whenever it was slow.** `a_clone_among_five_voters_makes_no_second_majority` then could not even set its scene, since the clone shut its original out. While a leader serves there is no need, so the rule now holds only without one. That also leaves fewer chances for two clones to pass one voter by.
+- **The first rule left a voter out whenever it was slow.** `a_clone_among_five_voters_makes_no_second_majority` then could not even set its scene, since the clone shut its original out. While a leader serves there is no need, so the rule was made to hold only without one. That [kept a voter out for good](../bugs/old-disks/map-replica-never-rejoins.md) beside a dead one, and was undone.
 - **It also applied to any group of four voters or more.** The search found a stale read in story 31,243 of seed 0. The voter that was left out was the leader, and had a read confirmed by the original and a witness, since those answers carry no numbers.
   Adding them would cost every read. Only the map has so many voters, and it serves no reads, so the rule is now the map's alone.
 - **It applied to disks in doubt too.** A later search lost a commit in story 36,164 of seed 1, after 120,000 stories had found nothing. Two of four voters had visibly moved, and all their copies ran. A copy of each claimed from a copy of the other and from one third voter, which made two majorities with no process in common.

@@ -388,8 +388,14 @@ impl ReplicaSet {
                 RunStatus::Recorded => raft.note_run_recorded(),
                 // The map's word is only as good as its own replicas, so none of those may rest on it.
                 RunStatus::Sealed(evidence) if group != GroupId::MAP => raft.honour_seal(evidence),
-                RunStatus::Redeemed(evidence) => raft.honour_ticket(evidence),
-                RunStatus::Unrecorded | RunStatus::Unsealed | RunStatus::Sealed(_) => {}
+                // A replica has one way to use its seal, or else two copies could each use one.
+                RunStatus::Redeemed(evidence) if group == GroupId::MAP || !ctx.is_run_witnessed => {
+                    raft.honour_ticket(evidence)
+                }
+                RunStatus::Unrecorded
+                | RunStatus::Unsealed
+                | RunStatus::Sealed(_)
+                | RunStatus::Redeemed(_) => {}
             }
         }
     }

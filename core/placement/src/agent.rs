@@ -271,13 +271,18 @@ impl Agent {
         self.tick(now);
     }
 
-    /// The machine is shutting down, and the node's evidence will go with it. If the map will not vouch
-    /// for its seal, it asks for a ticket.
+    /// The machine is shutting down, and the node's evidence will go with it. It asks for a ticket, unless
+    /// the map will vouch for the seal of all its replicas. The map never does so for one of its own.
     pub fn prepare_reboot(&mut self, now: Instant) {
         let record = self.local_map_store.record();
-        if record.map.as_ref().is_some_and(|it| it.members.len() > 1) && !runs::is_witnessed(record)
-        {
-            self.reboot_tickets.ask(now);
+        let Some(map) = &record.map else { return };
+        let mut peers = match runs::is_witnessed(record) {
+            true => map.nodes_of(GroupId::MAP),
+            false => map.members.keys().copied().collect(),
+        };
+        if peers.len() > 1 && peers.contains(&self.out.me.id) {
+            peers.retain(|&peer| peer != self.out.me.id);
+            self.reboot_tickets.ask(peers, now);
             self.tick(now);
         }
     }

@@ -452,14 +452,12 @@ impl Recovery {
     }
 
     /// Whether all the other voters have answered. The shard map's group does without one that has had
-    /// its time, if it has enough of them and no witness leads. No shard may: that one could lead, and have
+    /// its time, if it has enough of them. No shard may: that one could lead, and have
     /// its reads confirmed by the original and a witness, whose answers to those carry no numbers.
     /// Nor may a disk in doubt, since copies of two nodes could each claim from the other's original.
     fn have_all_answered(&self, ctx: &Context, knows_voters: bool, has_timed_out: bool) -> bool {
-        let may_spare = ctx.group == GroupId::MAP
-            && has_timed_out
-            && self.required == Credibility::Unverified
-            && !self.responses().any(|witness| witness.leads);
+        let may_spare =
+            ctx.group == GroupId::MAP && has_timed_out && self.required == Credibility::Unverified;
         let are_enough = |voters: &Vec<ReplicaId>| {
             let is_vouched_for =
                 self.is_as_if_paused(ctx) && voters.iter().any(|&id| self.has_answered(id));

@@ -21,6 +21,7 @@
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [heard-writes](heard-writes.md) | Only nodes that had rebooted compared their counts of writes, so a node now takes any count of its own that it lacks as proof that it was rolled back. |
 | [lost-write-still-witness](lost-write-still-witness.md) | Two old disks of three served beside a node that had heard of their later writes, so a disk that has lost a write is now no witness until its own silence ends. |
+| [map-replica-never-rejoins](map-replica-never-rejoins.md) | A rebooted voter of the map could leave out a dead one only while the group had no leader, and now may at any time, though a moved one still waits. |
 | [healed-disk-called-old](healed-disk-called-old.md) | A write that was lost long ago counted against any disk that restarted while it waited, so the disk now keeps the count at which each replica was last current. |
 | [accepted-copies-stay-down](accepted-copies-stay-down.md) | `--accept-partial-transactions` counted only on nodes that had held back, and now also excuses the lost writes of replicas that the last start left waiting. |
 | [joint-change-ends-unaware](joint-change-ends-unaware.md) | A voter that had witnessed no claim could end a joint change without recording the clone's number, and then elect an old log with the original, so the numbers now go with all news of a commit, and are recorded first. |
@@ -55,6 +56,7 @@
 | [preferred-leftover](preferred-leftover.md) | A rebooted disk that a peer told of its later incarnation kept the trust that the flag had given it at its start, and lost acknowledged writes, so that news now withdraws the trust. |
 | [preferred-old-disk](preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
 | [proved-old-witness](proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
+| [reboot-beside-two-dead](reboot-beside-two-dead.md) | A voter of the map could use neither its seal nor a ticket, so it now gets a ticket for the map's own replica when its machine shuts down. |
 | [restart-hides-witness](restart-hides-witness.md) | An old disk that restarted without rows took a snapshot's voters for those of its log and could elect an old log, so such a replica now counts every witness that names voters. |
 | [restart-without-map](restart-without-map.md) | Two replicas that restart together without the shard map now go on if they were killed and the third has kept running, and the bug stays open after a clean stop. |
 | [restored-beside](restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |

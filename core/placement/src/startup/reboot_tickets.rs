@@ -1,4 +1,5 @@
 //! How a planned reboot serves beside a dead node, in a cluster too small for the map to record runs.
+//! In a larger one, the replicas of the map's own group do the same.
 //!
 //! A node whose machine is shutting down gets a ticket from one peer, seals it on its disk, and gives
 //! up its evidence. At its next start it redeems the ticket, and its replicas then take part on the seal.
@@ -23,6 +24,8 @@ pub(crate) struct RebootTickets {
     run: u64,
     state: State,
     next: Instant,
+    /// The members that are asked for a ticket.
+    asked: Vec<NodeId>,
     /// The latest ticket that this node has given to each member.
     issued: BTreeMap<NodeId, Issued>,
 }
@@ -50,13 +53,14 @@ impl RebootTickets {
             run,
             state: redeeming.unwrap_or(State::Idle),
             next: now,
+            asked: Vec::new(),
             issued: BTreeMap::new(),
         }
     }
 
-    /// Begins to ask every other member for a ticket. Only the first that comes is kept.
-    pub fn ask(&mut self, now: Instant) {
-        (self.state, self.next) = (State::Asking, now);
+    /// Begins to ask these members for a ticket. Only the first that comes is kept.
+    pub fn ask(&mut self, peers: Vec<NodeId>, now: Instant) {
+        (self.state, self.asked, self.next) = (State::Asking, peers, now);
     }
 
     pub fn is_asking(&self) -> bool {
@@ -80,7 +84,9 @@ impl RebootTickets {
         let members = map.into_iter().flat_map(|map| &map.members);
         for (&peer, _) in members.filter(|(id, member)| **id != me && !member.role.is_gone()) {
             match self.state {
-                State::Asking => out.send(peer, Message::Ticket(TicketMessage::Ask { run })),
+                State::Asking if self.asked.contains(&peer) => {
+                    out.send(peer, Message::Ticket(TicketMessage::Ask { run }))
+                }
                 State::Redeeming(RebootTicket { holder, id }, _) if holder == peer => {
                     out.send(peer, Message::Ticket(TicketMessage::Redeem { run, id }));
                 }

@@ -299,3 +299,52 @@ fn what_two_clones_leave_behind_serves_nothing_beside_a_third_that_is_cut_off_fr
         }
     }
 }
+
+/// One of five nodes has died and been replaced in its shards. The map's group keeps it as a voter.
+fn with_a_dead_voter_of_the_map() -> Run {
+    let mut run = cluster(5);
+    run.cluster.crash(4);
+    run.pass(seconds(340)).unwrap();
+    assert_eq!(run.machines_of(GroupId::MAP).len(), 5);
+    run
+}
+
+#[test]
+fn a_planned_reboot_serves_although_the_map_needs_that_voter_and_its_disk_cannot_do_so_twice() {
+    let mut run = with_a_dead_voter_of_the_map();
+    let (rebooted, third, sealed) = reboot_beside_a_dead_node(&mut run);
+    assert!(run.serves(third, SHARD));
+
+    run.cluster.crash(rebooted);
+    run.pass(seconds(3)).unwrap();
+    let machine = &mut run.cluster.machines[rebooted];
+    (machine.disk.contents, machine.disk_spoiled) = (sealed, true);
+    run.reboot(rebooted);
+    run.pass(seconds(4)).unwrap();
+    assert!(!run.serves(third, SHARD) && !run.cluster.leaders().contains_key(&GroupId::MAP));
+}
+
+/// Whether the map has a majority that includes a voter whose machine crashed beside the dead one.
+fn does_voter_of_the_map_rejoin(has_moved: bool) -> bool {
+    let mut run = with_a_dead_voter_of_the_map();
+    run.cluster.crash(0);
+    run.pass(seconds(2)).unwrap();
+    run.cluster.machines[0].id += u32::from(has_moved);
+    run.reboot(0);
+    run.pass(seconds(10)).unwrap();
+    run.cluster.crash(1);
+    run.pass(seconds(10)).unwrap();
+    run.cluster.leaders().contains_key(&GroupId::MAP)
+}
+
+#[test]
+fn a_voter_of_the_map_rejoins_after_a_crash_beside_a_dead_one() {
+    assert!(does_voter_of_the_map_rejoin(false));
+}
+
+/// An expected failure: journal/bugs/old-disks/map-replica-never-rejoins.md says why.
+#[test]
+#[should_panic(expected = "the moved voter stays silent")]
+fn a_voter_of_the_map_rejoins_after_a_move_beside_a_dead_one() {
+    assert!(does_voter_of_the_map_rejoin(true), "the moved voter stays silent");
+}
