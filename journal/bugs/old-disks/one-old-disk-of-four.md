@@ -16,6 +16,6 @@ This bug is open, and is the cost of [heeding lost writes](../../decisions/lost-
 Every disk and message is then the same in both runs, so it does not help to hear from every node. Whatever serves in the first run lets C's old disk vote in the second, and reads miss the write.
 Three nodes serve in both, as `f4bd482c` did at any size. Four wait in both, since a wait is the lesser harm. `tallyport trust-disk` on A and C ends it.
 
-**What was tried.** The mutant `bystanders_ignored` gives four nodes the rule of three, and the second run then answers wrongly.
+**What was tried.** The mutant `bystanders_ignored` gives four nodes the rule of three, and the old disks of the second run then serve.
 
 **The tests** are the script, which is expected to fail, and `among_four_nodes_one_loss_that_was_heard_stops_the_pair_after_a_power_cut_too`, which is the second run.
