@@ -48,6 +48,7 @@ fn new_keys(run: &mut Run, shards: &[GroupId]) -> Vec<Blob> {
 
 /// A coordinator prepares only on shards that it has just heard from.
 fn hear_from(run: &mut Run, victim: usize, shards: &[GroupId]) {
+    let before = leaders(run);
     for worker in 0..WORKERS {
         let first = write(&new_keys(run, shards));
         let first = run.cluster.request_of(victim, worker, first);
@@ -55,6 +56,11 @@ fn hear_from(run: &mut Run, victim: usize, shards: &[GroupId]) {
         assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
     }
     run.pass(millis(50)).unwrap();
+    // It has not heard from a leader that took over meanwhile, which may also have missed a Resolve.
+    if leaders(run) != before {
+        run.pass(seconds(1)).unwrap();
+        return hear_from(run, victim, shards);
+    }
     assert_eq!(open_intents(run), 0);
 }
 
