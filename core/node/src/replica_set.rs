@@ -57,6 +57,8 @@ pub(crate) struct ReplicaSet {
     has_run_before: bool,
     /// The shard map has yet to record this run of the node.
     is_run_unrecorded: bool,
+    /// See [`RunStatus::Unsealed`].
+    is_disk_unsealed: bool,
     disk_full: bool,
     has_spare_reserve: bool,
     disk_usage: Arc<DiskUsage>,
@@ -99,6 +101,7 @@ impl ReplicaSet {
             peer_address,
             has_run_before: recovered.node.is_some(),
             is_run_unrecorded: false,
+            is_disk_unsealed: false,
             disk_full: false,
             has_spare_reserve: false,
             disk_usage: Arc::default(),
@@ -316,6 +319,7 @@ impl ReplicaSet {
         let (mut tuning, now) = (ctx.tuning.replication.clone(), ctx.router.now());
         // The map's own group cannot wait for the map. It has more voters instead.
         tuning.is_run_unrecorded = self.is_run_unrecorded && wanted.group != GroupId::MAP;
+        tuning.is_disk_unsealed = self.is_disk_unsealed;
         let seed = ctx.seeds.u64(..);
         let identity = Identity {
             group: wanted.group,
@@ -330,7 +334,7 @@ impl ReplicaSet {
                 && (!is_new || self.is_run_unrecorded)
                 && wanted.replica.generation() == 0 =>
             {
-                Group::found_late(identity, &wanted.initial_voters, tuning, now)
+                Group::found_late(identity, &wanted.initial_voters, is_new, tuning, now)
             }
             None => Group::found(identity, &wanted.initial_voters, tuning, now),
         };
@@ -387,6 +391,7 @@ impl ReplicaSet {
     pub fn set_run_status(&mut self, status: RunStatus, ctx: &mut WorkerContext) {
         self.is_run_unrecorded |= status == RunStatus::Unrecorded;
         self.is_run_unrecorded &= status != RunStatus::Recorded;
+        self.is_disk_unsealed |= status == RunStatus::Unsealed;
         ctx.is_run_witnessed |= self.is_run_unrecorded;
         self.lost_writes.is_run_witnessed = ctx.is_run_witnessed;
         for (&group, slot) in &mut self.running {
@@ -395,8 +400,14 @@ impl ReplicaSet {
                 RunStatus::Recorded => raft.note_run_recorded(),
                 // The map's word is only as good as its own replicas, so none of those may rest on it.
                 RunStatus::Sealed(evidence) if group != GroupId::MAP => raft.honour_seal(evidence),
-                RunStatus::Redeemed(evidence) => raft.honour_ticket(evidence),
-                RunStatus::Unrecorded | RunStatus::Sealed(_) => {}
+                // A replica has one way to use its seal, or else two copies could each use one.
+                RunStatus::Redeemed(evidence) if group == GroupId::MAP || !ctx.is_run_witnessed => {
+                    raft.honour_ticket(evidence)
+                }
+                RunStatus::Unrecorded
+                | RunStatus::Unsealed
+                | RunStatus::Sealed(_)
+                | RunStatus::Redeemed(_) => {}
             }
         }
     }

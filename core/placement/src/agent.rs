@@ -106,6 +106,8 @@ impl Agent {
         now: Instant,
     ) -> Result<Agent, Malformed> {
         let mut record = Record::decode(disk.node.as_deref())?;
+        // This speaks of the last run, so no save may repeat it.
+        let unsealed_run = record.notes.unsealed_run.take();
         let relocation = Relocation::new(&record, disk, &identity, &tuning, now);
         if relocation.is_some() {
             record = Record::default();
@@ -118,7 +120,9 @@ impl Agent {
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         heartbeater.evidence = disk.evidence.id;
         heartbeater.release = identity.release;
-        let run_recorder = RunRecorder::new(heartbeater.incarnation, &record, disk, &mut out);
+        let run_recorder =
+            RunRecorder::new(heartbeater.incarnation, &record, unsealed_run, disk, &mut out);
+        let word = Trust::inherited_word(&record, disk);
         let mut agent = Agent {
             run_recorder,
             reboot_tickets: RebootTickets::new(heartbeater.incarnation, disk, now),
@@ -138,7 +142,7 @@ impl Agent {
                 rng.u64(..),
                 now,
             ),
-            recoveries: Recoveries::new(Trust::new(disk, &tuning, rng.fork(), now)),
+            recoveries: Recoveries::new(Trust::new(disk, word, &tuning, rng.fork(), now)),
             decommissions: Decommissions::new(tuning.report_interval * 2),
             setting_changes: SettingChanges::default(),
             user_confirmations: UserConfirmations::default(),
@@ -275,13 +279,18 @@ impl Agent {
         self.tick(now);
     }
 
-    /// The machine is shutting down, and the node's evidence will go with it. If the map will not vouch
-    /// for its seal, it asks for a ticket.
+    /// The machine is shutting down, and the node's evidence will go with it. It asks for a ticket, unless
+    /// the map will vouch for the seal of all its replicas. The map never does so for one of its own.
     pub fn prepare_reboot(&mut self, now: Instant) {
         let record = self.local_map_store.record();
-        if record.map.as_ref().is_some_and(|it| it.members.len() > 1) && !runs::is_witnessed(record)
-        {
-            self.reboot_tickets.ask(now);
+        let Some(map) = &record.map else { return };
+        let mut peers = match runs::is_witnessed(record) {
+            true => map.nodes_of(GroupId::MAP),
+            false => map.members.keys().copied().collect(),
+        };
+        if peers.len() > 1 && peers.contains(&self.out.me.id) {
+            peers.retain(|&peer| peer != self.out.me.id);
+            self.reboot_tickets.ask(peers, now);
             self.tick(now);
         }
     }
@@ -437,6 +446,10 @@ impl Agent {
             if local_map_store::has_left(map, self.out.me.id) {
                 self.exit_at.get_or_insert(now + EXIT_DELAY);
             }
+        }
+        let word = self.recoveries.trust.stored_word();
+        if self.local_map_store.record().notes.word.as_ref() != word {
+            self.local_map_store.edit_runs(|_, it| it.word = word.cloned(), now, &mut self.out);
         }
         let is_due = self.exit_at.is_some_and(|at| now >= at);
         if self.local_map_store.record().declared_lost
