@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, GroupId, ScriptPace, Slot,
+    Address, GroupId, ScriptPace, Slot, Timestamp,
     event::Event,
-    protocol::{Refusal, ToCoordinator, ToShard},
+    protocol::{Attempt, Refusal, ToCoordinator, ToShard},
     rows::Query,
     split::SplitReport,
     step::Evaluator,
@@ -103,6 +103,7 @@ pub struct Tuning {
     /// No attempt commits once it is this old, which is well after its client has been answered. Its
     /// Decide may have waited on a node that stood still, and would now replace later writes. The age
     /// is by the leader's clock, so one that has leapt refuses a live attempt, which is made again.
+    /// A shard's gate for writes on all keys relies on this for safety, so all nodes must have the same.
     pub max_attempt_age: Duration,
     /// How far ahead of its reads the logged read-timestamp bound runs.
     pub max_read_ts_lead: Duration,
@@ -140,6 +141,13 @@ pub struct Tuning {
     pub evaluator: Option<Evaluator>,
     /// The pace of the worker that the shard is on.
     pub long_scripts: ScriptPace,
+}
+
+impl Tuning {
+    /// No anchor commits the attempt once its clock has passed this.
+    pub(crate) fn last_moment_of(&self, attempt: Attempt) -> Timestamp {
+        attempt.start_ts + self.max_attempt_age
+    }
 }
 
 impl Default for Tuning {

@@ -7,17 +7,28 @@
 //!
 //! Nobody waits at a closed gate, so it is part of no deadlock. Of two transactions that want it, the
 //! older waits and the younger is refused, as in wait-die.
+//!
+//! An intent may never end, if its anchor is lost. But its attempt can commit only at a timestamp within
+//! [`Tuning::max_attempt_age`] of its start. Once this shard's clock has passed that, every write here is
+//! ordered after the attempt, and cannot change what it saw. So the gate then opens, and the intent keeps
+//! only the locks of the keys that it names.
+
+use std::time::Duration;
 
 use tallyport_model::{
-    coverage,
+    Clock, coverage,
     protocol::{Attempt, Refusal},
     step::Step,
 };
 
 use crate::{
+    Tuning,
     locks::{HolderStatus, Owner},
     txn::intents::{Intent, Intents},
 };
+
+/// An anchor of an earlier release checks an attempt's age a moment before it picks the timestamp.
+const AGE_MARGIN: Duration = Duration::from_millis(250);
 
 /// The jobs and intents that have closed the gate. Those that have ended are dropped when it is next
 /// approached.
@@ -50,6 +61,18 @@ impl Gate {
     pub fn close(&mut self, owner: Owner, steps: Option<Vec<Step>>) {
         self.0.retain(|keeper| keeper.owner != owner);
         self.0.push(Keeper { owner, steps });
+    }
+
+    /// Lets go of the intents that can no longer commit above this clock.
+    pub fn open_if_overdue(&mut self, intents: &Intents, tuning: &Tuning, clock: &Clock) {
+        self.0.retain(|Keeper { owner: Owner { attempt, .. }, .. }| {
+            let is_overdue = tuning.last_moment_of(*attempt) + AGE_MARGIN < clock.reading()
+                && intents.contains(attempt);
+            if is_overdue {
+                coverage::reached("a gate opens although its transaction is in doubt");
+            }
+            !is_overdue
+        });
     }
 
     /// Whether an intent has counted the keys, so that not even an expiry may change them.

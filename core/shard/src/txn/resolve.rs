@@ -195,6 +195,7 @@ impl Leader {
 
     /// Drops the loose keys that have waited too long, and asks about the other intents that have.
     pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
+        self.gate.open_if_overdue(&self.intents, &self.tuning, clock);
         let due = self.intents.find_due(clock.now(), txn_context!(self));
         for &attempt in &due.stranded {
             if !self.batch_is_full()

@@ -194,35 +194,79 @@ fn a_flush_whose_coordinator_dies_has_no_effect_and_holds_nobody_for_long() {
     assert_eq!(count(&mut harness), 4);
 }
 
-/// What a write of another key gets on a healthy shard, after a transaction that had prepared there has
-/// lost its coordinator and its anchor.
-fn write_beside_an_orphan(also_counts: bool) -> String {
-    let mut harness = Harness::new();
-    let line = format!("SET a {}, SET d 1", "x".repeat(2000));
-    let Request::Write { mut steps, .. } = script::request(&line, Timestamp(0)) else { panic!() };
-    if also_counts {
-        steps.extend(counting(&mut harness));
-    }
+/// The other stories set no limit on an attempt's age. Shard `a` is to be the anchor, so it has most to log.
+fn with_real_ages() -> (Harness, Vec<Step>) {
+    let max_attempt_age = tallyport_shard::Tuning::default().max_attempt_age;
+    let harness = Harness::tuned(|tuning| tuning.shard.max_attempt_age = max_attempt_age);
+    let line = format!("SET a {}", "x".repeat(2000));
+    let Request::Write { steps, .. } = script::request(&line, Timestamp(0)) else { panic!() };
+    (harness, steps)
+}
+
+/// Lets a transaction prepare, and loses its coordinator. Returns its Decide, which shard `a` has not had.
+fn orphan(harness: &mut Harness, steps: Vec<Step>) -> Vec<Letter> {
     harness.delay(Decide);
     harness.submit(Request::Write { steps, idempotency_key: None });
     harness.pass(8);
     let decides = harness.intercept(Decide);
     assert!(!decides.is_empty() && decides.iter().all(|letter| letter.involves('a')));
-    harness.shard('a').cut_off();
     harness.kill_coordinator();
-    harness.pass(20_000);
-    assert_eq!(harness.report('d').open_intents, 1);
-    harness.run("SET d1 1")
+    decides
 }
 
-/// An expected failure: journal/bugs/transactions/gate-hostage.md says why.
 #[test]
-#[should_panic(expected = "a healthy shard refuses every write")]
 fn a_block_that_counts_and_loses_its_coordinator_and_its_anchor_blocks_only_its_own_keys() {
-    assert_eq!(write_beside_an_orphan(false), "ok");
-    let answer = write_beside_an_orphan(true);
-    assert_ne!(answer, "Unavailable", "a healthy shard refuses every write");
-    assert_eq!(answer, "ok");
+    for fails_over in [false, true] {
+        let (mut harness, mut steps) = with_real_ages();
+        let soon = harness.shard('d').clock.wall() + 1000;
+        assert_eq!(harness.run(&format!("SET d2 1, EXPIRE d2 {soon}")), "ok");
+        steps.extend(crate::large_values::steps([("d", Op::Add { field: None, amount: 1 })]));
+        steps.extend(counting(&mut harness));
+        orphan(&mut harness, steps);
+        harness.shard('a').cut_off();
+        harness.pass(4500);
+        if fails_over {
+            harness.fail_over('d');
+        }
+        assert_eq!(harness.report('d').open_intents, 1);
+        let answers = ["SET d1 1", "GET d2", "SET d 1"].map(|line| harness.run(line));
+        assert_eq!(answers, ["ok", "nil", "Unavailable"]);
+    }
+}
+
+#[test]
+fn a_flush_that_is_in_doubt_holds_only_the_keys_that_it_found_and_spares_later_ones() {
+    let (mut harness, mut steps) = with_real_ages();
+    assert_eq!(harness.run("SET d 1"), "ok");
+    let Request::Write { steps: flushes, .. } = flush(scan_all(&mut harness)) else { panic!() };
+    steps.extend(flushes);
+    let decides = orphan(&mut harness, steps);
+    [Resolve, Status].into_iter().for_each(|kind| harness.delay(kind));
+    harness.deliver(&decides);
+    harness.pass(4500);
+    assert_eq!([harness.run("SET d1 1"), harness.run("GET d")], ["ok", "Unavailable"]);
+    [Resolve, Status].into_iter().for_each(|kind| harness.allow(kind));
+    assert_eq!(harness.run("GET a, GET d, GET d1"), "nil nil 1");
+    assert_eq!(count(&mut harness), 1);
+}
+
+#[test]
+fn a_count_never_commits_after_a_write_that_its_gate_has_let_through() {
+    for millis in (3000..4500).step_by(100) {
+        let (mut harness, mut steps) = with_real_ages();
+        steps.extend(counting(&mut harness));
+        let decides = orphan(&mut harness, steps);
+        harness.delay(Push);
+        harness.pass(millis);
+        let creation = harness.send("SET d 1");
+        let was_let_through = harness.answer(creation) == "ok";
+        harness.deliver(&decides);
+        harness.allow(Push);
+        let has_committed = harness.run("GET a") != "10";
+        assert!(!(was_let_through && has_committed), "after {millis} ms");
+        assert!(has_committed || millis > 3900, "after {millis} ms");
+        harness.wait(creation);
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use tallyport_model::{
     Blob, GroupId, Timestamp, coverage,
     placement::LeaderStatus,
     request::{Answer, IdempotencyKey, Outcome, Request, Ties},
-    step::{Lifetime, Op, Output, Step, Test, UnixMillis, WriteOp},
+    step::{KeyspaceOp, Lifetime, Op, Output, Step, Test, UnixMillis, WriteOp},
 };
 use tallyport_node::Tuning;
 
@@ -124,7 +124,7 @@ impl Run {
         }
         self.pass(SETTLE_WITHIN)?;
 
-        if !self.are_all_keys_in_doubt(began, &serving, &near) {
+        if !self.is_a_flush_in_doubt(began, &serving, &near) {
             self.check_keys_of(under_way, &serving, &near)?;
             self.check_loose_keys(loose, &serving, &near)?;
         }
@@ -137,7 +137,6 @@ impl Run {
             doomed.push(self.cluster.request(self.rng.pick(&near), read(&key)));
             doomed.push(self.cluster.request(self.rng.pick(&near), write(&key)));
         }
-        let is_held = self.are_all_keys_in_doubt(began, &serving, &near);
         for shard in serving {
             if !self.cluster.has_slots(shard) {
                 continue;
@@ -150,9 +149,7 @@ impl Run {
                 doomed.push(self.cluster.request(self.rng.pick(&near), request));
                 self.pass(millis(20))?;
             }
-            if !is_held {
-                self.check_served(key, &near)?;
-            }
+            self.check_served(key, &near)?;
         }
         for call in doomed {
             let answer = self.await_answer(call)?;
@@ -350,19 +347,20 @@ impl Run {
         }
     }
 
-    /// Whether a transaction on all keys needs a shard that does not serve, and its end is not
-    /// [known](Run::is_known). It holds every key of the other shards, even those that do not yet exist.
-    fn are_all_keys_in_doubt(&self, began: Time, serving: &[GroupId], machines: &[usize]) -> bool {
+    /// Whether a flush needs a shard that does not serve, and its end is not [known](Run::is_known).
+    /// It may have deleted every key that existed, whether or not it names it. It holds no new key.
+    fn is_a_flush_in_doubt(&self, began: Time, serving: &[GroupId], machines: &[usize]) -> bool {
+        let is_flush = |step: &Step| matches!(step.op, Op::Keyspace(KeyspaceOp::Flush { .. }));
         let holds_all = |call: &Call| {
             matches!(call.request, Request::Write { .. })
-                && call.steps().iter().any(|step| matches!(step.op, Op::Keyspace(_)))
+                && call.steps().iter().any(is_flush)
                 && call.sent + SETTLE_WITHIN * 2 >= began
                 && !self.is_known(call, serving, machines)
         };
         let is_in_doubt = serving.len() < self.cluster.setup.shards.into()
             && self.cluster.history.calls.iter().any(holds_all);
         if is_in_doubt {
-            coverage::reached("a transaction on all keys is in doubt after a fault");
+            coverage::reached("a flush is in doubt after a fault");
         }
         is_in_doubt
     }
@@ -403,7 +401,7 @@ impl Run {
     ) -> Verdict {
         // Clients that still have commands in their pipelines could crowd the probes out.
         self.pass_until(seconds(60), |run| run.connections.unanswered(&run.cluster).is_none())?;
-        if self.are_all_keys_in_doubt(began, serving, machines) {
+        if self.is_a_flush_in_doubt(began, serving, machines) {
             return Ok(());
         }
         let calls = &self.cluster.history.calls;

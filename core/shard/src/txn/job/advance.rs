@@ -74,7 +74,7 @@ impl Leader {
             return Err(Refusal::TooOld.into());
         }
         if matches!(job.task, Task::Decide(_))
-            && job.attempt.start_ts + self.tuning.max_attempt_age < clock.reading()
+            && self.tuning.last_moment_of(job.attempt) < clock.reading()
         {
             coverage::reached("a Decide is too late to commit");
             return Err(Refusal::Wounded.into());
