@@ -102,6 +102,7 @@ fn describe_record(row: &[u8], value: &[u8], line: Lines) -> Result<(), Malforme
         | RecordRow::Ownership
         | RecordRow::Handover
         | RecordRow::Frozen
+        | RecordRow::LossyCut
         | RecordRow::SplitProgress => {}
         RecordRow::Page(_) => decisions_in(row, value)
             .for_each(|(attempt, _)| line(format_args!("COMMITTED {attempt:?}"))),

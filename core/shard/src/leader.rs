@@ -198,6 +198,7 @@ impl Leader {
                 RecordRow::Ownership => leader.splitter.recover_ownership(row),
                 RecordRow::Handover => leader.splitter.recover_handover(row),
                 RecordRow::Frozen => leader.splitter.recover_frozen(row),
+                RecordRow::LossyCut => leader.splitter.recover_lossy_cut(row),
                 RecordRow::SplitProgress => Ok(()),
                 RecordRow::Backups => leader.history.backups.recover(row),
                 RecordRow::Emptied(attempt) => leader.intents.recover_emptied(attempt, row),
@@ -223,6 +224,9 @@ impl Leader {
     /// Says which slots the shard began with. It takes no message that names a key or an ID outside them.
     pub fn set_range(&mut self, range: SlotRange) {
         self.range = range;
+        if let Some(end) = self.splitter.ownership.end() {
+            self.txn_records.readdress_copies(end, range.first);
+        }
     }
 
     /// Takes a message from a coordinator or another shard.

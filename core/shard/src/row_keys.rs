@@ -17,6 +17,7 @@
 //! 0 32                         how many keys a split's half has gained, while they are counted
 //! 0 33                         how much of its rows a child has, until it is a shard
 //! 0 35                         the slots whose rows a parent keeps until its child serves
+//! 0 39                         the latest cut that may have parted a receipt from its record
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
@@ -71,6 +72,7 @@ pub const RECEIVED: &[u8] = &[LEDGER, 33];
 /// No shard has this row. Its deletion says that the next intent to be deleted has gone to a child.
 pub const CARRIED: &[u8] = &[LEDGER, 34];
 pub const FROZEN: &[u8] = &[LEDGER, 35];
+pub const LOSSY_CUT: &[u8] = &[LEDGER, 39];
 /// This row never exists. Its deletion marks the place in the log where an intent's resolution begins.
 /// It is a name for the attempt zero, so every other reader of the log passes over it.
 pub const RESOLUTION: &[u8] = &[LEDGER, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -114,6 +116,7 @@ pub enum RecordRow {
     Ownership,
     Handover,
     Frozen,
+    LossyCut,
     /// A row that only a split which is under way reads.
     SplitProgress,
 }
@@ -141,6 +144,7 @@ impl RecordRow {
             OWNERSHIP => Ok(RecordRow::Ownership),
             HANDOVER => Ok(RecordRow::Handover),
             FROZEN => Ok(RecordRow::Frozen),
+            LOSSY_CUT => Ok(RecordRow::LossyCut),
             TALLY | RECEIVED | CARRIED => Ok(RecordRow::SplitProgress),
             [LEDGER, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
             [LEDGER, INTENT, rest @ .., 0] if rest.len() == 16 => {

@@ -133,6 +133,8 @@ pub struct Splitter {
     frozen: Option<Range<Slot>>,
     /// See [`SplitOrder::may_freeze`].
     may_freeze: bool,
+    /// See [`Splitter::latest_lossy_cut`]. It is stored by the first cut that the cluster's version allows to.
+    lossy_cut: Option<Timestamp>,
     /// When a child is next asked whether it serves.
     next_question: Instant,
     /// The intents that went with that cut, each with the slot by which it is known.
@@ -172,6 +174,16 @@ impl Splitter {
 
     pub fn recover_frozen(&mut self, row: &[u8]) -> Result<(), Malformed> {
         codec::decode(row).map(|(first, end)| self.frozen = Some(Slot(first)..Slot(end)))
+    }
+
+    pub fn recover_lossy_cut(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        codec::decode(row).map(|at| self.lossy_cut = Some(at))
+    }
+
+    /// The latest cut in this shard's past that may have parted a receipt from the record of its commit,
+    /// as those of earlier releases did.
+    pub fn latest_lossy_cut(&self) -> Timestamp {
+        self.lossy_cut.unwrap_or(self.ownership.latest_cut())
     }
 
     pub fn has_frozen_rows(&self) -> bool {

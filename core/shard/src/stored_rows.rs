@@ -36,6 +36,7 @@ fn the_names_of_rows_match_their_golden_bytes() {
         ("a split's tally", row_keys::TALLY.into()),
         ("the mark of a carried intent", row_keys::CARRIED.into()),
         ("the mark of frozen rows", row_keys::FROZEN.into()),
+        ("the latest lossy cut", row_keys::LOSSY_CUT.into()),
     ];
     tallyport_golden::check_bytes("shard::row_keys", samples);
 }

@@ -103,6 +103,7 @@ impl Standby {
             | RecordRow::Ownership
             | RecordRow::Handover
             | RecordRow::Frozen
+            | RecordRow::LossyCut
             | RecordRow::SplitProgress
             | RecordRow::Intent(_)
             | RecordRow::Emptied(_) => {

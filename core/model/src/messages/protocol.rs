@@ -46,7 +46,8 @@ pub enum ToShard {
         steps: Vec<Step>,
         /// The client's ID, if its receipt belongs on this shard.
         id: Option<Blob>,
-        /// The client's ID, if its receipt belongs on another participant.
+        /// The client's ID, if its receipt belongs on another shard. That may be the anchor, since a split
+        /// can yet part the two.
         far_id: Option<Blob>,
         /// Only for a part of a batch that has loose keys: its other keys. The participant may drop
         /// the steps on the loose ones if the anchor is lost, and sends [`ToCoordinator::Applied`] if not.
@@ -170,7 +171,7 @@ pub enum ToShard {
         /// The attempt that the message is about.
         attempt: Attempt,
     },
-    /// From a participant that is pushing the anchor, to the participant on which the ID belongs.
+    /// From a participant that is pushing the anchor, to the shard on which the ID belongs.
     /// Answered by the attempt's `Status` if the ID has a receipt.
     CheckReceipt {
         /// The attempt that the message is about.

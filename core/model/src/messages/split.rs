@@ -26,7 +26,8 @@ use crate::{
     version::{Gate, Version},
 };
 
-/// Whether a parent keeps its child's rows until the child serves.
+/// Whether a parent keeps its child's rows until the child serves, and whether both store that their cut has
+/// parted no receipt from its record.
 pub const FROZEN_ROWS: Gate = Gate {
     version: Version(2),
     forms: &[
@@ -35,6 +36,7 @@ pub const FROZEN_ROWS: Gate = Gate {
         "model::messages::split::Message::OnlySettings",
         "model::messages::split::Stage::in_doubt",
         "shard::row_keys::the mark of frozen rows",
+        "shard::row_keys::the latest lossy cut",
     ],
 };
 

@@ -43,10 +43,7 @@ impl Leader {
         let cut_at = ownership.latest_cut();
         clock.observe(cut_at);
         self.cache.census.note_split(cut_at);
-        if let Some(end) = ownership.end() {
-            self.txn_records.disown_copies(end, &mut self.outbox);
-            self.pins.end = Some(end);
-        }
+        self.pins.end = ownership.end();
     }
 
     /// Tells a new leader who it is, and which splits the shard map has asked of its shard.
@@ -337,6 +334,12 @@ impl Leader {
         ledger.put(row_keys::OWNERSHIP, &ownership);
         self.txn_records.write_child_ledger(at, cut_at, keys, &mut ledger);
         self.history.write_child_ledger(cut_at, &mut ledger);
+        if self.splitter.may_freeze || self.splitter.lossy_cut.is_some() {
+            let lossy_cut = self.splitter.latest_lossy_cut();
+            self.splitter.lossy_cut = Some(lossy_cut);
+            ledger.put(row_keys::LOSSY_CUT, &lossy_cut);
+            self.outbox.put(row_keys::LOSSY_CUT, &lossy_cut);
+        }
         let (to, is_needless) = (transfer.child, transfer.is_needless);
         let freezes = self.splitter.may_freeze && !is_needless;
         if freezes {
@@ -353,7 +356,7 @@ impl Leader {
         // The parent forgets them in the same entry.
         let splitter = &mut self.splitter;
         splitter.carried = self.intents.release_from(at, txn_context!(self));
-        self.txn_records.disown_copies(at, &mut self.outbox);
+        self.txn_records.readdress_copies(at, self.range.first);
 
         self.cache.key_count = self.cache.key_count.saturating_sub(keys);
         self.cache.tally = None;

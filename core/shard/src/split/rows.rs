@@ -54,6 +54,7 @@ pub fn is_copied(row: &[u8], slots: &Range<Slot>) -> bool {
         | RecordRow::Ownership
         | RecordRow::Handover
         | RecordRow::Frozen
+        | RecordRow::LossyCut
         | RecordRow::SplitProgress => false,
     })
 }

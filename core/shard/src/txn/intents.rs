@@ -63,7 +63,7 @@ pub struct Intent {
     pub holder: LockHolder,
     /// Who sent its Prepare.
     pub coordinator: Address,
-    /// Its transaction's ID, if that belongs on another participant.
+    /// Its transaction's ID, if that belongs on another shard.
     far_id: Option<Blob>,
     pub arrived: Instant,
     /// A wall time that had come when it was logged, or zero if it was inherited.
@@ -152,7 +152,7 @@ pub struct NewIntent {
 }
 
 /// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, the ID
-/// whose receipt it has locked, its coordinator, the ID that belongs on another participant, and its tied keys.
+/// whose receipt it has locked, its coordinator, the ID that belongs on another shard, and its tied keys.
 pub type IntentRow =
     (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Address, Option<Blob>, TiedKeys);
 

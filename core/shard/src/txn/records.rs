@@ -487,8 +487,9 @@ impl TxnRecords {
 
 // Splits.
 impl TxnRecords {
-    /// Writes the marks of a child that takes the slots from `at` on. It also takes the copies of records
-    /// that those slots keep, since it will be asked about their receipts.
+    /// Writes the marks of a child that takes the slots from `at` on. It will be asked about its receipts,
+    /// and a record does not say where its receipt lies. So it gets a copy of each commit that has a
+    /// participant yet to resolve, unless the receipt is known to be on another shard.
     pub fn write_child_ledger(
         &self,
         at: Slot,
@@ -496,9 +497,16 @@ impl TxnRecords {
         key_count: u64,
         ledger: &mut Outbox,
     ) {
+        let owing = self.pages.values().filter(|page| page.unresolved_records > 0);
+        let mut records = Vec::from_iter(owing.flat_map(|page| &page.decided));
+        records.retain(|it| it.record.receipt.is_none() && !it.record.unresolved.is_empty());
+        records.sort_unstable_by_key(|it| it.attempt);
         let mut lines = Vec::new();
-        for attempt in self.copies_from(at) {
-            codec::encode_into(&(attempt, self.record(attempt).map(|it| it.0)), &mut lines);
+        for StoredRecord { attempt, record, .. } in records {
+            let relay = Relay { keeper: at, participants: record.unresolved.to_vec() };
+            let done = record.result.as_ref().expect("only a commit has participants");
+            let copy = Record::copy(record.anchor, done.at, relay);
+            codec::encode_into(&(attempt, Some(copy)), &mut lines);
         }
         if !lines.is_empty() {
             coverage::reached("split: a copy of a record is carried");
@@ -513,22 +521,14 @@ impl TxnRecords {
         ledger.put(row_keys::MARKS, &marks);
     }
 
-    /// Lets those copies be collected here, since their participants now answer to the child.
-    pub fn disown_copies(&mut self, at: Slot, outbox: &mut Outbox) {
-        for attempt in self.copies_from(at) {
-            let unresolved = self.record(attempt).map(|it| it.0.unresolved.clone());
-            unresolved.into_iter().flatten().for_each(|it| self.acknowledge(attempt, it, outbox));
+    /// Has the participants of the copies that were kept under a slot from `end` on answer to `first`.
+    pub fn readdress_copies(&mut self, end: Slot, first: Slot) {
+        let owing = self.pages.values_mut().filter(|page| page.unresolved_records > 0);
+        for StoredRecord { record, .. } in owing.flat_map(|page| &mut page.decided) {
+            if record.keeper >= Some(end) {
+                record.keeper = Some(first);
+            }
         }
-    }
-
-    fn copies_from(&self, at: Slot) -> Vec<Attempt> {
-        let owing = self.pages.values().filter(|page| page.unresolved_records > 0);
-        let is_kept =
-            |it: &&StoredRecord| it.record.keeper >= Some(at) && !it.record.unresolved.is_empty();
-        let mut attempts: Vec<_> =
-            owing.flat_map(|page| &page.decided).filter(is_kept).map(|it| it.attempt).collect();
-        attempts.sort_unstable();
-        attempts
     }
 }
 

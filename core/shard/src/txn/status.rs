@@ -28,7 +28,7 @@ impl TxnRecords {
         outbox: &mut Outbox,
     ) {
         // A rebuild may have lost the attempt's own receipt, and another has then taken its place.
-        // A split may have put the receipt and the copy of the record on different sides.
+        // A split by an earlier release may have put the receipt and the record on different sides.
         if may_lack_record && self.record(attempt).is_none() {
             return;
         }

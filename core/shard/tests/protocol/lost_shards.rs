@@ -152,9 +152,17 @@ fn acknowledged_by_a_lost_anchor(harness: &mut Harness, line: &str) {
     harness.shard('a').cut_off();
 }
 
+/// The anchor of [`TRADE`] will commit it, and be heard by nobody, even as the shard of its ID.
+fn silence_anchor_of_trade(harness: &mut Harness) {
+    [Resolve, Push, CheckStatus, CheckReceipt, Decided]
+        .into_iter()
+        .for_each(|it| harness.delay(it));
+}
+
 /// Lets the anchor be heard again, so that the harness finds nothing left over.
 fn restore_anchor(harness: &mut Harness) {
-    [Resolve, Push, CheckStatus].into_iter().for_each(|kind| drop(harness.intercept(kind)));
+    let kinds = [Resolve, Push, CheckStatus, CheckReceipt];
+    kinds.into_iter().for_each(|kind| drop(harness.intercept(kind)));
 }
 
 #[test]
@@ -192,7 +200,7 @@ fn and_gives_it_the_receipt() {
 #[test]
 fn and_does_so_if_it_heard_of_the_commit_only_after_it_had_given_up() {
     let mut harness = Harness::new();
-    [Resolve, Push, CheckStatus, Decided].into_iter().for_each(|kind| harness.delay(kind));
+    silence_anchor_of_trade(&mut harness);
     assert_eq!(harness.run(TRADE), "Unknown");
     harness.allow(Decided);
     harness.pass(1000);
@@ -203,7 +211,7 @@ fn and_does_so_if_it_heard_of_the_commit_only_after_it_had_given_up() {
 #[test]
 fn a_coordinator_that_has_not_heard_from_the_anchor_tells_a_participant_nothing() {
     let mut harness = Harness::new();
-    [Resolve, Push, CheckStatus, Decided].into_iter().for_each(|kind| harness.delay(kind));
+    silence_anchor_of_trade(&mut harness);
     assert_eq!([harness.run(TRADE), harness.run("GET b")], ["Unknown", "Unavailable"]);
     restore_anchor(&mut harness);
     harness.pass(1000);

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Endpoint, GroupId, NodeId, Slot, SlotMap, Split, Timestamp,
+    Address, Blob, Clock, Endpoint, GroupId, NodeId, Slot, SlotMap, Split, Timestamp,
     backup::Export,
     control::{ControlRequest, Pin, PinId},
     key_scan::{Cursor, Scope},
@@ -18,7 +18,7 @@ use tallyport_shard::{Child, Effect, Leader, SplitOrder};
 use crate::{
     harness::{Harness, Kind::*, TRANSFER},
     script::{SHARDS, key, shard_number},
-    shard::apply,
+    shard::{Shard, apply},
 };
 
 const CHILD: GroupId = GroupId(SHARDS);
@@ -275,6 +275,47 @@ fn a_parents_new_leader_refuses_no_prepare_whose_intent_the_cut_has_carried() {
     harness.fail_over('d');
     harness.repeat(Prepare);
     assert_eq!(harness.sent(Prepared), answers, "a granted Prepare is refused");
+}
+
+/// Runs a transaction on shard `b` whose ID is on shard `d`, and cuts that shard before `b` hears how it has
+/// ended. From then on `b` can reach only the child. Returns what a read of its key gets.
+fn read_by_the_childs_word(line: &str, may_freeze: bool) -> String {
+    // The child stands in for its parent, so the harness must not check that its shards fall idle.
+    let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+    let mut copy = Copy::make_whole(&mut harness);
+    [Resolve, Release, Push, CheckStatus, Status].into_iter().for_each(|kind| harness.delay(kind));
+    let ticket = harness.send(line);
+    for kind in [Resolve, Release] {
+        let letters = harness.intercept(kind).into_iter().filter(|letter| !letter.involves('b'));
+        harness.delay(kind);
+        harness.deliver(&Vec::from_iter(letters));
+    }
+    assert_eq!(harness.wait(ticket), harness.run("OUTCOME d7"));
+    harness.kill_coordinator();
+    copy.pass(&mut harness, 200);
+    copy.cut(&mut harness, may_freeze);
+    let rows = copy.finish(&mut harness);
+    harness.intercept(Status);
+    assert_eq!(harness.report('b').open_intents, 1);
+    let child = Shard::elect(rows, &Default::default(), Clock::new(harness.now, Timestamp(0)));
+    *harness.shard('d') = child;
+    harness.shard('d').leader.begin_splits(CHILD, &[]);
+    harness.pass(2000);
+    harness.run("GET b")
+}
+
+#[test]
+fn a_child_tells_how_every_attempt_has_ended_whose_receipt_it_has() {
+    let long = "x".repeat(2000);
+    for anchor in ["a", "d"] {
+        let commits = format!("ID d7, ADD b 1, SET {anchor} {long}");
+        let aborts = format!("{commits}, IF {anchor}1 GE 1");
+        assert_eq!(read_by_the_childs_word(&commits, true), "11", "{anchor} is the anchor");
+        assert_eq!(read_by_the_childs_word(&aborts, true), "10", "{anchor} is the anchor");
+        // For all that the child can tell, an earlier release made this cut.
+        assert_eq!(read_by_the_childs_word(&commits, false), "11", "{anchor} is the anchor");
+        assert_eq!(read_by_the_childs_word(&aborts, false), "Unavailable");
+    }
 }
 
 #[test]

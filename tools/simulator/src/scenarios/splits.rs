@@ -254,9 +254,7 @@ fn read_behind_a_lost_anchor(splits: bool) -> Option<Answer> {
     run.await_answer(read).unwrap()
 }
 
-/// An expected failure: journal/bugs/transactions/parent-speaks-for-child.md says why.
 #[test]
-#[should_panic(expected = "the key stays blocked")]
 fn a_receipt_frees_a_participant_of_a_lost_anchor_although_its_shard_has_split() {
     for splits in [false, true] {
         let answer = read_behind_a_lost_anchor(splits);

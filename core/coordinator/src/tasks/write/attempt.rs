@@ -72,8 +72,7 @@ impl Write {
         for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
             let is_due = !batch.is_ordered && !is_claiming || next == Some(batch.shard);
             if index != self.anchor && batch.sent.is_none() && is_due {
-                let key =
-                    self.idempotency_key.as_ref().filter(|_| self.receipt != Some(self.anchor));
+                let key = self.idempotency_key.as_ref();
                 let (steps, id) = (batch.steps.clone(), key.map(|key| key.id.clone()));
                 let (id, far_id) =
                     if self.receipt == Some(index) { (id, None) } else { (None, id) };

@@ -2,7 +2,8 @@
 //!
 //! A *lookup* changes nothing, and is made for a reader. A *push* aborts the attempt unless it has
 //! decided, and is made when its coordinator seems dead. With each push the coordinator is asked too, in
-//! case it is the anchor that is lost. So is the shard of the transaction's ID, in case both are.
+//! case it is the anchor that is lost. In case both are, so is the shard of the transaction's ID, once a push has
+//! gone unanswered. That shard is often the anchor, and must load the receipt.
 
 use tallyport_model::{
     Clock, Instant, Slot, coverage,
@@ -63,11 +64,12 @@ impl Intents {
         if intent.pushed.is_some_and(|(_, last)| last + ctx.tuning.resend > now) {
             return;
         }
+        let is_repeated = intent.pushed.is_some();
         intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
         let message = ToShard::Push { attempt, asker: intent.participant };
         ctx.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
         ask_coordinator(attempt, intent, ctx);
-        if let Some(id) = intent.far_id.clone() {
+        if is_repeated && let Some(id) = intent.far_id.clone() {
             let (to, asker) = (Slot::of(&id), intent.participant);
             let message = ToShard::CheckReceipt { attempt, asker, id };
             ctx.outbox.send(Effect::Tell { to, message, routine: false });

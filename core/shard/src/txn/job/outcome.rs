@@ -143,6 +143,10 @@ impl Leader {
         }
 
         clock.observe(decide.above);
+        // A participant's gate may have opened, in the belief that no commit comes later than this.
+        if self.tuning.last_moment_of(decide.txn_meta.attempt) < clock.reading() {
+            return Err(self.record_refusal(&decide, plan, Refusal::Wounded, clock));
+        }
         let stamp = Stamp::issue(clock, &self.outbox);
         self.txn_records.note_commit(stamp.at);
         self.counters.commits += 1;
@@ -219,7 +223,7 @@ impl Leader {
             }
             (&Task::CheckReceipt { attempt, asker }, Refusal::Settled(_)) => {
                 let was_rebuilt = self.history.was_rebuilt_since(attempt.start_ts);
-                let was_split = attempt.start_ts < self.splitter.ownership.latest_cut();
+                let was_split = attempt.start_ts < self.splitter.latest_lossy_cut();
                 self.txn_records.send_status_by_receipt(
                     attempt,
                     asker,
