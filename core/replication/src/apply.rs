@@ -85,6 +85,10 @@ impl Applier {
         !self.pending.is_empty()
     }
 
+    pub fn is_fetching(&self) -> bool {
+        self.fetching.is_some()
+    }
+
     pub fn flushed(&self) -> u64 {
         self.flushed
     }
@@ -192,14 +196,14 @@ impl Applier {
     }
 
     /// The first index and the size of the page to read back next. This replica's own need comes
-    /// before that of a follower, whose first missing index `follower_needs` gives.
+    /// before that of a follower without which the group commits, whose first missing index `follower_needs` gives.
     pub fn next_page(
         &self,
         ctx: &Context,
         backlog_limit: usize,
-        follower_needs: impl FnOnce() -> Option<u64>,
+        follower_needs: Option<u64>,
     ) -> Option<(u64, usize)> {
-        if self.fetching.is_some() {
+        if self.is_fetching() {
             return None;
         }
         let own = self.next_to_apply(ctx, backlog_limit);
@@ -207,7 +211,7 @@ impl Applier {
             return Some((first, checkpoint_bytes(ctx, backlog_limit)));
         }
         let quota = ctx.tuning.message_bytes.min(self.catch_up_quota.unwrap_or(usize::MAX));
-        Some((follower_needs().filter(|_| quota > 0)?, quota))
+        Some((follower_needs.filter(|_| quota > 0)?, quota))
     }
 
     pub fn fetch(&mut self, ctx: &mut Context, first: u64, max_bytes: usize) {

@@ -158,19 +158,39 @@ impl Group {
         })
     }
 
+    /// Whether the replicas that need nothing from this leader's disk are too few to commit.
+    fn is_commit_awaiting_disk(&self) -> bool {
+        let in_memory = self.ctx.log().tail_start();
+        !self.ctx.is_quorum_with(|id| {
+            self.followers().any(|(peer, progress)| {
+                peer.id == id && peer.is_responsive && progress.next_idx >= in_memory
+            })
+        })
+    }
+
     pub(super) fn fetch_if_needed(&mut self) {
+        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
+        // The follower that is least behind is the likeliest to be needed for a majority.
+        let nearest = self.followers_awaiting_disk().map(|(_, first)| first).max();
+        // What a commit waits for comes first. It is not paced, and takes this replica's share of a
+        // budget that is spent, which may never be otherwise when its turn comes.
+        if let Some(first) = nearest
+            && !self.applier.is_fetching()
+            && self.is_commit_awaiting_disk()
+        {
+            coverage::reached("replication: a commit waits for the leader's disk");
+            let max_bytes = self.ctx.tuning.message_bytes.min(backlog_limit);
+            return self.applier.fetch(&mut self.ctx, first, max_bytes);
+        }
         // The budget may always be spent when this replica's turn comes. So a leader, which knows the size
         // of what it has yet to apply, may read that back if it fits in its share.
         let has_room = !self.memory_limit.is_constrained();
-        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
         let fits_share = self.leadership.as_ref().is_some_and(|it| it.is_ready())
             && self.applier.unapplied_bytes() + self.applier.unstored_bytes() <= backlog_limit;
         if !has_room && !fits_share {
             return;
         }
-        // The follower that is least behind is the likeliest to be needed for a majority.
-        let nearest =
-            || self.followers_awaiting_disk().map(|(_, first)| first).max().filter(|_| has_room);
+        let nearest = nearest.filter(|_| has_room);
         if let Some((first, max_bytes)) = self.applier.next_page(&self.ctx, backlog_limit, nearest)
         {
             self.applier.fetch(&mut self.ctx, first, max_bytes);

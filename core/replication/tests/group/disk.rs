@@ -25,6 +25,8 @@ pub struct Disk {
     log_queue: VecDeque<DiskOp>,
     engine_queue: VecDeque<DiskOp>,
     pub log_stalled: bool,
+    /// Nothing is read back from the log, though it is still written.
+    pub fetches_stalled: bool,
     pub log_pressure: tallyport_model::disk::LogPressure,
     pub engine_stalled: bool,
     pub log_writes: u64,
@@ -46,7 +48,11 @@ impl Disk {
 
     /// Does the oldest piece of work in each half.
     pub fn run(&mut self) -> Vec<DiskCompletion> {
-        let log = self.log_queue.pop_front_if(|_| !self.log_stalled);
+        let is_stalled = |work: &DiskOp| {
+            self.log_stalled || self.fetches_stalled && matches!(work, DiskOp::Fetch { .. })
+        };
+        let next = self.log_queue.iter().position(|work| !is_stalled(work));
+        let log = next.and_then(|place| self.log_queue.remove(place));
         let engine = self.engine_queue.pop_front_if(|_| !self.engine_stalled);
         log.into_iter().chain(engine).filter_map(|work| self.perform(work)).collect()
     }

@@ -104,3 +104,40 @@ fn a_constrained_leader_reads_back_the_small_entries_that_it_has_yet_to_apply() 
     stall_followers(&mut harness, false);
     harness.within(3000, |harness| harness.group(leader).last_stored() >= stored + 3);
 }
+
+/// Node 0 leads, and has dropped from its memory all but the end of its log. Node 1 has missed the last
+/// entries, and node 2 is dead. So nothing commits until node 0 has read those back.
+fn lag_and_lose_a_follower(harness: &mut Harness) {
+    harness.nodes[1].paused = true;
+    harness.nodes[0].disk.fetches_stalled = true;
+    harness.cuts.insert((0, 1));
+    harness.write(40);
+    harness.run(200);
+    harness.kill(2);
+    harness.cuts.clear();
+    harness.nodes[1].paused = false;
+    harness.run(600);
+    harness.nodes[0].disk.fetches_stalled = false;
+}
+
+#[test]
+fn a_leader_reads_back_what_its_majority_needs_although_the_budget_is_spent() {
+    let mut harness = Harness::new();
+    harness.group(0).constrain(Some(0));
+    lag_and_lose_a_follower(&mut harness);
+    let row = harness.propose(0).unwrap();
+    harness.within(1000, |harness| harness.committed.contains(&row));
+}
+
+#[test]
+fn a_leader_reads_back_what_its_majority_needs_before_what_its_own_engine_does() {
+    let mut harness = Harness::new();
+    harness.group(0).set_memory(0, LARGE, &Default::default());
+    harness.nodes[0].disk.fetches_stalled = true;
+    harness.write(800);
+    lag_and_lose_a_follower(&mut harness);
+    let row = harness.propose(0).unwrap();
+    harness.within(1000, |harness| harness.committed.contains(&row));
+    assert!(harness.group(0).last_stored() < 400, "the commit has waited for the engine");
+    harness.within(3000, |harness| harness.has_everything(0));
+}
