@@ -539,6 +539,27 @@ fn a_success_now_and_then_does_not_keep_a_failing_queue_waiting() {
     assert!(harness.now <= 3000, "the last reply came at {}", harness.now);
 }
 
+/// The node is short of memory, so it leaves most of the input unparsed.
+#[test]
+fn nor_does_it_keep_a_load_waiting_that_is_far_ahead() {
+    let mut harness = Harness::new(&on_one_key(10_000));
+    harness.session.limit_pipeline(BUFFER_BYTES);
+    let mut fails = [true, false, false].into_iter().cycle();
+    while let Some((id, request, begun)) = harness.poll() {
+        let deadline = begun + REQUEST_TIME.as_millis() as u64;
+        let (millis, answer) = match fails.next().unwrap() {
+            true => (300, Answer::Unavailable),
+            false => (20, success(&request)),
+        };
+        let has_time = harness.now + millis <= deadline;
+        harness.now += if has_time { millis } else { 0 };
+        let answer = if has_time { answer } else { Answer::Overloaded };
+        harness.session.respond(id, Response::Answer(answer));
+        harness.take_replies();
+        assert!(harness.now <= 3000, "a reply came at {}", harness.now);
+    }
+}
+
 #[test]
 fn the_waits_of_calls_that_are_not_requests_do_not_add_up() {
     let unknown = "UNKNOWN send the same change again";

@@ -149,12 +149,16 @@ impl Arrivals {
             self.unstalled_at = now;
             return;
         }
-        let (stall, is_failing) =
-            (now - self.unstalled_at, self.has_failed && self.successes < PROMPT_RUN);
+        let stall = now - self.unstalled_at;
         self.stalled_for += since_poll;
-        if stall >= MOMENT || self.stalled_for >= MOMENT && !is_failing {
+        if stall >= MOMENT || self.stalled_for >= MOMENT && !self.is_failing() {
             (self.floor, self.stalled_for) = (now, Duration::ZERO);
         }
+    }
+
+    /// Whether the pipeline has had a failure, and no whole run of successes since.
+    fn is_failing(&self) -> bool {
+        self.has_failed && self.successes < PROMPT_RUN
     }
 
     /// A blocking pop has waited until this time by its client's wish, which costs no command any time.
@@ -168,8 +172,8 @@ impl Arrivals {
 
     /// The oldest `count` commands have been served. After a whole run of those, the rest of a bulk load
     /// counts as read when the run began. `is_far_ahead` says that the node holds more input than it
-    /// would have read by choice, in which case a single command makes a run. `is_all_seen` says that
-    /// every command of the input has been looked at.
+    /// would have read by choice, in which case a single command makes a run, except behind a failure.
+    /// `is_all_seen` says that every command of the input has been looked at.
     pub fn note_served(
         &mut self,
         count: usize,
@@ -182,7 +186,8 @@ impl Arrivals {
             self.run_began = now;
         }
         (self.run, self.successes) = (self.run + count, self.successes + count);
-        if self.run >= PROMPT_RUN && self.depth == Depth::Bulk || is_far_ahead {
+        if self.run >= PROMPT_RUN && self.depth == Depth::Bulk || is_far_ahead && !self.is_failing()
+        {
             (self.floor, self.run) = (self.floor.max(self.run_began), 0);
         }
         let needed = match self.has_write_without_id || !is_all_seen {
