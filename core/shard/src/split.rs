@@ -28,9 +28,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Address, Blob, GroupId, HashMap, Instant, Slot, Timestamp,
+    Address, Blob, GroupId, Instant, Slot, Timestamp,
     codec::{self, Malformed},
-    protocol::{Attempt, ToShard},
+    protocol::ToShard,
     split::{Handover, Message},
 };
 
@@ -137,8 +137,6 @@ pub struct Splitter {
     lossy_cut: Option<Timestamp>,
     /// When a child is next asked whether it serves.
     next_question: Instant,
-    /// The intents that went with that cut, each with the slot by which it is known.
-    carried: HashMap<Attempt, Slot>,
     /// When the sweep next reads a page, unless one is being read.
     next_sweep: Instant,
     is_sweeping: bool,

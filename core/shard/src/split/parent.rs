@@ -355,7 +355,7 @@ impl Leader {
 
         // The parent forgets them in the same entry.
         let splitter = &mut self.splitter;
-        splitter.carried = self.intents.release_from(at, txn_context!(self));
+        self.intents.release_from(at, txn_context!(self));
         self.txn_records.readdress_copies(at, self.range.first);
 
         self.cache.key_count = self.cache.key_count.saturating_sub(keys);

@@ -89,7 +89,10 @@ impl Leader {
                 self.pass_on(from, *participant, message)
             }
             ToShard::Release { attempt } => {
-                if let Some(slot) = self.splitter.carried.remove(attempt) {
+                // The cut may have carried its intent, and a `Release` is true whoever hears it.
+                let may_have_gone =
+                    attempt.start_ts < ownership.cut_at && !self.intents.contains(attempt);
+                if let Some(slot) = ownership.end().filter(|_| may_have_gone) {
                     self.pass_on(from, slot, message);
                 }
                 return true;
@@ -146,12 +149,10 @@ impl Leader {
         })
     }
 
-    /// A second copy of a `Prepare` that has been granted must not be refused.
+    /// A second copy of a `Prepare` whose intent the cut has carried is refused too. So a coordinator
+    /// releases a shard that answers `Wounded`.
     fn refuse_prepare(&mut self, from: Address, attempt: Attempt, refusal: Refusal) {
-        if !self.intents.contains(&attempt)
-            && !self.jobs.contains(&attempt)
-            && !self.splitter.carried.contains_key(&attempt)
-        {
+        if !self.intents.contains(&attempt) && !self.jobs.contains(&attempt) {
             let (result, lifetimes) = (Err(refusal), Lifetimes::default());
             let message = ToCoordinator::Prepared { attempt, result, edited_bytes: 0, lifetimes };
             self.outbox.send_after(self.splitter.cut_in, Effect::Reply { to: from, message });

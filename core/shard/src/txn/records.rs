@@ -320,10 +320,16 @@ impl TxnRecords {
         }
     }
 
-    /// Makes sure that the attempt never prepares here again. A record sees to that by itself.
+    /// Makes sure that the attempt never prepares here again. The GC threshold may see to that by itself.
     pub fn resolve(&mut self, attempt: Attempt) {
-        let is_known = self.has_resolved(attempt) || self.records.contains_key(&attempt);
-        if !self.is_forgotten(attempt) && !is_known {
+        if !self.is_forgotten(attempt) {
+            self.remember_resolved(attempt);
+        }
+    }
+
+    /// Remembers that the attempt was resolved, however old it is, unless it has a record.
+    pub fn remember_resolved(&mut self, attempt: Attempt) {
+        if !self.has_resolved(attempt) && !self.records.contains_key(&attempt) {
             codec::encode_into(&(attempt, None::<&Record>), &mut self.lines);
             self.insert(attempt, None, BatchId::NONE);
         }
@@ -512,8 +518,8 @@ impl TxnRecords {
             coverage::reached("split: a copy of a record is carried");
             ledger.log(Change::Put { row: &row_keys::page(0), value: &lines });
         }
-        // With this threshold the child remembers no carried attempt once it is resolved. It must not, or it
-        // would report a batch as applied whose loose keys the parent had dropped.
+        // With this threshold the child remembers a carried attempt only if it applies that one's loose keys.
+        // Otherwise it would report a batch as applied whose loose keys the parent had dropped.
         let (gc_threshold, max_read_ts, highest_commit) =
             (cut_at, cut_at, self.marks.highest_commit);
         let marks =

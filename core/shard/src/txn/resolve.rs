@@ -82,6 +82,8 @@ impl Leader {
         let mut certain_after = BatchId::NONE;
         if intent.tied.is_some() {
             certain_after = self.outbox.open_batch();
+            // The report may be asked for again, and an intent that a cut has carried is below the threshold.
+            self.txn_records.remember_resolved(attempt);
             report(ToCoordinator::Applied { attempt }, intent.coordinator, &mut self.outbox);
         }
         let (plan, stamp) =

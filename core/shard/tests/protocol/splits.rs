@@ -260,21 +260,28 @@ fn a_child_that_is_copied_again_gets_the_intents_that_the_cut_carried() {
     harness.fail_over('d');
 }
 
-/// An expected failure: journal/bugs/recovery/carried-intents-forgotten.md says why.
 #[test]
-#[should_panic(expected = "a granted Prepare is refused")]
-fn a_parents_new_leader_refuses_no_prepare_whose_intent_the_cut_has_carried() {
-    let mut harness = Harness::new();
-    let copy = Copy::make_whole(&mut harness);
-    harness.prepare("SET a 1, SET d 1");
-    harness.kill_coordinator();
-    copy.cut(&mut harness, true);
-    let answers = harness.sent(Prepared);
-    harness.repeat(Prepare);
-    assert_eq!(harness.sent(Prepared), answers);
-    harness.fail_over('d');
-    harness.repeat(Prepare);
-    assert_eq!(harness.sent(Prepared), answers, "a granted Prepare is refused");
+fn a_child_is_told_to_release_a_carried_intent_whichever_leader_its_parent_has() {
+    for fails_over in [false, true] {
+        // The split never ends, so the harness must not check that its shards fall idle.
+        let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+        let copy = Copy::make_whole(&mut harness);
+        harness.delay(Prepared);
+        harness.send("SET a 1, SET d 1");
+        copy.cut(&mut harness, true);
+        harness.intercept(Prepared);
+        if fails_over {
+            elect_parent(&mut harness, 2);
+        }
+        // The parent refuses this copy, although it has granted the first.
+        [Release, Prepare].into_iter().for_each(|kind| harness.delay(kind));
+        harness.repeat(Prepare);
+        let from_coordinator = harness.intercept(Release);
+        assert_eq!(from_coordinator.len(), 1);
+        harness.delay(Release);
+        harness.deliver(&from_coordinator);
+        assert_eq!(harness.intercept(Release).len(), 1, "nothing is passed on");
+    }
 }
 
 /// Runs a transaction on shard `b` whose ID is on shard `d`, and cuts that shard before `b` hears how it has

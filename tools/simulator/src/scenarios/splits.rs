@@ -6,7 +6,7 @@ use tallyport_model::{
     Blob, GroupId, Slot, SlotMap,
     disk::DiskUsage,
     placement::{AdminAnswer, AdminRequest},
-    request::{Answer, IdempotencyKey, Outcome, Request},
+    request::{Answer, IdempotencyKey, Outcome, Request, Ties},
     rows::names::Prefix,
     step::{Claimant, Lifetime, Op, Output, Reservation, Step, WriteOp},
 };
@@ -439,4 +439,35 @@ fn a_busy_shard_is_divided_between_its_busy_keys() {
 #[test]
 fn three_nodes_split_no_shard_for_a_burst() {
     assert_eq!(crowd_one_shard(3, 12_000).1.shard_count(), SHARDS);
+}
+
+#[test]
+fn a_batch_is_acknowledged_although_its_coordinator_hears_late_of_the_child_that_applied_it() {
+    let mut run = cluster(5);
+    run.pass(seconds(20)).unwrap();
+    let outsider = run.leave_one_uninformed();
+    for machine in run.machines_of(GroupId(0)) {
+        run.cluster.network.blocked.extend([(machine, Kind::Resolve), (machine, Kind::Status)]);
+    }
+    let anchor = run.cluster.leaders().into_iter().find(|(_, it)| it.0 == outsider).unwrap().0;
+    let (key, anchor) = (upper_names("key").next().unwrap(), run.unused_key(anchor));
+    let steps = vec![set(&key, None, "new".into()), set(&anchor, None, Blob::new(&[b'x'; 400]))];
+    run.split_in_the_middle();
+    let batch =
+        run.cluster.request(outsider, Request::MergedWrite { steps, ties: Ties::default() });
+    let intents_of_child =
+        |run: &Run| run.cluster.leaders().get(&GroupId(SHARDS)).map(|it| it.1.open_intents);
+    run.pass_until(millis(1200), |run| intents_of_child(run) == Some(1)).unwrap();
+    assert_eq!(intents_of_child(&run), Some(1));
+    run.cluster.network.blocked.truncate(1);
+    run.pass_until(millis(500), |run| intents_of_child(run) == Some(0)).unwrap();
+    run.pass(millis(100)).unwrap();
+    assert_eq!(
+        (intents_of_child(&run), run.cluster.history.calls[batch].answer()),
+        (Some(0), None)
+    );
+    run.cluster.network.blocked.clear();
+    let answer = run.await_answer(batch).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    run.conclude().unwrap();
 }

@@ -95,8 +95,15 @@ impl Write {
         }
         let parts = self.shard_batches.batches.iter_mut();
         for part in parts.filter(|part| batch.awaited.contains(&part.shard)) {
-            if context.is_due(part.shard, part.sent, now) && context.reach(part.shard, now) {
-                part.sent = context.send(part.shard, ToShard::AppliedWanted { attempt }, now);
+            if !context.is_due(part.shard, part.sent, now) {
+                continue;
+            }
+            // A split may have carried the intent away, before it was applied or after.
+            let owner = context.routes.slots.owner(part.slot);
+            for shard in (owner != part.shard).then_some(owner).into_iter().chain([part.shard]) {
+                if context.reach(shard, now) {
+                    part.sent = context.send(shard, ToShard::AppliedWanted { attempt }, now);
+                }
             }
         }
         Progress::Waiting

@@ -110,7 +110,8 @@ impl Write {
                         Refusal::Failed(StepError { reason: Reason::TooLarge, position: 0 })
                     }
                     Err(refusal) => {
-                        batch.sent = None;
+                        // After a split, this may answer a second copy of a Prepare that was granted.
+                        batch.sent = batch.sent.filter(|_| refusal == Refusal::Wounded);
                         refusal
                     }
                 }

@@ -1,6 +1,6 @@
 //! The intents that a [split](crate::split) gives to the child, which inherits them as a new leader does.
 
-use tallyport_model::{HashMap, Slot, coverage, protocol::Attempt, rows::Change};
+use tallyport_model::{Slot, coverage, protocol::Attempt, rows::Change};
 
 use super::{Intent, Intents};
 use crate::{mvcc::cache::Cache, outbox::Outbox, row_keys, txn::context::TxnContext};
@@ -38,13 +38,12 @@ impl Intents {
         }
     }
 
-    /// Lets those intents go, and returns each one's slot. They are not resolved, so this shard must not
+    /// Lets those intents go. They are not resolved, so this shard must not
     /// remember them as it does the others.
-    pub fn release_from(&mut self, at: Slot, ctx: &mut TxnContext) -> HashMap<Attempt, Slot> {
-        let mut carried = HashMap::default();
+    pub fn release_from(&mut self, at: Slot, ctx: &mut TxnContext) {
         for attempt in self.starting_at(at) {
             coverage::reached("split: an intent is carried");
-            let Intent { participant, holder, requests, plan, emptied, .. } =
+            let Intent { holder, requests, plan, emptied, .. } =
                 *self.open.remove(&attempt).expect("it was just found");
             ctx.outbox.log(Change::Delete { row: row_keys::CARRIED });
             ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
@@ -53,9 +52,7 @@ impl Intents {
             }
             ctx.locks.release(&holder, &requests);
             plan.finish(ctx.cache);
-            carried.insert(attempt, participant);
         }
-        carried
     }
 
     fn starting_at(&self, at: Slot) -> Vec<Attempt> {
