@@ -1,11 +1,10 @@
 """Eight clients make and delete session keys, beside 20,000 keys that never change. One more runs a script that
 goes through SCAN, 1,000 keys a page, and deletes what matches. Nobody touches a key that matches, and there is no fault.
-The script must get its turn. Instead it gets "ERR script waited for too many replies" after two seconds.
+The script must get its turn. Instead it got "ERR script waited for too many replies" after two seconds.
 
 docs/reference/scripts.md says of a script that calls SCAN: "Writes to all the keys that it goes through then wait for it".
 
-Likely cause, from reading: a new key throws the script back to an earlier page. Snapshot::lost_places reserves nothing for
-a script that has not yet come to a write, and a reservation covers only the pages that the script has already asked for.
+The cause was that each page cost two runs from the top, so no try could end within a reservation.
 In the control the same clients overwrite sessions that exist."""
 
 import collections

@@ -5,8 +5,8 @@ mod snapshot;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Blob, SlotMap,
-    key_scan::Scope,
+    Blob, Slot, SlotMap,
+    key_scan::{Cursor, Scope},
     request::{Answer, Outcome},
     step::{Op, Output, Reason, SHORT_SCRIPT_WORK, Step, Writes},
     users::User,
@@ -134,7 +134,16 @@ impl Scripts {
                 self.changed =
                     self.snapshots.entry(position).or_default().replace(steps, outputs, at);
             }
-            (Purpose::KeyScan(position, scope), Answer::KeyScan(found)) => {
+            // The same goes for a scan that has run ahead of the script.
+            (Purpose::KeyScan(position, _), Answer::Unavailable)
+                if let Some(snapshot) = self.snapshots.get_mut(&position)
+                    && !snapshot.key_scans.is_empty()
+                    && !snapshot.forbids_guesses =>
+            {
+                snapshot.forbids_guesses = true;
+            }
+            (Purpose::KeyScan(position, scope), Answer::KeyScan(mut found)) => {
+                found.names.sort_by_cached_key(|name| Cursor::of(Slot::of(name), name));
                 self.snapshots.entry(position).or_default().key_scans.push((scope, found));
             }
             (Purpose::Text(id, _), Answer::NoOutcome) => _ = self.texts.insert(id, None),

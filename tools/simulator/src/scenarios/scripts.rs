@@ -5,6 +5,7 @@ mod draws;
 mod endings;
 mod readers;
 mod rights;
+mod scans;
 mod time;
 
 use tallyport_model::{

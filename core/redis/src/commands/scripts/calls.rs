@@ -1,6 +1,7 @@
 //! Runs a script, and turns each command that it calls into steps. Leaders and sessions both use this.
 
 mod read_ahead;
+mod scan_ahead;
 
 use std::collections::BTreeMap;
 
@@ -205,10 +206,12 @@ impl Calls<'_, '_> {
         // Only a commit checks a blind call, and a script that writes nothing has none.
         let is_write = steps.iter().any(|step| step.op.writes());
         let is_blind = call.is_blind && is_write;
-        let Some(outputs) =
-            self.take(steps, is_blind, |reason| Some(reply_format.error(reason)))?
-        else {
-            return Ok(());
+        let outputs = match self.take(steps, is_blind, |reason| Some(reply_format.error(reason))) {
+            Err(Error::Deferred) if let Some(guess) = self.guess_page(&reply_format) => guess,
+            taken => match taken? {
+                Some(outputs) => outputs,
+                None => return Ok(()),
+            },
         };
         if let (ReplyFormat::Lcs(_), [a, b]) = (&reply_format, &outputs[..]) {
             self.work += a.size() * b.size() / 2;
@@ -217,6 +220,15 @@ impl Calls<'_, '_> {
             reply_format.reply(&outputs, replies);
         }
         Ok(())
+    }
+
+    fn guess_page(&mut self, reply_format: &ReplyFormat) -> Option<Vec<Output>> {
+        if self.end != Some(ScriptEnd::Waiting) || self.surroundings.forbids_guesses {
+            return None;
+        }
+        let outputs = scan_ahead::guess_outputs(reply_format, self.surroundings.key_scans)?;
+        self.side_effects.steps_before_guess.get_or_insert(self.steps.len());
+        Some(outputs)
     }
 
     /// Keeps a message for after the commit, and returns the count of its receivers.
@@ -323,13 +335,14 @@ impl Calls<'_, '_> {
                 Ok(Answer::Snapshot { at: Timestamp(0), outputs })
             }
             Request::KeyScan(scope) => {
-                match self.surroundings.key_scans.iter().find(|(known, _)| *known == scope) {
-                    Some((_, found)) => {
-                        self.work += 4 * found.names.len();
-                        Ok(Answer::KeyScan(found.clone()))
-                    }
-                    None => Err(self.stop(ScriptEnd::Listing(scope))),
+                let Surroundings { key_scans, forbids_guesses, .. } = self.surroundings;
+                if let Some(found) = scan_ahead::find(scope, key_scans) {
+                    self.work += 4 * found.names.len();
+                    return Ok(Answer::KeyScan(found));
                 }
+                let scope =
+                    if forbids_guesses { scope } else { scan_ahead::widen(scope, key_scans) };
+                Err(self.stop(ScriptEnd::Listing(scope)))
             }
             other => unreachable!("no command that a script may call asks for {other:?}"),
         }

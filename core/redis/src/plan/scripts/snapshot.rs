@@ -22,6 +22,7 @@ pub struct Snapshot {
     /// Each key's steps in order. A step's output depends only on the earlier steps on its key.
     by_key: HashMap<Blob, Vec<Reading>>,
     bytes: usize,
+    /// The names of each are in the order of their cursors.
     pub key_scans: Vec<(Scope, KeyScan)>,
     /// Whether it may only be used to guess which steps the script will take.
     pub is_stale: bool,
@@ -89,7 +90,12 @@ impl Snapshot {
     pub fn expire(&mut self) {
         (self.is_stale, self.has_failed) = (true, true);
         self.setbacks += MAX_SETBACKS;
-        self.key_scans.clear();
+        // A scan only proposes, and each read asks for what it has missed. To fetch several again would
+        // use up the time for which a reservation holds writers back.
+        self.key_scans.retain(|(scope, _)| matches!(scope, Scope::Names { .. }));
+        if self.key_scans.len() == 1 {
+            self.key_scans.clear();
+        }
     }
 
     /// Takes a newer read, and returns the places that are to be reserved because they keep changing.
