@@ -26,7 +26,8 @@ const ENTRY_BYTES: usize = 128;
 #[derive(Default)]
 pub struct RecentAttempts {
     latest: Table,
-    /// Those that left `latest` while one of their shards was silent, and so may yet be asked about.
+    /// Those that left `latest` while one of their shards was silent, or had not been heard from since.
+    /// They may yet be asked about.
     stranded: Table,
 }
 
@@ -38,6 +39,8 @@ struct Table {
 
 struct Entry {
     state: State,
+    /// When its state last changed.
+    since: Instant,
     shards: SmallVec<[GroupId; 8]>,
     receipt: Option<Box<OwedReceipt>>,
 }
@@ -61,18 +64,18 @@ enum State {
 
 impl RecentAttempts {
     /// The Decide is about to be sent. Its answer counts even if it comes after the request has ended.
-    pub fn note_deciding(&mut self, decide: &Decide, batches: &[ShardBatch]) {
+    pub fn note_deciding(&mut self, decide: &Decide, batches: &[ShardBatch], now: Instant) {
         let receipt = decide.receipt_at.zip(decide.idempotency_key.as_ref()).map(|(to, key)| {
             let outcome = Outcome::Committed { outputs: Vec::new(), memo: key.memo.clone() };
             let receipt = Receipt { fingerprint: key.fingerprint, outcome };
             Box::new(OwedReceipt { to, receipt, relay: Relay::to_others(to, &decide.participants) })
         });
-        self.note(decide.txn_meta.attempt, State::Deciding, batches, receipt);
+        self.note(decide.txn_meta.attempt, State::Deciding, batches, receipt, now);
     }
 
     /// The attempt will never commit.
-    pub fn note_aborted(&mut self, attempt: Attempt, batches: &[ShardBatch]) {
-        self.note(attempt, State::Aborted, batches, None);
+    pub fn note_aborted(&mut self, attempt: Attempt, batches: &[ShardBatch], now: Instant) {
+        self.note(attempt, State::Aborted, batches, None, now);
     }
 
     fn note(
@@ -81,22 +84,29 @@ impl RecentAttempts {
         state: State,
         batches: &[ShardBatch],
         receipt: Option<Box<OwedReceipt>>,
+        since: Instant,
     ) {
         // An attempt on one shard has no participant.
         if batches.len() > 1 {
             let shards = batches.iter().map(|batch| batch.shard).collect();
             self.stranded.remove(attempt);
-            self.latest.insert(attempt, Entry { state, shards, receipt });
+            self.latest.insert(attempt, Entry { state, since, shards, receipt });
         }
     }
 
     /// Takes the anchor's answer to a Decide.
-    pub fn note_decided(&mut self, attempt: Attempt, result: &Result<WriteResult, Refusal>) {
+    pub fn note_decided(
+        &mut self,
+        attempt: Attempt,
+        result: &Result<WriteResult, Refusal>,
+        now: Instant,
+    ) {
         if let Some(entry) = self.stranded.remove(attempt) {
             self.latest.insert(attempt, entry);
         }
         let Some(entry) = self.latest.entries.get_mut(&attempt) else { return };
         self.latest.bytes -= entry.size();
+        entry.since = now;
         match (entry.state, result) {
             (State::Deciding, Ok(done)) => {
                 entry.state = State::Committed(done.at);
@@ -144,10 +154,13 @@ impl RecentAttempts {
 
     /// Drops the oldest attempts, until both tables are within their bound.
     pub fn trim(&mut self, routes: &Routes, tuning: &Tuning, now: Instant) {
-        let is_silent = |&shard: &GroupId| {
-            routes.leader(shard).is_none() || routes.silence(shard, now) >= tuning.ping_delay
-        };
         while let Some((attempt, entry)) = self.latest.pop_beyond(tuning.max_outcome_bytes) {
+            // A shard is found to be silent only if something is sent to it.
+            let lately = (now - entry.since).saturating_sub(tuning.ping_delay);
+            let is_silent = |&shard: &GroupId| {
+                routes.heard_within(shard, lately, now).is_none()
+                    || routes.silence(shard, now) >= tuning.ping_delay
+            };
             if entry.shards.iter().any(is_silent) {
                 coverage::reached("an outcome is kept for a silent shard");
                 self.stranded.insert(attempt, entry);
@@ -200,7 +213,7 @@ mod tests {
     use super::*;
 
     fn deciding() -> Entry {
-        Entry { state: State::Deciding, shards: SmallVec::new(), receipt: None }
+        Entry { state: State::Deciding, since: Instant(0), shards: SmallVec::new(), receipt: None }
     }
 
     #[test]
@@ -208,7 +221,7 @@ mod tests {
         let (mut recent, attempt) = (RecentAttempts::default(), Attempt::default());
         recent.latest.insert(attempt, deciding());
         assert_eq!(recent.status(attempt, Slot(0)), None);
-        recent.note_decided(attempt, &Err(Refusal::TooOld));
+        recent.note_decided(attempt, &Err(Refusal::TooOld), Instant(0));
         assert_eq!(recent.status(attempt, Slot(0)), Some(Status::TooOld));
     }
 

@@ -20,6 +20,7 @@ The simulator's lost majority now strikes while transactions are at every stage.
 **A wrong guess.** The first design had the coordinator tell every participant, and repeat that until it was acknowledged. That adds two messages for each participant of each trade, to guard against a rare fault. Asking costs nothing until an intent has stood for a second.
 
 **What remains.** If nobody who can be reached knows the outcome, the keys stay blocked. The anchor may have committed or may not have, so neither applying nor dropping the intent would be safe.
-The table is in memory, and holds about 30,000 attempts, or fewer if their receipts are large and on a participant. As many again are kept for shards that the coordinator has found silent. A coordinator that restarts, or whose table turns over before it notices the fault, no longer knows.
+The table is in memory, and holds about 30,000 attempts, or fewer if their receipts are large and on a participant. As many again are kept for shards that the coordinator has found silent. A coordinator that restarts no longer knows, and counts as lost, since by design it logs nothing.
+At first it also forgot if its table turned over before it had sent the lost shard anything, which a review of this entry pointed out. It now keeps an attempt if one of its shards has not been heard from since a tenth of a second after it ended. The test is `nor_is_it_if_nothing_has_been_sent_to_that_shard_since`.
 
 **Cost.** Up to 8 MiB for each worker, of which half is used only after a fault. An intent's row is about 12 bytes longer, and each push is one message more. The keys are freed a second after the `Prepare`, and not at once. The formats on disk and between nodes have changed.

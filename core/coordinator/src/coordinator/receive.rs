@@ -111,7 +111,7 @@ impl Coordinator {
                 routes.heard(shard, from.node, false, now);
                 routes.note_majority(shard, now);
                 if let ToCoordinator::Decided { result, .. } = &message {
-                    recent_attempts.note_decided(attempt, result);
+                    recent_attempts.note_decided(attempt, result, now);
                 }
                 if let Some(index) = self.note_reply(attempt.into(), shard, pressure, true, now) {
                     self.drive(index, Some((shard, message)), clock);

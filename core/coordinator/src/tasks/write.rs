@@ -311,7 +311,7 @@ impl Write {
                 return Progress::AwaitingMajority(anchor);
             }
             let decide = self.decide(txn_meta, above);
-            context.recent_attempts.note_deciding(&decide, &self.shard_batches.batches);
+            context.recent_attempts.note_deciding(&decide, &self.shard_batches.batches, now);
             self.phase = Phase::Deciding(decide);
             (self.first_decide, self.has_decide_waited) = (None, false);
         }

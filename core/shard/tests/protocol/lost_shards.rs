@@ -229,12 +229,14 @@ fn a_coordinator_tells_a_participant_of_an_abort_whose_release_was_lost() {
     }
 }
 
-#[test]
-fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
+/// Other trades turn the coordinator's table over, before the participant can be told of a commit.
+fn crowd_out_an_outcome(has_noticed_loss: bool) {
     let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_outcome_bytes = 1000);
     acknowledged_by_a_lost_anchor(&mut harness, TRADE);
     harness.delay(Status);
-    assert_eq!(harness.run("GET a1"), "Unavailable");
+    if has_noticed_loss {
+        assert_eq!(harness.run("GET a1"), "Unavailable");
+    }
     for number in 0..20 {
         assert_eq!(harness.run(&format!("SET b{number} 1, SET c{number} 1")), "ok");
         harness.pass(20);
@@ -242,6 +244,16 @@ fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
     harness.intercept(Status);
     assert_eq!(harness.run("GET b"), "9");
     restore_anchor(&mut harness);
+}
+
+#[test]
+fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
+    crowd_out_an_outcome(true);
+}
+
+#[test]
+fn nor_is_it_if_nothing_has_been_sent_to_that_shard_since() {
+    crowd_out_an_outcome(false);
 }
 
 /// Shard `a` is the anchor, `b` has the receipt, and `c` is a further participant.

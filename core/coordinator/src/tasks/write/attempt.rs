@@ -109,7 +109,7 @@ impl Write {
         for batch in self.participants().filter(|batch| batch.sent.is_some()) {
             context.send(batch.shard, ToShard::Release { attempt }, now);
         }
-        context.recent_attempts.note_aborted(attempt, &self.shard_batches.batches);
+        context.recent_attempts.note_aborted(attempt, &self.shard_batches.batches, now);
         self.shard_batches.reset();
         self.phase = Phase::Idle { until: now };
     }
