@@ -30,7 +30,18 @@ A flush must conflict with the creation of a key that nobody has named.
 | Delete each shard's rows by one range deletion, for a flush of any size. | The feed and continuous backups promise a record of each key, the undo log could not rewind it, and every follower's cache would have to be dropped. |
 
 So the flush is an ordinary transaction of deletions, and history, backups, recovery and a dead coordinator need nothing new. Beyond 50,000 keys it is refused with no effect.
-The cost is that all other writes wait for it, and that they are blocked with it if its anchor loses its majority at that moment. A count or a listing in a block that writes needs the same gate.
+The cost is that all other writes wait for it. A count or a listing in a block that writes needs the same gate.
+
+### A gate whose transaction is in doubt
+
+At first the gate stayed closed for as long as the intent stood, so a lost anchor [stopped every write](../bugs/transactions/gate-hostage.md). That was taken for the limit that no protocol avoids, which was wrong. The limit is about what a transaction has written, and the gate only protects what it has read.
+
+| option | verdict |
+|---|---|
+| Refuse counts in blocks that write, and flushes across shards. | Argued. It breaks programs, and most test suites flush. |
+| Send the `Release` again sooner. | Argued. It shortens the window and does not close it. |
+| Let through the writes that create and delete no key. | Argued. A healthy shard would still refuse every new key. |
+| **Open the gate once the attempt can commit only below the shard's clock.** | Chosen. It needs no message and no agreement between clocks, since both sides compare timestamps. A fast clock on the anchor refuses the attempt sooner, and a slow one on the participant opens the gate later. |
 
 ## Keys that expire together
 

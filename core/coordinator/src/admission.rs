@@ -628,11 +628,22 @@ mod tests {
 
     #[test]
     fn a_slow_node_serves_a_key_for_which_one_write_has_waited() {
+        serve_after_contention(1);
+    }
+
+    /// An expected failure: journal/bugs/load/throttled-by-one-wait.md says why.
+    #[test]
+    #[should_panic(expected = "the next write is refused")]
+    fn a_slow_node_serves_a_key_as_soon_as_its_contention_is_over() {
+        serve_after_contention(CONTENDED_QUEUE);
+    }
+
+    fn serve_after_contention(waiting: u32) {
         let (tuning, at) = (Tuning::default(), |millis| Instant(0) + Duration::from_millis(millis));
         let mut admission = Admission::new(&tuning);
         admission.set_slow(true);
         let key = admission.note_key(b"stock", false, &tuning, at(0)).unwrap();
-        admission.note_contention(key, 1, at(0));
+        admission.note_contention(key, waiting, at(0));
         let permit = admission.acquire(key, 1);
         admission.end_write(permit, Duration::from_millis(8), &tuning, at(8));
 

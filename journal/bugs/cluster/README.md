@@ -5,6 +5,7 @@
 | [abandoned-learner](abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
 | [called-off-move](called-off-move.md) | A leader with an old map could carry out a move that the planner had called off, and the newcomer's node then deleted a voter's data, which lost acknowledged commits if one more disk failed. |
 | [circling-leaders](circling-leaders.md) | A hot shard that made its leader look slow was moved every seven seconds without end, where the hold-down should have made such moves ever rarer. |
+| [commit-waits-for-reading-back](commit-waits-for-reading-back.md) | A shard could commit nothing for a second or more, because its leader put off reading the entries that its majority lacked. |
 | [dead-leaders-found-one-by-one](dead-leaders-found-one-by-one.md) | Long after a zone was lost, each worker still found each of its dead leaders by a timeout, so pipelines over many shards were refused. |
 | [expired-leader-is-not-relayed](expired-leader-is-not-relayed.md) | A node whose certificate had expired went on leading over its open connections, and a peer that restarted could not reach it by any path. |
 | [decommission-counts-dead](decommission-counts-dead.md) | `tallyport decommission` neither refused nor ended if only a dead node could have taken the replicas, and it now refuses. |

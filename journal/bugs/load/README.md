@@ -32,7 +32,7 @@
 | [starved-coordinator](starved-coordinator.md) | With no fault, one node's callers got a small share of the commits on two hot keys. |
 | [starved-in-line](starved-in-line.md) | A key that could serve all of its clients in under a second refused some of them with `OVERLOADED`, because of a rule that was meant for overload. |
 | [starved-rename](starved-rename.md) | A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip. |
-| [throttled-by-one-wait](throttled-by-one-wait.md) | On a node that was called slow, one write that waited for a lock got the next write of that key refused. It takes four waiters now, in the simulator as on a server. |
+| [throttled-by-one-wait](throttled-by-one-wait.md) | This bug is open: on a node that is called slow, four writes that wait for a lock get further writes of that key refused for a few seconds. |
 | [throttled-key](throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
 | [txn-of-scripts-ends-node](txn-of-scripts-ends-node.md) | A request could have any number of large scripts compiled in one turn, several times over. |
 | [unanswered-racers](unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |

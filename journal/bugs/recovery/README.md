@@ -64,4 +64,4 @@
 | [child-drops-its-copy](child-drops-its-copy.md) | A recovery just after a split could drop all of the new shard's keys, if its survivor's log ended at the wrong chunk. |
 | [trimmed-commit](trimmed-commit.md) | This bug is open: a survivor's intent is completed only while some log or coordinator still has its commit. |
 | [resend-after-lost-id](resend-after-lost-id.md) | This bug is open: only the ID's shard keeps a receipt, so the other shards take a resend for a new transaction. |
-| [carried-intents-forgotten](carried-intents-forgotten.md) | This bug is open: after a failover just behind a split's cut, an intent on the new shard can hold its keys for a second. |
+| [carried-intents-forgotten](carried-intents-forgotten.md) | After a failover just behind a split's cut, the parent passed on no `Release`, so an intent on the new shard held its keys until it asked. |

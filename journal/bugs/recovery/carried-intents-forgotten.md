@@ -1,12 +1,15 @@
-# A parent's new leader forgets which intents its cut carried
+# A parent's new leader forgot which intents its cut had carried
 
-This bug is open: after a failover just behind a split's cut, an intent on the new shard can hold its keys for a second.
+After a failover just behind a split's cut, the parent passed on no `Release`, so an intent on the new shard held its keys until it asked.
 
 **Who found it.** An independent model's review of the code and of this journal.
 
-**How it shows.** The successor refuses a second copy of a `Prepare` that was granted. The expected failure is `a_parents_new_leader_refuses_no_prepare_whose_intent_the_cut_has_carried`.
-By the code, it passes on no `Release` either, so the child's intent stands until its push. No wrong answer has been seen.
+**How it showed.** The successor refused a second copy of a `Prepare` that had been granted. A coordinator sends no `Release` to a shard that has refused, and the successor would have passed none on. No answer was wrong.
 
-**The cause.** The list of carried intents is only in the memory of the leader that cut.
+**The cause.** The list of carried intents was only in the memory of the leader that cut.
 
-**Why it is open.** An exact fix stores that list, which needs a new row, a gate and a rule for dropping it. A successor could instead ignore every `Prepare` from before the cut, but those that were never granted would then wait for a timeout. Neither was tried.
+**The fix** deletes that list. A `Release` is true whoever hears it, so a parent passes on any that is for an attempt from before its cut, unless it has the intent. To refuse a `Prepare` is always safe, so long as the shard is then released, and a coordinator now releases one that answers `Wounded`.
+
+**The cost.** A few more messages, and a second copy of a `Prepare` can cost its transaction one attempt. No format changed.
+
+**The test.** `a_child_is_told_to_release_a_carried_intent_whichever_leader_its_parent_has`. It replaces an expected failure which required that the copy go unanswered, and which so tested the list and not the keys.

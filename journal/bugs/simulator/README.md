@@ -9,7 +9,7 @@
 | [open-seeds](open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
 | [operator-asks-newcomers](operator-asks-newcomers.md) | This fault of the simulator is fixed: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |
 | [parallel-commits](parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
-| [seeds-that-meet-open-bugs](seeds-that-meet-open-bugs.md) | These bugs are open: a split can wait for an operator beside a machine that was once rolled back, and a long pipeline can have a reply after just over 3 seconds. |
+| [seeds-that-meet-open-bugs](seeds-that-meet-open-bugs.md) | This bug is open: a split can wait for an operator beside a machine that was once rolled back. |
 | [simulator-checks](simulator-checks.md) | Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [operator-forgets-its-word](operator-forgets-its-word.md) | The simulated operator would not trust a moved disk again after its first trust had fenced a node. |
 | [operator-leaves-one-address-to-two](operator-leaves-one-address-to-two.md) | The simulated operator ran `trust-disk` before ending a conflict of addresses, so it could not reach the shard map. |

@@ -8,7 +8,7 @@ None of these seeds lost data or gave a wrong answer. The product was not change
 |---|---|---|
 | 11002625 | The cluster did not recover. | The shard map's group was replacing a voter when another lost its disk, and a power cut followed. The demoted voter had the best log, and knew that it was a learner. The other two still needed its vote, which their logs could not get. So `trust-disk` found no trusted majority, and named `recover`, which the simulator's operator does not run. |
 | disaster 11002979 | `recover` was refused. | Two of five nodes were lost while a third one's replicas did not yet vote. `recover` read them then, and planned to rebuild four shards, which elected leaders within 0.4 seconds. It noticed only at its last poll, 28 seconds later, changed nothing, and asked to be run again. |
-| 11003216, 12005219 | A batch got `UNKNOWN` with no fault. | Each was sent under 0.1 seconds before a cut, and was answered after two. That is the pattern of [an open bug](../transactions/applied-by-unknown-child.md). Their messages were not traced. |
+| 11003216, 12005219 | A batch got `UNKNOWN` with no fault. | Each was sent under 0.1 seconds before a cut, and was answered after two. That is the pattern of [a bug that has since been fixed](../transactions/applied-by-unknown-child.md). Their messages were not traced. |
 | 12010126 | The check could not explain an `SMOVE` that answered 0. | The check asks too much. Both keys had been given one expiry time. The command read only its source, 18 ms after that time, and found it gone, so 0 is right whatever the destination held. `right_reply` required all of a statement's keys to have expired together, even one that was not read. |
 
 The first two have scripted scenarios that are expected to fail: `a_wait_can_be_ended_although_only_a_demoted_voter_has_the_end_of_the_log` and `a_recovery_stops_planning_for_a_shard_that_has_regained_its_majority`.

@@ -1,6 +1,6 @@
 # Two of the first seeds meet open bugs
 
-These bugs are open: a split can wait for an operator beside a machine that was once rolled back, and a long pipeline can have a reply after just over 3 seconds.
+This bug is open: a split can wait for an operator beside a machine that was once rolled back.
 
 **Who found them.** The simulator, after fixes elsewhere had changed the course of every seed.
 
@@ -8,6 +8,6 @@ These bugs are open: a split can wait for an operator beside a machine that was 
 
 The machine's evidence remembers a rollback until the next reboot, and `Group::unverified` marks each blank replica on it as old, since it may have run in the lost history. Nothing records that this one was assigned later. No fix has been tried. The planner could found an unborn shard's group afresh, since its parent has all of its rows.
 
-**Seed 1703.** A script deep in a pipeline is answered 3.01 seconds after it was read, and 23 ms after the one before it. That matches the [extra time at the head](../../decisions/time-at-the-head.md), and was not traced further.
+**Seed 1703** had a late reply, which is [fixed](../connections/one-success-renews-a-load.md).
 
-**The tests.** `the_first_seeds_keep_every_promise` lets these two seeds fail in just these ways. Its checks are unchanged. Both entries lapse when the seeds next change course, so each bug still needs a scenario of its own.
+**The tests.** `the_first_seeds_keep_every_promise` lets seed 1299 fail in just that way. Its checks are unchanged. The entry lapses when the seeds next change course, so the bug still needs a scenario of its own.

@@ -1,14 +1,17 @@
 # A batch that a new shard had applied was answered with `UNKNOWN`
 
-**Open.** No test shows it, apart from `simulate replay 9000102`, which breaks `NoNeedlessUnknown`.
+A batch got `UNKNOWN` with no fault, if a split carried off its intent just as it committed.
 
-A batch of writes without IDs prepared on shard 1 and committed. A split then carried its intent to the new shard 4, which applied it, and whose `Applied` reached the coordinator 16 ms after the split.
-The coordinator did not count that report. It credits a child's report to the parent by its own slot map, which probably did not have the child yet; this step is inferred.
-It then sent `AppliedWanted` to shard 1 for two seconds. A shard answers that only for what it has resolved itself, so the call ended in `UNKNOWN`.
+**Who found it.** The simulator, whose seed 9000102 broke `NoNeedlessUnknown`.
 
-The writes were applied, and the answer is not wrong.
+**How it showed.** A batch of writes without IDs prepared on shard 1 and committed. A split carried its intent to the new shard 4, which applied it. The coordinator asked shard 1 about it for two seconds, and then answered `UNKNOWN`.
 
-**What was tried.** The coordinator was made to send `AppliedWanted` also to the shard that now has the participant's slot. The seed still failed: shard 4 got every question and answered none, so it does not remember having resolved the carried intent. The change was taken out.
+**The cause.** The coordinator drops a report from a shard that its map lacks. It then asked only the parent, which had resolved nothing. And the child could not have answered, since every carried attempt is below its GC threshold, and so was forgotten as soon as it was resolved.
 
-**Why the child forgets** was read from the code, and has not been traced. Its GC threshold begins at the cut, and `TxnRecords::resolve` remembers no attempt that started below the threshold, as every carried one did.
-A fix must keep such an attempt apart from one whose loose keys were dropped, also across a change of leader, or a write that was not applied could be acknowledged.
+**A fix that failed** only asked the child too.
+
+**The fix.** The coordinator asks both. A shard remembers an attempt whose loose keys it has applied, however old that attempt is. One whose loose keys the parent had dropped has none left to apply, so the child still never reports it.
+
+**The cost.** Such a batch is answered about half a second late. No format changed.
+
+**The test.** `a_batch_is_acknowledged_although_its_coordinator_hears_late_of_the_child_that_applied_it`. The seed has long since changed course.

@@ -18,5 +18,4 @@ With that fault, seed 585 of `e671e37e` found another bug, which is open. A node
 **The tests.** `a_participant_that_has_not_heard_of_the_split_applies_what_the_child_committed`, the one after it, and `a_cut_between_a_receipt_and_its_record_aborts_no_participant`.
 The two tests that begin `a_parent_that_may_have_lost_its_cut` cover the third cause, and the first in a parent that is in doubt.
 
-**What remains.** The second fix has a price. An attempt that did not commit leaves no record on its ID's shard, so after a cut that shard cannot tell a participant that it has ended. If the release is lost, and then the coordinator and the anchor's majority, the participant's keys stay blocked.
-`a_receipt_frees_a_participant_of_a_lost_anchor_although_its_shard_has_split` is an expected failure that shows this with a repeated request. The first guess was that a committed attempt is stranded too. In two scenarios it was not, even with its ID and its key on different sides of the cut.
+**What remained.** The second fix had a price, which was [keys that stayed blocked](split-silences-receipt.md).

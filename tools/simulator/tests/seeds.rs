@@ -7,8 +7,7 @@ use tallyport_simulator::{Report, STUCK_AFTER, run_seeds, simulate};
 
 /// The seeds that meet an open bug on this code, and how each is expected to fail. See
 /// journal/bugs/simulator/seeds-that-meet-open-bugs.md.
-const EXPECTED_FAILURES: [(u64, &str); 2] =
-    [(1299, "the disk of m0:6379 is KNOWN TO BE OLD"), (1703, "exchange 3043 took 3.01")];
+const EXPECTED_FAILURES: [(u64, &str); 1] = [(1299, "the disk of m0:6379 is KNOWN TO BE OLD")];
 
 fn assert_passed(seed: u64, report: Report) {
     if let Err(violation) = report.verdict
