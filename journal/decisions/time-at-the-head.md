@@ -16,3 +16,10 @@ A pipeline that may have a write without an ID gets that time only after 256 suc
 **Wrong guess.** Half a second at the head looked ample. But with 32 connections on two keys, those of one node commit only 5 times a second and wait over half a second now and then, where the others commit 25 times.
 
 **The cost.** A late command follows the one before it by up to 1.1 seconds, or 1.7 if a fault leaves its outcome unknown, and not at once. The simulator still demands 3 seconds from the read, which its pipelines have not exceeded.
+
+## What is left
+
+A command that reaches the head 2.5 seconds after it was read is in one of two runs, which its node cannot tell apart for another half a second. In one it commits after 0.6 seconds, as it must if a long pipeline is to be served on busy keys. In the other its shard is lost. So either the first is refused, or the second's refusal comes after 3 seconds.
+Release 0.2.0 documents the first, so the late refusal stays. `so_is_one_that_reaches_the_head_with_less_than_a_second_left` is its expected failure.
+
+A pipeline that has a write without an ID gets the other choice, because a client that gives up on it would repeat that write. So an idle cluster refuses the end of such a pipeline if it needs more than 2 seconds, at fewer than 128 commits a second. The interface requires that, and a test holds the node to it.

@@ -12,6 +12,6 @@ In a pipeline that was far ahead of its replies, each single success restarted t
 
 **The cost.** A load that has had a failure, and then gets fewer than 128 successes in 2 seconds, has the input that the node holds refused.
 
-**What remains.** A long pipeline that only succeeds still takes as long as it needs, and its first refusal can come [late](../../../docs/known-bugs.md#late-or-refused-replies).
+**What remains.** A long pipeline that only succeeds still takes as long as it needs, and its first refusal can come [late](../../decisions/time-at-the-head.md#what-is-left).
 
 **The test.** `nor_does_it_keep_a_load_waiting_that_is_far_ahead`. With only this fix added to `12fce2c3`, the seed passes.

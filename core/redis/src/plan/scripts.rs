@@ -12,7 +12,7 @@ use tallyport_model::{
     users::User,
 };
 
-pub use self::snapshot::{Place, Snapshot};
+pub use self::snapshot::{Place, Snapshot, continues_scan};
 use crate::{
     acl::Policy,
     error::{Result, SCRIPT_WAITS_TOO_OFTEN},

@@ -49,6 +49,12 @@ struct Reading {
     output: Output,
 }
 
+/// Whether a scan begins where one of these has ended.
+pub fn continues_scan(scope: Scope, known: &[(Scope, KeyScan)]) -> bool {
+    let Scope::Names { from, .. } = scope else { return false };
+    known.iter().any(|(_, scan)| scan.next == Some(from))
+}
+
 /// One run of a script against a snapshot.
 pub struct Replay<'a> {
     snapshot: &'a Snapshot,
@@ -90,12 +96,10 @@ impl Snapshot {
     pub fn expire(&mut self) {
         (self.is_stale, self.has_failed) = (true, true);
         self.setbacks += MAX_SETBACKS;
-        // A scan only proposes, and each read asks for what it has missed. To fetch several again would
-        // use up the time for which a reservation holds writers back.
-        self.key_scans.retain(|(scope, _)| matches!(scope, Scope::Names { .. }));
-        if self.key_scans.len() == 1 {
-            self.key_scans.clear();
-        }
+        // A scan only proposes, and each page's read asks for what it has missed. To fetch many pages again
+        // would use up the time for which a reservation holds writers back.
+        let has_pages = self.key_scans.iter().any(|(it, _)| continues_scan(*it, &self.key_scans));
+        self.key_scans.retain(|(scope, _)| has_pages && *scope != Scope::Count);
     }
 
     /// Takes a newer read, and returns the places that are to be reserved because they keep changing.

@@ -10,7 +10,7 @@ use tallyport_model::{
     step::{Kind, Output},
 };
 
-use crate::{limits::MAX_SCAN_COUNT, reply::ReplyFormat};
+use crate::{limits::MAX_SCAN_COUNT, plan::scripts::continues_scan, reply::ReplyFormat};
 
 /// A scan asks for so many times the names that the script has had.
 const REACH: usize = 3;
@@ -19,20 +19,22 @@ const REACH: usize = 3;
 pub fn widen(wanted: Scope, known: &[(Scope, KeyScan)]) -> Scope {
     let Scope::Names { from, count } = wanted else { return wanted };
     let was_tried = |it: &Scope| matches!(*it, Scope::Names { from: other, .. } if other == from);
-    let goes_on = known.iter().any(|(_, scan)| scan.next == Some(from));
-    if !goes_on || known.iter().any(|(scope, _)| was_tried(scope)) {
+    if !continues_scan(wanted, known) || known.iter().any(|(scope, _)| was_tried(scope)) {
         return wanted;
     }
     let names: usize = known.iter().map(|(_, scan)| scan.names.len()).sum();
     Scope::Names { from, count: count.max((REACH * names).min(MAX_SCAN_COUNT as usize) as u32) }
 }
 
-/// The result of a scan, if it is one of these or begins within one that asked for more.
+/// The result of a scan, if it is one of these or begins within one that has run ahead.
 pub fn find(wanted: Scope, known: &[(Scope, KeyScan)]) -> Option<KeyScan> {
     known.iter().find_map(|(scope, scan)| match (*scope, wanted) {
         _ if *scope == wanted => Some(scan.clone()),
         (Scope::Names { from: first, count: most }, Scope::Names { from, count })
-            if count < most && first <= from && scan.next.is_none_or(|next| from < next) =>
+            if count < most
+                && first <= from
+                && scan.next.is_none_or(|next| from < next)
+                && continues_scan(*scope, known) =>
         {
             Some(page_of(scan, from, count))
         }
