@@ -463,9 +463,9 @@ mod tests {
     fn a_script_may_start_again_at_a_lower_time_only_if_it_was_told_that_since_it_began() {
         let mut history = History::default();
         history.exchanges.push(Exchange::new(0, Statement::Unordered(true), false));
-        history.note_told(0, Some(750));
+        history.note_told(0, Some(750), 0);
         history.note_start(0, Some(765));
-        history.note_told(0, Some(760));
+        history.note_told(0, Some(760), 0);
         history.note_start(0, Some(760));
         assert_eq!(Vec::from_iter(history.exchanges[0].restart_walls()), [765, 760]);
     }
