@@ -639,11 +639,11 @@ fn a_pipeline_of_large_scattered_writes_is_finished_before_its_client_would_repe
 }
 
 /// When the last command of a long pipeline is refused, if the successes before it take so long.
-fn refusal_behind_successes(millis: u64) -> u64 {
-    let mut harness = Harness::new(&on_one_key(PROMPT_RUN + 1));
+fn refusal_behind_successes(count: usize, millis: u64) -> u64 {
+    let mut harness = Harness::new(&on_one_key(count));
     harness.answer(1900, success);
     harness.answer(millis - 1900, success);
-    (2..PROMPT_RUN).for_each(|_| _ = harness.answer(0, success));
+    (3..count).for_each(|_| _ = harness.answer(0, success));
     // Its shard has been lost, so the node lets it wait for the 2 seconds that it is told to.
     let (_, _, begun) = harness.poll().expect("the last command starts");
     harness.now.max(begun + 2000)
@@ -651,14 +651,14 @@ fn refusal_behind_successes(millis: u64) -> u64 {
 
 #[test]
 fn a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_read() {
-    assert!(refusal_behind_successes(1900) <= 3000);
+    assert!(refusal_behind_successes(PROMPT_RUN + 1, 1900) <= 3000);
 }
 
 /// An expected failure: journal/decisions/time-at-the-head.md says why.
 #[test]
 #[should_panic(expected = "the refusal is late")]
 fn so_is_one_that_reaches_the_head_with_less_than_a_second_left() {
-    assert!(refusal_behind_successes(2500) <= 3000, "the refusal is late");
+    assert!(refusal_behind_successes(2 * PROMPT_RUN, 2500) <= 3000, "the refusal is late");
 }
 
 /// A loader writes so many commands at a time, so many microseconds apart, unless the node is not reading.

@@ -24,6 +24,8 @@ A second reading of the replay confirmed that the product was right. Calls 3534 
 
 The seed now passes, with the same product and the same messages. `a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half` shows that half an expiry is still caught, both in what was read and in the reply.
 
+A later seed met the same mistake in an `SMOVE` whose earlier tries had named the destination, and had been outdated. Only the keys of the last try now count as read, and that test has such a try.
+
 ## The campaign on `b0d99276`
 
 It ran 20,000 ordinary seeds (13000000 to 13009999, and 14000000 to 14009999), of which four failed, and the same disasters, of which two failed.

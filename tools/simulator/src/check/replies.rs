@@ -131,9 +131,11 @@ impl Replay<'_> {
                 let keys = BTreeSet::from_iter(self.keys_for(statement));
                 let heard = self.history.exchanges[number].replies.last();
                 let number = *calls.last()?;
-                let is_read = |key: &&Blob| {
-                    calls.iter().any(|&call| self.keys_of(&self.calls[call]).contains(key))
-                };
+                // A try that was outdated has no part in the reply.
+                let last_try = calls.iter().rev().map(|&call| &self.calls[call]);
+                let last_try = last_try.take_while(|it| it.answer() != Some(&Answer::Outdated));
+                let is_read =
+                    |key: &&Blob| last_try.clone().any(|call| self.keys_of(call).contains(key));
                 let replies = self.moments(last, *at).into_iter().filter_map(|moment| {
                     // Nobody has made the shard of an unread key delete it, but the reply must be
                     // right for a state in which it has gone with its twin.

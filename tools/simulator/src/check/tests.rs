@@ -242,6 +242,10 @@ fn a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half() {
             heard: Some(Time(100)),
             ..Exchange::new(0, Statement::Lone(command.clone()), false)
         });
+        let steps = vec![step(&keys[1], Op::Exists { field: None })];
+        let mut first_try = Request::Write { steps, idempotency_key: None };
+        let call = story.history.send_for(&mut first_try, vec![0], Time(3), Timestamp(0));
+        story.history.hear(call, Answer::Outdated, Time(4));
         let steps = keys[..found.len()].iter().map(|it| answered(it, Op::Exists { field: None }));
         let mut read = Request::Read(steps.collect());
         let call = story.history.send_for(&mut read, vec![0], Time(5), Timestamp(0));

@@ -1,6 +1,6 @@
 //! The splits that the planner makes by itself, and what a cut does with rows and with waiting requests.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use tallyport_model::{
     Blob, GroupId, Slot, SlotMap,
@@ -9,7 +9,6 @@ use tallyport_model::{
     rows::names::Prefix,
     step::{Claimant, Lifetime, Op, Output, Reservation, Step, WriteOp},
 };
-use tallyport_node::Input;
 
 use super::{
     SHARDS, cluster, cluster_with, fenced_nodes::trust_beside_a_dead_node,
