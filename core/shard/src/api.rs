@@ -141,6 +141,8 @@ pub struct Tuning {
     pub evaluator: Option<Evaluator>,
     /// The pace of the worker that the shard is on.
     pub long_scripts: ScriptPace,
+    /// The memory that it shares with its node's other shards.
+    pub shared_room: crate::SharedRoom,
 }
 
 impl Tuning {
@@ -183,6 +185,7 @@ impl Default for Tuning {
             split_rate: 48 << 20,
             evaluator: None,
             long_scripts: ScriptPace::default(),
+            shared_room: Default::default(),
         }
     }
 }
