@@ -545,6 +545,27 @@ fn a_success_now_and_then_does_not_keep_a_failing_queue_waiting() {
     assert!(harness.now <= 3000, "the last reply came at {}", harness.now);
 }
 
+/// The node is short of memory, so it leaves most of the input unparsed.
+#[test]
+fn nor_does_it_keep_a_load_waiting_that_is_far_ahead() {
+    let mut harness = Harness::new(&on_one_key(10_000));
+    harness.session.limit_pipeline(BUFFER_BYTES);
+    let mut fails = [true, false, false].into_iter().cycle();
+    while let Some((id, request, begun)) = harness.poll() {
+        let deadline = begun + REQUEST_TIME.as_millis() as u64;
+        let (millis, answer) = match fails.next().unwrap() {
+            true => (300, Answer::Unavailable),
+            false => (20, success(&request)),
+        };
+        let has_time = harness.now + millis <= deadline;
+        harness.now += if has_time { millis } else { 0 };
+        let answer = if has_time { answer } else { Answer::Overloaded };
+        harness.session.respond(id, Response::Answer(answer));
+        harness.take_replies();
+        assert!(harness.now <= 3000, "a reply came at {}", harness.now);
+    }
+}
+
 #[test]
 fn the_waits_of_calls_that_are_not_requests_do_not_add_up() {
     let unknown = "UNKNOWN send the same change again";
@@ -617,16 +638,27 @@ fn a_pipeline_of_large_scattered_writes_is_finished_before_its_client_would_repe
     assert!(unsent.next().is_none() && harness.now < 2000, "it took {} ms", harness.now);
 }
 
+/// When the last command of a long pipeline is refused, if the successes before it take so long.
+fn refusal_behind_successes(count: usize, millis: u64) -> u64 {
+    let mut harness = Harness::new(&on_one_key(count));
+    harness.answer(1900, success);
+    harness.answer(millis - 1900, success);
+    (3..count).for_each(|_| _ = harness.answer(0, success));
+    // Its shard has been lost, so the node lets it wait for the 2 seconds that it is told to.
+    let (_, _, begun) = harness.poll().expect("the last command starts");
+    harness.now.max(begun + 2000)
+}
+
 #[test]
 fn a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_read() {
-    let mut harness = Harness::new(&on_one_key(PROMPT_RUN + 1));
-    harness.answer(1900, success);
-    (1..PROMPT_RUN).for_each(|_| _ = harness.answer(0, success));
-    // Its shard has been lost, so the node lets it wait for the 2 seconds that it is told to.
-    let (id, _, begun) = harness.poll().expect("the last command starts");
-    harness.now = harness.now.max(begun + 2000);
-    harness.session.respond(id, Response::Answer(Answer::Unavailable));
-    assert!(harness.now <= 3000, "the last reply came at {} ms", harness.now);
+    assert!(refusal_behind_successes(PROMPT_RUN + 1, 1900) <= 3000);
+}
+
+/// An expected failure: journal/decisions/time-at-the-head.md says why.
+#[test]
+#[should_panic(expected = "the refusal is late")]
+fn so_is_one_that_reaches_the_head_with_less_than_a_second_left() {
+    assert!(refusal_behind_successes(2 * PROMPT_RUN, 2500) <= 3000, "the refusal is late");
 }
 
 /// A loader writes so many commands at a time, so many microseconds apart, unless the node is not reading.

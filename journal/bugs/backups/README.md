@@ -49,7 +49,7 @@
 | [s3-one-hung-upload](s3-one-hung-upload.md) | An upload could use up all of the time for retries by itself, and it is now always tried a second time. |
 | [s3-outage](s3-outage.md) | A failed upload ended the command within seconds, and is now tried again for as long as an outage of the cluster is waited out. |
 | [s3-passing-conflict](s3-passing-conflict.md) | A 409 on a plain upload, which passes by itself, ended the command with status 1. |
-| [s3-silent](s3-silent.md) | A backup ignored `SIGTERM` for as long as a request to a silent bucket lasted, so the wait for each request ends with the command's time. |
+| [s3-silent](s3-silent.md) | A backup ignored `SIGTERM` for as long as a request to a silent bucket lasted, so a supervisor would kill it before it said which checkpoint was its last. |
 | [s3-slow-upload](s3-slow-upload.md) | Each request had 30 seconds in all, and a transfer now has as long as its size needs. |
 | [stale-follower-rewrites-users](stale-follower-rewrites-users.md) | A `restore --follow` that woke after the promotion gave the cluster its old users and periods, and the cluster now refuses those. |
 | [standby-drops-common-patterns](standby-drops-common-patterns.md) | The rules that both sides give named each key pattern twice, and they now name it once. |
@@ -57,8 +57,8 @@
 | [standby-ignores-narrowing](standby-ignores-narrowing.md) | A follower took any rules without a password for opening the standby's own `default`, and it now takes those that only remove rights. |
 | [standby-keeps-old-retention](standby-keeps-old-retention.md) | A restore compared only the first shard's periods with the backup's, and it now asks every shard. |
 | [standby-keeps-shared-password](standby-keeps-shared-password.md) | Rules of `default` that had always matched the backup's counted as the operator's alone. |
-| [standby-shard-falls-behind](standby-shard-falls-behind.md) | A standby was of no use once a recovery had cost one shard a round, and the follower now catches that shard up. |
-| [stop-among-frozen](stop-among-frozen.md) | `backup --follow` took 34 seconds to stop among frozen nodes, since it looked at the time only between tries. |
+| [standby-shard-falls-behind](standby-shard-falls-behind.md) | If a recovery cost a standby's shard changes that the others had applied, `restore --follow` and `promote` both refused for good. |
+| [stop-among-frozen](stop-among-frozen.md) | With all five nodes of a cluster frozen, `backup --follow` took 34 seconds to stop, where the manual says 5. |
 | [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | It dropped a narrowing whose patterns it could not compare, and kept one that the first cluster had undone. Strangers now get what both operators allow. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |
 | [standby-reopens-default](standby-reopens-default.md) | A follower took the operator's rules for `default` for a backup's, and the standby now remembers the very rules that a backup gave. |

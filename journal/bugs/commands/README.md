@@ -23,7 +23,7 @@
 | [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
-| [scanning-script-starves](scanning-script-starves.md) | This bug is open: while other clients create keys, a script that scans many pages before it writes never finishes. |
+| [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
 | [stalled-disk-keeps-lister](stalled-disk-keeps-lister.md) | When a lower address joined while the lowest one's disk hung, both counted all keys for as long as it hung. |
 | [every-master-by-hand](every-master-by-hand.md) | This bug is open: every master answers a plain redis-py connection, and one that takes the name `all-keys` after its program has fetched a map. |
 | [lost-shard-stops-loaded-scripts](lost-shard-stops-loaded-scripts.md) | Every search for a script needed the shard that counts flushes. |
@@ -48,7 +48,7 @@
 | [uncompiled-script-is-refused](uncompiled-script-is-refused.md) | A script on one key was sent to its session when its leader had compiled too much in that turn, and failed there. |
 | [upgrade-refuses-resend](upgrade-refuses-resend.md) | A resend got an error instead of its first reply if the previous release had committed a script that this one refuses. |
 | [upgrade-refuses-resent-load](upgrade-refuses-resent-load.md) | A committed ID got an error after an upgrade if its block loaded a source with a zero byte, or if its script named `arg` beside 200 locals. |
-| [lua-differs-silently](lua-differs-silently.md) | This bug is open: most corners in which Luau differs now give Redis's answer or an error, but those that come from the layout of its tables do not. |
+| [lua-differs-silently](lua-differs-silently.md) | This bug is open: most such corners now give Redis's answer or an error, but those that come from the layout of Luau's tables, or that the last release promised, do not. |
 | [blind-call-gets-other-error](blind-call-gets-other-error.md) | A call whose reply a script ignored failed only at the commit, which knew neither the command nor its line. |
-| [many-scripts-exist](many-scripts-exist.md) | `SCRIPT EXISTS` went through all of its names again after each question to a shard. |
-| [expired-restore-breaks-watch](expired-restore-breaks-watch.md) | `RESTORE` with a time that had passed made its key and deleted it, which broke a watch. |
+| [many-scripts-exist](many-scripts-exist.md) | It went through all of its names again after each question to a shard, and now goes on from where it was. |
+| [expired-restore-breaks-watch](expired-restore-breaks-watch.md) | `RESTORE ... ABSTTL` with a past time made the key and deleted it, and now makes nothing. |

@@ -49,7 +49,7 @@
 | [own-disk-after-split](own-disk-after-split.md) | A node's own disk, put back after an older copy was trusted, ignored the cluster's map and never said that it had diverged. |
 | [own-disks-called-old](own-disks-called-old.md) | This bug is open: among four or more nodes, an old disk writes in its other groups, so the node's own disk lacks those writes when it is put back, and its shard waits for `trust-disk`. |
 | [paused-original](paused-original.md) | An original that was only paused wrote over the file that said it was rolled back, so its copy now replaces that file with a new one. |
-| [planned-reboot](planned-reboot.md) | A planned reboot beside a dead node serves on [a seal](../../decisions/seals.md), from five nodes up or after SIGUSR1, and the bug stays open only for a bare SIGTERM in a smaller cluster. |
+| [planned-reboot](planned-reboot.md) | A planned reboot beside a dead node serves on a seal, from five nodes up or after SIGUSR1, and the bug stays open only for a bare SIGTERM in a smaller cluster. |
 | [power-cut-bad-disk](power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
 | [power-cut-new-address](power-cut-new-address.md) | This bug is open, and is the price of a worse one's fix: if every node reboots and one comes back at a new peer address, its shards wait for `trust-disk`. |
 | [power-cut-new-fingerprint](power-cut-new-fingerprint.md) | This bug is open, and is the price of a worse one's fix: if machines draw a new ID at each boot, or their file system numbers its inodes anew at each mount and has no times of birth, every reboot counts as a move. |
@@ -85,7 +85,7 @@
 | [witness-in-later-change](witness-in-later-change.md) | A witness that gave up its rows for a snapshot of a joint change stopped counting, so an old disk could elect an old log, and a witness now counts in the middle of a later change too. |
 | [witness-without-rows](witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |
 | [forced-term-without-entry](forced-term-without-entry.md) | Survivors that learnt a rebuild's term could elect a log without its entry, and such a log is now refused. |
-| [wait-ends-under-plan](wait-ends-under-plan.md) | A group could elect a leader by itself after `trust-disk` had read its logs, and the replicas that are read are now held. |
+| [wait-ends-under-plan](wait-ends-under-plan.md) | **Fixed.** A replica that has been read for a rebuild records that on its disk, and helps to elect nobody until its group has a leader. |
 | [word-forgotten-at-restart](word-forgotten-at-restart.md) | A node that restarted after `trust-disk` had read its logs waited for the command to be run again, so the word is now stored too. |
 | [map-shrinks-onto-lost-voter](map-shrinks-onto-lost-voter.md) | The shard map's group could be left shrinking towards a lost voter and one that waited for it, and now keeps a leaving voter instead. |
-| [ticket-holder-dies](ticket-holder-dies.md) | A node waits after a planned reboot if the peer that gave it its ticket has died meanwhile, which is open. |
+| [ticket-holder-dies](ticket-holder-dies.md) | **Open.** Among fewer than five nodes, a node that shuts down keeps a ticket from just one peer. If that peer dies before the node is back, the node's replicas wait for it. |

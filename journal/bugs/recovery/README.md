@@ -33,7 +33,7 @@
 | [recover-known-retry](recover-known-retry.md) | A second `tallyport recover` could list a write only as not applied, although a retry had made it, so an operator would have made it twice. |
 | [recover-loses-running-node](recover-loses-running-node.md) | The one node with a current disk held back and ignored the poll, so `recover` advised naming it as lost, and then rebuilt every shard without it. |
 | [recover-open-beside-retry](recover-open-beside-retry.md) | `tallyport recover` could list a write only as not applied although a retry had applied it, if the intent of the first attempt was still open. |
-| [recover-plans-for-serving-shard](recover-plans-for-serving-shard.md) | `tallyport recover` listed a shard that had regained its majority, and refused only once that listing had been accepted. |
+| [recover-plans-for-serving-shard](recover-plans-for-serving-shard.md) | It listed a shard that served as lost, and refused only once that listing had been accepted. |
 | [recover-record-copies](recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
 | [recover-remembered-commit](recover-remembered-commit.md) | `tallyport recover` could list a write as not applied, which a coordinator then had the rebuilt shard apply, so an operator would have made it twice. |
 | [recover-revived-abort](recover-revived-abort.md) | A survivor that was a deposed leader could abort its part of a committed transaction, and `tallyport recover` did not list that transaction. |
@@ -67,4 +67,4 @@
 | [child-drops-its-copy](child-drops-its-copy.md) | A recovery just after a split could drop all of the new shard's keys, if its survivor's log ended at the wrong chunk. |
 | [trimmed-commit](trimmed-commit.md) | This bug is open: a survivor's intent is completed only while some log or coordinator still has its commit. |
 | [resend-after-lost-id](resend-after-lost-id.md) | This bug is open: only the ID's shard keeps a receipt, so the other shards take a resend for a new transaction. |
-| [carried-intents-forgotten](carried-intents-forgotten.md) | This bug is open: after a failover just behind a split's cut, an intent on the new shard can hold its keys for a second. |
+| [carried-intents-forgotten](carried-intents-forgotten.md) | After a failover just behind a split's cut, the parent passed on no `Release`, so an intent on the new shard held its keys until it asked. |

@@ -9,7 +9,7 @@
 | [open-seeds](open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
 | [operator-asks-newcomers](operator-asks-newcomers.md) | This fault of the simulator is fixed: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |
 | [parallel-commits](parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
-| [seeds-that-meet-open-bugs](seeds-that-meet-open-bugs.md) | This bug is open: a long pipeline can have a reply after just over 3 seconds. |
+| [seeds-that-meet-open-bugs](seeds-that-meet-open-bugs.md) | Two seeds were expected to fail for a time, and both of their bugs have been fixed. |
 | [simulator-checks](simulator-checks.md) | Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [operator-forgets-its-word](operator-forgets-its-word.md) | The simulated operator would not trust a moved disk again after its first trust had fenced a node. |
 | [operator-leaves-one-address-to-two](operator-leaves-one-address-to-two.md) | The simulated operator ran `trust-disk` before ending a conflict of addresses, so it could not reach the shard map. |
@@ -18,5 +18,5 @@
 | [bound-on-time-falls](bound-on-time-falls.md) | The check of a restarted script's lifetimes missed that a node's bound on the time can fall. |
 | [number-in-another-key](number-in-another-key.md) | The check of the filtered feed took a number in another key for a message, and so saw a repeat. |
 | [reserved-keys-count](reserved-keys-count.md) | The check forbade a later expiry in a read of one key, although that read reserved others too. |
-| [last-campaign](last-campaign.md) | Fresh seeds on the finished code found a wait that needs `recover`, a recovery that was safely refused, and needless `UNKNOWN`s at splits. |
+| [last-campaign](last-campaign.md) | Commit `3175a147` ran 23,250 ordinary seeds (11000000 to 11011499, and 12000000 to 12011749), of which four failed, and the same disasters, of which one failed. |
 | [rows-of-removed-replica](rows-of-removed-replica.md) | **Who found it.** Disaster 91000098, in a campaign on frozen rows. It fails in the same way with that gate shut. |

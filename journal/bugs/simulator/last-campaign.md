@@ -8,7 +8,7 @@ None of these seeds lost data or gave a wrong answer. The product was not change
 |---|---|---|
 | 11002625 | The cluster did not recover. | The shard map's group was replacing a voter when another lost its disk, and a power cut followed. The demoted voter had the best log, and knew that it was a learner. The other two still needed its vote, which their logs could not get. So `trust-disk` found no trusted majority, and named `recover`, which the simulator's operator does not run. |
 | disaster 11002979 | `recover` was refused. | Two of five nodes were lost while a third one's replicas did not yet vote. `recover` read them then, and planned to rebuild four shards, which elected leaders within 0.4 seconds. It noticed only at its last poll, 28 seconds later, changed nothing, and asked to be run again. |
-| 11003216, 12005219 | A batch got `UNKNOWN` with no fault. | Each was sent under 0.1 seconds before a cut, and was answered after two. That is the pattern of [an open bug](../transactions/applied-by-unknown-child.md). Their messages were not traced. |
+| 11003216, 12005219 | A batch got `UNKNOWN` with no fault. | Each was sent under 0.1 seconds before a cut, and was answered after two. That is the pattern of [a bug that has since been fixed](../transactions/applied-by-unknown-child.md). Their messages were not traced. |
 | 12010126 | The check could not explain an `SMOVE` that answered 0. | The check asks too much. Both keys had been given one expiry time. The command read only its source, 18 ms after that time, and found it gone, so 0 is right whatever the destination held. `right_reply` required all of a statement's keys to have expired together, even one that was not read. |
 
 [The first](../old-disks/demoted-voter-has-the-end.md) and [the second](../recovery/recover-plans-for-serving-shard.md) have been fixed.
@@ -23,6 +23,8 @@ A second reading of the replay confirmed that the product was right. Calls 3534 
 | **Take an unread twin to have gone too** | Chosen. A key that any of the statement's calls read is judged as before, and the reply must be right for the state after the whole expiry. |
 
 The seed now passes, with the same product and the same messages. `a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half` shows that half an expiry is still caught, both in what was read and in the reply.
+
+A later seed met the same mistake in an `SMOVE` whose earlier tries had named the destination, and had been outdated. Only the keys of the last try now count as read, and that test has such a try.
 
 ## The campaign on `b0d99276`
 

@@ -55,6 +55,7 @@ pub fn is_copied(row: &[u8], slots: &Range<Slot>) -> bool {
         | RecordRow::Ownership
         | RecordRow::Handover
         | RecordRow::Frozen
+        | RecordRow::LossyCut
         | RecordRow::SplitProgress => false,
     })
 }

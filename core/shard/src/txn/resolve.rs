@@ -98,6 +98,8 @@ impl Leader {
         let mut certain_after = BatchId::NONE;
         if intent.tied.is_some() {
             certain_after = self.outbox.open_batch();
+            // The report may be asked for again, and an intent that a cut has carried is below the threshold.
+            self.txn_records.remember_resolved(attempt);
             report(ToCoordinator::Applied { attempt }, intent.coordinator, &mut self.outbox);
         }
         let (plan, stamp) =
@@ -211,6 +213,7 @@ impl Leader {
 
     /// Drops the loose keys that have waited too long, and asks about the other intents that have.
     pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
+        self.gate.open_if_overdue(&self.intents, &self.tuning, clock);
         let due = self.intents.find_due(clock.now(), txn_context!(self));
         for &attempt in &due.stranded {
             if !self.batch_is_full()

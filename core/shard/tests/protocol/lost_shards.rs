@@ -152,9 +152,17 @@ fn acknowledged_by_a_lost_anchor(harness: &mut Harness, line: &str) {
     harness.shard('a').cut_off();
 }
 
+/// The anchor of [`TRADE`] will commit it, and be heard by nobody, even as the shard of its ID.
+fn silence_anchor_of_trade(harness: &mut Harness) {
+    [Resolve, Push, CheckStatus, CheckReceipt, Decided]
+        .into_iter()
+        .for_each(|it| harness.delay(it));
+}
+
 /// Lets the anchor be heard again, so that the harness finds nothing left over.
 fn restore_anchor(harness: &mut Harness) {
-    [Resolve, Push, CheckStatus].into_iter().for_each(|kind| drop(harness.intercept(kind)));
+    let kinds = [Resolve, Push, CheckStatus, CheckReceipt];
+    kinds.into_iter().for_each(|kind| drop(harness.intercept(kind)));
 }
 
 #[test]
@@ -192,7 +200,7 @@ fn and_gives_it_the_receipt() {
 #[test]
 fn and_does_so_if_it_heard_of_the_commit_only_after_it_had_given_up() {
     let mut harness = Harness::new();
-    [Resolve, Push, CheckStatus, Decided].into_iter().for_each(|kind| harness.delay(kind));
+    silence_anchor_of_trade(&mut harness);
     assert_eq!(harness.run(TRADE), "Unknown");
     harness.allow(Decided);
     harness.pass(1000);
@@ -203,7 +211,7 @@ fn and_does_so_if_it_heard_of_the_commit_only_after_it_had_given_up() {
 #[test]
 fn a_coordinator_that_has_not_heard_from_the_anchor_tells_a_participant_nothing() {
     let mut harness = Harness::new();
-    [Resolve, Push, CheckStatus, Decided].into_iter().for_each(|kind| harness.delay(kind));
+    silence_anchor_of_trade(&mut harness);
     assert_eq!([harness.run(TRADE), harness.run("GET b")], ["Unknown", "Unavailable"]);
     restore_anchor(&mut harness);
     harness.pass(1000);
@@ -221,12 +229,14 @@ fn a_coordinator_tells_a_participant_of_an_abort_whose_release_was_lost() {
     }
 }
 
-#[test]
-fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
+/// Other trades turn the coordinator's table over, before the participant can be told of a commit.
+fn crowd_out_an_outcome(has_noticed_loss: bool) {
     let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_outcome_bytes = 1000);
     acknowledged_by_a_lost_anchor(&mut harness, TRADE);
     harness.delay(Status);
-    assert_eq!(harness.run("GET a1"), "Unavailable");
+    if has_noticed_loss {
+        assert_eq!(harness.run("GET a1"), "Unavailable");
+    }
     for number in 0..20 {
         assert_eq!(harness.run(&format!("SET b{number} 1, SET c{number} 1")), "ok");
         harness.pass(20);
@@ -234,6 +244,16 @@ fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
     harness.intercept(Status);
     assert_eq!(harness.run("GET b"), "9");
     restore_anchor(&mut harness);
+}
+
+#[test]
+fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
+    crowd_out_an_outcome(true);
+}
+
+#[test]
+fn nor_is_it_if_nothing_has_been_sent_to_that_shard_since() {
+    crowd_out_an_outcome(false);
 }
 
 /// Shard `a` is the anchor, `b` has the receipt, and `c` is a further participant.

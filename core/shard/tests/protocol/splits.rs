@@ -310,21 +310,69 @@ fn a_child_applies_the_commits_that_were_added_to_its_handover_once_the_upgrade_
     }
 }
 
-/// An expected failure: journal/bugs/recovery/carried-intents-forgotten.md says why.
 #[test]
-#[should_panic(expected = "a granted Prepare is refused")]
-fn a_parents_new_leader_refuses_no_prepare_whose_intent_the_cut_has_carried() {
-    let mut harness = Harness::new();
-    let copy = Copy::make_whole(&mut harness);
-    harness.prepare("SET a 1, SET d 1");
+fn a_child_is_told_to_release_a_carried_intent_whichever_leader_its_parent_has() {
+    for fails_over in [false, true] {
+        // The split never ends, so the harness must not check that its shards fall idle.
+        let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+        let copy = Copy::make_whole(&mut harness);
+        harness.delay(Prepared);
+        harness.send("SET a 1, SET d 1");
+        copy.cut(&mut harness, true);
+        harness.intercept(Prepared);
+        if fails_over {
+            elect_parent(&mut harness, 2);
+        }
+        // The parent refuses this copy, although it has granted the first.
+        [Release, Prepare].into_iter().for_each(|kind| harness.delay(kind));
+        harness.repeat(Prepare);
+        let from_coordinator = harness.intercept(Release);
+        assert_eq!(from_coordinator.len(), 1);
+        harness.delay(Release);
+        harness.deliver(&from_coordinator);
+        assert_eq!(harness.intercept(Release).len(), 1, "nothing is passed on");
+    }
+}
+
+/// Runs a transaction on shard `b` whose ID is on shard `d`, and cuts that shard before `b` hears how it has
+/// ended. From then on `b` can reach only the child. Returns what a read of its key gets.
+fn read_by_the_childs_word(line: &str, may_freeze: bool) -> String {
+    // The child stands in for its parent, so the harness must not check that its shards fall idle.
+    let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+    let mut copy = Copy::make_whole(&mut harness);
+    [Resolve, Release, Push, CheckStatus, Status].into_iter().for_each(|kind| harness.delay(kind));
+    let ticket = harness.send(line);
+    for kind in [Resolve, Release] {
+        let letters = harness.intercept(kind).into_iter().filter(|letter| !letter.involves('b'));
+        harness.delay(kind);
+        harness.deliver(&Vec::from_iter(letters));
+    }
+    assert_eq!(harness.wait(ticket), harness.run("OUTCOME d7"));
     harness.kill_coordinator();
-    copy.cut(&mut harness, true);
-    let answers = harness.sent(Prepared);
-    harness.repeat(Prepare);
-    assert_eq!(harness.sent(Prepared), answers);
-    harness.fail_over('d');
-    harness.repeat(Prepare);
-    assert_eq!(harness.sent(Prepared), answers, "a granted Prepare is refused");
+    copy.pass(&mut harness, 200);
+    copy.cut(&mut harness, may_freeze);
+    let rows = copy.finish(&mut harness);
+    harness.intercept(Status);
+    assert_eq!(harness.report('b').open_intents, 1);
+    let child = Shard::elect(rows, &Default::default(), Clock::new(harness.now, Timestamp(0)));
+    *harness.shard('d') = child;
+    harness.shard('d').leader.begin_splits(CHILD, &[]);
+    harness.pass(2000);
+    harness.run("GET b")
+}
+
+#[test]
+fn a_child_tells_how_every_attempt_has_ended_whose_receipt_it_has() {
+    let long = "x".repeat(2000);
+    for anchor in ["a", "d"] {
+        let commits = format!("ID d7, ADD b 1, SET {anchor} {long}");
+        let aborts = format!("{commits}, IF {anchor}1 GE 1");
+        assert_eq!(read_by_the_childs_word(&commits, true), "11", "{anchor} is the anchor");
+        assert_eq!(read_by_the_childs_word(&aborts, true), "10", "{anchor} is the anchor");
+        // For all that the child can tell, an earlier release made this cut.
+        assert_eq!(read_by_the_childs_word(&commits, false), "11", "{anchor} is the anchor");
+        assert_eq!(read_by_the_childs_word(&aborts, false), "Unavailable");
+    }
 }
 
 #[test]

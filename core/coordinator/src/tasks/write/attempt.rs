@@ -72,8 +72,7 @@ impl Write {
         for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
             let is_due = !batch.is_ordered && !is_claiming || next == Some(batch.shard);
             if index != self.anchor && batch.sent.is_none() && is_due {
-                let key =
-                    self.idempotency_key.as_ref().filter(|_| self.receipt != Some(self.anchor));
+                let key = self.idempotency_key.as_ref();
                 let (steps, id) = (batch.steps.clone(), key.map(|key| key.id.clone()));
                 let (id, far_id) =
                     if self.receipt == Some(index) { (id, None) } else { (None, id) };
@@ -110,7 +109,7 @@ impl Write {
         for batch in self.participants().filter(|batch| batch.sent.is_some()) {
             context.send(batch.shard, ToShard::Release { attempt }, now);
         }
-        context.recent_attempts.note_aborted(attempt, &self.shard_batches.batches);
+        context.recent_attempts.note_aborted(attempt, &self.shard_batches.batches, now);
         self.shard_batches.reset();
         self.phase = Phase::Idle { until: now };
     }

@@ -22,6 +22,7 @@ pub struct Snapshot {
     /// Each key's steps in order. A step's output depends only on the earlier steps on its key.
     by_key: HashMap<Blob, Vec<Reading>>,
     bytes: usize,
+    /// The names of each are in the order of their cursors.
     pub key_scans: Vec<(Scope, KeyScan)>,
     /// Whether it may only be used to guess which steps the script will take.
     pub is_stale: bool,
@@ -50,6 +51,12 @@ struct Reading {
     number: usize,
     op: Op,
     output: Output,
+}
+
+/// Whether a scan begins where one of these has ended.
+pub fn continues_scan(scope: Scope, known: &[(Scope, KeyScan)]) -> bool {
+    let Scope::Names { from, .. } = scope else { return false };
+    known.iter().any(|(_, scan)| scan.next == Some(from))
 }
 
 /// One run of a script against a snapshot.
@@ -93,7 +100,10 @@ impl Snapshot {
     pub fn expire(&mut self) {
         (self.is_stale, self.has_failed) = (true, true);
         self.setbacks += MAX_SETBACKS;
-        self.key_scans.clear();
+        // A scan only proposes, and each page's read asks for what it has missed. To fetch many pages again
+        // would use up the time for which a reservation holds writers back.
+        let has_pages = self.key_scans.iter().any(|(it, _)| continues_scan(*it, &self.key_scans));
+        self.key_scans.retain(|(scope, _)| has_pages && *scope != Scope::Count);
     }
 
     /// Takes a newer read, and returns the places that are to be reserved because they keep changing.
