@@ -82,6 +82,8 @@ pub struct StoredWord {
     pub despite: Option<DiskDoubt>,
     /// Who gave it.
     pub user: String,
+    /// The members that had been fenced by then, and so not because of it.
+    pub fenced_earlier: Vec<NodeId>,
 }
 
 /// What one member's files can show about the moment at which they were copied.

@@ -82,6 +82,7 @@
 | [unaware-witness](unaware-witness.md) | A rebooted disk from an earlier incarnation was believed until it had asked its own questions, so a second old disk could take part on its word, and a request now tells the witness its latest incarnation. |
 | [unrecorded-trust](unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
 | [unusable-witness](unusable-witness.md) | If the only node with writes that a trusted disk lacked returned with unusable files, they were deleted from the quarantine, so files are now compared with the forks first, and are set aside unless that clears them. |
+| [withdrawn-word-returns](withdrawn-word-returns.md) | A word that had changed nothing outlasted its process, because some earlier word had fenced a node. |
 | [witness-in-later-change](witness-in-later-change.md) | A witness that gave up its rows for a snapshot of a joint change stopped counting, so an old disk could elect an old log, and a witness now counts in the middle of a later change too. |
 | [witness-without-rows](witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |
 | [forced-term-without-entry](forced-term-without-entry.md) | Survivors that learnt a rebuild's term could elect a log without its entry, and such a log is now refused. |

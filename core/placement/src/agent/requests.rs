@@ -97,7 +97,8 @@ impl Agent {
                 self.out.answer(ticket, answer);
             }
             AdminRequest::TrustDisk { user } => {
-                let answer = self.recoveries.trust.serve(user, &self.heartbeater, now);
+                let map = self.local_map_store.record().map.as_deref();
+                let answer = self.recoveries.trust.serve(user, map, &self.heartbeater, now);
                 self.out.answer(ticket, answer);
             }
             AdminRequest::UnderUsers { request, .. }

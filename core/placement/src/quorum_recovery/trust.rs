@@ -98,12 +98,9 @@ impl Trust {
     pub fn inherited_word(record: &Record, disk: &Recovered) -> Option<StoredWord> {
         let is_held =
             disk.replicas.iter().any(|it| it.record.vote == Some(ReplicaRecord::VOTE_FOR_REBUILD));
-        let has_fenced = record.map.iter().any(|map| fenced_holders(map).next().is_some());
-        record
-            .notes
-            .word
-            .clone()
-            .filter(|it| (is_held || has_fenced) && it.evidence == disk.evidence.id)
+        let word = record.notes.word.clone().filter(|it| it.evidence == disk.evidence.id)?;
+        let mut fenced = record.map.iter().flat_map(|map| fenced_holders(map));
+        (is_held || fenced.any(|it| !word.fenced_earlier.contains(&it))).then_some(word)
     }
 
     /// What the node's record must say.
@@ -112,7 +109,13 @@ impl Trust {
     }
 
     /// Takes an operator's word, if any replica waits for it, and says how far that has come.
-    pub fn serve(&mut self, user: String, node: &Heartbeater, now: Instant) -> AdminAnswer {
+    pub fn serve(
+        &mut self,
+        user: String,
+        map: Option<&ShardMap>,
+        node: &Heartbeater,
+        now: Instant,
+    ) -> AdminAnswer {
         if !self.has_command(now) {
             self.command = None;
         }
@@ -130,7 +133,11 @@ impl Trust {
         } else if replicas > 0 {
             let (evidence, despite) = (node.evidence, node.doubt());
             self.word = Some(Word { despite, user: Some(user.clone()) });
-            self.stored = Some(StoredWord { evidence, despite, user });
+            let fenced_earlier = self.stored.take().map_or_else(
+                || map.into_iter().flat_map(fenced_holders).collect(),
+                |it| it.fenced_earlier,
+            );
+            self.stored = Some(StoredWord { evidence, despite, user, fenced_earlier });
             self.command = Some(Command {
                 replicas,
                 fenced: Vec::new(),
