@@ -6,6 +6,7 @@
 | [clone-takes-a-message](clone-takes-a-message.md) | A running clone could take a published message from its original's subscribers, which are now closed. |
 | [first-seeds](first-seeds.md) | This is the list of bugs that have been fixed, oldest first. Each has its symptom, its cause, its fix and the test that guards against it. Known bugs lists those that are open. |
 | [frozen-test-too-early](frozen-test-too-early.md) | The test of the packages beside a frozen node could count trades from before the freeze, and so expect the callers to have left before they had any reason to. |
+| [moves-wait-for-pins](moves-wait-for-pins.md) | A healthy cluster failed the check on recovery, because a move for balance was waiting for snapshots that simulated clients had left open. |
 | [open-seeds](open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
 | [operator-asks-newcomers](operator-asks-newcomers.md) | This fault of the simulator is fixed: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |
 | [parallel-commits](parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |

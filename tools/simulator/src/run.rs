@@ -37,6 +37,8 @@ const RECOVERY_LIMIT: Duration = seconds(60);
 /// but must be done this soon after the last of them.
 const SMALL_PIECES_LIMIT: Duration = seconds(120);
 const AFTER_SMALL_PIECES: Duration = seconds(5);
+/// A move that is only for balance may wait this long for the snapshots that clients have left open.
+const PIN_PATIENCE: Duration = seconds(30);
 /// How many clients turn up together in a surge, of which there is one every few seconds of a storm.
 const SURGE: usize = 300;
 /// How long the operator lets a complaint last before looking for disks to trust.
@@ -86,6 +88,8 @@ pub struct Run {
     pub has_lost_disk: bool,
     /// Whether a backup that is left alone during the calm keeps splits from ending.
     splits_may_wait: bool,
+    /// Whether the cluster has just been found healthy and whole, but for replicas that are moving.
+    lacks_only_moves: bool,
     /// Whether a backup's lease outlasts the audit, and so keeps history that has been turned off.
     pub is_history_leased: bool,
     /// Copies of disks as they once were.
@@ -131,6 +135,7 @@ impl Run {
             may_lose_disk: false,
             has_lost_disk: false,
             splits_may_wait: false,
+            lacks_only_moves: false,
             is_history_leased: false,
             images: BTreeMap::new(),
             duplicate: None,
@@ -359,9 +364,9 @@ impl Run {
         let well = whole
             && machines.iter().all(is_tidy)
             && status.healthy
-            && status.shards.moving == 0
             && (self.splits_may_wait || !self.cluster.is_splitting());
-        Ok((!well).then(|| format!("{status:?}")))
+        self.lacks_only_moves = well;
+        Ok((!well || status.shards.moving > 0).then(|| format!("{status:?}")))
     }
 
     /// Keys whose time has passed must go although nobody touches them.
@@ -468,10 +473,15 @@ impl Run {
     ) -> Verdict {
         let began = self.cluster.now;
         let mut operator_due = self.cluster.now + OPERATOR_TIMEOUT;
+        let mut awaits_pins = false;
+        self.lacks_only_moves = false;
         while let Some(complaint) = complaint(self)? {
             let (now, waited) = (self.cluster.now, self.cluster.now - began);
             let is_working = now < self.cluster.last_small_piece + AFTER_SMALL_PIECES;
             let limit = if is_working { limit_while_working } else { RECOVERY_LIMIT };
+            let lacks_only_moves = std::mem::take(&mut self.lacks_only_moves);
+            awaits_pins |= lacks_only_moves && waited >= limit && self.cluster.holds_pins();
+            let limit = if awaits_pins { limit + PIN_PATIENCE } else { limit };
             ensure!(waited < limit, Recovers, "after {waited:?}, {complaint}");
             if self.cluster.now >= operator_due {
                 self.trust_waiting_disks()?;
