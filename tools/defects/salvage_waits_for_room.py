@@ -45,7 +45,7 @@ def check():
             done = subprocess.run([BINARY, "salvage", "--dir", disk], capture_output=True, text=True, timeout=60)
         except subprocess.TimeoutExpired:
             raise Broken(f"salvage has not ended in a minute, and leaves {shutil.disk_usage(disk).free} bytes free") from None
-        require(not done.returncode or "room" in done.stderr, f"salvage said {done.stderr!r:.200}")
+        require(not done.returncode or (not CONTROL and "room" in done.stderr), f"salvage said {done.stderr!r:.200}")
         require(not (disk / "log.salvaged").exists(), "salvage left its new log behind")
 
 

@@ -128,7 +128,8 @@ impl Exchange {
     /// The times from which its lifetimes may count, if it has a script that started again.
     pub fn restart_walls(&self) -> impl Iterator<Item = UnixMillis> {
         (self.wall..=self.last_wall)
-            .chain(self.fallen_walls.iter().chain(&self.script_walls).copied())
+            .chain(self.fallen_walls.iter().copied())
+            .chain(self.script_walls.iter().copied().filter(|&it| it >= self.wall))
     }
 
     pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
@@ -200,7 +201,8 @@ impl History {
     /// The session of an exchange that is unanswered has been told the time.
     pub fn note_told(&mut self, exchange: usize, wall: Option<UnixMillis>, to_scripts: UnixMillis) {
         let exchange = &mut self.exchanges[exchange];
-        if wall.is_some_and(|it| it < to_scripts) {
+        // A told time may be ahead of the agreed one by no more than clocks that agree differ.
+        if wall.is_some_and(|it| (it + 1..=it + 500).contains(&to_scripts)) {
             exchange.script_walls.push(to_scripts);
         }
         if exchange.last_wall != 0 {

@@ -84,11 +84,12 @@ fn plausible<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error
 
 impl Timestamp {
     /// This reading of a node's own wall clock, or the [agreed time](Interval::if_agreed) if that shows
-    /// the reading to be wrong.
+    /// the reading to be wrong. Of two clocks that differ it takes the earlier, since a third may side with that.
     fn corrected(self, agreed: [UnixMillis; 2]) -> Timestamp {
         let [earliest, latest] =
             agreed.map(|millis| Timestamp((millis as u64).saturating_mul(1_000_000)));
-        if earliest <= self && self <= latest + DATE_MARGIN { self } else { earliest }
+        let limit = latest.min(earliest + DATE_MARGIN) + DATE_MARGIN;
+        if earliest <= self && self <= limit { self } else { earliest }
     }
 }
 

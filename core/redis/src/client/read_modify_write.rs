@@ -200,7 +200,7 @@ impl ReadModifyWrite {
                 self.contention.note_try(moment);
                 self.restart(moment);
                 self.plan.scripts().into_iter().for_each(Scripts::restart);
-                self.time_order.stage = Stage::Unread;
+                self.time_order.restart();
                 if let Some(read) = self.time_order.begin_read() {
                     return self.ask(read, None);
                 }

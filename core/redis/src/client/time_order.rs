@@ -20,17 +20,18 @@ use tallyport_model::{
 
 use crate::plan::scripts::Place;
 
-/// Beyond so many overwritten fields and members, or so many bytes in one, their keys are checked instead.
+/// Beyond so many overwritten fields and members, or so many bytes in them, their keys are checked instead.
 /// The checks then add little to any request.
 const MAX_STAMPS: usize = 128;
-const MAX_STAMP_BYTES: usize = 4 << 10;
+const MAX_STAMP_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct TimeOrder {
     /// The keys of the latest run that was told the time.
     keys: Vec<Blob>,
     /// Reads of what that run overwrites in other keys, each with its output from before the time was taken.
-    stamps: Vec<(Step, Output)>,
+    /// One that only the dated run has named, as by its time, has none, and is expected to be new.
+    stamps: Vec<(Step, Option<Output>)>,
     pub stage: Stage,
 }
 
@@ -56,13 +57,14 @@ impl TimeOrder {
         let reads =
             Vec::from_iter(steps.iter().filter(is_unordered).flat_map(reads_of_overwritten));
         let (earlier, are_few) = (std::mem::take(&mut self.stamps), reads.len() <= MAX_STAMPS);
+        let mut bytes = 0;
         for read in reads {
-            // One that only this run names, as by its time, must be new.
-            let before = earlier.iter().find(|(it, _)| (&it.key, &it.op) == (&read.key, &read.op));
-            let output = before.map_or(Output::Nil, |(_, output)| output.clone());
-            let is_plain = !matches!(output, Output::Failed(_)) && output.size() <= MAX_STAMP_BYTES;
+            let is_same = |(it, _): &&(Step, _)| (&it.key, &it.op) == (&read.key, &read.op);
+            let output = earlier.iter().find(is_same).and_then(|(_, output)| output.clone());
+            bytes += output.as_ref().map_or(0, Output::size);
             if are_few
-                && is_plain
+                && bytes <= MAX_STAMP_BYTES
+                && !matches!(output, Some(Output::Failed(_)))
                 && earlier_keys.binary_search(&read.key).is_err()
                 && may_read(&read.key)
             {
@@ -71,6 +73,15 @@ impl TimeOrder {
                 self.keys.push(read.key);
             }
         }
+        self.keys.sort_unstable();
+        self.keys.dedup();
+    }
+
+    /// Another try begins. It might name yet another field that is not new, so it checks such a field's key.
+    pub fn restart(&mut self) {
+        self.stage = Stage::Unread;
+        let unread = self.stamps.extract_if(.., |(_, output)| output.is_none());
+        self.keys.extend(unread.map(|(read, _)| read.key));
         self.keys.sort_unstable();
         self.keys.dedup();
     }
@@ -89,13 +100,14 @@ impl TimeOrder {
     pub fn end_read(&mut self, at: Timestamp, outputs: Vec<Output>) {
         self.stage = Stage::AwaitingTime(at);
         for ((_, before), output) in self.stamps.iter_mut().rev().zip(outputs.into_iter().rev()) {
-            *before = output;
+            *before = Some(output);
         }
     }
 
     /// The steps that fail if a key or a stamp has been written since the time was taken.
     pub fn checks(&self) -> impl Iterator<Item = Step> {
         let stamps = self.stamps.iter().flat_map(|(read, output)| {
+            let output = output.as_ref().unwrap_or(&Output::Nil);
             let check =
                 ScriptOp::Returned { field: read.op.field().cloned(), output: output.clone() };
             [read.clone(), Step { op: check.into(), ..read.clone() }]
@@ -120,25 +132,30 @@ impl TimeOrder {
     }
 
     pub fn memory(&self) -> usize {
-        let values = self.stamps.iter().map(|(_, output)| output.size());
+        let values = self.stamps.iter().flat_map(|(_, output)| output).map(Output::size);
         size_of_val(&*self.keys) + size_of_val(&*self.stamps) + values.sum::<usize>()
     }
 }
 
-/// Reads of the fields and scores in which a step would replace another script's time with its own.
+/// Reads of the fields and scores in which a step would replace another script's time, or remove it.
 fn reads_of_overwritten(step: &Step) -> Vec<Step> {
     let get = |field: &Blob| vec![Op::Get { field: Some(field.clone()) }];
+    let score = |member| SortedSet::op(&SortedSetStep::Score(member));
     let reads = match &step.op {
-        Op::Set { field: Some(field), .. } => get(field),
+        Op::Set { field: Some(field), .. } | Op::Delete { field: Some(field) } => get(field),
         Op::WriteOp { field: Some(field), edit } if matches!(**edit, WriteOp::Store { .. }) => {
             get(field)
         }
         Op::Collection(op)
-            if let CollectionOp::Step { kind: SortedSet::KIND, step, .. } = &**op
-                && let Ok(SortedSetStep::Add { members, only, .. }) = codec::decode(step)
-                && only.greater.is_none() =>
+            if let CollectionOp::Step { kind: SortedSet::KIND, step, .. } = &**op =>
         {
-            members.into_iter().map(|(_, it)| SortedSet::op(&SortedSetStep::Score(it))).collect()
+            match codec::decode(step) {
+                Ok(SortedSetStep::Add { members, .. }) => {
+                    members.into_iter().map(|(_, it)| score(it)).collect()
+                }
+                Ok(SortedSetStep::Remove(members)) => members.into_iter().map(score).collect(),
+                _ => Vec::new(),
+            }
         }
         _ => Vec::new(),
     };
