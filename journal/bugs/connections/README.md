@@ -49,6 +49,7 @@
 | [moved-after-setting](moved-after-setting.md) | A command was answered `MOVED` although its connection had changed a setting or a user, so a client that resends whole pipelines could make that change again, over a newer one. |
 | [moved-pipeline](moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
 | [nameless-sets-are-repeated](nameless-sets-are-repeated.md) | The new rule for hanging up ended a slow pipeline of a client with no name, and it now spares one that fills its link. |
+| [one-refusal-ends-slow-load](one-refusal-ends-slow-load.md) | After a command for a lost shard had been refused at once, most of a load for a healthy shard was refused too. |
 | [one-success-renews-a-load](one-success-renews-a-load.md) | In a pipeline that was far ahead of its replies, each single success restarted the time of every command behind it, so the waits for a failing shard added up without limit. |
 | [overtaken-after-pause](overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |
 | [overtaken-on-the-wire](overtaken-on-the-wire.md) | A write that was delayed for over two seconds behind a `MOVED` got no reply, and could be sent again and run first. |

@@ -60,8 +60,13 @@ pub struct Arrivals {
     /// Whether the pipeline has had a failure, and whether a write without an ID.
     has_failed: bool,
     pub has_write_without_id: bool,
+    /// Whether a failure has just come, and whether any has taken more than a moment.
+    has_new_failure: bool,
+    has_failed_slowly: bool,
     /// When the node last read, or the oldest command was last served, or a wait was last charged.
     progressed_at: Instant,
+    /// When the oldest command was last served, or the node last caught up.
+    served_at: Instant,
     /// Whether a request has just failed while the node was leaving input in the socket.
     has_held_up_input: bool,
     /// The input before this offset has waited this long in the socket, behind requests that failed.
@@ -85,7 +90,7 @@ impl Arrivals {
     /// Input has come when all that was read before it has been answered.
     pub fn note_caught_up(&mut self, now: Instant) {
         (self.depth, self.successes, self.has_failed) = (Depth::Short, 0, false);
-        self.stalled_for = Duration::ZERO;
+        (self.stalled_for, self.has_failed_slowly, self.served_at) = (Duration::ZERO, false, now);
         if now - self.progressed_at >= MOMENT && !self.has_held_up_input {
             (self.held_up, self.has_write_without_id) = (None, false);
         }
@@ -93,6 +98,9 @@ impl Arrivals {
 
     /// Takes the time at which the failures since the last call came.
     pub fn charge_held_up_input(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_new_failure) {
+            self.has_failed_slowly |= now - self.served_at >= MOMENT;
+        }
         if !std::mem::take(&mut self.has_held_up_input) {
             return;
         }
@@ -172,7 +180,7 @@ impl Arrivals {
 
     /// The oldest `count` commands have been served. After a whole run of those, the rest of a bulk load
     /// counts as read when the run began. `is_far_ahead` says that the node holds more input than it
-    /// would have read by choice, in which case a single command makes a run, except behind a failure.
+    /// would have read by choice, in which case a single command makes a run, unless a failure has cost time.
     /// `is_all_seen` says that every command of the input has been looked at.
     pub fn note_served(
         &mut self,
@@ -181,12 +189,13 @@ impl Arrivals {
         is_all_seen: bool,
         now: Instant,
     ) {
-        self.progressed_at = now;
+        (self.progressed_at, self.served_at) = (now, now);
         if self.run == 0 {
             self.run_began = now;
         }
         (self.run, self.successes) = (self.run + count, self.successes + count);
-        if self.run >= PROMPT_RUN && self.depth == Depth::Bulk || is_far_ahead && !self.is_failing()
+        if self.run >= PROMPT_RUN && self.depth == Depth::Bulk
+            || is_far_ahead && !(self.is_failing() && self.has_failed_slowly)
         {
             (self.floor, self.run) = (self.floor.max(self.run_began), 0);
         }
@@ -204,6 +213,7 @@ impl Arrivals {
     /// `is_input_held` says that the node is leaving input in the socket.
     pub fn note_failure(&mut self, is_input_held: bool) {
         (self.run, self.successes, self.has_failed) = (0, 0, true);
+        self.has_new_failure = true;
         self.has_held_up_input |= is_input_held;
     }
 
