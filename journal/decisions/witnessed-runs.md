@@ -1,7 +1,7 @@
 # Having the shard map witness each node's runs
 
 **Conclusion.** From five nodes up, the map has five voters and records a random ID for each node's latest run. A restarted replica of a shard is in doubt until its node has swapped in a new ID.
-That refuses two disks of one shard that were copied unseen while stopped, and nodes that were declared lost. The price is that a restart waits while the map has no majority, unless the shard's other voters all serve, or [one does and the process was killed](../bugs/old-disks/restart-without-map.md).
+That refuses two disks of one shard that were copied unseen while stopped, and nodes that were declared lost. The price is that a restart waits while the map has no majority, unless the shard's other voters all serve. [An attempt to lower it](../bugs/old-disks/restart-without-map.md) was undone.
 [The manual](../../docs/internals/restarts.md) has the rules.
 
 ## The problem

@@ -63,12 +63,9 @@ impl LastRun {
     }
 }
 
-/// What a process leaves in its node's record, so that its successor can go on as if it had only paused.
+/// What a process leaves in its node's record for its successor.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestartNotes {
-    /// The [number](LastRun::number) of a run, if no run before it has sealed the disk since the shard map
-    /// last recorded one.
-    pub unsealed_run: Option<u64>,
     /// An operator's word for the disk, while it stands.
     pub word: Option<StoredWord>,
 }

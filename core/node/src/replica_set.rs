@@ -57,8 +57,6 @@ pub(crate) struct ReplicaSet {
     has_run_before: bool,
     /// The shard map has yet to record this run of the node.
     is_run_unrecorded: bool,
-    /// See [`RunStatus::Unsealed`].
-    is_disk_unsealed: bool,
     disk_full: bool,
     has_spare_reserve: bool,
     disk_usage: Arc<DiskUsage>,
@@ -101,7 +99,6 @@ impl ReplicaSet {
             peer_address,
             has_run_before: recovered.node.is_some(),
             is_run_unrecorded: false,
-            is_disk_unsealed: false,
             disk_full: false,
             has_spare_reserve: false,
             disk_usage: Arc::default(),
@@ -319,7 +316,6 @@ impl ReplicaSet {
         let (mut tuning, now) = (ctx.tuning.replication.clone(), ctx.router.now());
         // The map's own group cannot wait for the map. It has more voters instead.
         tuning.is_run_unrecorded = self.is_run_unrecorded && wanted.group != GroupId::MAP;
-        tuning.is_disk_unsealed = self.is_disk_unsealed;
         let seed = ctx.seeds.u64(..);
         let identity = Identity {
             group: wanted.group,
@@ -391,7 +387,6 @@ impl ReplicaSet {
     pub fn set_run_status(&mut self, status: RunStatus, ctx: &mut WorkerContext) {
         self.is_run_unrecorded |= status == RunStatus::Unrecorded;
         self.is_run_unrecorded &= status != RunStatus::Recorded;
-        self.is_disk_unsealed |= status == RunStatus::Unsealed;
         ctx.is_run_witnessed |= self.is_run_unrecorded;
         self.lost_writes.is_run_witnessed = ctx.is_run_witnessed;
         for (&group, slot) in &mut self.running {
@@ -404,10 +399,7 @@ impl ReplicaSet {
                 RunStatus::Redeemed(evidence) if group == GroupId::MAP || !ctx.is_run_witnessed => {
                     raft.honour_ticket(evidence)
                 }
-                RunStatus::Unrecorded
-                | RunStatus::Unsealed
-                | RunStatus::Sealed(_)
-                | RunStatus::Redeemed(_) => {}
+                RunStatus::Unrecorded | RunStatus::Sealed(_) | RunStatus::Redeemed(_) => {}
             }
         }
     }

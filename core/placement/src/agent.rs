@@ -106,8 +106,6 @@ impl Agent {
         now: Instant,
     ) -> Result<Agent, Malformed> {
         let mut record = Record::decode(disk.node.as_deref())?;
-        // This speaks of the last run, so no save may repeat it.
-        let unsealed_run = record.notes.unsealed_run.take();
         let relocation = Relocation::new(&record, disk, &identity, &tuning, now);
         if relocation.is_some() {
             record = Record::default();
@@ -120,8 +118,7 @@ impl Agent {
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         heartbeater.evidence = disk.evidence.id;
         heartbeater.release = identity.release;
-        let run_recorder =
-            RunRecorder::new(heartbeater.incarnation, &record, unsealed_run, disk, &mut out);
+        let run_recorder = RunRecorder::new(heartbeater.incarnation, &record, disk, &mut out);
         let word = Trust::inherited_word(&record, disk);
         let mut agent = Agent {
             run_recorder,

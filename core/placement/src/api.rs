@@ -120,8 +120,6 @@ pub enum Effect {
 pub enum RunStatus {
     /// A later run may have begun from a copy of the disk, so the node's evidence does not count yet.
     Unrecorded,
-    /// Follows `Unrecorded`, if no copy of the disk has a seal that the map would honour.
-    Unsealed,
     /// The disk names the node's latest run, and no other copy of it does any longer.
     Recorded,
     /// Follows `Recorded`, if the last run had this evidence and sealed the disk.

@@ -175,8 +175,6 @@ pub struct Tuning {
     /// The shard map has yet to [record](crate::Group::note_run_recorded) this run of the node. Until
     /// it has, a copy of the disk may have run since, whatever the machine remembers.
     pub is_run_unrecorded: bool,
-    /// No such copy has a seal, so none can have taken part without a claim.
-    pub is_disk_unsealed: bool,
 }
 
 impl Default for Tuning {
@@ -208,7 +206,6 @@ impl Default for Tuning {
             max_recovery_pause: Duration::ZERO,
             site: None,
             is_run_unrecorded: false,
-            is_disk_unsealed: false,
         }
     }
 }

@@ -459,10 +459,7 @@ impl Recovery {
         let may_spare =
             ctx.group == GroupId::MAP && has_timed_out && self.required == Credibility::Unverified;
         let are_enough = |voters: &Vec<ReplicaId>| {
-            let is_vouched_for =
-                self.is_as_if_paused(ctx) && voters.iter().any(|&id| self.has_answered(id));
-            let counts = |id| self.has_answered(id) || is_vouched_for && self.has_granted(id);
-            let missing = voters.iter().filter(|&&id| id != ctx.replica && !counts(id));
+            let missing = voters.iter().filter(|&&id| id != ctx.replica && !self.has_answered(id));
             missing.count() <= usize::from(may_spare && voters.len() >= VOTERS_WITH_ONE_TO_SPARE)
         };
         let have_answered = |it: &Membership| are_enough(&it.voters) && are_enough(&it.outgoing);
@@ -488,15 +485,6 @@ impl Recovery {
             && have_answered(&ctx.membership)
             && !((self.is_superseded || self.has_moved) && latest.is_some_and(is_pair))
             && latest.is_some_and(|latest| have_answered(latest) && !may_commit_alone(latest))
-    }
-
-    /// Whether the replica has evidence, and waits for the map only to learn that no copy of it has run. A
-    /// copy that has no seal must claim from every voter. So any one that is current would know of it, and
-    /// the others need only grant our claim.
-    fn is_as_if_paused(&self, ctx: &Context) -> bool {
-        ctx.tuning.is_run_unrecorded
-            && ctx.tuning.is_disk_unsealed
-            && (self.has_evidence || self.had_evidence)
     }
 
     /// A leader is known to be current only if a majority without us knows of no later term.

@@ -23,6 +23,7 @@
 | [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
+| [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | This bug is open: a script that reads ahead in `SCAN` can wait for a lost shard that lies beyond its last page. |
 | [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
 | [stalled-disk-keeps-lister](stalled-disk-keeps-lister.md) | When a lower address joined while the lowest one's disk hung, both counted all keys for as long as it hung. |
 | [every-master-by-hand](every-master-by-hand.md) | This bug is open: every master answers a plain redis-py connection, and one that takes the name `all-keys` after its program has fetched a map. |

@@ -20,6 +20,7 @@
 | [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [heard-writes](heard-writes.md) | Only nodes that had rebooted compared their counts of writes, so a node now takes any count of its own that it lacks as proof that it was rolled back. |
+| [killed-pair-spends-evidence](killed-pair-spends-evidence.md) | Processes that were killed a second after each start, while the shard map was down, later waited for an operator. |
 | [lost-write-still-witness](lost-write-still-witness.md) | Two old disks of three served beside a node that had heard of their later writes, so a disk that has lost a write is now no witness until its own silence ends. |
 | [map-replica-never-rejoins](map-replica-never-rejoins.md) | A rebooted voter of the map could leave out a dead one only while the group had no leader, and now may at any time, though a moved one still waits. |
 | [healed-disk-called-old](healed-disk-called-old.md) | A write that was lost long ago counted against any disk that restarted while it waited, so the disk now keeps the count at which each replica was last current. |
@@ -58,7 +59,7 @@
 | [proved-old-witness](proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
 | [reboot-beside-two-dead](reboot-beside-two-dead.md) | A voter of the map could use neither its seal nor a ticket, so it now gets a ticket for the map's own replica when its machine shuts down. |
 | [restart-hides-witness](restart-hides-witness.md) | An old disk that restarted without rows took a snapshot's voters for those of its log and could elect an old log, so such a replica now counts every witness that names voters. |
-| [restart-without-map](restart-without-map.md) | Two replicas that restart together without the shard map now go on if they were killed and the third has kept running, and the bug stays open after a clean stop. |
+| [restart-without-map](restart-without-map.md) | This bug is open, after an attempt that was undone: from five nodes up, two replicas that restart together cannot use their evidence until the map has a majority. |
 | [restored-beside](restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
 | [second-leap](second-leap.md) | Leaps of terms could put two trusted histories in the wrong order, so there are no leaps any more, and histories have names and never merge. |
 | [set-aside-damages-log](set-aside-damages-log.md) | A turn that only set entries aside made a write that the next start took for damage, so a replaced node that had said `DIVERGED` lost its files when it was started again. |

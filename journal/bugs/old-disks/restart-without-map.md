@@ -1,6 +1,6 @@
-# Two restarted processes waited while the shard map was down
+# Two restarted processes wait while the shard map is down
 
-Two replicas that restart together without the shard map now go on if they were killed and the third has kept running, and the bug stays open after a clean stop.
+This bug is open, after an attempt that was undone: from five nodes up, two replicas that restart together cannot use their evidence until the map has a majority.
 
 **Who found it.** An independent model's test of disks and restarts.
 
@@ -8,20 +8,20 @@ Two replicas that restart together without the shard map now go on if they were 
 
 **The cause.** From five nodes up, evidence counts only once the map has recorded the run. Without that a replica claimed only from voters that are known to be current, and the two were each other's witnesses.
 
-**The fix.** The record shows that no copy of the disk has run. A copy has no evidence, so it takes part either on a seal or by a claim from every voter. The node's record now notes that no run has sealed the disk since the map last recorded one.
-A replica that has evidence and that note needs only one current witness, which would know of any copy's claim. The other voters need only grant its own claim. The note names the run that wrote it, so a run that is killed before it writes one leaves none.
+**The attempt,** in `bed1d648`. The record shows that no copy of the disk has run. A copy has no evidence, so it takes part either on a seal or by a claim from every voter. The node's record noted that no run has sealed the disk since the map last recorded one.
+A replica that has evidence and that note needed only one current witness, which would know of any copy's claim. The other voters need only grant its own claim. The note names the run that wrote it, so a run that is killed before it writes one leaves none.
 
 | option | verdict |
 |---|---|
-| Let evidence count once every voter answers. | Unsafe, as the mutant `seal_ignored_without_map` shows. Two clones can have served on their seals while the third voter was cut off. |
-| With the note, need no current witness. | Unsafe, as the mutant `no_current_witness` shows. All three may be the leftovers of clones. |
+| Let evidence count once every voter answers. | Unsafe, as a mutant showed. Two clones can have served on their seals while the third voter was cut off. |
+| With the note, need no current witness. | Unsafe, as a mutant showed. All three may be the leftovers of clones. |
 | With the note, take part on evidence and claim nothing. | Argued. Copies that were made as each node restarted in turn would know of no later number, and could claim from each other. |
 
-**The cost** is a few bytes in the node's record, which need cluster version 2. A shard can also be revived if all three of its nodes were declared lost or cloned, one of them never stopped, and none reaches a node that knows. That took two nodes that never stopped. The runbooks forbid both.
+**Why it was undone.** It passed the script, but it let a shard be revived if all three of its nodes were declared lost or cloned and only one had never stopped, where that had taken two. And [a crash loop spent the evidence](killed-pair-spends-evidence.md), which made a new wait.
 
-**The tests** are the script, the [search among clones](../../decisions/clone-search.md), and `without_the_map_two_processes_that_were_killed_go_on_beside_a_third_that_kept_running` and the two after it in [`restarts.rs`](../../../tools/simulator/src/scenarios/restarts.rs).
+**The test** is the script, which is expected to fail.
 
-## What is left
+## What no attempt can end
 
 A shard is on A, B and C, which cannot reach the map. In each row, they have the same disks, evidence and messages in both runs. The second would lose acknowledged writes, so both wait.
 

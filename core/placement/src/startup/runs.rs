@@ -5,9 +5,6 @@
 //! the disk does not name the run that the map has, a later run began elsewhere or has been rolled
 //! back, so the disk is old. Until the swap, the node's evidence does not count for any shard.
 //!
-//! A copy of the disk can take part unknown to a shard's other voters only on a seal. So the disk also notes
-//! whether it has been sealed since the last swap. If not, those voters can stand in for the map.
-//!
 //! The planner's side is [`run_records`](crate::planner).
 
 use std::time::Duration;
@@ -16,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, Instant,
     disk::Recovered,
-    last_run::LastRun,
     placement::{Message, Role, RunRequest, ShardMap},
     transport,
 };
@@ -69,10 +65,6 @@ pub(crate) struct RunRecorder {
     is_awaited: bool,
     /// The evidence of the last run, if that sealed the disk.
     sealed_evidence: Option<u64>,
-    /// The [number](LastRun::number) of this run.
-    number: u64,
-    /// No run has sealed the disk since the map last recorded one.
-    is_unsealed: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -93,30 +85,16 @@ enum Stage {
 
 impl RunRecorder {
     /// Must come before the first view is published, since replicas start with that.
-    pub fn new(
-        run: u64,
-        record: &Record,
-        unsealed_run: Option<u64>,
-        disk: &Recovered,
-        out: &mut Outbox,
-    ) -> Self {
-        let (is_awaited, last) = (is_witnessed(record), disk.last_run.as_ref());
-        let is_unsealed = last.is_some_and(|last| {
-            Some(last.number) == unsealed_run
-                && last.seal.is_none()
-                && last.evidence == disk.evidence.id
-        });
+    pub fn new(run: u64, record: &Record, disk: &Recovered, out: &mut Outbox) -> Self {
+        let is_awaited = is_witnessed(record);
         if is_awaited {
             out.effects.push(Effect::Run(RunStatus::Unrecorded));
-            out.effects.extend(is_unsealed.then_some(Effect::Run(RunStatus::Unsealed)));
         }
         RunRecorder {
             run,
             stage: Stage::Unneeded,
             is_awaited,
             sealed_evidence: disk.sealed_run().map(|last| last.evidence),
-            number: LastRun::after(last, disk.sync_seq, disk.evidence.id).number,
-            is_unsealed,
         }
     }
 
@@ -137,14 +115,7 @@ impl RunRecorder {
         let retry = |since: Instant| ((now - since) / 8).clamp(MIN_RETRY, MAX_RETRY);
         match self.stage {
             Stage::Unneeded if is_witnessed || is_large(&map) => {
-                store.edit_runs(
-                    |runs, notes| {
-                        runs.begin(self.run);
-                        notes.unsealed_run = self.is_unsealed.then_some(self.number);
-                    },
-                    now,
-                    out,
-                );
+                store.edit_runs(|runs, _| runs.begin(self.run), now, out);
                 self.stage = Stage::Asking { since: now, next: now };
             }
             // Its reports will find the planner. Until then, hundreds of nodes would only delay the election.
@@ -196,8 +167,7 @@ impl RunRecorder {
         };
         self.stage = Stage::Recorded { generation: generation_of(map) };
         if store.record().runs.recorded != Some(run) {
-            let noted = (Some(run), Some(self.number));
-            store.edit_runs(|runs, notes| (runs.recorded, notes.unsealed_run) = noted, now, out);
+            store.edit_runs(|runs, _| runs.recorded = Some(run), now, out);
         }
         if std::mem::take(&mut self.is_awaited) {
             out.effects.push(Effect::Run(RunStatus::Recorded));

@@ -3,12 +3,11 @@
 use tallyport_model::{
     Blob, GroupId,
     request::{Answer, Request},
-    version::Version,
 };
 
 use tallyport_node::Input;
 
-use super::{SHARDS, cluster, cluster_with};
+use super::{SHARDS, cluster};
 use crate::{
     disk::Contents,
     faults::single::write,
@@ -233,21 +232,6 @@ fn without_the_map_a_restarted_node_joins_a_shard_whose_other_voters_serve_and_n
     map.into_iter().for_each(|machine| run.cluster.start(machine));
     run.pass(seconds(3)).unwrap();
     assert!(run.serves(voters[0], SHARD));
-}
-
-#[test]
-fn without_the_map_two_processes_that_were_killed_go_on_beside_a_third_that_kept_running() {
-    for version in [Version::NEWEST, Version::FIRST] {
-        let mut run = cluster_with(9, |setup| setup.version = version);
-        let (shard, voters @ [a, b, c]) = run.shard_apart_from_the_map();
-        // The map records a run after these seals, so they no longer matter.
-        run.restart(&[b, c], true);
-        run.lose_the_map(voters);
-        for pair in [[b, c], [a, b], [c, a]] {
-            run.restart(&pair, false);
-            assert_eq!(run.serves(a, shard), version == Version::NEWEST, "{pair:?}");
-        }
-    }
 }
 
 /// An expected failure: journal/bugs/old-disks/restart-without-map.md says why.

@@ -11,8 +11,6 @@ pub struct Runs {
     seal: Option<(u64, u64)>,
     /// The ticket that the last run got, and the evidence that it gave up for that.
     ticket: Option<(u64, u64)>,
-    /// No run has sealed the disk since the map last recorded one.
-    pub is_unsealed: bool,
 }
 
 impl Runs {
@@ -21,13 +19,12 @@ impl Runs {
             ids: self.ids.clone(),
             seal: self.ids.last().map(|&run| (run, evidence)),
             ticket: None,
-            is_unsealed: false,
         }
     }
 
     /// The seal that a process found is gone from its disk.
     pub fn unsealed(&self) -> Runs {
-        Runs { ids: self.ids.clone(), seal: None, ticket: None, is_unsealed: self.is_unsealed }
+        Runs { ids: self.ids.clone(), seal: None, ticket: None }
     }
 
     pub fn begin(&mut self, run: u64) {
@@ -66,7 +63,6 @@ impl World {
             return;
         }
         recorded[process.node] = Some(run);
-        process.runs.is_unsealed = true;
         if self.is_traced {
             println!("== {} p{index}'s run is recorded", self.steps);
         }

@@ -157,9 +157,7 @@ impl World {
         if is_run_unrecorded {
             runs.begin(seed);
         }
-        let is_disk_unsealed = runs.is_unsealed;
-        let tuning =
-            Tuning { site: Some(site), is_run_unrecorded, is_disk_unsealed, ..self.tuning.clone() };
+        let tuning = Tuning { site: Some(site), is_run_unrecorded, ..self.tuning.clone() };
         let identity = Identity { group: self.group, replica: replica(node), seed, evidence };
         let founders: Vec<_> = (0..self.founders).map(replica).collect();
         let group = match disk.crash() {
