@@ -123,6 +123,8 @@ pub struct Clients<S> {
     deliveries: VecDeque<Owed>,
     delivered_in_turn: usize,
     large_requests: LargeRequests,
+    /// The last call that is known to have joined an earlier copy of itself.
+    joined: Option<Ticket>,
     /// The connection that holds the node's one large page, if it is here, and since which turn.
     large_page: Option<(usize, Option<Instant>)>,
     /// The memory for commands that are compiled ahead, and how many connections are sharing it.
@@ -158,6 +160,7 @@ impl<S: Stream> Clients<S> {
         let large_budget = load.max_buffered / LARGE_REQUESTS_DIVISOR / load.connections.len();
         Clients {
             large_requests: LargeRequests::new(large_budget),
+            joined: None,
             large_page: None,
             key_count: Default::default(),
             deliveries: VecDeque::new(),
@@ -338,6 +341,11 @@ impl<S: Stream> Clients<S> {
         }
     }
 
+    /// Takes an [`Effect::Joined`](tallyport_node::Effect::Joined).
+    pub fn note_joined(&mut self, ticket: Ticket) {
+        self.joined = Some(ticket);
+    }
+
     /// Gives a response to its session. If the client has gone, releases any snapshot pinned for it.
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
         self.large_requests.release(ticket);
@@ -350,7 +358,7 @@ impl<S: Stream> Clients<S> {
             }
             return;
         };
-        let response = self.admit_page(key, self.admit_read(response));
+        let response = self.admit_page(key, self.admit_answer(ticket, response));
         // One answer can let a block work out megabytes of steps, or end and free them.
         let room =
             self.connections[key].session.is_working_out_steps().then(|| self.room_for_blocks());

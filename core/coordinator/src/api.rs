@@ -63,6 +63,9 @@ pub enum Effect {
     },
     /// Comes just before the answer to a batch of writes across shards that has met another transaction.
     Contended(Ticket),
+    /// Comes just before the answer to a request that joined an earlier copy of itself. It has had no
+    /// effect of its own, so it may still be refused.
+    Joined(Ticket),
     /// Records an event in the node's log.
     Event(Event),
 }

@@ -604,6 +604,7 @@ impl Coordinator {
         self.bulk -= call.bulk;
         self.joined -= call.copies.len();
         for (ticket, _) in call.copies {
+            self.context.effects.push(Effect::Joined(ticket));
             self.context.answer_copy(ticket, answer.clone());
         }
         if call.is_reread {

@@ -141,6 +141,9 @@ pub enum Effect {
     Slow(Ticket, StageTimes),
     /// Comes just before the answer to a batch of writes across shards that has met another transaction.
     Contended(Ticket),
+    /// Comes just before the answer to a request that joined an earlier copy of itself. It has had no
+    /// effect of its own, so it may still be refused.
+    Joined(Ticket),
     /// The answer to an [`Input::Admin`].
     Admin(Ticket, AdminAnswer),
     /// The answer to an [`Input::Locate`], which is `None` until the node belongs to a cluster.

@@ -322,6 +322,7 @@ impl CoordinatorHost {
                     router.emit(Effect::Slow(ticket, stages))
                 }
                 coordinator::Effect::Contended(ticket) => router.emit(Effect::Contended(ticket)),
+                coordinator::Effect::Joined(ticket) => router.emit(Effect::Joined(ticket)),
                 coordinator::Effect::Event(event) => router.record(event),
                 coordinator::Effect::Answer { ticket, answer } => {
                     self.congestion.note_answer(ticket);

@@ -74,6 +74,7 @@ fn price_of_effect(effect: &Effect) -> u64 {
     match effect {
         Effect::Answer(..) => CLIENT_MESSAGE,
         Effect::Send(_) | Effect::SendToAddress(..) | Effect::Delivered(_) => PEER_MESSAGE,
+        Effect::Joined(_) => 0,
         Effect::Disk(_) => DISK_REQUEST,
         _ => ANYTHING_ELSE,
     }

@@ -3,12 +3,13 @@
 //! A client that loses its connection may send its whole pipeline again, and so repeat the writes that
 //! have committed. So as memory runs short, connections read and write in smaller units. Over the budget,
 //! those that hold most have their replies moved to the disk, and then their unfinished blocks and large
-//! commands refused. Further over it, large answers to reads are refused too. A user's connection is closed
-//! only at twice the budget, which takes a disk that has no room, or very many connections that have stalled.
+//! commands refused. So are large answers to the joined copies of a transaction, and further over it, those
+//! to reads. A user's connection is closed only at twice the budget, which takes a disk that has no room,
+//! or very many connections that have stalled.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tallyport_model::{Threshold, coverage, request::Answer, step::Output};
+use tallyport_model::{Threshold, coverage, request::{Answer, Outcome, Ticket}, step::Output};
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
 
 use super::{Clients, connection::Connection};
@@ -24,6 +25,8 @@ const HARD_FACTOR: usize = 2;
 const LEAST_UNIT_BYTES: Threshold = Threshold::new(4 << 10, 100);
 /// No smaller output is moved to the disk.
 const LEAST_SPOOLED_BYTES: Threshold = Threshold::new(16 << 10, 50);
+/// A joined copy is given an answer of this size however short memory is.
+const SPARED_COPY_BYTES: usize = 1 << 10;
 
 impl ClientLoad {
     /// What the clients hold, with the replies that are on their way to the disk.
@@ -57,12 +60,21 @@ impl<S: Stream> Clients<S> {
     }
 
     /// Returns the response that a connection is to get. A read has no effect, so it can still be refused.
-    pub(super) fn admit_read(&self, response: Response) -> Response {
-        let Response::Answer(Answer::Snapshot { outputs, .. }) = &response else { return response };
+    /// So can a joined copy. It goes sooner, since thousands share one outcome and are answered at once.
+    pub(super) fn admit_answer(&self, ticket: Ticket, response: Response) -> Response {
         let max = self.load.max_buffered;
-        if self.load.held() > max.saturating_add(max / 2)
-            && outputs.iter().map(Output::size).sum::<usize>() > LEAST_SPOOLED_BYTES.get()
-        {
+        let (outputs, room, spared) = match &response {
+            Response::Answer(Answer::Snapshot { outputs, .. }) => {
+                (outputs, max.saturating_add(max / 2), LEAST_SPOOLED_BYTES.get())
+            }
+            Response::Answer(Answer::Final(Outcome::Committed { outputs, .. }))
+                if self.joined == Some(ticket) =>
+            {
+                (outputs, max, SPARED_COPY_BYTES)
+            }
+            _ => return response,
+        };
+        if self.load.held() > room && outputs.iter().map(Output::size).sum::<usize>() > spared {
             return Response::Answer(Answer::Overloaded);
         }
         response

@@ -554,6 +554,7 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
                         to: to.endpoint,
                         message: Message::Shard(message),
                     }),
+                    coordinator::Effect::Joined(_) => {}
                     coordinator::Effect::Contended(ticket) => self.contended.push(ticket),
                     coordinator::Effect::Event(_) | coordinator::Effect::Slow { .. } => {}
                     coordinator::Effect::Answer { ticket, answer } => {

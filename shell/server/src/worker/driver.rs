@@ -487,6 +487,7 @@ impl Dispatcher {
                 clients.respond(ticket, Response::Answer(answer));
             }
             Effect::Contended(ticket) => clients.note_contention(ticket),
+            Effect::Joined(ticket) => clients.note_joined(ticket),
             Effect::Slow(ticket, stages) => self.times.note_stages(ticket, stages),
             Effect::Located(ticket, found) => {
                 let location = found.map(|found| Location {

@@ -131,6 +131,7 @@ impl Cluster {
                 self.history.hear(call as usize, answer, self.now);
                 self.notices.push_back(Notice::Ended(call as usize));
             }
+            Effect::Joined(_) => {}
             Effect::Contended(_) if self.unchecked_answers.is_some() => {}
             Effect::Contended(Ticket(call)) => {
                 self.history.calls[call as usize].is_contended = true

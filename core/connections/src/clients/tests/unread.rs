@@ -107,6 +107,29 @@ fn replies_that_outgrow_the_memory_wait_on_the_disk_and_nobody_is_closed() {
 }
 
 #[test]
+fn joined_copies_are_refused_once_their_answers_fill_the_memory_but_the_first_is_not() {
+    let mut node = Node::new(1 << 20);
+    let client = node.connect();
+    client.peer.send("ASYNC 1 TXN id GET k ADD n 1\r\n".repeat(100));
+    let calls = std::iter::repeat_with(|| node.turn(Instant(0))).flatten();
+    let outputs = vec![Output::String("v".repeat(100_000)[..].into()), Output::Integer(1)];
+    for (others, ticket) in calls.take(100).collect::<Vec<_>>().into_iter().enumerate().rev() {
+        if others > 0 {
+            node.clients.note_joined(ticket);
+        }
+        let outcome = Outcome::Committed { outputs: outputs.clone(), memo: Default::default() };
+        node.clients.respond(ticket, Response::Answer(Answer::Final(outcome)));
+        assert!(node.clients.buffered + node.clients.load.spooler.unwritten_bytes() < 2 << 20);
+    }
+    client.peer.end_input();
+    let replies = node.replies_to(client, 0);
+    let (served, refused) =
+        (replies.matches("$100000").count(), replies.matches("-OVERLOADED").count());
+    assert!(served > 1 && served + refused == 100, "{served} and {refused}");
+    assert!(replies.rfind("$100000") > replies.rfind("-OVERLOADED"));
+}
+
+#[test]
 fn a_client_in_the_middle_of_a_pipeline_is_not_closed_to_free_a_descriptor() {
     let mut node = Node::new(1 << 20);
     let client = node.connect();
