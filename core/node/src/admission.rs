@@ -8,6 +8,7 @@ pub mod backlog;
 pub mod congestion;
 pub mod giant_gate;
 pub mod intake;
+pub mod next_read;
 pub mod pressure;
 pub mod script_time;
 pub mod step_limiter;

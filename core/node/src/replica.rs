@@ -31,6 +31,7 @@ use self::{
 };
 use crate::{
     Effect, QuickLoad, ReplicaState, Stop,
+    admission::next_read::Part,
     context::WorkerContext,
     health::watchdog::{CommitPhase, Sample, Watchdog},
     router::Router,
@@ -242,6 +243,13 @@ impl Replica {
             if !leader.is_addressee(from, shards, &message, ctx.router.now()) {
                 return;
             }
+            if !ctx.step_limiter.admits(&message, ctx.router.now()) {
+                if !matches!(message, ToShard::Read { .. }) {
+                    return leader.refuse_as_busy(from, message, &mut ctx.router.clock);
+                }
+                let part = Part { shard: self.group, from, shards, message };
+                return ctx.step_limiter.turn_away(part, ctx.router.now());
+            }
             if let ToShard::Read { confirmation, .. } | ToShard::ReadBatch { confirmation, .. } =
                 &mut message
             {
@@ -251,11 +259,7 @@ impl Replica {
                 };
                 *confirmation = required.map_or(Confirmation::ReadIndex, Confirmation::AckRequired);
             }
-            if ctx.step_limiter.admits(&message, ctx.router.now()) {
-                leader.receive(from, message, &mut ctx.router.clock);
-            } else if !matches!(message, ToShard::Read { .. }) {
-                leader.refuse_as_busy(from, message, &mut ctx.router.clock);
-            }
+            leader.receive(from, message, &mut ctx.router.clock);
         } else if !self.expects_to_lead() {
             redirect(self.group, self.leader(), from, shards, message, &mut ctx.router);
         } else if self.pending.len() < ctx.tuning.max_pending_messages {

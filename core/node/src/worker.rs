@@ -23,7 +23,7 @@ use tallyport_model::{
 
 use crate::{
     Config, Counters, Effect, Input, QuickLoad, Report, Stop, WorkerMessage,
-    admission::{backlog::Backlog, pressure::PressureMeter},
+    admission::{backlog::Backlog, next_read::Part, pressure::PressureMeter},
     client_routes::ClientRoutes,
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
@@ -203,6 +203,11 @@ impl Worker {
         if let Some(supervisor) = &mut ctx.supervisor {
             supervisor.tick(&mut ctx.router);
         }
+        for Part { shard, from, shards, message } in ctx.step_limiter.take_due_read(now) {
+            if let Some(replica) = self.replica_set.touch(shard) {
+                replica.serve(from, shards, message, ctx);
+            }
+        }
         self.replica_set.wake(ctx);
 
         // Finish all that needs no other worker, so that it goes into this turn's log entries.
@@ -256,6 +261,7 @@ impl Worker {
             coordinator_host.deadline(),
             supervisor.as_ref().map(|supervisor| supervisor.deadline(now)),
             self.replica_set.deadline(now),
+            self.ctx.step_limiter.deadline(),
             self.status_reporter.deadline(),
             self.client_routes.deadline(),
         ];

@@ -9,7 +9,11 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tallyport_model::{Threshold, coverage, request::{Answer, Outcome, Ticket}, step::Output};
+use tallyport_model::{
+    Threshold, coverage,
+    request::{Answer, Outcome, Ticket},
+    step::Output,
+};
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
 
 use super::{Clients, connection::Connection};

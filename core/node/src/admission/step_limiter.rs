@@ -10,8 +10,9 @@
 //! they would finish loading together and run back to back, or even in one turn. The very largest must
 //! also pass the [gate](super::giant_gate) of the whole node.
 //!
-//! A read counts as a large write if it would fill a turn alone. One that is not taken is dropped,
-//! since its coordinator sends it again and keeps what the other shards have answered.
+//! A read counts as a large write if it would fill a turn alone. The [oldest](super::next_read) that is
+//! not taken is kept. Any other is dropped, since its coordinator sends it again and keeps what the other
+//! shards have answered.
 
 use std::time::Duration;
 
@@ -20,7 +21,10 @@ use tallyport_model::{
     protocol::{RequestId, ToShard},
 };
 
-use super::giant_gate::{GIANT_STEPS, GiantGate, GiantPass};
+use super::{
+    giant_gate::{GIANT_STEPS, GiantGate, GiantPass},
+    next_read::{NextRead, Part},
+};
 
 /// A message with no more steps than this is always taken.
 const FEW_STEPS: usize = 256;
@@ -50,6 +54,7 @@ pub(crate) struct StepLimiter {
     /// The last request that had more steps than a turn takes, for as long as it is loading.
     huge: Option<RequestId>,
     giants: GiantPass,
+    next_read: NextRead,
 }
 
 impl StepLimiter {
@@ -64,6 +69,11 @@ impl StepLimiter {
             ToShard::Prepare { txn_meta, steps, .. } => (txn_meta.attempt.into(), steps.len()),
             ToShard::Decide(decide) => (decide.txn_meta.attempt.into(), decide.steps.len()),
             ToShard::Read { request_id, steps, .. } if steps.len() > STEPS_PER_TURN => {
+                if self.next_read.id().is_some_and(|it| it < *request_id)
+                    && !self.is_under_way(*request_id)
+                {
+                    return false;
+                }
                 // A read is cheaper than a write of as many steps, and is never a giant.
                 (*request_id, steps.len().min(GIANT_STEPS))
             }
@@ -72,18 +82,48 @@ impl StepLimiter {
         self.admit(id, steps, now)
     }
 
+    /// Takes a part of a read that has not been admitted.
+    pub fn turn_away(&mut self, part: Part, now: Instant) {
+        self.next_read.offer(part, now);
+    }
+
+    /// The parts of the read that has been kept, once they would be admitted.
+    #[inline]
+    pub fn take_due_read(&mut self, now: Instant) -> Vec<Part> {
+        self.next_read.expire(now);
+        match self.next_read.id() {
+            Some(id) if self.has_room(id, true, now) => self.next_read.take(now),
+            _ => Vec::new(),
+        }
+    }
+
+    /// When that may be. A huge write that is loading brings turns of its own.
+    pub fn deadline(&self) -> Option<Instant> {
+        (self.next_read.id().is_some() && self.huge.is_none()).then_some(self.paused_until)
+    }
+
+    fn is_under_way(&self, id: RequestId) -> bool {
+        self.last.is_some_and(|(last, _)| last == id)
+    }
+
+    fn steps_of_this_turn(&self) -> usize {
+        if self.is_this_turn { self.steps } else { 0 }
+    }
+
+    fn has_room(&self, id: RequestId, is_huge: bool, now: Instant) -> bool {
+        now >= self.paused_until
+            && self.steps_of_this_turn() < STEPS_PER_TURN
+            && !(is_huge && self.huge.is_some_and(|it| it != id))
+    }
+
     #[inline]
     fn admit(&mut self, id: RequestId, steps: usize, now: Instant) -> bool {
         if steps <= FEW_STEPS {
             return true;
         }
-        let taken = if self.is_this_turn { self.steps } else { 0 };
-        let is_under_way = self.last.is_some_and(|(last, _)| last == id);
-        let is_huge = steps > STEPS_PER_TURN;
-        let has_room = taken < STEPS_PER_TURN && !(is_huge && self.huge.is_some_and(|it| it != id));
-        let is_admitted = is_under_way
-            || now >= self.paused_until
-                && has_room
+        let taken = self.steps_of_this_turn();
+        let is_admitted = self.is_under_way(id)
+            || self.has_room(id, steps > STEPS_PER_TURN, now)
                 && (steps <= GIANT_STEPS || self.giants.enter(id, now));
         if is_admitted {
             (self.last, self.steps, self.is_this_turn) = (Some((id, now)), taken + steps, true);
@@ -115,7 +155,7 @@ impl StepLimiter {
 #[cfg(test)]
 mod tests {
     use tallyport_model::{
-        Timestamp,
+        Address, Endpoint, GroupId, NodeId, TimeLeft, Timestamp,
         protocol::{Confirmation, ReadPass},
         step::{Op, Step},
     };
@@ -192,15 +232,61 @@ mod tests {
         assert!(first.admit(request(3), 120_000, at(3800)));
     }
 
+    fn read(number: u64, keys: usize) -> ToShard {
+        let step = Step { key: "k".into(), op: Op::Count, position: 1, answered: true };
+        let (request_id, at, steps) = (request(number), Timestamp(0), vec![step; keys]);
+        let (pass, time_left) = (ReadPass::First, TimeLeft(1000));
+        let confirmation = Confirmation::ReadIndex;
+        ToShard::Read { request_id, at, pass, large: false, confirmation, steps, time_left }
+    }
+
+    fn turn_away(limiter: &mut StepLimiter, number: u64, shard: u16, now: Instant) {
+        let message = read(number, 20_000);
+        assert!(!limiter.admits(&message, now));
+        let from = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
+        limiter.turn_away(Part { shard: GroupId(shard), from, shards: 2, message }, now);
+    }
+
+    /// The number, the shard and the milliseconds left of each part.
+    fn due(limiter: &mut StepLimiter, now: Instant) -> Vec<(u64, u16, u16)> {
+        let parts =
+            limiter.take_due_read(now).into_iter().map(|Part { shard, message, .. }| {
+                assert!(limiter.admits(&message, now));
+                let ToShard::Read { request_id, time_left, .. } = message else { panic!() };
+                (request_id.issued_at.0, shard.0, time_left.0)
+            });
+        parts.collect()
+    }
+
+    #[test]
+    fn the_oldest_huge_read_goes_next_in_whatever_order_they_come() {
+        for [first, others @ ..] in [[2, 1, 3, 4], [3, 4, 2, 1], [4, 2, 1, 3]] {
+            let mut limiter = StepLimiter::default();
+            assert!(limiter.admits(&read(first, 20_000), at(0)));
+            for (number, shard) in others.into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 1)]) {
+                turn_away(&mut limiter, number, shard, at(0));
+            }
+            assert_eq!(due(&mut limiter, at(0)), []);
+            limiter.end_turn(at(0), at(100), |_| false);
+            assert_eq!((due(&mut limiter, at(299)), limiter.deadline()), (vec![], Some(at(300))));
+            turn_away(&mut limiter, 5, 0, at(300));
+            assert_eq!(due(&mut limiter, at(300)), [(1, 0, 700), (1, 1, 700)]);
+            assert_eq!(limiter.deadline(), None);
+        }
+    }
+
+    #[test]
+    fn a_kept_read_whose_time_has_run_out_holds_up_no_other() {
+        let mut limiter = StepLimiter::default();
+        assert!(limiter.admits(&read(2, 20_000), at(0)));
+        turn_away(&mut limiter, 1, 0, at(0));
+        limiter.end_turn(at(0), at(900), |_| false);
+        assert_eq!(due(&mut limiter, at(1400)), []);
+        assert!(limiter.admits(&read(3, 20_000), at(1400)));
+    }
+
     #[test]
     fn a_read_counts_only_if_it_would_fill_a_turn() {
-        let read = |number, keys| {
-            let step = Step { key: "k".into(), op: Op::Count, position: 1, answered: true };
-            let (request_id, at, steps) = (request(number), Timestamp(0), vec![step; keys]);
-            let (pass, time_left) = (ReadPass::First, Default::default());
-            let confirmation = Confirmation::ReadIndex;
-            ToShard::Read { request_id, at, pass, large: false, confirmation, steps, time_left }
-        };
         let mut limiter = StepLimiter::default();
         let reads = [read(1, 2000), read(2, 20_000), read(3, 20_000), read(4, 2000)];
         assert_eq!(reads.map(|read| limiter.admits(&read, at(10))), [true, true, false, true]);
