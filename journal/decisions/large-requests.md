@@ -89,7 +89,7 @@ The step limiter sees all of a worker's shards, and how long its turns really ta
 
 - **The margin is thin.** In the cgroup runs the disk was shared and a compiler ran on the same cores. The bystander then waited 1.9 s behind the `COPY`s, 1.3 s behind the `SADD`s, 1.2 s behind twelve one-shard `MSET`s of 60,000,
   and 1.2 s behind six `SPOP`s of 90,000. A request's steps still run in one turn, and a worker does not count the members that a `SPOP` removes.
-- **Huge requests that each need every worker can shut each other out,** since each worker may take a different one. Twelve `MGET`s of 249,000 keys all got `OVERLOADED`, though one alone is served. Three in a row took 3.2 s instead of 1.4 s.
+- **Huge requests that each need every worker can shut each other out,** since each worker may take a different one. Twelve `MGET`s of 249,000 keys all got `OVERLOADED`, though one alone is served. Three in a row took 3.2 s instead of 1.4 s. Workers now [take the oldest next](../bugs/load/huge-reads-shut-each-other-out.md).
 - **Large receipts are slow with little memory.** 6,000 transactions that each return 60 KB took 14 s with `--memory 256MiB` and 7.9 s with 2 GiB, against 6.0 s for a release build from before the memory budgets. Nobody was stalled: the bystander waited 0.3 s.
   A third of the processor time went to RocksDB's compactions. Each reply is stored twice, in the transaction record and in the receipt, and we guess that collecting the first copy is the cause.
 - The `STORE` forms, and set commands in a block or after `ASYNC`, still read their sets whole.

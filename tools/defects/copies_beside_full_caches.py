@@ -4,9 +4,7 @@ The disk is healthy. The node must stay within its --memory. The control's value
 
 P41; docs/guarantees.md and docs/reference/configuration.md: a node of 256 MiB, with two threads, stays within --memory.
 
-Cause (inferred): replies may reach twice the clients' share before anybody is closed (core/connections/src/clients/memory.rs),
-and jobs on their way to the spooler count beside that. The caches cannot give up so much so fast. replies_to_copies.py
-passes only because its caches are empty."""
+journal/bugs/memory/copies-beside-full-caches.md has the cause."""
 
 import os
 import time

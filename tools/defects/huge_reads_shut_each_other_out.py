@@ -1,5 +1,5 @@
 """Twelve clients each send an MGET of 249,000 keys at the same moment, five times over. One alone is served, so each time at least
-one must be. Instead all twelve often get OVERLOADED (journal/bugs/load/huge-reads-shut-each-other-out.md). The control has one client."""
+one must be (journal/bugs/load/huge-reads-shut-each-other-out.md). The control has one client."""
 
 from rig import CONTROL, Cluster, SetUpFailed, at_once, encode, failed, judge, require
 

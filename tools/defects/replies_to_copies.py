@@ -1,7 +1,6 @@
 """Four connections each send 16,000 copies of one small TXN with ASYNC. It reads a value of 60 KB. The
 node must stay within its --memory, and may close those connections. The copies share one call, and all
-get their replies in one turn, but the clients' memory is checked only when a turn ends
-(core/connections/src/clients.rs)."""
+get their answers in one turn (core/connections/src/clients/memory.rs)."""
 
 from crowd import MEMORY_MIB, require_within_memory, widened
 from rig import CONTROL, Cluster, at_once, judge

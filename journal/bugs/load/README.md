@@ -14,7 +14,7 @@
 | [guess-waits-for-lost-shard](guess-waits-for-lost-shard.md) | A script on healthy shards was refused because a branch that it never took named a lost one. |
 | [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
 | [hot-key-stalls](hot-key-stalls.md) | Transactions on several hot keys stalled, by deadlocks through cold keys, ranks that coordinators disagreed on, and a `Resolve` lost in a transfer. |
-| [huge-reads-shut-each-other-out](huge-reads-shut-each-other-out.md) | This bug is open: huge reads that each need every worker can all be refused, though one alone is served. |
+| [huge-reads-shut-each-other-out](huge-reads-shut-each-other-out.md) | Each worker took a different huge read, so none was completed, and now each takes the oldest next. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
 | [listing-script-starves](listing-script-starves.md) | No reservation held back a new key, so a script that called `KEYS` and wrote got `OVERLOADED`. |
 | [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |

@@ -7,7 +7,7 @@
 | [block-memory](block-memory.md) | The steps of a command now share its key, and a block that outgrows the clients' memory is refused. |
 | [block-of-evalsha-memory](block-of-evalsha-memory.md) | Each call of a script carried its whole source to the leader, and no limit counted that. |
 | [compiled-scripts-memory](compiled-scripts-memory.md) | The cache of compiled scripts was bounded by their sources, so nested closures took a node far past its memory. |
-| [copies-beside-full-caches](copies-beside-full-caches.md) | This bug is open: large replies to resent transactions can take a small node past `--memory` while its caches are full. |
+| [copies-beside-full-caches](copies-beside-full-caches.md) | Thousands of copies of a transaction were each given its large reply in one turn, and now those for which there is no memory are refused. |
 | [copies-in-blocks](copies-in-blocks.md) | A block that reads before it writes was charged for the number of its steps, and is now charged for what it has read too. |
 | [copies-of-wide-txn](copies-of-wide-txn.md) | Any number of copies of a large request could join the first, and each was given its own outputs, so now only eight may. |
 | [free-memory-kept](free-memory-kept.md) | Both allocators keep large blocks that are freed until another thread gives them back, so a small node passed its bound while that thread did not run, and the threads that load large rows now do it too. |

@@ -59,4 +59,7 @@ No start afterwards took more than 158 MiB.
 
 **The cost, and what is left.** One change of nearly 32 MiB is copied several times, which takes the smallest node up to 8% past `--memory`. And a transaction's keys stay locked until its shards have had their turns, which took 5 to 10 seconds in the three rows near 270 MiB.
 `long_keys_in_draws` shows both, and is an expected failure. An intent whose coordinator waits for it never waits for room, or its client would get `UNKNOWN`. That is the one with the receipt, and every part of a long pipeline's batch, so such a batch can still take as much as before.
-A log that did not repeat the key would cure all of that. It needs a new form of entry, and was not tried.
+A log that did not repeat the key would lessen all of that. It needs a new form of entry, and was not tried.
+
+**Where the seconds go.** In `long_keys_in_draws` the sixteen keys came free about 0.55 s apart, the last after 9 s, and the node used 14 to 15 s of processor time meanwhile. No function had over 4% of a profile. So the turns wait for work on 450 MB of names, and not for a timer, and more room would only trade memory for time.
+With a client polling each key, those two runs peaked at 284 and 299 MiB. The engine's rows repeat the key too, so a shorter log would cure only a part.
