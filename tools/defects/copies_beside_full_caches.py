@@ -19,7 +19,7 @@ class TwoThreads(Cluster):
         return {**super().flags(node), "--threads": 2}
 
 
-def check() -> None:
+def check(are_copies: bool = True) -> None:
     with TwoThreads(memory_mib=MEMORY_MIB) as cluster:
         cluster.settle()
         loader = cluster.client()
@@ -30,15 +30,17 @@ def check() -> None:
         require_within_memory(cluster, "the load")
 
         def send(client: Any) -> None:
-            id = os.urandom(8).hex()
-            client.send([("ASYNC", n, "TXN", id, "GET", "value", "ADD", id, 1) for n in range(16_000)])
+            prefix = os.urandom(8).hex()
+            ids = [prefix if are_copies else f"{prefix}{n}" for n in range(16_000)]
+            client.send([("ASYNC", n, "TXN", id, "GET", "value", "ADD", id, 1) for n, id in enumerate(ids)])
             time.sleep(1)
             for _ in range(16_000):
                 client.receive()
 
         for _ in range(3):
             at_once(send, widened(cluster, 4))
-        require_within_memory(cluster, "copies of a TXN")
+        require_within_memory(cluster, "copies of a TXN" if are_copies else "TXNs with large replies")
 
 
-judge(check)
+if __name__ == "__main__":
+    judge(check)

@@ -10,6 +10,7 @@
 | [copies-beside-full-caches](copies-beside-full-caches.md) | Thousands of copies of a transaction were each given its large reply in one turn, and now those for which there is no memory are refused. |
 | [copies-in-blocks](copies-in-blocks.md) | A block that reads before it writes was charged for the number of its steps, and is now charged for what it has read too. |
 | [copies-of-wide-txn](copies-of-wide-txn.md) | Any number of copies of a large request could join the first, and each was given its own outputs, so now only eight may. |
+| [flood-of-large-receipts](flood-of-large-receipts.md) | This bug is open: a flood of transactions with large replies can take a small node past `--memory` while its caches are full. |
 | [free-memory-kept](free-memory-kept.md) | Both allocators keep large blocks that are freed until another thread gives them back, so a small node passed its bound while that thread did not run, and the threads that load large rows now do it too. |
 | [guard-crowd](guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
 | [guard-memory](guard-memory.md) | A cache now lets go of a long string although requests pin its key, and the threads that read such strings share their free memory. |
