@@ -9,7 +9,7 @@ Each worker took a different huge read, so none was completed, and now each take
 **The cause.** A worker [takes one huge request at a time](../../../core/node/src/admission/step_limiter.rs), and pauses after it. It dropped the others, and took whichever was resent at the right moment. So none had all of its parts before its deadline.
 
 **The fix.** A worker [keeps the oldest read that it turns away](../../../core/node/src/admission/next_read.rs) until that read's time runs out, and takes it before any younger one as soon as it has room. Age goes by the request's ID, so all workers agree.
-On a busy machine, 2 to 6 of the twelve were then served in each of ten rounds. Without the fix, 2, 0, 6, 0 and 0 were.
+On a busy machine, 1 to 6 of the twelve were then served in each of twenty rounds. Without the fix, 2, 0, 6, 0 and 0 were.
 
 **A way that was weighed.** A worker could remember only the ID, and refuse younger reads until the oldest is resent. It would then be idle for up to half a second, and every read that it refused meanwhile would do the same to later ones.
 
