@@ -436,7 +436,7 @@ impl Admission {
     pub fn note_race(&mut self, workers: Pressure, tuning: &Tuning, now: Instant) -> bool {
         let has_time = workers.ratio() < 1.0;
         if has_time {
-            self.racing_until = now + 2 * tuning.ping_delay;
+            self.racing_until = now + tuning.deadline;
         }
         has_time
     }

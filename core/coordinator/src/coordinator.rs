@@ -64,6 +64,7 @@ pub struct Coordinator {
     /// The queued calls whose deadlines will come sooner than their queues suppose, by arrival.
     queued_late: BTreeSet<(Instant, usize)>,
     racers: Racers,
+    unused_room: Vec<admit::UnusedRoom>,
     /// The calls that the next sweep polls. A call that is only queueing is not among them.
     to_poll: Vec<CallId>,
     /// For each shard, the calls that are waiting to hear from its leader.
@@ -120,6 +121,7 @@ impl Coordinator {
             joined: 0,
             queued_late: BTreeSet::new(),
             racers: Racers::default(),
+            unused_room: Vec::new(),
             to_poll: Vec::new(),
             awaiting_leader: Vec::new(),
             bulk: 0,

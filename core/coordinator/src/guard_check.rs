@@ -8,9 +8,11 @@
 //! A transaction that waits in a shard is checked at once, and then each time that its age has doubled.
 //! Those that queue for admission are far more numerous, and are checked only on evidence of a race:
 //! when a guard on one key is found to be false, so are the queued guards on that key, most likely.
+//! Those that are the same guard need no read of their own, if their transactions came before the one that
+//! was checked. The read then began after they did, so they too can be ordered at its moment.
 //!
 //! Among many coordinators, each has too few racers to get that evidence. So those that queue to
-//! overwrite a key, which serves only one at a time, are also checked each time that their age doubles.
+//! overwrite a key, which serves only one at a time, are also checked as they grow older.
 //! Checks without evidence pause while a worker is overloaded, since admission control does not see them.
 
 use std::{
@@ -39,7 +41,8 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// The transactions that are queued for hot keys, by the keys that they guard.
 #[derive(Default)]
 pub struct Racers {
-    calls: BTreeSet<(KeyHash, usize)>,
+    /// Each call has its serial number before its index, so the newest is last.
+    calls: BTreeSet<(KeyHash, u64, usize)>,
     /// The calls that are checked without evidence, by when they next are.
     pub checks_due: BTreeSet<(Instant, usize)>,
     /// The keys on which guards have lately failed, the latest last.
@@ -50,23 +53,28 @@ pub struct Racers {
 }
 
 impl Racers {
-    pub fn insert(&mut self, key: KeyHash, call: usize) {
-        self.calls.insert((key, call));
+    pub fn insert(&mut self, key: KeyHash, serial: u64, call: usize) {
+        self.calls.insert((key, serial, call));
     }
 
-    pub fn remove(&mut self, key: KeyHash, call: usize) {
-        self.calls.remove(&(key, call));
+    pub fn remove(&mut self, key: KeyHash, serial: u64, call: usize) {
+        self.calls.remove(&(key, serial, call));
     }
 
     /// Takes out one of the calls that guard this key.
     pub fn pop(&mut self, key: KeyHash) -> Option<usize> {
-        let call = self.any(key)?;
-        self.remove(key, call);
+        let &(_, serial, call) = self.guarding(key).next()?;
+        self.remove(key, serial, call);
         Some(call)
     }
 
-    pub fn any(&self, key: KeyHash) -> Option<usize> {
-        self.calls.range((key, 0)..=(key, usize::MAX)).next().map(|&(_, call)| call)
+    /// The call to check first, since a false guard of its own fails all that came before it.
+    pub fn newest(&self, key: KeyHash) -> Option<usize> {
+        self.guarding(key).next_back().map(|&(.., call)| call)
+    }
+
+    fn guarding(&self, key: KeyHash) -> impl DoubleEndedIterator<Item = &(KeyHash, u64, usize)> {
+        self.calls.range((key, 0, 0)..=(key, u64::MAX, usize::MAX))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -137,10 +145,12 @@ pub fn conditions(steps: &[Step]) -> Vec<Step> {
 }
 
 /// The first of a shard's [`conditions`] that a read found to be false.
-pub fn first_failure(steps: &[Step], outputs: &[Output]) -> Option<StepError> {
+pub fn first_failure(steps: &[Step], outputs: &[Output]) -> Option<(Step, StepError)> {
     let is_false =
         |output: &Output| matches!(output, Output::Failed(Reason::Guard | Reason::Watch));
     let index = outputs.iter().position(is_false)?;
     let Output::Failed(reason) = outputs[index] else { return None };
-    Some(StepError { reason, position: conditions(steps).get(index)?.position })
+    let condition = conditions(steps).into_iter().nth(index)?;
+    let error = StepError { reason, position: condition.position };
+    Some((condition, error))
 }

@@ -38,7 +38,7 @@ impl HotKeys {
         }
     }
 
-    /// An attempt with these steps is waiting for a lock, so the hot keys that it overwrites stay hot.
+    /// A transaction with these steps has to wait, so the hot keys that it overwrites stay hot.
     ///
     /// Few attempts get past the queue of one such key to the shard of the next, which therefore
     /// reports little. A coordinator that forgot that next key would lock the two in reverse.

@@ -64,10 +64,23 @@ impl Admission {
         }
     }
 
+    /// A demand that was held back for unused room may now be sent.
+    pub fn ask_again(&mut self, id: LimiterId) {
+        self.to_ask.extend(self.limiters.contains(id.0 as usize).then_some(id));
+    }
+
     /// Tells the leaders of the demands that are new, that have doubled or that may have been lost.
     #[inline]
-    pub fn ask_for_room(&mut self, context: &mut TaskContext, now: Instant) {
+    pub fn ask_for_room(
+        &mut self,
+        has_unused_room: impl Fn(LimiterId) -> bool,
+        context: &mut TaskContext,
+        now: Instant,
+    ) {
         while let Some(id) = self.to_ask.pop() {
+            if has_unused_room(id) {
+                continue;
+            }
             let waited = self.next_in_queue(id).map(|it| now - it.arrived).unwrap_or_default();
             let Some(Limiter { line: Some(line), queue, .. }) =
                 self.limiters.get_mut(id.0 as usize)

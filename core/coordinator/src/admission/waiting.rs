@@ -168,6 +168,7 @@ impl Admission {
         let is_race = self.is_racing(now) && resource.is_hot();
         let limit = match self.is_recovering(id, now) {
             true => tuning.queue_timeout,
+            false if is_race && resource.is_written_key() => TOLERABLE_WAIT,
             false => tuning.overload_timeout * if is_race { 2 } else { 1 },
         };
         // Only a request that has been passed over is refused, so a stall refuses nobody.

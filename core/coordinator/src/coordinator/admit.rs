@@ -12,11 +12,11 @@ use tallyport_model::{
     event::Event,
     protocol::{Contention, RequestId},
     request::Answer,
-    room::{LockName, Room},
+    room::{GRANT_TTL, LockName, Room},
     verify,
 };
 
-use super::{Call, Coordinator};
+use super::{Call, CallId, Coordinator};
 use crate::{
     Counters, Effect, Tuning,
     admission::{LimiterId, Limiters, Permit, QueuedRequest, Resource, Totals},
@@ -76,6 +76,14 @@ impl CallAdmission {
     pub fn has_large_permit(&self) -> bool {
         self.large.is_some() && !self.permits.is_empty()
     }
+}
+
+/// Room in a lock, given to a call that may not have reached that lock yet.
+pub(super) struct UnusedRoom {
+    line: LimiterId,
+    shard: GroupId,
+    call: CallId,
+    given: Instant,
 }
 
 /// What the log has been told of the requests that were answered `OVERLOADED`.
@@ -270,7 +278,7 @@ impl Coordinator {
             }
         }
         self.check_for_winners(clock);
-        self.admission.ask_for_room(&mut self.context, clock.now());
+        self.ask_for_room(clock.now());
     }
 
     /// A key's leader has said what may be sent for one of its locks.
@@ -294,14 +302,33 @@ impl Coordinator {
         };
         let overloaded_until = is_overloaded.then_some(now + tuning.resend_timeout);
         self.admission.note_room(id, shard, lock, requests, overloaded_until);
+        let mut last = None;
         for _ in 0..requests {
             let Some(index) = self.admission.next_in_queue(id).map(|it| it.call) else { break };
             self.leave_queue(index);
             let call = &mut self.calls[index].admission;
             (call.queues_passed, call.has_room) = (call.queues_passed.saturating_add(1), true);
             let progress = self.admit(index, clock);
+            last = Some((index, self.calls[index].serial));
             self.proceed(index, progress, clock);
         }
+        self.unused_room.extend(last.map(|call| UnusedRoom { line: id, shard, call, given: now }));
+    }
+
+    /// A demand tells a leader that its last room has been used. If that went while the request was still
+    /// taking earlier locks, the leader would find its own idle, and give out more room than it can serve.
+    fn ask_for_room(&mut self, now: Instant) {
+        self.unused_room.retain(|&UnusedRoom { line, shard, call: (index, serial), given }| {
+            let task = self.calls.get(index).filter(|it| it.serial == serial).map(|it| &it.task);
+            let is_on_its_way = now - given < GRANT_TTL
+                && matches!(task, Some(Task::Write(write)) if write.is_locking_before(shard));
+            if !is_on_its_way {
+                self.admission.ask_again(line);
+            }
+            is_on_its_way
+        });
+        let has_unused_room = |id| self.unused_room.iter().any(|it| it.line == id);
+        self.admission.ask_for_room(has_unused_room, &mut self.context, now);
     }
 
     fn leave_queue(&mut self, index: usize) {

@@ -2,13 +2,19 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, Instant,
+    Clock, Instant, Threshold, coverage,
+    protocol::Refusal,
     request::{Answer, Outcome},
     step::Step,
 };
 
 use super::{Call, Coordinator};
 use crate::{admission::KeyHash, context::TaskContext, progress::Progress, tasks::Task};
+
+/// A queued racer is checked after this many sweeps, then after one more, and then ever less often.
+const FIRST_CHECK_SWEEPS: u32 = 3;
+/// This many calls that guard one key share a check, even if the budget is spent.
+const CROWD: Threshold = Threshold::new(8, 2);
 
 impl Coordinator {
     fn guarded_keys(&self, index: usize) -> SmallVec<[KeyHash; 4]> {
@@ -21,6 +27,9 @@ impl Coordinator {
     /// A call has been queued for a hot key. If it comes too late for a race, it is checked at once.
     pub(super) fn add_racer(&mut self, index: usize, clock: &mut Clock) {
         let keys = self.guarded_keys(index);
+        if let Task::Write(write) = &self.calls[index].task {
+            write.renew_hot_keys(&mut self.context, clock.now());
+        }
         let TaskContext { hot_keys, tuning, .. } = &self.context;
         let takes_turn = |step: &Step| {
             step.overwrites()
@@ -40,13 +49,14 @@ impl Coordinator {
             if self.admission.is_racing(clock.now()) && self.racers.is_lost(key) {
                 self.check_guard(index, Some(key), clock);
             } else {
-                self.racers.insert(key, index);
+                self.racers.insert(key, self.calls[index].serial, index);
             }
         }
     }
 
     pub(super) fn remove_racer(&mut self, index: usize) {
-        self.guarded_keys(index).into_iter().for_each(|key| self.racers.remove(key, index));
+        let serial = self.calls[index].serial;
+        self.guarded_keys(index).into_iter().for_each(|key| self.racers.remove(key, serial, index));
         if let Some(due) = self.calls[index].check_due.take() {
             self.racers.checks_due.remove(&(due, index));
         }
@@ -54,17 +64,29 @@ impl Coordinator {
 
     fn schedule_check(&mut self, index: usize, now: Instant) {
         let call = &mut self.calls[index];
-        let due = now + (now - call.submitted).max(2 * self.context.tuning.sweep_interval);
+        let first = call.submitted + FIRST_CHECK_SWEEPS * self.context.tuning.sweep_interval;
+        let due = first.max(now + (now - call.submitted) / FIRST_CHECK_SWEEPS);
         call.check_due = Some(due);
         self.racers.checks_due.insert((due, index));
     }
 
-    /// Checks the queued calls whose age has doubled, as far as the budget goes.
+    /// Checks one of each crowd of queued calls that is due, and then the others as far as the budget goes.
     pub(super) fn check_racers_by_age(&mut self, clock: &mut Clock) {
         let now = clock.now();
+        let (mut due, mut guarded) = (Vec::new(), Vec::new());
         while self.racers.checks_due.first().is_some_and(|&(due, _)| due <= now) {
             let (_, index) = self.racers.checks_due.pop_first().expect("it is due");
             self.schedule_check(index, now);
+            due.push(index);
+            guarded.extend(self.guarded_keys(index));
+        }
+        guarded.sort_unstable();
+        for crowd in guarded.chunk_by(|a, b| a == b).filter(|it| it.len() >= CROWD.get()) {
+            if let Some(newest) = self.racers.newest(crowd[0]) {
+                self.check_guard(newest, Some(crowd[0]), clock);
+            }
+        }
+        for index in due {
             if self.context.check_budget.try_spend(now) {
                 self.check_guard(index, None, clock);
             }
@@ -81,14 +103,20 @@ impl Coordinator {
         let (call, now) = (&mut self.calls[index], clock.now());
         let Task::Write(write) = &mut call.task else { return };
         if let Some(key) = write.lost_on.take() {
-            self.racers.remove(key, index);
+            let (serial, false_guard) = (call.serial, write.false_guard.take());
+            self.racers.remove(key, serial, index);
             if self.admission.note_race(call.admission.workers, &self.context.tuning, now) {
                 if !self.racers.is_lost(key) {
                     self.context.check_budget.refund();
                 }
                 self.racers.note_lost(key);
                 while let Some(other) = self.racers.pop(key) {
-                    self.check_guard(other, Some(key), clock);
+                    // The read may have been over before a later call was made.
+                    let verdict =
+                        false_guard.as_deref().filter(|_| self.calls[other].serial < serial);
+                    if !verdict.is_some_and(|guard| self.fail_if_it_has(other, guard, clock)) {
+                        self.check_guard(other, Some(key), clock);
+                    }
                 }
             }
         } else if let Some(
@@ -106,12 +134,25 @@ impl Coordinator {
     /// have been passed on, since a call that starts forgets its check.
     pub(super) fn check_for_winners(&mut self, clock: &mut Clock) {
         while let Some(key) = self.racers.may_be_won.pop() {
-            let other = self.racers.any(key);
+            let other = self.racers.newest(key);
             if let Some(other) = other.filter(|_| self.context.check_budget.try_spend(clock.now()))
             {
                 self.check_guard(other, Some(key), clock);
             }
         }
+    }
+
+    /// Fails a queued call if it has this guard, which a read has found to be false since the call was made.
+    fn fail_if_it_has(&mut self, index: usize, guard: &Step, clock: &mut Clock) -> bool {
+        let Call { task: Task::Write(write), is_revoked: false, .. } = &mut self.calls[index]
+        else {
+            return false;
+        };
+        let Some(error) = write.error_if_false(guard) else { return false };
+        coverage::reached("one read fails several transactions that have the same guard");
+        let progress = write.handle_refusal(Refusal::Failed(error), &mut self.context, clock.now());
+        self.proceed(index, progress, clock);
+        true
     }
 
     fn check_guard(&mut self, index: usize, key: Option<KeyHash>, clock: &mut Clock) {

@@ -89,6 +89,8 @@ pub struct Write {
     next_guard_check: Instant,
     /// The key on which one of its guards has just been found to be false.
     pub lost_on: Option<KeyHash>,
+    /// That guard, if it was a check that found it so.
+    pub false_guard: Option<Box<Step>>,
     /// A failure that stands only if this read finds nothing changed. See
     /// [`Write::handle_step_error`].
     unproven_failure: Option<(failure::Failure, Box<Read>)>,
@@ -162,6 +164,7 @@ impl Write {
             guard_check: None,
             next_guard_check: now,
             lost_on: None,
+            false_guard: None,
             unproven_failure: None,
             batch: None,
         }

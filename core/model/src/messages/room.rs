@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Blob;
 
+/// Room of which nothing has been heard for this long is given to others.
+pub const GRANT_TTL: Duration = Duration::from_millis(50);
+
 /// What a lock protects: a whole key, or one field of a hash.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LockName {

@@ -27,20 +27,28 @@ pub struct ContentionRate {
     window: u32,
     requests: u16,
     requests_before: u16,
-    /// In requests a second, over the last few windows that have ended.
+    /// Of the requests that count towards the rank, a second. It is complete as each window ends.
     smoothed_rate: u16,
     rank: LockRank,
 }
 
 impl ContentionRate {
     /// Counts one request. Returns its number in this window, and the rate a second.
-    pub fn count(&mut self, now: Instant) -> (u16, u32) {
+    ///
+    /// One that `holds_alone` across rounds of consensus makes the key hot, but does not raise its rank.
+    /// Such requests pile up on whichever key is locked first. If they counted, that key would overtake
+    /// the last, and they would then pile up on the other.
+    pub fn count(&mut self, holds_alone: bool, now: Instant) -> (u16, u32) {
         let window = window_at(now);
         // A job that waited for a load is counted late, and belongs to the current window.
         if window > self.window {
             self.begin_window(window);
         }
         self.requests = self.requests.saturating_add(1);
+        if !holds_alone {
+            let gain = (WINDOWS_A_SECOND / SMOOTHING_DIVISOR) as u16;
+            self.smoothed_rate = self.smoothed_rate.saturating_add(gain);
+        }
         (self.requests, self.rate(now))
     }
 
@@ -62,19 +70,18 @@ impl ContentionRate {
     }
 
     fn begin_window(&mut self, window: u32) {
-        let smooth = |old: u32, new: u32| (old * (SMOOTHING_DIVISOR - 1) + new) / SMOOTHING_DIVISOR;
+        let fade = |rate: u32| rate * (SMOOTHING_DIVISOR - 1) / SMOOTHING_DIVISOR;
         let idle = window - self.window - 1;
-        let mut rate =
-            smooth(self.smoothed_rate.into(), u32::from(self.requests) * WINDOWS_A_SECOND);
+        let mut rate = u32::from(self.smoothed_rate);
         for _ in 0..idle.min(MAX_IDLE_WINDOWS) {
             if rate == 0 {
                 break;
             }
-            rate = smooth(rate, 0);
+            rate = fade(rate);
         }
         let rank_of = |rate: u32| LockRank((rate / RANK_UNIT.get() as u32).max(1).ilog2() as u8);
         self.rank = self.rank.clamp(rank_of(rate * 3 / 4), rank_of(rate * 4 / 3));
-        self.smoothed_rate = rate.try_into().unwrap_or(u16::MAX);
+        self.smoothed_rate = fade(rate) as u16;
         self.requests_before = if idle == 0 { self.requests } else { 0 };
         (self.window, self.requests) = (window, 0);
     }
@@ -136,7 +143,7 @@ mod tests {
     fn ranks(windows: impl Iterator<Item = u32>) -> Vec<u8> {
         let mut heat = ContentionRate::default();
         let after = |(requests, window): (u32, u32)| {
-            (0..requests).for_each(|_| _ = heat.count(Instant(0) + WINDOW * window));
+            (0..requests).for_each(|_| _ = heat.count(false, Instant(0) + WINDOW * window));
             heat.rank().0
         };
         windows.zip(0..).map(after).collect()

@@ -13,12 +13,14 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::{Address, Instant, Threshold, coverage, cpu_cost::CpuCost, room::Room};
+use tallyport_model::{
+    Address, Instant, Threshold, coverage,
+    cpu_cost::CpuCost,
+    room::{GRANT_TTL, Room},
+};
 
 /// Exclusive holders go one at a time, so this many waiters keep a lock as busy as it can be.
 const BUSY_WAITERS: usize = 2;
-/// Room of which nothing has been heard for this long is given to others.
-const GRANT_TTL: Duration = Duration::from_millis(50);
 /// A coordinator that has asked is trusted for this long to send only what it has been given room for.
 /// One that waits repeats its demand sooner than this.
 const MEMBER_TTL: Duration = Duration::from_secs(2);

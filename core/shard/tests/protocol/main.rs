@@ -31,6 +31,7 @@ mod once;
 mod ordered_kinds;
 mod overload;
 mod pins;
+mod races;
 mod ranges;
 mod reads;
 mod receipt_gc;

@@ -49,7 +49,7 @@ impl Write {
     }
 
     /// Acts on the reason why an abandoned attempt was refused. `None` means to try again.
-    pub(super) fn handle_refusal(
+    pub fn handle_refusal(
         &mut self,
         refusal: Refusal,
         context: &mut TaskContext,

@@ -3,7 +3,7 @@
 use tallyport_model::{
     Clock, Instant, TimeLeft, coverage,
     protocol::{Confirmation, ReadPass, Refusal, RequestId, ToShard},
-    step::{Output, Step},
+    step::{Op, Output, Reason, Step, StepError},
 };
 
 use super::{Phase, Write};
@@ -69,14 +69,27 @@ impl Write {
         context: &mut TaskContext,
         now: Instant,
     ) -> Option<Progress> {
-        let error = guard_check::first_failure(&self.shard_batches.batches[index].steps, outputs)?;
+        let (guard, error) =
+            guard_check::first_failure(&self.shard_batches.batches[index].steps, outputs)?;
         match self.phase {
             Phase::Idle { .. } => {}
             Phase::Preparing { .. } => self.abandon(context, now),
             Phase::Deciding(_) | Phase::Committed { .. } => return None,
         }
         coverage::reached("a waiting transaction's guard is found to be false");
+        self.false_guard = Some(Box::new(guard));
         self.handle_refusal(Refusal::Failed(error), context, now)
+    }
+
+    /// How it fails if another transaction's guard is false, as it does if that is also its own first step
+    /// on a shard. Any earlier step might fail instead, or change the key.
+    pub fn error_if_false(&self, guard: &Step) -> Option<StepError> {
+        let is_between_attempts =
+            matches!(self.phase, Phase::Idle { .. }) && self.unproven_failure.is_none();
+        let mut firsts = self.shard_batches.batches.iter().filter_map(|batch| batch.steps.first());
+        let Step { position, .. } = *firsts.find(|it| it.key == guard.key && it.op == guard.op)?;
+        (is_between_attempts && matches!(guard.op, Op::Guard { .. }))
+            .then_some(StepError { reason: Reason::Guard, position })
     }
 }
 

@@ -114,6 +114,20 @@ impl Write {
         self.participants().any(|batch| reads_back_counter(&batch.steps))
     }
 
+    /// It has to wait, in a lock or for admission, so the hot keys that it overwrites stay hot.
+    pub fn renew_hot_keys(&self, context: &mut TaskContext, now: Instant) {
+        if !self.cost.has_many_rows {
+            context.hot_keys.renew(self.shard_batches.batches.iter().flat_map(|it| &it.steps), now);
+        }
+    }
+
+    /// Whether it is about to ask this shard for locks, once the earlier ones have answered.
+    pub fn is_locking_before(&self, shard: GroupId) -> bool {
+        matches!(self.phase, Phase::Preparing { .. })
+            && self.participants().any(|it| it.shard == shard && it.sent.is_none())
+            && self.participants().all(|it| !it.is_waiting)
+    }
+
     /// Whether it holds a key that is locked in order, or is in the queue of one. A claim comes before
     /// all other keys, and so does not count.
     fn has_asked_for_hot_key(&self) -> bool {

@@ -36,9 +36,8 @@ impl Write {
         let index = self.shard_batches.find(shard)?;
         self.meets_only_hot_keys &=
             !matches!(reply, ToCoordinator::Waiting { contended: None, .. });
-        if matches!(reply, ToCoordinator::Waiting { .. }) && !self.cost.has_many_rows {
-            let steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
-            context.hot_keys.renew(steps, clock.now());
+        if matches!(reply, ToCoordinator::Waiting { .. }) {
+            self.renew_hot_keys(context, clock.now());
         }
         let batch = &mut self.shard_batches.batches[index];
         batch.is_held_back |=

@@ -172,10 +172,12 @@ impl Job {
             ctx.locks.get(&request.lock).is_some_and(|lock| lock.turns <= MAX_TURNS_OF_A_RACE)
                 && self.plan.steps.iter().any(is_guard)
         };
-        self.holds()
-            && request.mode == Mode::Exclusive
-            && !request.can_be_delegated()
-            && !is_racing()
+        self.holds_alone(request) && !is_racing()
+    }
+
+    /// Whether it would keep this lock from all others until its attempt is decided.
+    pub(super) fn holds_alone(&self, request: &LockRequest) -> bool {
+        self.holds() && request.mode == Mode::Exclusive && !request.can_be_delegated()
     }
 
     /// The locks whose holders a job is waiting for. A counter that it could share does not count.

@@ -240,7 +240,7 @@ impl Jobs {
         if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire(_)) {
             return;
         }
-        for LockRequest { lock, mode, .. } in &job.requests {
+        for request @ LockRequest { lock, mode, .. } in &job.requests {
             let key = &mut ctx.cache[lock.key];
             let is_unshared = matches!(mode, Mode::Exclusive | Mode::Delegated)
                 || *mode == Mode::Read && key.has_history();
@@ -267,7 +267,7 @@ impl Jobs {
                 }
                 continue;
             }
-            let (number, heat) = key.heat.count(job.arrived);
+            let (number, heat) = key.heat.count(job.holds_alone(request), job.arrived);
             self.rank.update(key.heat.rank(), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
             let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
