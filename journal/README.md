@@ -41,7 +41,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [refused-connections](decisions/refused-connections.md) | Replacing a leader at once when its process has ended. |
 | [hot-keys](decisions/hot-keys.md) | Selling 50,000 items a second from 200 counters. |
 | [leader-lines](decisions/leader-lines.md) | Admitting a hot key at its leader, and why overload seeds fail. |
-| [races-and-turns](decisions/races-and-turns.md) | Designs for races and for several hot keys that were not kept, and the latest count of overload seeds. |
+| [races-and-turns](decisions/races-and-turns.md) | The design for races, those for several hot keys that were not kept, and counts of overload seeds. |
 | [deadlock-avoidance](decisions/deadlock-avoidance.md) | Who gives way when transactions want several hot keys. |
 | [overload](decisions/overload.md) | The first attempt to go on committing when offered too much. |
 | [admission-control](decisions/admission-control.md) | A window for each destination, and why that alone did not stop the collapse. |

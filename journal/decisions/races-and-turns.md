@@ -1,6 +1,8 @@
 # Races for hot keys, and the turns of several
 
-**Conclusion.** None of these designs was kept. **Of 100 fresh overload seeds, [79 pass](#the-last-count), where the aim is 97.** Other ranges gave 82, 83 and 85, so that is no gain.
+**Conclusion.** The design for races was taken back, and then kept with another rule for ranks, once it had been [compared at a fixed load](#at-a-fixed-load). The rest of this entry came first.
+
+At that time none of these designs was kept. **Of 100 fresh overload seeds, [79 pass](#the-last-count), where the aim is 97.** Other ranges gave 82, 83 and 85, so that is no gain.
 Nothing that was tried came near to mending bundles and mixed steps on distant nodes. A design for races, whole in `16c2a56e`, answers more losers in a surge, but passed no more fresh seeds.
 
 **The problem.** [Eighteen of 100 overload seeds failed](leader-lines.md#what-is-left), where the aim allows three. Twelve had transactions on several hot counters, and three were surges of races.
@@ -103,3 +105,35 @@ The earlier range gave 85 again once the order of locks had been mended. Three m
 
 Seeds 32337500 to 32337599 were run once at `11d591bc`, which differs only in `recover`, and **79 passed.** All 21 failures were of the check on goodput, and none was traced. They end in 500, 501, 503, 508, 509, 516, 525, 535, 541, 543, 549, 550, 556, 564, 567, 573, 575, 579, 589, 591 and 596.
 Seven lost too much of their rate in the surge, twelve were not prompt soon enough after it, one had too high a median, and one was below its floor of capacity.
+
+## At a fixed load
+
+The check offers a multiple of each build's own capacity, so a better build got a harder test. `--fixed-load` now sets that figure. Each cell below is one run, and has the surge's goodput, the commits a second, and the share that was prompt afterwards.
+The changes have the numbers [above](#races). Both seeds have 240 coordinators.
+
+| changes | order of locks | 900000100, at 3,372 | 9955252, at 4,838 |
+|---|---|---|---|
+| none | by all requests, as before | 11%, 32, 11% | 3%, 31, with 82 clients unserved |
+| 1 to 3 | as before | 12%, 41, 36% | 4%, 34, with 42 unserved |
+| 1 to 6, and racers pass a line that is not overloaded | as before | | 9%, 30, with 127 unserved |
+| 1 to 6, and racers pass every line | as before | | 35%, 17, with 77 unserved |
+| 1 to 3 | by shard alone | 18%, 43, 45% | 7%, 45, with 8 unserved |
+| 1 to 6 | by shard alone | 95%, 45, 98% | 35%, 50, 79% |
+| 1 to 6, with 160 ms of patience | by shard alone | | 63%, 48, 94%, but a median of 124 ms |
+| none | turns raise no rank | 24%, 43, 31% | |
+| 1 to 5 | turns raise no rank | | 37%, 41, with 19 unserved |
+| **1 to 6** | **turns raise no rank** | **83%, 45, 93%** | **34%, 47, 92%** |
+
+With the order by shard and the longer belief in a race, seed 900000100 kept 100% with changes 1 to 4, 42% with 1 to 3 and 5, and 82% with 1, 2, 4 and 5. So the longer patience matters most, and the later checks showed no gain of their own.
+
+With three coordinators, changes 1 to 3 alone took seed 776940 from 69% to 100% at a load of 4,110, and seed 91000028 from 74% to 92% at 3,458.
+
+**The order.** The order of locks governs the commits, and changes 1 to 4 govern how many losers hear of each. An order by shard alone never changes, but [bundles need ranks](numbered-bundles.md#options).
+So ranks stay, and a request that holds a key alone until its attempt is decided no longer counts towards one. Of two keys that such attempts share, only the last gains rank from them, so they can confirm the order but never reverse it. Other traffic can still change it.
+The earlier rule, which counted the requests that were served, left the two keys nearly equal, so noise could reverse them.
+
+**Wrong guesses.** That the first three changes were enough: among 240 coordinators they gained almost nothing. That the low goodput was a livelock: in seed 9955252 the keys committed 20 to 50 times a second throughout.
+
+**Not tried.** A check that finds its key held could keep its racer in the queue until the holder is decided. Then patience would go only to the races that are about to be won.
+
+**The count.** Before these changes, six of seeds 91000000 to 91000039 failed. Two were races that lost their rate, 028 and 036. The others were too slow, and kept their rate or worked off their backlog: mixed steps in 013, 021 and 037, and bundles in 039.

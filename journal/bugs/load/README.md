@@ -21,6 +21,7 @@
 | [long-operators-end-nodes](long-operators-end-nodes.md) | A script with no loop and no call ended two nodes by adding a string of a million digits to itself. |
 | [market-large-order-overloaded](market-large-order-overloaded.md) | A script that was too costly for its leader, and too slow in its session, got `OVERLOADED` for ever. |
 | [order-book-collapses](order-book-collapses.md) | A thousand scripts spent the processors on reads that could lead to no commit. |
+| [order-of-locks-turns-round](order-of-locks-turns-round.md) | In a surge of races, two hot keys lost a third of their commits to the order of locks, and most losers were refused. Among hundreds of coordinators many still are. |
 | [overload-never-ends](overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
 | [refusing-script-livelocks](refusing-script-livelocks.md) | A failed attempt gave up its reservations before the read that had to prove its failure. |
 | [scores-spelled-slowly](scores-spelled-slowly.md) | A block of `ZRANGE WITHSCORES` spent seconds on printing scores before its reply was found too large. |

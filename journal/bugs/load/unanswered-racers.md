@@ -24,7 +24,7 @@ The surge is five times the measured capacity, so it was smaller afterwards. See
 **The tests.** `a_hot_key_is_not_forgotten_while_attempts_queue_for_the_one_before_it`, `a_queue_for_exclusive_holders_takes_no_more_once_it_is_overloaded` and `a_queued_racer_learns_that_it_has_lost_although_its_coordinator_never_saw_the_race`.
 The seed must now commit 13 a second.
 
-**What is still open.** The seed is an expected failure in `tools/simulator/tests/overload.rs`. The median of what it admits in the surge is 500 ms, against an aim of 100, and few requests are prompt two seconds afterwards. A loser whose guard is on its anchor can still use up a turn.
+**What is still open.** The seed is an expected failure in `tools/simulator/tests/overload.rs`. The median of what it admits in the surge is 500 ms, against an aim of 100, and few requests are prompt two seconds afterwards. A loser whose guard is on its anchor can still use up a turn. [A later fix](order-of-locks-turns-round.md) has newer figures.
 
 **Wrong guesses.** Each of the three changes had been tried alone or in another form, and seemed not to help, because the other causes remained. These were tried and not kept:
 

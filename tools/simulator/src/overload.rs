@@ -203,7 +203,7 @@ impl OverloadRun {
             self.offer(Load::Closed(0), NARRATE_EVERY)?;
         }
         self.offer(Load::Closed(0), seconds(1))?;
-        Ok(capacity)
+        Ok(self.scenario.fixed_load.unwrap_or(capacity))
     }
 
     fn serve_in_closed_loop(&mut self, clients: usize) -> Result<Range<Time>, Violation> {

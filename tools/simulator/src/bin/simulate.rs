@@ -79,6 +79,9 @@ struct Kind {
     /// Make the overload run an item drop of 50,000 purchases a second on this many nodes.
     #[arg(long, value_name = "NODES", requires = "overload", conflicts_with = "slowdown")]
     fleet: Option<usize>,
+    /// Offer multiples of this many requests a second, and not of the measured capacity, to compare builds.
+    #[arg(long, value_name = "RATE", requires = "overload", conflicts_with = "fleet")]
+    fixed_load: Option<f64>,
 }
 
 impl Kind {
@@ -87,6 +90,9 @@ impl Kind {
         match self {
             Kind { disaster: true, .. } => " --disaster".into(),
             Kind { fleet: Some(nodes), .. } => format!(" --overload --fleet {nodes}"),
+            Kind { fixed_load: Some(rate), slowdown, .. } => {
+                format!(" --overload --slowdown {slowdown} --fixed-load {rate}")
+            }
             Kind { overload: true, slowdown, .. } => format!(" --overload --slowdown {slowdown}"),
             _ => String::new(),
         }
@@ -100,7 +106,8 @@ impl Kind {
         if !self.overload {
             return simulate(seed, narrator);
         }
-        let of_seed = || Scenario::of_seed(seed, self.slowdown);
+        let of_seed =
+            || Scenario { fixed_load: self.fixed_load, ..Scenario::of_seed(seed, self.slowdown) };
         let scenario = self.fleet.map_or_else(of_seed, Scenario::fleet);
         let (report, figures) = simulate_overload(scenario, seed, narrator);
         println!("seed {seed}, {scenario}: {figures}");

@@ -16,6 +16,7 @@ fn fleet(pattern: Pattern, seed: u64) -> OverloadRun {
         shards: 2 * NODES as u16,
         slowdown: USUAL_SLOWDOWN,
         latency: Duration::from_micros(500),
+        fixed_load: None,
     };
     let mut fleet = OverloadRun::new(scenario, seed, Trace::new(None));
     fleet.run.form().unwrap();

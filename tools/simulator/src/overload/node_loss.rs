@@ -25,6 +25,7 @@ fn loaded_cluster() -> (OverloadRun, Load) {
         shards: 36,
         slowdown: 2 * USUAL_SLOWDOWN,
         latency: Duration::from_micros(500),
+        fixed_load: None,
     };
     let mut overload = OverloadRun::new(scenario, 0, Trace::new(None));
     overload.run.form().unwrap();

@@ -36,6 +36,9 @@ pub struct Scenario {
     pub slowdown: u32,
     /// What a packet typically takes from one machine to another.
     pub latency: Duration,
+    /// The requests a second of which multiples are offered, in place of the measured capacity. Without
+    /// it, a build that serves more is offered more, and two builds cannot be compared.
+    pub fixed_load: Option<f64>,
 }
 
 impl Scenario {
@@ -60,14 +63,24 @@ impl Scenario {
         let (nodes, workers) = if is_wide { (30, 8) } else { (rng.pick(&[3, 3, 4]), 1) };
         let is_long = matches!(disturbance, Disturbance::Surge(_, length) if length > seconds(60));
         let slowdown = if is_long { slowdown * LONG_SURGE_SLOWDOWN } else { slowdown };
-        Scenario { pattern, disturbance, nodes, workers, shards: 6, slowdown, latency }
+        let (shards, fixed_load) = (6, None);
+        Scenario { pattern, disturbance, nodes, workers, shards, slowdown, latency, fixed_load }
     }
 
     /// An item drop with serial numbers and a fee, at 50,000 purchases a second on real cores.
     pub fn fleet(nodes: usize) -> Scenario {
         let (pattern, disturbance) = (Pattern::Drop, Disturbance::Steady(50_000.0));
-        let (shards, latency) = (2 * nodes as u16, millis(1));
-        Scenario { pattern, disturbance, nodes, workers: 5, shards, slowdown: 1, latency }
+        let (shards, latency, fixed_load) = (2 * nodes as u16, millis(1), None);
+        Scenario {
+            pattern,
+            disturbance,
+            nodes,
+            workers: 5,
+            shards,
+            slowdown: 1,
+            latency,
+            fixed_load,
+        }
     }
 
     /// What a rate that suits the usual cores comes to on this scenario's. It is never higher, since
