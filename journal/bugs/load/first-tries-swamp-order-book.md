@@ -14,4 +14,6 @@ This bug is open: thousands of scripts that make many dependent reads from one k
 
 **Wrong guesses.** Admitting a request with reservations ahead of the queue, as a retry is, gave 2.4 purchases a second against 2.0, and was dropped.
 
+**Since then.** The changes for [races](order-of-locks-turns-round.md) did not help: 8 buyers made 82 and 56 purchases a second, and 6,000 made 2.7.
+
 **The cost.** Such a book needs one hash tag, or fewer callers.
