@@ -301,6 +301,12 @@ fn term_of_copy(run: &Run, machine: usize) -> u64 {
 
 #[test]
 fn a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first_lacked() {
+    let revived = (0..8).filter(|&nth| rebuilds_twice(millis(37) * nth)).count();
+    assert!(revived > 0, "the stranded machine never gets the second copy");
+}
+
+/// The second copy races with the child's return to the stranded machine. Returns whether that got it.
+fn rebuilds_twice(delay: Duration) -> bool {
     let mut split = Split::begin();
     let stranded = split.strand_cut(Split::begin().await_cut());
     let (run, [source, absent]) = (&mut split.run, [1, 2].map(|it| (stranded + it) % 3));
@@ -309,13 +315,13 @@ fn a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first
     run.pass(seconds(4)).unwrap();
     lose(run, &[absent]);
     [stranded, source].into_iter().for_each(|machine| reboot(run, machine));
-    run.pass(seconds(4)).unwrap();
+    run.pass(seconds(4) + delay).unwrap();
     let mut command = Command::new(run, source, &[absent]);
     command.list(run);
     let is_copied_again = |run: &Run| term_of_copy(run, stranded) >= TERMS_PER_GENERATION;
     command.poll(run, 600, is_copied_again);
     run.pass_until(seconds(10), is_copied_again).unwrap();
-    assert!(is_copied_again(run));
+    let has_second_copy = is_copied_again(run);
 
     lose(run, &[source]);
     run.cluster.network.isolated_replicas.clear();
@@ -323,6 +329,7 @@ fn a_child_keeps_its_keys_although_a_second_rebuild_revives_a_cut_that_the_first
     command.list(run);
     command.finish(run);
     split.expect_every_key();
+    has_second_copy
 }
 
 #[test]
