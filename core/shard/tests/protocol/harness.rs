@@ -12,7 +12,7 @@ use std::{
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, Blob, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId,
+    Address, Blob, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId, Slot,
     SlotMap, Timestamp,
     control::{ControlRequest, ControlResponse, Pin},
     history::QueryResult,
@@ -173,6 +173,8 @@ pub type Harness = Cluster<false>;
 
 pub struct Cluster<const BATCHES_READS: bool> {
     pub now: Instant,
+    /// The slot to whose owner a shard has last written.
+    pub last_told: Option<Slot>,
     tuning: Tuning,
     shards: Vec<Shard>,
     /// The last one takes new requests. A dead one is `None`.
@@ -210,6 +212,7 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
             Default::default();
         let mut harness = Cluster {
             now,
+            last_told: None,
             tuning,
             shards,
             coordinators,
@@ -534,6 +537,7 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
                     Letter { from, to: to.endpoint, message: Message::Coordinator(message) }
                 }
                 Effect::Tell { to, message, .. } => {
+                    self.last_told = Some(to);
                     let to = Endpoint::Group(to.shard(SHARDS));
                     Letter { from, to, message: Message::Shard(message) }
                 }

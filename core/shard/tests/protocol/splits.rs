@@ -315,7 +315,7 @@ fn a_child_is_told_to_release_a_carried_intent_whichever_leader_its_parent_has()
     for fails_over in [false, true] {
         // The split never ends, so the harness must not check that its shards fall idle.
         let mut harness = std::mem::ManuallyDrop::new(Harness::new());
-        let copy = Copy::make_whole(&mut harness);
+        let mut copy = Copy::make_whole(&mut harness);
         harness.delay(Prepared);
         harness.send("SET a 1, SET d 1");
         copy.cut(&mut harness, true);
@@ -330,7 +330,21 @@ fn a_child_is_told_to_release_a_carried_intent_whichever_leader_its_parent_has()
         assert_eq!(from_coordinator.len(), 1);
         harness.delay(Release);
         harness.deliver(&from_coordinator);
-        assert_eq!(harness.intercept(Release).len(), 1, "nothing is passed on");
+        let passed_on = harness.intercept(Release);
+        assert_eq!(passed_on.len(), 1, "nothing is passed on");
+        assert_eq!(harness.last_told, Some(order_for('d', false).at));
+
+        // The child stands in for its parent, and has no other way to learn of the end.
+        [Push, CheckStatus, Status, Release].into_iter().for_each(|kind| harness.delay(kind));
+        let rows = copy.finish(&mut harness);
+        let clock = Clock::new(harness.now, Timestamp(0));
+        *harness.shard('d') = Shard::elect(rows, &Default::default(), clock);
+        harness.shard('d').leader.begin_splits(CHILD, &[]);
+        harness.pass(10);
+        assert_eq!(harness.report('d').open_intents, 1);
+        harness.deliver(&passed_on);
+        harness.pass(10);
+        assert_eq!(harness.report('d').open_intents, 0);
     }
 }
 

@@ -217,7 +217,7 @@ fn a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half() {
     let keys = ["from{1}", "to{2}"].map(Blob::from);
     let smove = Command::new("SMOVE", keys.iter().cloned().chain(["sword".into()]));
     let exists = Command::new("EXISTS", keys.clone());
-    for (command, found, reply, broken) in [
+    let cases = [
         (&smove, &[0][..], 0, None),
         (&smove, &[0], 1, Some(Promise::Serializable)),
         (&smove, &[0, 0], 0, None),
@@ -225,7 +225,9 @@ fn a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half() {
         (&exists, &[0, 0], 0, None),
         (&exists, &[0, 1], 1, Some(Promise::Serializable)),
         (&exists, &[0], 1, Some(Promise::Serializable)),
-    ] {
+    ];
+    let cases = [false, true].into_iter().flat_map(|is_retry| cases.map(|case| (is_retry, case)));
+    for (is_retry, (command, found, reply, broken)) in cases {
         let mut story = Story::new();
         let expire = WriteOp::Expire { lifetime: Lifetime::Until(5), only: Default::default() };
         let edits = [WriteOp::Insert("sword".into()), expire]
@@ -242,10 +244,12 @@ fn a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half() {
             heard: Some(Time(100)),
             ..Exchange::new(0, Statement::Lone(command.clone()), false)
         });
-        let steps = vec![step(&keys[1], Op::Exists { field: None })];
-        let mut first_try = Request::Write { steps, idempotency_key: None };
-        let call = story.history.send_for(&mut first_try, vec![0], Time(3), Timestamp(0));
-        story.history.hear(call, Answer::Outdated, Time(4));
+        if is_retry {
+            let steps = vec![step(&keys[1], Op::Exists { field: None })];
+            let mut first_try = Request::Write { steps, idempotency_key: None };
+            let call = story.history.send_for(&mut first_try, vec![0], Time(3), Timestamp(0));
+            story.history.hear(call, Answer::Outdated, Time(4));
+        }
         let steps = keys[..found.len()].iter().map(|it| answered(it, Op::Exists { field: None }));
         let mut read = Request::Read(steps.collect());
         let call = story.history.send_for(&mut read, vec![0], Time(5), Timestamp(0));
