@@ -31,14 +31,14 @@ Bounding one run left [a block of thousands](../bugs/load/block-of-slow-scripts-
 
 ## Long replies
 
-A fixed limit [jammed a rate limiter](../bugs/client-packages/limiter-jams-after-lull.md) for ever at about 2,500 lapsed permits. Only the last option was built.
+A fixed limit [jammed a rate limiter](../bugs/client-packages/limiter-jams-after-lull.md) for ever at about 2,500 lapsed permits. Only the last option was built, and it was taken out again. The limit is still fixed.
 
 | option | verdict |
 |---|---|
 | Make `struct.unpack` cheaper. | It would move the jam to about 7,000. |
 | Raise the limit for all scripts. | Every endless loop would hold a thread for longer. |
 | Pause a run between turns. | Each slice would have to check its reads again, and the listing alone takes longer than a slice. Callers that took turns would all run out of time. |
-| Give work in proportion to the longest reply. | Chosen. It depends only on the data, and a loop that reads nothing gains nothing. A run that wastes it keeps the next such run waiting for a hundred times its allowance, so the p99 stays. |
+| Give work in proportion to the longest reply. | Failed, in `0d7ad111`. It looked safe, since it depends only on the data. But [the fixed limit does other jobs](../bugs/commands/extra-work-breaks-bounds.md): it bounds buffers, and it makes a leader and a session agree on what is too much. |
 
 ## What one request can wait
 

@@ -1,8 +1,8 @@
 //! Lua 5.1 makes the assignments of one statement from right to left, and Luau from left to right.
 //!
-//! That shows when two of them are to one place, as in `t[i], t[#t] = t[#t], nil`. So the targets change
-//! places in the source, and the values are turned round once they have been worked out. That is done only
-//! if no target calls a function, since the order of those calls would show.
+//! That shows when two of them are to one place, as in `t[i], t[#t] = t[#t], nil`. So the source becomes
+//! `do local __1, __2 = t[#t], nil; t[#t], t[i] = __2, __1 end`, which is charged no more work. That is done
+//! only if the statement calls no function, which could change what its targets mean.
 
 use std::ops::Range;
 
@@ -51,25 +51,41 @@ impl Source<'_> {
             || self.text[..self.end_of(place - 1)].ends_with(b"...")
     }
 
-    /// It gives up on Luau's `if` expressions and backticks, which Redis would not compile.
+    /// Whether this token begins the arguments of a call.
+    fn begins_call(&self, place: usize) -> bool {
+        matches!(self.word(place), [b'(' | b'{' | b'"' | b'\'', ..] | [b'[', _, ..])
+            && self.follows_end(place)
+    }
+
+    /// It gives up on Luau's `if` expressions and backticks, which Redis would not compile, and on a source
+    /// that has names like those of the new locals.
     fn edits(&self) -> Option<Vec<(Range<usize>, Vec<u8>)>> {
         let mut edits = Vec::new();
         for place in 0..self.tokens.len() {
-            if self.word(place) == b"`" || self.word(place) == b"if" && !self.follows_end(place) {
+            let word = self.word(place);
+            if matches!(word, b"`" | [b'_', b'_', b'1'..=b'9', ..])
+                || word == b"if" && !self.follows_end(place)
+            {
                 return None;
             }
             let Some((targets, sign)) = self.targets(place) else { continue };
+            let after = self.end_of_values(sign + 1)?;
+            if (sign + 1..after).any(|it| self.begins_call(it)) {
+                continue;
+            }
+            let mut locals = Vec::from_iter((1..=targets.len()).map(|it| format!("__{it}")));
+            let head = format!(" do local {}=", locals.join(",")).into_bytes();
             let texts = targets.iter().rev();
             let texts = texts.map(|it| &self.text[self.tokens[it.start].0..self.tokens[it.end].0]);
-            let mut head = Vec::from_iter(texts).join(&b',');
-            head.extend(format!("=__reversed({},", targets.len()).bytes());
+            let mut tail = [&b";"[..], &Vec::from_iter(texts).join(&b',')].concat();
+            locals.reverse();
+            tail.extend(format!("={} end ", locals.join(",")).bytes());
             // What lay between a comma and the next target may have held line breaks.
             for next in &targets[1..] {
-                head.extend(&self.text[self.end_of(next.start - 1)..self.tokens[next.start].0]);
+                tail.extend(&self.text[self.end_of(next.start - 1)..self.tokens[next.start].0]);
             }
-            let end = self.end_of(self.end_of_values(sign + 1)? - 1);
-            edits
-                .extend([(self.tokens[place].0..self.end_of(sign), head), (end..end, b")".into())]);
+            let (start, end) = (self.tokens[place].0, self.end_of(after - 1));
+            edits.extend([(start..self.end_of(sign), head), (end..end, tail)]);
         }
         Some(edits)
     }
@@ -106,7 +122,7 @@ impl Source<'_> {
                 _ if depth == 0 => return Some(place),
                 b"]" => depth -= 1,
                 b"[" | b";" | b"function" => return None,
-                [b'(' | b'{' | b'"' | b'\'' | b'[', ..] if self.follows_end(place) => return None,
+                _ if self.begins_call(place) => return None,
                 _ => {}
             }
             place += 1;

@@ -11,7 +11,7 @@ use mlua::{
 use tallyport_model::{Blob, HashMap, HashSet};
 
 use crate::{
-    Commands, Failure, Halt, Input, compiler, error_text,
+    Commands, Failure, Halt, Input, MAX_MEMORY_BYTES, compiler, error_text,
     library::{self, redis::Caller},
     meter, overrun, reply,
     stepping::{self, Profile, Stepper},
@@ -116,8 +116,7 @@ pub fn run(
         meter::start(given, memory);
         interpreter.stepper.start(profile);
         library::random::seed(input.seed);
-        lua.set_memory_limit(memory + meter::memory_for(given))
-            .expect("Luau's memory can be limited");
+        lua.set_memory_limit(memory + MAX_MEMORY_BYTES).expect("Luau's memory can be limited");
         let result = interpreter.run(script, input, commands).unwrap_or_else(|error| {
             Err(Failure::Error { text: format!("ERR {}", library::message_of(&error)), line: 0 })
         });

@@ -12,25 +12,19 @@
 use std::{cell::RefCell, sync::OnceLock, time::Duration};
 
 use mlua::{Error, Lua, Result};
-use tallyport_model::step::MAX_SCRIPT_WORK;
 
-use crate::{Halt, MAX_MEMORY_BYTES, stepping};
+use crate::{Halt, stepping};
 
 const WORK_PER_INTERRUPT: usize = 8;
 /// For one unit of work, so many bytes are written to fresh memory, or are there at an interrupt.
 const BYTES_ALLOCATED_PER_UNIT: usize = 16;
 const BYTES_HELD_PER_UNIT: usize = 16 << 10;
-/// A run that is given [work for a long reply](tallyport_model::step::script_work_for) holds all of that
-/// reply, and its work must stay in proportion.
-const MAX_FOR_MEMORY_IN_BULK: usize = 16;
-/// With less memory left than this, an error could not even be handled, and would pass for another.
-const SPARE_BYTES: usize = 64 << 10;
+/// So much is held for nothing, since an ordinary loop that fills a table holds it and never goes through it.
+const FREELY_HELD_BYTES: usize = 1 << 20;
 /// A run may take so long for each unit that it was given. That is about three times the usual.
 const TIME_PER_UNIT: Duration = Duration::from_nanos(14);
 /// Half of the delay that a script may cause, since a request can meet one on each of two nodes.
 const MAX_TIME: Duration = Duration::from_millis(5);
-/// A run that is given more than the usual work has more time in proportion, but never more than this.
-const MAX_BULK_TIME: Duration = Duration::from_millis(200);
 /// A run that is watched at each instruction is so much slower, and is given that much longer.
 const STEPPING_SLOWDOWN: u32 = 3;
 /// What a run may take to begin and to end, which no work accounts for.
@@ -65,10 +59,7 @@ struct Meter {
     /// The interpreter's memory when the run began, and at its last interrupt.
     first_memory: usize,
     last_memory: usize,
-    full_memory: usize,
     time_allowed: Duration,
-    /// The most that an interrupt is charged for the memory that is held.
-    most_for_memory: usize,
     /// The clock's first reading, and the work that will be left at its next.
     began: Option<Duration>,
     next_reading: u64,
@@ -97,30 +88,18 @@ impl Meter {
     fn read_clock(&mut self) {
         self.next_reading = self.work_left.saturating_sub(WORK_PER_READING);
         let now = cpu_time();
-        if now > *self.began.get_or_insert(now) + MAX_BULK_TIME.min(self.time_allowed * slowdown())
-        {
+        if now > *self.began.get_or_insert(now) + self.time_allowed * slowdown() {
             self.halt.get_or_insert(Halt::Time);
         }
     }
 }
 
-/// What a run may allocate in all. One that goes through a long reply has a byte more for each further unit.
-pub fn memory_for(work: u64) -> usize {
-    MAX_MEMORY_BYTES + work.saturating_sub(MAX_SCRIPT_WORK) as usize
-}
-
 pub fn start(work: u64, memory: usize) {
-    let is_bulk = work > MAX_SCRIPT_WORK;
     METER.set(Meter {
         work_left: work,
         first_memory: memory,
         last_memory: memory,
-        full_memory: memory + memory_for(work) - SPARE_BYTES,
-        time_allowed: match is_bulk {
-            true => MAX_TIME.mul_f64(work as f64 / MAX_SCRIPT_WORK as f64),
-            false => MAX_TIME.min(TIME_PER_UNIT * work as u32),
-        },
-        most_for_memory: if is_bulk { MAX_FOR_MEMORY_IN_BULK } else { usize::MAX },
+        time_allowed: MAX_TIME.min(TIME_PER_UNIT * work as u32),
         next_reading: work.saturating_sub(WORK_PER_READING),
         ..Meter::default()
     });
@@ -162,17 +141,11 @@ pub fn interrupt(lua: &Lua) -> Result<()> {
         if stepping::is_clock_due() || meter.work_left < meter.next_reading {
             meter.read_clock();
         }
-        if memory > meter.full_memory {
-            meter.halt.get_or_insert(Halt::Memory);
-        }
         let allocated = memory.saturating_sub(std::mem::replace(&mut meter.last_memory, memory));
         let held = memory.saturating_sub(meter.first_memory) / BYTES_HELD_PER_UNIT;
         // The more that it holds, the longer one operator can take, and so the sooner the clock is read.
-        meter.next_reading += 16 * held as u64;
-        meter.charge(
-            WORK_PER_INTERRUPT
-                + allocated / BYTES_ALLOCATED_PER_UNIT
-                + held.min(meter.most_for_memory),
-        )
+        let paid_for = held.saturating_sub(FREELY_HELD_BYTES / BYTES_HELD_PER_UNIT);
+        meter.next_reading += (held + 15 * paid_for) as u64;
+        meter.charge(WORK_PER_INTERRUPT + allocated / BYTES_ALLOCATED_PER_UNIT + paid_for)
     })
 }

@@ -121,19 +121,6 @@ function globals.unpack(list, first, last)
   return unpack(list, first, last)
 end
 
--- What the values of an assignment go through, if its targets have been turned round.
-function globals.__reversed(count, ...)
-  if count == 2 then
-    local first, second = ...
-    return second, first
-  end
-  local given, turned = { ... }, table.create(count)
-  for place = 1, count do
-    turned[place] = given[count + 1 - place]
-  end
-  return unpack(turned, 1, count)
-end
-
 ---------------------------------------------------------------------------------------------------- string
 
 local strings = pick(string, "char")

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use tallyport_lua::{Call, Commands, Failure, Halt, Input};
 use tallyport_model::{
     Blob,
-    step::{MAX_SCRIPT_WORK, ReplyToken, script_work_for},
+    step::{MAX_SCRIPT_WORK, ReplyToken},
 };
 
 /// Answers each command with its number, and notes which were blind.
@@ -58,43 +58,6 @@ fn every_endless_script_is_stopped_by_its_count_and_the_next_runs() {
     }
 }
 
-/// Answers every command with so many of the permits of Redisson's rate limiter.
-struct Permits(usize);
-
-impl Commands for Permits {
-    fn call(&mut self, _: Call) -> Option<(Vec<u8>, u64)> {
-        let permits = (0..self.0).map(|it| format!("$21\r\n\x10{it:016}\x01\0\0\0\r\n"));
-        Some((format!("*{}\r\n{}", self.0, String::from_iter(permits)).into(), 0))
-    }
-}
-
-fn run_over(source: &str, items: usize) -> Result<Vec<u8>, Failure> {
-    let work = &mut script_work_for(items);
-    tallyport_lua::run(&source.into(), &Input::default(), work, &mut Permits(items))
-}
-
-#[test]
-fn the_work_for_a_long_reply_is_enough_to_go_through_it() {
-    let source = "local sum = 0 for _, permit in ipairs(redis.call('list')) do
-        local _, count = struct.unpack('Bc0I', permit) sum = sum + count end return sum";
-    for items in [999, 3000, 20_000, 50_000] {
-        assert_eq!(run_over(source, items), Ok(format!(":{items}\r\n").into()));
-    }
-}
-
-#[test]
-fn memory_that_runs_out_within_the_library_passes_for_no_other_error() {
-    for taken in (8_200_000..9_200_000).step_by(20_000) {
-        let source = format!(
-            "local taken, permits = string.rep('x', {taken}), redis.call('list')
-            for _, it in ipairs(permits) do struct.unpack('Bc0I', it) end
-            return {{redis.call('list'), struct.pack('I', 1)}}"
-        );
-        let result = run_over(&source, 2000);
-        assert!(matches!(result, Ok(_) | Err(Failure::Halt(Halt::Memory))), "{taken}: {result:?}");
-    }
-}
-
 #[test]
 fn what_luau_would_take_otherwise_than_redis_is_refused() {
     for source in [
@@ -116,6 +79,28 @@ fn what_luau_would_take_otherwise_than_redis_is_refused() {
         assert!(run(source).starts_with("-ERR"), "{source} gave {}", run(source));
     }
     assert_eq!(run("return '__len'"), "$5 __len");
+}
+
+fn work_of(source: &str) -> u64 {
+    let mut left = MAX_SCRIPT_WORK;
+    let reply =
+        tallyport_lua::run(&source.into(), &Input::default(), &mut left, &mut Counter::default());
+    assert!(reply.is_ok(), "{source} gave {reply:?}");
+    MAX_SCRIPT_WORK - left
+}
+
+#[test]
+fn a_statement_that_is_turned_round_is_charged_nothing_for_it() {
+    let [bare, turned] = ["", "t[1], t[2], t[3] = t[3], t[1], t[2]"]
+        .map(|it| work_of(&format!("local t = {{1, 2, 3}} for i = 1, 10000 do {it} end")));
+    assert!(turned < bare + 1000, "{turned} against {bare}");
+}
+
+#[test]
+fn a_loop_that_fills_a_table_pays_little_more_than_for_its_turns() {
+    let [bare, filling] =
+        ["", "t[i] = i"].map(|it| work_of(&format!("local t = {{}} for i = 1, 30000 do {it} end")));
+    assert!(filling < bare * 5 / 4, "{filling} against {bare}");
 }
 
 #[test]

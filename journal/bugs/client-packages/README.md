@@ -7,7 +7,7 @@
 | [feed-wait-stalls-trades](feed-wait-stalls-trades.md) | The TypeScript package sent `CHANGES ... BLOCK` down the connection that all its callers share. |
 | [go-stays-on-frozen-node](go-stays-on-frozen-node.md) | The Go package blamed a node only if one call had waited 5 seconds for it. |
 | [held-locks-expire](held-locks-expire.md) | The script that renews them cost the square of its length across shards, and was refused, and a long script now reads ahead. |
-| [limiter-jams-after-lull](limiter-jams-after-lull.md) | A script that had to release thousands of permits passed its limits, and so never released them. Its limits now grow with its longest reply, up to 50,000 items. |
+| [limiter-jams-after-lull](limiter-jams-after-lull.md) | This bug is open: a script that must release thousands of permits passes a limit, and so never releases them. |
 | [lost-shard-frees-other-locks](lost-shard-frees-other-locks.md) | This bug is open: Redisson renews unrelated locks in one script, which fails as a whole while any of their shards is down. |
 | [lost-shard-starves-resends](lost-shard-starves-resends.md) | When the node in use froze, calls on healthy shards waited for a retry budget that the callers of lost shards kept empty. |
 | [package-refuses-waiting-script](package-refuses-waiting-script.md) | A resend met a limit that leaves its ID unused, and the packages reported a failure although the first copy then committed. |

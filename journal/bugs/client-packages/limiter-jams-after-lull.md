@@ -1,6 +1,6 @@
 # Redisson's rate limiter jammed after a lull
 
-A script that had to release thousands of permits passed its limits, and so never released them. Its limits now grow with its longest reply, up to 50,000 items.
+This bug is open: a script that must release thousands of permits passes a limit, and so never releases them.
 
 **Who found it.** An independent model's test of stock clients.
 
@@ -8,13 +8,7 @@ A script that had to release thousands of permits passed its limits, and so neve
 
 **The cause.** The script's work grows with the permits that have lapsed, and each failed run leaves them all.
 
-**The fix.** A leader runs such a script once more, with [work, time and memory for each item](../../decisions/bounding-scripts.md#long-replies).
-Trying that showed a second bug. Memory that ran out inside the library left no room to handle the error, so the script got `error in error handling`. A run now ends 64 KiB short of its limit.
+**An attempt that failed.** Commit `0d7ad111` gave a script at its leader [more work, time and memory](../../decisions/bounding-scripts.md#long-replies) for each item of its longest reply. That released 60,000 permits, though not 100,000.
+It also [broke the bound on memory, used up IDs and shut other scripts out](../commands/extra-work-breaks-bounds.md), which is worse than the jam, so it was taken out.
 
-**What it costs.** Such a run holds its thread for up to 0.2 s, and takes up to 28 MB. On a busy machine, the request that released 6,000 permits was answered in 0.09 s, and one that released 45,000 in 0.35 s.
-
-**The tests.** That script, `a_script_has_work_for_each_item_of_a_long_reply`, `the_work_for_a_long_reply_is_enough_to_go_through_it` and `memory_that_runs_out_within_the_library_passes_for_no_other_error`.
-
-## What is left
-
-60,000 permits were released, and 100,000 were not. A script across shards gets no more than before. `tools/defects/huge_backlog_jams_script.py` is expected to fail.
+**The test** is the script, which is expected to fail.

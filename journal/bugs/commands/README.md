@@ -52,3 +52,6 @@
 | [blind-call-gets-other-error](blind-call-gets-other-error.md) | A call whose reply a script ignored failed only at the commit, which knew neither the command nor its line. |
 | [many-scripts-exist](many-scripts-exist.md) | It went through all of its names again after each question to a shard, and now goes on from where it was. |
 | [expired-restore-breaks-watch](expired-restore-breaks-watch.md) | `RESTORE ... ABSTTL` with a past time made the key and deleted it, and now makes nothing. |
+| [extra-work-breaks-bounds](extra-work-breaks-bounds.md) | After `0d7ad111`, a script that had read a long reply could exceed `--memory`, use up its ID wrongly, or shut other scripts out. |
+| [assignments-use-up-work](assignments-use-up-work.md) | After `0e5ddb12`, a statement with several indexed targets cost up to 24 times the work. |
+| [unpack-probe-is-refused](unpack-probe-is-refused.md) | Each turn of a loop paid for all the memory that the run held, so Dramatiq's first script was out of work. |

@@ -13,11 +13,11 @@ This bug is open: most such corners now give Redis's answer or an error, but tho
 - Where a writer for Luau and a writer for Redis would each expect an answer of their own, the script gets an error that says what to write. That is `\x`, `\z`, `\u`, `__len`, `__iter`, long hexadecimal numbers, `%g`, zero bytes in patterns and in `string.format`, a base for `math.log`, and `table.insert` below 1. To give Redis's `x41` for `\x41` would have silently changed what stored scripts do.
 - Elsewhere it gets Redis's answer: the order of a statement's assignments, `cmsgpack`'s limit of zero and its integers from 2^63, numbers as subjects, patterns and replacements, integers beyond 32 bits, and the sign of a NaN.
 
-The assignments are turned round in the source (`assignments.rs`). Moving the targets into locals was worked through and dropped, since both languages read a local index after the values, and that would have read it before.
+The assignments are turned round in the source (`assignments.rs`). That [leaves out a statement that calls a function](assignments-use-up-work.md).
 
-**What it costs.** A script that used one of the refused forms must be changed. A swap of two fields costs a call, and so does each match of a `gsub` with a function or a table.
+**What it costs.** A script that used one of the refused forms must be changed. Each match of a `gsub` with a function or a table costs a call.
 
-**The tests.** `what_luau_would_take_otherwise_than_redis_is_refused`, and the last ten cases of `as_in_redis.txt`, whose replies are a real Redis's.
+**The tests.** `what_luau_would_take_otherwise_than_redis_is_refused`, and the last cases of `as_in_redis.txt`, whose replies are a real Redis's.
 
 ## What is left
 

@@ -1,25 +1,20 @@
 //! No run of a request's steps outlasts the limits on its work, not even a trial on cold data.
 
-use std::{cell::Cell, time::Duration};
+use std::cell::Cell;
 
 use tallyport_model::{
-    Blob, ScriptPace, Timestamp,
+    Blob, Timestamp,
     collections::{
         OrderedKind, SortedSet,
         sorted_set::{Only, Score, SortedSetStep},
     },
     cpu_cost::CpuCost,
-    request::{Answer, Outcome},
-    step::{
-        Evaluator, Expansion, Op, Output, Reason, Script, ScriptEnd, ScriptOp, Step, TryStep,
-        WriteOp, Writes,
-    },
+    step::{Expansion, Op, Output, Reason, Script, ScriptEnd, ScriptOp, WriteOp, Writes},
 };
 
 use crate::{
     harness::Harness,
-    ordered_kinds::{run, send, steps},
-    script::key,
+    ordered_kinds::{run, steps},
 };
 
 const TOO_LARGE: Output = Output::Failed(Reason::TooLarge);
@@ -110,48 +105,4 @@ fn a_script_that_the_turn_has_no_time_to_begin_waits_at_its_leader() {
         });
     });
     assert_eq!(run(&mut harness, steps("b1", [script()])), [Output::Reply(":1\r\n".into())]);
-}
-
-/// It lists a hash, and then needs 300 units for each field, or all that there is.
-fn go_through<const IS_ENDLESS: bool>(
-    _: &Script,
-    position: u32,
-    work: &mut u64,
-    try_step: &mut TryStep,
-) -> Expansion {
-    let step = Step { key: key("b1"), op: Op::Fields, position, answered: false };
-    let needed = match try_step(&step) {
-        Some(_) if IS_ENDLESS => u64::MAX,
-        Some(Output::Fields(fields)) => 300 * fields.len() as u64,
-        _ => return Expansion { steps: vec![step], end: ScriptEnd::Waiting },
-    };
-    let end = match std::mem::replace(work, work.saturating_sub(needed)) >= needed {
-        true => ScriptEnd::Reply(":1\r\n".into()),
-        false => ScriptEnd::OutOfWork("ERR too much".into()),
-    };
-    Expansion { steps: vec![step], end }
-}
-
-fn with_backlog(evaluator: Evaluator) -> (Harness, ScriptPace) {
-    let pace = ScriptPace::default();
-    let mut harness = Harness::tuned(|tuning| {
-        (tuning.shard.evaluator, tuning.shard.long_scripts) = (Some(evaluator), pace.clone());
-    });
-    let set = |name: i64| Op::Set { field: Some(name.into()), value: name.into() };
-    run(&mut harness, steps("b1", (0..6000).map(set)));
-    (harness, pace)
-}
-
-#[test]
-fn a_script_has_work_for_each_item_of_a_long_reply() {
-    let (mut harness, _) = with_backlog(go_through::<false>);
-    assert_eq!(run(&mut harness, steps("b1", [script()])), [Output::Reply(":1\r\n".into())]);
-}
-
-#[test]
-fn an_endless_script_that_wastes_such_work_holds_back_only_others_that_need_it() {
-    let (mut harness, pace) = with_backlog(go_through::<true>);
-    let ticket = send(&mut harness, steps("b1", [script()]));
-    assert!(matches!(harness.wait_for_answer(ticket), Answer::Final(Outcome::Stopped(_))));
-    assert!(pace.free_for_bulk_at() > pace.free_at() + Duration::from_secs(2));
 }

@@ -25,18 +25,6 @@ pub const MAX_SCRIPT_WORK: u64 = 500_000;
 /// A run that does more than this is *long*, and a thread leaves time between such runs.
 pub const SHORT_SCRIPT_WORK: u64 = MAX_SCRIPT_WORK / 16;
 
-/// The most work that a request's scripts may do at a leader, if their longest reply has so many items.
-///
-/// A script that clears a backlog must get through all of it, since a failed run leaves it there. The
-/// command that listed the items has already held the worker for a time in proportion to them.
-pub fn script_work_for(items: usize) -> u64 {
-    const MIN_ITEMS: usize = 1000;
-    const MAX_ITEMS: usize = 50_000;
-    const WORK_PER_ITEM: u64 = 400;
-    let counted = if items < MIN_ITEMS { 0 } else { items.min(MAX_ITEMS) };
-    MAX_SCRIPT_WORK + WORK_PER_ITEM * counted as u64
-}
-
 /// A step that a script is, or that it expands into.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScriptOp {

@@ -11,8 +11,8 @@ use tallyport_model::{
     Clock, HashSet, Slot, coverage,
     protocol::Refusal,
     step::{
-        Evaluator, MAX_SCRIPT_WORK, Op, Output, Reason, SHORT_SCRIPT_WORK, ScriptEnd, ScriptOp,
-        Step, StepError, script_work_for,
+        Evaluator, MAX_SCRIPT_WORK, Op, Reason, SHORT_SCRIPT_WORK, ScriptEnd, ScriptOp, Step,
+        StepError,
     },
 };
 
@@ -42,8 +42,8 @@ pub struct Scripts {
     steps: Vec<Step>,
     time: ScriptTime,
     has_run: bool,
-    /// The work that they are given, which grows as they are found to need more.
-    allowance: u64,
+    /// Whether they have been found to need more than a short run.
+    is_long: bool,
 }
 
 impl Scripts {
@@ -55,7 +55,7 @@ impl Scripts {
                     steps: plan.steps.clone(),
                     time: ScriptTime::default(),
                     has_run: false,
-                    allowance: SHORT_SCRIPT_WORK,
+                    is_long: false,
                 })
             },
         )
@@ -68,12 +68,9 @@ struct Expanded {
     /// If not, the steps only say what must be loaded.
     is_complete: bool,
     is_out_of_work: bool,
-    has_failed: bool,
     /// Whether the worker had no time left in this turn to begin one of them.
     is_put_off: bool,
     work: u64,
-    /// The most work that the replies which they have seen allow.
-    most_allowed: u64,
 }
 
 impl Leader {
@@ -119,7 +116,7 @@ impl Leader {
         loaded
     }
 
-    /// Tries a short run, and then longer ones as soon as the worker has time for them.
+    /// Tries a short run, and then a long one as soon as the worker has time for it.
     fn expand_at_pace(
         &mut self,
         scripts: &mut Scripts,
@@ -127,32 +124,25 @@ impl Leader {
         evaluator: Evaluator,
         clock: &Clock,
     ) -> Result<Expanded, Halt> {
-        loop {
-            let (allowance, pace) = (scripts.allowance, &self.tuning.long_scripts);
-            let (is_long, is_bulk) = (allowance > SHORT_SCRIPT_WORK, allowance > MAX_SCRIPT_WORK);
-            let free_at = if is_bulk { pace.free_for_bulk_at() } else { pace.free_at() };
-            if is_long && clock.now() < free_at {
-                coverage::reached("a long script waits for its worker to have time");
-                return Err(self.put_off(name, clock));
-            }
-            let expanded = self.expand(&scripts.steps, allowance, evaluator);
-            let (work, is_wasted) = expanded
-                .as_ref()
-                .map_or((allowance, true), |it| (it.work, it.is_out_of_work || it.has_failed));
-            if is_bulk {
-                self.tuning.long_scripts.note_bulk_run(work, is_wasted, clock.now());
-            } else if is_long {
-                self.tuning.long_scripts.note_run(work, clock.now());
-            }
-            let expanded = expanded?;
+        if !scripts.is_long {
+            let expanded = self.expand(&scripts.steps, SHORT_SCRIPT_WORK, evaluator)?;
             if expanded.is_put_off {
                 return Err(self.put_off(name, clock));
             }
-            if !expanded.is_out_of_work || allowance >= expanded.most_allowed {
+            if !expanded.is_out_of_work {
                 return Ok(expanded);
             }
-            scripts.allowance = if is_long { expanded.most_allowed } else { MAX_SCRIPT_WORK };
+            scripts.is_long = true;
         }
+        if clock.now() < self.tuning.long_scripts.free_at() {
+            coverage::reached("a long script waits for its worker to have time");
+            return Err(self.put_off(name, clock));
+        }
+        let expanded = self.expand(&scripts.steps, MAX_SCRIPT_WORK, evaluator);
+        let work = expanded.as_ref().map_or(MAX_SCRIPT_WORK, |it| it.work);
+        self.tuning.long_scripts.note_run(work, clock.now());
+        let expanded = expanded?;
+        if expanded.is_put_off { Err(self.put_off(name, clock)) } else { Ok(expanded) }
     }
 
     fn put_off(&mut self, name: BlockedRequest, clock: &Clock) -> Halt {
@@ -173,7 +163,6 @@ impl Leader {
         let work_of = |cost: &Cost| cost.units() as u64 * WORK_OF_COST;
         // A draw is not checked afterwards, and the trial of a pop may take other members than its run.
         let mut popped = HashSet::default();
-        let (mut most_items, mut has_failed) = (0, false);
         for step in request {
             if step.op.writes() && Draws::of_step(&step.op).is_some() {
                 popped.insert(&step.key);
@@ -193,11 +182,7 @@ impl Leader {
                 is_elsewhere |= matches!(step.op, Op::Keyspace(_));
                 is_elsewhere |= Draws::of_step(&step.op).is_some() && popped.contains(&step.key);
                 is_costly |= work_of(trial.cost()) > most_work;
-                let output = if is_elsewhere || is_costly { None } else { trial.run(step, cache) };
-                if let Some(Output::Fields(items)) = &output {
-                    most_items = most_items.max(items.len());
-                }
-                output
+                if is_elsewhere || is_costly { None } else { trial.run(step, cache) }
             };
             let work_given = work_left;
             let expansion = evaluator(script, step.position, &mut work_left, &mut try_step);
@@ -225,7 +210,6 @@ impl Leader {
                 ScriptEnd::Reply(reply) => steps.push(ending(ScriptOp::Reply(reply))),
                 ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) => {
                     steps.push(ending(ScriptOp::Stop(text)));
-                    has_failed = true;
                     break;
                 }
                 _ => is_complete = false,
@@ -235,20 +219,11 @@ impl Leader {
         if most_work == SHORT_SCRIPT_WORK {
             cache.cost.charge((work / WORK_PER_COST) as usize, 0);
         }
-        let most_allowed = script_work_for(most_items);
-        if is_elsewhere || is_costly && most_work >= most_allowed {
+        if is_elsewhere || is_costly && most_work == MAX_SCRIPT_WORK {
             coverage::reached("a script needs more than its leader has");
             return Err(NOT_HERE);
         }
         is_out_of_work |= is_costly;
-        Ok(Expanded {
-            steps,
-            is_complete,
-            is_out_of_work,
-            has_failed,
-            is_put_off,
-            work,
-            most_allowed,
-        })
+        Ok(Expanded { steps, is_complete, is_out_of_work, is_put_off, work })
     }
 }
