@@ -11,6 +11,7 @@ macro_rules! functions {
     ($($rest:tt)+) => { functions!(at $crate::library::WORK_PER_VALUE, $($rest)+) };
 }
 
+mod adapted;
 mod arguments;
 mod bits;
 mod json;
@@ -59,6 +60,7 @@ pub fn natives(lua: &Lua) -> Result<Table> {
         let library: Table = lua.globals().get(library)?;
         library.raw_set(name, stepping::pay_for_strings(lua, name, library.get(name)?)?)?;
     }
+    adapted::install(lua)?;
     stepping::watch_metatables(lua)?;
     natives.raw_set("bit", bits::library(lua)?)?;
     natives.raw_set("math", random::library(lua)?)?;

@@ -1,7 +1,9 @@
+--!optimize 2
 -- Builds a script's globals, and returns them with the function that runs a script.
 --
 -- Only what is named here can be reached. A function of Luau's that can take longer than it allocates
--- is wrapped, so that it pays beforehand.
+-- is wrapped, so that it pays beforehand. Each call and each return is work, so the first line has
+-- the small helpers inlined.
 
 local native = ...
 local charge, afford, screen_pattern = native.charge, native.afford, native.screen_pattern
@@ -23,7 +25,7 @@ end
 local function text(value)
   if type(value) == "number" and not (value % 1 == 0 and value < 1e14 and value > -1e14) then
     charge(30)
-    return string.format("%.14g", value)
+    return (string.format("%.14g", value))
   end
   return value
 end
@@ -99,18 +101,18 @@ end
 ---------------------------------------------------------------------------------------------------- base
 
 function globals.tostring(value)
-  return rawequal(value, native.cjson.null) and "userdata: (nil)" or tostring(text(value))
+  return value == native.cjson.null and "userdata: (nil)" or tostring(text(value))
 end
 
 function globals.tonumber(value, base)
   if type(value) == "string" and #value > 32 then
     charge(#value)
   end
-  return tonumber(base and tonumber(base) ~= 10 and text(value) or value, base)
+  return tonumber(base and base + 0 ~= 10 and text(value) or value, base)
 end
 
 function globals.unpack(list, first, last)
-  if first and math.abs(first) > MAX_INT or last and math.abs(last) > MAX_INT then
+  if first and first * first >= 2 ^ 62 or last and last * last >= 2 ^ 62 then
     first, last = first and int(first), last and int(last)
   end
   local count = (last or length(list)) - (first or 1)
@@ -123,12 +125,8 @@ end
 
 ---------------------------------------------------------------------------------------------------- string
 
-local strings = pick(string, "char")
+local strings = pick(string, "char len")
 globals.string = strings
-
-function strings.len(subject)
-  return type(subject) == "string" and #subject or string.len(text(subject))
-end
 
 -- A result that exists already is not allocated again.
 for _, name in { "lower", "reverse", "upper" } do
@@ -153,7 +151,6 @@ end
 function strings.byte(subject, first, last)
   first = first and first + 0 > MAX_INT and first + 0 < 2 ^ 63 and MAX_INT or first
   last = last and last + 0 > MAX_INT and last + 0 < 2 ^ 63 and MAX_INT or last
-  subject = type(subject) == "number" and text(subject) or subject
   if last then
     charge(math.min(length(subject), 8000))
   end
@@ -306,8 +303,10 @@ function tables.concat(list, separator, first, last)
   return joined
 end
 
+local LOG_OF_2 = math.log(2)
+
 function tables.sort(list, order)
-  charge(2 * length(list) * math.log(length(list) + 1, 2))
+  charge(2 * length(list) * math.log(length(list) + 1) / LOG_OF_2)
   -- Luau's own comparison would never be interrupted, however long the strings, nor would its functions.
   if order and native.is_builtin(order) then
     return table.sort(list, function(a, b)
@@ -322,22 +321,10 @@ end
 ---------------------------------------------------------------------------------------------------- math
 
 globals.math = pick(math, [[
-  abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge log10
+  abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log log10
   max min modf pi pow rad sin sinh sqrt tan tanh
 ]])
 globals.math.mod = math.fmod
-
-function globals.math.ldexp(number, exponent)
-  return math.ldexp(number, int(exponent))
-end
-
-function globals.math.log(number, base)
-  if base ~= nil then
-    error("Redis ignores the base of math.log; divide by the logarithm of the base")
-  end
-  return math.log(number)
-end
-
 globals.math.random, globals.math.randomseed = native.math.random, native.math.randomseed
 
 ---------------------------------------------------------------------------------------------------- redis

@@ -194,13 +194,14 @@ pub fn pay_for_strings(lua: &Lua, name: &'static CStr, function: Function) -> Re
 /// # Safety
 /// The running function must have been made by [`wrap`].
 #[expect(unsafe_code, reason = "a safe wrapper would make each call several times as costly")]
-unsafe fn call_wrapped(state: *mut ffi::lua_State) -> c_int {
+pub unsafe fn call_wrapped(state: *mut ffi::lua_State) -> c_int {
     // SAFETY: The wrapped function has no upvalue of its own, so it can use this frame.
     unsafe { ffi::lua_tocfunction(state, ffi::lua_upvalueindex(1)).map_or(0, |inner| inner(state)) }
 }
 
+/// Makes a function that runs `call`, which may go on to one of Luau's own with [`call_wrapped`].
 #[expect(unsafe_code, reason = "a safe wrapper would make each call several times as costly")]
-fn wrap(
+pub fn wrap(
     lua: &Lua,
     name: &'static CStr,
     function: Function,

@@ -97,6 +97,20 @@ fn a_statement_that_is_turned_round_is_charged_nothing_for_it() {
 }
 
 #[test]
+fn cheap_functions_can_be_called_as_often_as_in_the_last_release() {
+    for (turns, call) in [
+        (31_000, "string.len('abc')"),
+        (31_000, "math.log(i)"),
+        (31_000, "math.ldexp(1, 3)"),
+        (15_000, "string.byte('abc', 2)"),
+        (12_000, "unpack(KEYS, 1, 2)"),
+        (7700, "string.rep('abc', 2)"),
+    ] {
+        work_of(&format!("for i = 1, {turns} do {call} end"));
+    }
+}
+
+#[test]
 fn a_loop_that_fills_a_table_pays_little_more_than_for_its_turns() {
     let [bare, filling] =
         ["", "t[i] = i"].map(|it| work_of(&format!("local t = {{}} for i = 1, 30000 do {it} end")));
@@ -325,12 +339,8 @@ proptest! {
 
     #[test]
     fn turning_assignments_round_changes_no_result_on_different_places(a in expressions(), b in expressions()) {
-        // A source with Luau's `if` expressions is left as it is, and Luau may read a local after a later call.
-        if [&a, &b].iter().any(|it| it.matches("if ").count() > it.matches("end end)").count()) {
-            return Ok(());
-        }
-        let statements = [format!("t.a, t['b'] = {a}, {b}"), format!("local a, b = {a}, {b} t.a = a t.b = b")];
-        let [turned, plain] = statements.map(|it| run(&format!("local t, x = {{}} {it} return {{{{t.a}}, {{t.b}}, x}}")));
+        // A source that has the name `__1` is left as it is.
+        let [turned, plain] = ["y", "__1"].map(|it| run(&format!("local t, x, {it} = {{}} t.a, t['b'] = {a}, {b} return {{{{t.a}}, {{t.b}}, x}}")));
         prop_assert!(turned == plain || turned.starts_with("-ERR") && plain.starts_with("-ERR"), "{turned} {plain}");
     }
 

@@ -55,3 +55,4 @@
 | [extra-work-breaks-bounds](extra-work-breaks-bounds.md) | After `0d7ad111`, a script that had read a long reply could exceed `--memory`, use up its ID wrongly, or shut other scripts out. |
 | [assignments-use-up-work](assignments-use-up-work.md) | After `0e5ddb12`, a statement with several indexed targets cost up to 24 times the work. |
 | [unpack-probe-is-refused](unpack-probe-is-refused.md) | Each turn of a loop paid for all the memory that the run held, so Dramatiq's first script was out of work. |
+| [wrappers-use-up-work](wrappers-use-up-work.md) | After `0e5ddb12`, a loop could call `string.len`, `math.log` and several other functions only half as often as in the last release. |
