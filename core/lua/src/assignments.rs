@@ -49,6 +49,15 @@ impl Source<'_> {
         place == 0
             || may_end_statement(self.word(place - 1))
             || self.text[..self.end_of(place - 1)].ends_with(b"...")
+            || self.follows_number_with_point(place)
+    }
+
+    /// Whether a number such as `2.` has ended just before this token.
+    fn follows_number_with_point(&self, place: usize) -> bool {
+        place > 1
+            && self.word(place - 1) == b"."
+            && self.word(place - 2)[0].is_ascii_digit()
+            && self.text.get(self.end_of(place - 1)).is_none_or(|&it| !is_in_word(it))
     }
 
     /// Whether this token begins the arguments of a call.
@@ -70,7 +79,8 @@ impl Source<'_> {
             }
             let Some((targets, sign)) = self.targets(place) else { continue };
             let after = self.end_of_values(sign + 1)?;
-            if (sign + 1..after).any(|it| self.begins_call(it)) {
+            // A colon begins a method's name, or one of Luau's types, whose end is not found.
+            if (sign + 1..after).any(|it| self.begins_call(it) || self.word(it) == b":") {
                 continue;
             }
             let mut locals = Vec::from_iter((1..=targets.len()).map(|it| format!("__{it}")));

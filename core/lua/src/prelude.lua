@@ -244,20 +244,8 @@ function strings.gmatch(subject, pattern)
   return string.gmatch(text(subject), text(pattern))
 end
 
--- A function or a table of replacements, whose numbers are written as in Redis.
-local function spelling(with)
-  local is_table = type(with) == "table"
-  return function(...)
-    local value = if is_table then with[...] else with(...)
-    return type(value) == "number" and text(value) or value
-  end
-end
-
 function strings.gsub(subject, pattern, with, most)
   screen_pattern(pattern)
-  if type(with) == "table" or type(with) == "function" then
-    with = spelling(with)
-  end
   local template = type(with) == "string" and #with or 0
   if template > 1 and string.find(with, "%", 1, true) then
     with = native.unescape(with)

@@ -104,6 +104,7 @@ fn cheap_functions_can_be_called_as_often_as_in_the_last_release() {
         (31_000, "math.ldexp(1, 3)"),
         (15_000, "string.byte('abc', 2)"),
         (12_000, "unpack(KEYS, 1, 2)"),
+        (30, "string.gsub(string.rep('a', 1000), '.', {a = 'b'})"),
         (7700, "string.rep('abc', 2)"),
     ] {
         work_of(&format!("for i = 1, {turns} do {call} end"));

@@ -15,7 +15,7 @@ This bug is open: most such corners now give Redis's answer or an error, but tho
 
 The assignments are turned round in the source (`assignments.rs`). That [leaves out a statement that calls a function](assignments-use-up-work.md).
 
-**What it costs.** A script that used one of the refused forms must be changed. Each match of a `gsub` with a function or a table costs a call.
+**What it costs.** A script that used one of the refused forms must be changed. A few functions [count for more work](wrappers-use-up-work.md).
 
 **The tests.** `what_luau_would_take_otherwise_than_redis_is_refused`, and the last cases of `as_in_redis.txt`, whose replies are a real Redis's.
 

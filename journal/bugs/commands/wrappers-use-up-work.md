@@ -2,7 +2,7 @@
 
 After `0e5ddb12`, a loop could call `string.len`, `math.log` and several other functions only half as often as in the last release.
 
-**Who found it.** A search for the longest loop over each of 30 statements that the last release and this one serve, after [assignments](assignments-use-up-work.md) had shown the like.
+**Who found it.** An independent model's test of the changes to scripts, and a search for the longest loop over each of 30 statements that the last release and this one serve.
 
 **How it showed.** The last release served 31,000 calls of `string.len` or `math.ldexp`, and this one 15,000 and 10,000.
 
@@ -10,6 +10,6 @@ After `0e5ddb12`, a loop could call `string.len`, `math.log` and several other f
 
 **The fix.** The cheapest are wrapped in Rust, and the prelude is compiled with its helpers inlined.
 
-**What still costs more.** `gsub` with a table or a function, `%q`, and `tonumber` with a base, which all write numbers as Redis does. A loop of those gets about two thirds as far as in the last release.
+**What still costs more.** `%q`, and `tonumber` with a base, which both write numbers as Redis does. A loop of those gets about two thirds as far as in the last release.
 
 **The test** is `cheap_functions_can_be_called_as_often_as_in_the_last_release`.

@@ -1,4 +1,4 @@
-//! Luau's cheapest functions, made to take their arguments as Redis does.
+//! Some of Luau's functions, made to take their arguments as Redis does.
 //!
 //! A wrapper in the prelude would double the work of a loop that calls one.
 
@@ -9,15 +9,18 @@ use std::ffi::c_int;
 use mlua::{Lua, Result, Table, ffi};
 
 use crate::{
-    number,
+    meter, number,
     stepping::{call_wrapped, wrap},
 };
+
+const WORK_PER_SPELLING: usize = 30;
 
 /// Puts each in the place of Luau's own.
 pub fn install(lua: &Lua) -> Result<()> {
     let wrappers: [(_, _, ffi::lua_CFunction); _] = [
         ("string", c"len", of_text),
         ("string", c"byte", of_text),
+        ("string", c"gsub", gsub),
         ("math", c"log", log),
         ("math", c"ldexp", ldexp),
     ];
@@ -28,16 +31,64 @@ pub fn install(lua: &Lua) -> Result<()> {
     Ok(())
 }
 
-/// A number that stands for the text is written with 14 digits.
-unsafe extern "C-unwind" fn of_text(state: *mut ffi::lua_State) -> c_int {
-    // SAFETY: The frame has room for one more value, the format has its number, and this is a wrapper.
+/// Writes a number as Redis does, if one is in this place. Luau writes a short integer alike.
+///
+/// # Safety
+/// The state must be running, with room in its frame for one more value, and the place must be positive.
+unsafe fn spell(state: *mut ffi::lua_State, place: c_int) {
+    // SAFETY: The caller promises all but that the format has its number.
     unsafe {
-        if ffi::lua_type(state, 1) == ffi::LUA_TNUMBER {
-            ffi::lua_pushfstring(state, c"%.14g".as_ptr(), ffi::lua_tonumber(state, 1));
-            ffi::lua_replace(state, 1);
+        if ffi::lua_type(state, place) != ffi::LUA_TNUMBER {
+            return;
+        }
+        let number = ffi::lua_tonumber(state, place);
+        if number.fract() != 0.0 || number.abs() >= 1e14 {
+            // A run that is out of work ends at its next interrupt.
+            _ = meter::charge(WORK_PER_SPELLING);
+            ffi::lua_pushfstring(state, c"%.14g".as_ptr(), number);
+            ffi::lua_replace(state, place);
+        }
+    }
+}
+
+/// For a function whose first argument is a text.
+unsafe extern "C-unwind" fn of_text(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: A new frame has room, and this is a wrapper.
+    unsafe {
+        spell(state, 1);
+        call_wrapped(state)
+    }
+}
+
+/// The numbers that a table or a function of replacements gives are written as in Redis.
+unsafe extern "C-unwind" fn gsub(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: A new frame has room, the closure takes the value that was pushed, and this is a wrapper.
+    unsafe {
+        if matches!(ffi::lua_type(state, 3), ffi::LUA_TTABLE | ffi::LUA_TFUNCTION) {
+            ffi::lua_pushvalue(state, 3);
+            ffi::lua_pushcclosured(state, replacement, c"gsub".as_ptr(), 1);
+            ffi::lua_replace(state, 3);
         }
         call_wrapped(state)
     }
+}
+
+/// Takes a match's captures, and asks the table or the function that is its upvalue.
+unsafe extern "C-unwind" fn replacement(state: *mut ffi::lua_State) -> c_int {
+    // SAFETY: A new frame has room, and each branch leaves just one value in it.
+    unsafe {
+        let with = ffi::lua_upvalueindex(1);
+        if ffi::lua_type(state, with) == ffi::LUA_TTABLE {
+            ffi::lua_settop(state, 1);
+            ffi::lua_gettable(state, with);
+        } else {
+            ffi::lua_pushvalue(state, with);
+            ffi::lua_insert(state, 1);
+            ffi::lua_call(state, ffi::lua_gettop(state) - 1, 1);
+        }
+        spell(state, 1);
+    }
+    1
 }
 
 unsafe extern "C-unwind" fn log(state: *mut ffi::lua_State) -> c_int {
