@@ -10,6 +10,6 @@ After `0e5ddb12`, a loop could call `string.len`, `math.log` and several other f
 
 **The fix.** The cheapest are wrapped in Rust, and the prelude is compiled with its helpers inlined.
 
-**What still costs more.** `%q`, and `tonumber` with a base, which both write numbers as Redis does. A loop of those gets about two thirds as far as in the last release.
+**What still costs more.** `%q`, and `tonumber` with a base, which both write numbers as Redis does. A loop of those gets 70% to 85% as far as in the last release.
 
 **The test** is `cheap_functions_can_be_called_as_often_as_in_the_last_release`.
