@@ -5,7 +5,8 @@ from the snapshots. No read may miss the keys. A refusal is right.
 docs/guarantees.md: if a majority is old, "Tallyport refuses wherever a node that it can reach can tell".
 
 A node stores the counts that it has heard only with a write of its own (core/model/src/sync_clock.rs), so the fourth
-forgets them. In the control it keeps its power."""
+forgets them. It does not show if the shard map has changed meanwhile, which depends on where the planner is.
+In the control the fourth node keeps its power."""
 
 import shutil
 import signal
@@ -18,7 +19,7 @@ from rig import CONTROL, failed, judge, require
 def check():
     with Machines(size=4, shards=4, memory_mib=256) as cluster:
         cluster.settle()
-        tag = cluster.tags[0]
+        tag = cluster.tags[-1]
         _, leader, holders = cluster.locate(tag)
         third, follower = (node for node in holders if node != leader)
         (relay,) = set(range(cluster.size)) - set(holders)

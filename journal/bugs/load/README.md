@@ -37,7 +37,7 @@
 | [throttled-by-one-wait](throttled-by-one-wait.md) | This bug is open: on a node that is called slow, four writes that wait for a lock get further writes of that key refused for a few seconds. One waiter used to be enough. |
 | [throttled-key](throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
 | [txn-of-scripts-ends-node](txn-of-scripts-ends-node.md) | A request could have any number of large scripts compiled in one turn, several times over. |
-| [unanswered-racers](unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
+| [unanswered-racers](unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. The rule that refused exclusive holders has since given way to the leader's line. |
 | [unavailable-beside-giants](unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |
 | [unbounded-turn](unbounded-turn.md) | A turn took every message that had arrived, so links that cleared after congestion could make a reply miss the 3 seconds. |
 | [unknown-in-bulk-load](unknown-in-bulk-load.md) | On saturated disks a leader logged more than it could commit in time, so writes got `UNKNOWN` although nothing had failed. |
