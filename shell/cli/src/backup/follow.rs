@@ -17,7 +17,7 @@ use tallyport_model::{
         Patches,
         standby::{
             self, Chunk, FENCED_SETTINGS, Item, Mark, PROMOTION, RestoreReport, SettingsOrder,
-            StandbyOrder,
+            StandbyOrder, settle,
         },
     },
     control::{Content, ControlResponse, Entry},
@@ -73,15 +73,17 @@ pub fn follow(
     copies_settings: bool,
 ) -> Result<()> {
     let reports = reports(cluster)?;
-    let latest = reports.iter().filter_map(|it| it.notes.standby).max_by_key(|it| it.epoch);
+    let states: Vec<_> = reports.iter().filter_map(|it| it.notes.standby).collect();
+    let latest = states.iter().max_by_key(|it| it.epoch);
     let (id, latest) = reports[0].id.zip(latest).context("the cluster is no standby")?;
     ensure!(latest.epoch != PROMOTION, Fenced::ByPromotion);
     // A command that names the wrong backup must not stop the right one.
     first_segment(&reader, latest.applied)?;
     let (began, followed) = (reader.checkpoints[0].at, provenance(cluster)?.backup_began);
     if began < followed {
+        let hindmost = settle(&states).or(states.iter().map(|it| it.applied).min());
         ensure!(
-            reader.mark() > latest.applied && is_abandoned(cluster, &reports)?,
+            Some(reader.mark()) > hindmost && is_abandoned(cluster, &reports)?,
             "the standby has moved on from {} to a newer backup; it goes back only to one that has \
              later changes, and only once the newer one's `restore --follow` has stopped",
             reader.store
@@ -151,13 +153,14 @@ impl Follower<'_> {
                 given_settings.clone_from(settings);
             }
             // A shard that has lost part of its log is behind the others, and has a round of its own.
+            // That may end short of them, in an earlier backup, from where a newer one can go on.
             let behind: BTreeSet<_> = marks.iter().copied().filter(|&it| it < to).collect();
-            let is_new = to >= applied && !behind.is_empty();
+            let is_new = !behind.is_empty();
             if is_new {
                 behind.into_iter().try_for_each(|from| self.stage(&marks, from, to))?;
                 self.standby.apply(to)?;
-                marks.fill(to);
-                applied = to;
+                marks.iter_mut().for_each(|mark| *mark = to.max(*mark));
+                applied = to.max(applied);
             }
             // A promotion takes cycles for proof that nothing is left, but another backup may have more.
             let is_behind = to < applied;
@@ -173,9 +176,8 @@ impl Follower<'_> {
 
     /// Tells a promotion that waits how far this has come, and fails if the standby has been taken over.
     fn note_cycles(&self, cycles: u64) -> Result<()> {
-        let request =
-            self.standby.request(StandbyOrder::Fence { epoch: self.standby.epoch, cycles });
-        self.standby.state_in(&report_in(0, self.standby.cluster.send(0, request)?)?).map(drop)
+        let fence = StandbyOrder::Fence { epoch: self.standby.epoch, cycles };
+        self.standby.state_in(&self.standby.order(0, fence)?).map(drop)
     }
 
     /// A copy of a backup in another region may get the manifest before the files that it names.

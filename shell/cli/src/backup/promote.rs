@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tallyport_client::redis;
 use tallyport_model::backup::standby::{
-    FENCED_SETTINGS, PROMOTION, RestoreReport, StandbyOrder, StandbyState, settle,
+    FENCED_SETTINGS, Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState, settle,
 };
 
 use super::{
@@ -27,6 +27,7 @@ use crate::{admin::Admin, options::Hosts, progress::Progress, values};
 
 const DIVERGED: &str =
     "the standby's shards have no moment in common, since one has lost part of its log";
+const UNFINISHED: &str = "the promotion is unfinished";
 
 #[derive(clap::Args)]
 pub struct PromoteArgs {
@@ -46,11 +47,12 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
     let status = Admin::among(&members).status()?;
     let cluster = Cluster::new(members, &status, Patience::new(false));
     let found = reports(&cluster).context("nothing was promoted")?;
-    let (id, states) = (found[0].id.unwrap_or_default(), states_in(&found)?);
-    if found.iter().all(|it| !it.is_shut) {
-        println!("it was promoted already, as of {}", format_time(states[0].applied.time));
-        return Ok(());
+    let mut open = found.iter().filter(|it| !it.is_shut);
+    if let Some((id, state)) = open.find_map(|it| it.id.zip(it.notes.standby)) {
+        let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };
+        return open_the_rest(&standby, &found, state.applied);
     }
+    let (id, states) = (found[0].id.unwrap_or_default(), states_in(&found)?);
     let latest = || states_in(&reports(&cluster)?);
     let is_drained = !args.now
         && watch_users(&cluster)
@@ -60,25 +62,80 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
     ensure_common_moment(latest).context("nothing was promoted")?;
 
     let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };
-    let unfinished = "the promotion is unfinished";
-    let marks = standby.take_over().context(unfinished)?;
+    let marks = standby.take_over().context(UNFINISHED)?;
     let mark = marks[0];
     ensure!(
         marks.iter().all(|it| *it == mark),
         "{DIVERGED}; restore the backup into a new cluster"
     );
-    void_earlier_edits(&cluster).context(unfinished)?;
-    let open = || standby.order_all(StandbyOrder::Open(mark)).context(unfinished);
+    void_earlier_edits(&cluster).context(UNFINISHED)?;
+    let open = || standby.order_all(StandbyOrder::Open(mark)).context(UNFINISHED);
     while open()?.iter().any(|it| it.is_shut) {
         sleep(ORDER_INTERVAL);
-        standby.apply(mark).context(unfinished)?;
+        standby.apply(mark).context(UNFINISHED)?;
     }
+    announce(mark, is_drained);
+    Ok(())
+}
+
+fn announce(mark: Mark, is_drained: bool) {
     println!("promoted, with all that was acknowledged by {}", format_time(mark.time));
     match is_drained {
         true => println!("that is all that the backup had"),
         false => println!("the backup may have more; `tallyport restore --check` shows its end"),
     }
+}
+
+/// Finishes a promotion at `mark` that has opened some shards, which may have taken writes since. Each of
+/// the others was interrupted at that mark, or a recovery has taken it back and its loss has been accepted.
+fn open_the_rest(standby: &Standby, found: &[RestoreReport], mark: Mark) -> Result<()> {
+    let shut: Vec<_> = (0..found.len()).filter(|&shard| found[shard].is_shut).collect();
+    if shut.is_empty() {
+        println!("it was promoted already, as of {}", format_time(mark.time));
+        return Ok(());
+    }
+    let (filled, unfilled): (Vec<_>, Vec<_>) = shut.into_iter().partition(|&shard| {
+        found[shard].id == Some(standby.id) && found[shard].notes.standby.is_some()
+    });
+    let mut earliest = mark;
+    for shard in filled {
+        let reached = open_shard(standby, shard, mark).context(UNFINISHED)?;
+        if reached < mark {
+            println!(
+                "warning: a recovery took shard {shard} back to {}; it lacks its part of every \
+                 later transaction, and those up to {} cannot be listed",
+                format_time(reached.time),
+                format_time(mark.time)
+            );
+        }
+        earliest = earliest.min(reached);
+    }
+    ensure!(
+        unfilled.is_empty(),
+        "the cluster has been promoted, but shards {unfilled:?} have only part of a backup; \
+         restore a backup into a new cluster"
+    );
+    announce(earliest, false);
     Ok(())
+}
+
+/// Opens a shard at the latest checkpoint up to `limit` that it can reach, and returns that.
+fn open_shard(standby: &Standby, shard: usize, limit: Mark) -> Result<Mark> {
+    let mut order = StandbyOrder::Fence { epoch: PROMOTION, cycles: 0 };
+    loop {
+        let report = standby.order(shard, order.clone())?;
+        let state = standby.state_in(&report)?;
+        if !report.is_shut {
+            return Ok(state.applied);
+        }
+        let next = match state.round.filter(|round| round.is_whole && round.to <= limit) {
+            Some(round) => StandbyOrder::Apply(round.to),
+            None => StandbyOrder::Open(state.applied),
+        };
+        if std::mem::replace(&mut order, next) == order {
+            sleep(ORDER_INTERVAL);
+        }
+    }
 }
 
 /// A promotion shuts out the follower for good, and only that can bring a shard back what it has lost.

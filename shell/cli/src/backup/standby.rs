@@ -67,7 +67,7 @@ impl Standby<'_> {
         }
     }
 
-    /// Applies a round that is whole on every shard, and waits until all have done so.
+    /// Applies a round that is whole on every shard that is short of it, and waits until all have done so.
     pub fn apply(&self, to: Mark) -> Result<()> {
         let mut progress = Progress::new();
         loop {
@@ -75,7 +75,7 @@ impl Standby<'_> {
             let mut left = 0;
             for report in &reports {
                 let state = self.state_in(report)?;
-                if state.applied != to {
+                if state.applied < to {
                     let round = state.round.filter(|round| round.to == to).context(LOST_LOG)?;
                     left += 1 + round.chunks - round.next.context(LOST_LOG)?.0;
                 }
@@ -86,6 +86,11 @@ impl Standby<'_> {
             progress.show_if_slow(format!("applying changes, with {left} steps to go"));
             sleep(ORDER_INTERVAL);
         }
+    }
+
+    /// Gives one shard an order.
+    pub fn order(&self, shard: usize, order: StandbyOrder) -> Result<RestoreReport> {
+        report_in(shard, self.cluster.send(shard, self.request(order))?)
     }
 
     pub fn request(&self, order: StandbyOrder) -> ControlRequest {
