@@ -11,19 +11,8 @@ import signal
 import time
 
 from rig import CONTROL, at_once, brief, eventually, failed, judge, require
-from sick_disk import SickDisk
+from sick_disk import HANGING_READS, SickDisk
 
-HANGING_READS = r"""
-#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pread(int file, void *bytes, size_t count, off_t at) {
-  while (!access(getenv("HANG_FLAG"), F_OK)) usleep(10000);
-  return syscall(SYS_pread64, file, bytes, count, at);
-}
-ssize_t pread64(int file, void *bytes, size_t count, off_t at) { return pread(file, bytes, count, at); }
-"""
 SICK, KEYS, PATIENCE = 2, 200, 30
 
 

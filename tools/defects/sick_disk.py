@@ -1,4 +1,4 @@
-"""A cluster in which one node's syncs can be made to hang."""
+"""A cluster in which one node's syncs or reads can be made to hang."""
 
 import os
 import subprocess
@@ -14,6 +14,17 @@ HANGING_SYNCS = r"""
 static void hang(void) { while (!access(getenv("HANG_FLAG"), F_OK)) usleep(10000); }
 int fsync(int file) { return hang(), syscall(SYS_fsync, file); }
 int fdatasync(int file) { return hang(), syscall(SYS_fdatasync, file); }
+"""
+HANGING_READS = r"""
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread(int file, void *bytes, size_t count, off_t at) {
+  while (!access(getenv("HANG_FLAG"), F_OK)) usleep(10000);
+  return syscall(SYS_pread64, file, bytes, count, at);
+}
+ssize_t pread64(int file, void *bytes, size_t count, off_t at) { return pread(file, bytes, count, at); }
 """
 SICK = 4
 

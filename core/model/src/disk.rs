@@ -424,6 +424,11 @@ pub enum DiskEvent {
         /// The disk's count of synced writes, including this one.
         sync_seq: u64,
     },
+    /// For worker 0, whenever it changes. A disk starts out answering.
+    Reads {
+        /// Whether the device has left a read unanswered for so long that it is taken to hang.
+        hang: bool,
+    },
     /// For every worker, whenever it changes; a disk starts out not full. It should say `full`
     /// while it still has a reserve, since votes and truncation need a little room.
     Space {

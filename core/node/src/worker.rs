@@ -561,6 +561,7 @@ impl Worker {
                 ctx.agent().synced(sync_seq);
                 ctx.agent().saved(save, now);
             }
+            DiskEvent::Reads { hang } => ctx.agent().set_reads_hang(hang),
             DiskEvent::Reserve { spare } => self.replica_set.set_spare_reserve(spare),
             DiskEvent::Space { full } => {
                 self.replica_set.set_disk_full(full);

@@ -225,6 +225,11 @@ impl Agent {
         self.heartbeater.report_soon();
     }
 
+    /// Notes whether the disk has stopped answering reads, so that the planner gives it no replicas.
+    pub fn set_reads_hang(&mut self, hang: bool) {
+        self.heartbeater.reads_hang = hang;
+    }
+
     /// Notes the disk's free space and the size of each replica, for the next report.
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
         self.heartbeater.disk_usage = Some(usage);

@@ -37,6 +37,8 @@ pub(crate) struct Heartbeater {
     pub disk_full: bool,
     /// A save of the node's record has not ended for a long time.
     pub disk_hangs: bool,
+    /// The same is true of a read.
+    pub reads_hang: bool,
     pub broken_links: Vec<NodeId>,
     pub disk_usage: Option<Arc<DiskUsage>>,
     pub disk_damaged: bool,
@@ -81,6 +83,7 @@ impl Heartbeater {
             draining: false,
             disk_full: false,
             disk_hangs: false,
+            reads_hang: false,
             broken_links: Vec::new(),
             disk_usage: None,
             disk_damaged: false,
@@ -170,7 +173,7 @@ impl Heartbeater {
         });
         let mut slow_nodes = self.slow_nodes.clone();
         // A write also waits while there is no room for it.
-        if self.disk_hangs && !self.disk_full {
+        if self.reads_hang || self.disk_hangs && !self.disk_full {
             slow_nodes.retain(|(node, _)| *node != me.id);
             slow_nodes.push((me.id, Slowness::hung_disk()));
         }

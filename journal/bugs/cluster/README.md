@@ -30,6 +30,7 @@
 | [slow-node-gives-way](slow-node-gives-way.md) | A fix for too many slow nodes kept a second slow node from being found in a cluster that had grown, so it was undone. |
 | [stalled-disk-freezes-routes](stalled-disk-freezes-routes.md) | A node that could not save a shard map routed by an old one, and it now routes by the newest. |
 | [stalled-newcomer-blocks-repair](stalled-newcomer-blocks-repair.md) | The planner never gave up a learner whose disk hung, and a node now tells it of that. |
+| [unreading-newcomer-blocks-repair](unreading-newcomer-blocks-repair.md) | A node told the planner only of writes that hung, and it now probes its disk's reads too. |
 | [starved-read-back](starved-read-back.md) | A replica read entries back only if its worker's budget for logs had room at its turn, and busier replicas could always spend that first. |
 | [trimmed-under-follower](trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |
 | [two-slow-of-three](two-slow-of-three.md) | Delays that move between nodes within seconds can get two of three called slow, until a hold-down ends. |

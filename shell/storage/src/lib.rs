@@ -14,6 +14,7 @@
 //! | reclaimer | `engine::reclaim` | compacts deleted rows away |
 //! | scrubber | `engine::scrub` | reads every row now and then, to find damage early |
 //! | delete scheduler | `delete_scheduler` | frees obsolete files in small steps |
+//! | probe, watcher | `read_probe` | find out whether the device still answers reads |
 //!
 //! A disk that cannot prove that it still holds all that it acknowledged refuses to open, and is left
 //! as it was found. Nothing here decides to delete data: [`quarantine`] sets files aside, and deletes
@@ -41,6 +42,7 @@ mod notifier;
 mod open;
 pub mod quarantine;
 mod queue;
+mod read_probe;
 mod reader;
 mod salvage;
 pub mod set_aside;
@@ -248,6 +250,10 @@ impl Disk {
                 engine::scrub::run(&shared.engine, &shared.config, &shared.notifier, &stop)
             })?;
         }
+        let (answers, stop_watching) = (read_probe::start(&config.dir)?, stop.clone());
+        threads.spawn("watcher", move |shared| {
+            read_probe::watch(&answers, &shared.notifier, &stop_watching)
+        })?;
         let dir = config.dir.join(layout::ENGINE);
         threads
             .spawn("deleter", move |shared| delete_scheduler::run(&dir, &shared.space, &stop))?;

@@ -38,7 +38,7 @@ impl Notifier {
             let endpoint = match event {
                 DiskEvent::Replica { group, .. }
                 | DiskEvent::Damaged { group: Some(group), .. } => Endpoint::Group(group),
-                DiskEvent::NodeSaved { .. } => Endpoint::Agent,
+                DiskEvent::NodeSaved { .. } | DiskEvent::Reads { .. } => Endpoint::Agent,
                 DiskEvent::Space { .. }
                 | DiskEvent::Reserve { .. }
                 | DiskEvent::Damaged { group: None, .. }

@@ -249,7 +249,7 @@ impl Process {
     pub fn post_disk_event(&mut self, event: DiskEvent, turn: Time) {
         let group = match event {
             DiskEvent::Replica { group, .. } => Some(group),
-            DiskEvent::NodeSaved { .. } => Some(GroupId::MAP),
+            DiskEvent::NodeSaved { .. } | DiskEvent::Reads { .. } => Some(GroupId::MAP),
             DiskEvent::Space { .. } | DiskEvent::Reserve { .. } | DiskEvent::Failed { .. } => None,
             DiskEvent::Damaged { group, .. } => group,
         };

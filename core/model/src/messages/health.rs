@@ -120,7 +120,7 @@ pub struct Slowness {
 }
 
 impl Slowness {
-    /// A disk hangs once a synced write has waited this long.
+    /// A disk hangs once a read or a synced write has waited this long.
     pub const HUNG_AFTER: Duration = Duration::from_secs(10);
 
     /// What a node says of itself while its disk hangs. That needs no comparison with others.
@@ -159,7 +159,10 @@ impl fmt::Display for Slowness {
         let what = match self.cause {
             _ if *self == Slowness::hung_disk() => {
                 let seconds = Slowness::HUNG_AFTER.as_secs();
-                return write!(f, "its disk hangs: a synced write has waited for over {seconds} s");
+                return write!(
+                    f,
+                    "its disk hangs: a read or a write has waited for over {seconds} s"
+                );
             }
             Cause::Pauses => "its process keeps pausing: it is held up for as much as",
             Cause::Delay => "its network is delayed or congested: a round trip takes at least",

@@ -518,6 +518,17 @@ fn a_newcomer_whose_disk_hangs_is_given_up_so_that_a_dead_node_can_be_replaced()
 }
 
 #[test]
+fn a_node_is_called_slow_for_as_long_as_its_reads_hang() {
+    let mut harness = Harness::formed(3);
+    for hang in [true, false] {
+        harness.with_agent(2, |agent, _| agent.set_reads_hang(hang));
+        harness.run(seconds(60));
+        let verdict = harness.status().verdict;
+        assert_eq!(verdict.contains("is slow"), hang, "{verdict}");
+    }
+}
+
+#[test]
 fn a_node_with_a_learner_finds_that_its_disk_hangs_though_the_map_does_not_change() {
     let mut harness = Harness::formed(3);
     harness.run(seconds(20));
