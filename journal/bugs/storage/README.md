@@ -30,6 +30,7 @@
 | [leaked-log-files](leaked-log-files.md) | Purged log files that lay before a gap in the numbers were never deleted after a kill, and a start now deletes them once the log has proved whole. |
 | [lifetimes-exhaust-followers](lifetimes-exhaust-followers.md) | A leader with room did not know how much reserve its followers had left, and they now tell it. |
 | [lifetimes-rewrite-values](lifetimes-rewrite-values.md) | The first ration of lifetimes missed that a short value is written again with its expiry time, and that is now charged. |
+| [mass-expiry-eats-the-reserve](mass-expiry-eats-the-reserve.md) | Without history nothing limited the sweep, and a full shard now deletes at most 500 small keys a second. |
 | [no-descriptors](no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [overlooked-log-file](overlooked-log-file.md) | If asking for a log file's status failed at a start, the node went on without that file, and called its disk damaged or lost its last write, but it now stops with an I/O error. |
 | [power-cut-reused-log-file](power-cut-reused-log-file.md) | A file was overwritten before its new name was durable, so the next start called the directory damaged, and the folder is now synced first. |

@@ -8,7 +8,8 @@
 //! anything but a receipt, while the leader can see that most of the reserve is left.
 //!
 //! An expiry leaves a record in history too. If it cannot pay for that, the sweep passes over its key,
-//! and a request that meets the key is refused.
+//! and a request that meets the key is refused. Even without history it writes a log entry and tombstones
+//! at once, and frees nothing until a compaction. So the sweep is paced, to let compactions keep up.
 
 use std::time::Duration;
 
@@ -25,6 +26,11 @@ const RECEIPT_BYTES: usize = 1024;
 const BYTES_A_SECOND: u32 = RECEIPT_BYTES as u32;
 /// It holds what it gains in this long: 10,000 receipts, each of which can be for a thousand deletes.
 const BURST: Duration = Duration::from_secs(10_000);
+/// The time that the sweep takes over each small key. It holds on any full disk, since an unpaced sweep
+/// can spend a small reserve before the leader hears that it is short.
+const SWEEP_STEP: Duration = Duration::from_millis(2);
+/// How far the sweep may be ahead of that pace.
+const SWEEP_LEAD: Duration = Duration::from_secs(1);
 
 /// How much of their reserve the shard's full disks have left. Its number is what a byte then costs.
 #[derive(Default, Clone, Copy)]
@@ -46,6 +52,8 @@ pub struct Allowance {
     rows: Bucket,
     swept_keys: Bucket,
     met_keys: Bucket,
+    /// When the sweep's pace will have caught up with the keys that it has deleted.
+    swept_until: Instant,
 }
 
 /// What has found that a key is overdue.
@@ -92,10 +100,15 @@ impl Allowance {
         let cost = self.cost_of_rows(plan, evaluation, cache);
         match finder {
             Finder::Request => self.met_keys = self.met_keys.overdrawn(cost, now),
-            Finder::Sweep => match self.swept_keys.less(cost, now) {
-                Some(left) => self.swept_keys = left,
-                None => return false,
-            },
+            Finder::Sweep => {
+                let is_small = plan.freed_bytes(evaluation, cache) <= RECEIPT_BYTES;
+                let step = SWEEP_STEP * u32::from(is_small);
+                let until = self.swept_until.max(now) + step;
+                match self.swept_keys.less(cost, now).filter(|_| until <= now + SWEEP_LEAD) {
+                    Some(left) => (self.swept_keys, self.swept_until) = (left, until),
+                    None => return false,
+                }
+            }
         }
         true
     }

@@ -143,6 +143,25 @@ fn a_short_reserve_holds_back_the_expiries_that_history_would_record_and_shows_n
 }
 
 #[test]
+fn full_disks_pace_the_sweep_of_small_keys() {
+    let mut harness = Harness::new();
+    let end = harness.shard('a').clock.wall() + 60_000;
+    for key in 0..3000 {
+        assert_eq!(harness.run(&format!("SET a{key} 1, EXPIRE a{key} {end}")), "ok");
+    }
+    harness.shard('a').leader.refuse_writes(true);
+    harness.shard('a').leader.note_reserve(Reserve::Spare);
+    let left = end - harness.shard('a').clock.wall();
+    harness.pass(left as _);
+    harness.pass(1_500);
+    let count = whole_keyspace::start_count(&mut harness);
+    assert_eq!(harness.wait(count), "Overloaded");
+    harness.pass(10_000);
+    assert_eq!(whole_keyspace::count(&mut harness), 3);
+    harness.shard('a').leader.refuse_writes(false);
+}
+
+#[test]
 fn small_deletes_with_ids_cannot_starve_one_that_frees_space() {
     let mut harness = Harness::new();
     assert_eq!(harness.run(&format!("SET a1 {}, SET a2 1", "x".repeat(2000))), "ok");
