@@ -4,9 +4,8 @@ from the snapshots. No read may miss the keys. A refusal is right.
 
 docs/guarantees.md: if a majority is old, "Tallyport refuses wherever a node that it can reach can tell".
 
-A node stores the counts that it has heard only with a write of its own (core/model/src/sync_clock.rs), so the fourth
-forgets them. It does not show if the shard map has changed meanwhile, which depends on where the planner is.
-In the control the fourth node keeps its power."""
+The fourth node must store the counts that it has heard, although it has nothing else to write
+(core/node/src/replica_set/lost_writes.rs). In the control it keeps its power."""
 
 import shutil
 import signal
@@ -35,7 +34,7 @@ def check():
         keys = [f"{tag}later:{n}" for n in range(200)]
         for key in keys:
             client.insist("SET", key, 1)
-        time.sleep(1)
+        time.sleep(2)
         lost = [*pair] if CONTROL else [relay, *pair]
         cluster.switch_off(*lost)
         shutil.rmtree(f"{cluster.memory}/{third}")

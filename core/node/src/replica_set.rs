@@ -375,6 +375,19 @@ impl ReplicaSet {
         self.running.values_mut().for_each(|slot| slot.replica.check_progress(timeout, now));
     }
 
+    /// Has one replica write if none has, since each write stores the counts that the node has heard.
+    /// A full disk keeps its reserve for the writes that it must make.
+    pub fn store_heard_counts(&mut self, now: Instant) {
+        if self.lost_writes.must_store_counts(now)
+            && !self.disk_full
+            && let Some((&group, slot)) =
+                self.running.iter_mut().find(|(_, it)| it.replica.raft.is_current_and_written())
+        {
+            coverage::reached("an idle node stores the counts that it has heard");
+            slot.touch(group, &mut self.touched).raft.rewrite_record();
+        }
+    }
+
     /// Keeps the leaderships away while the disk has left a load unanswered for too long. That is renewed
     /// with each turn, and the replicas act on it at their next tick.
     pub fn note_read_wait(&mut self, wait: Duration) {

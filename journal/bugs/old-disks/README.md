@@ -58,7 +58,7 @@
 | [preferred-old-disk](preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
 | [proved-old-witness](proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
 | [reboot-beside-two-dead](reboot-beside-two-dead.md) | A voter of the map could use neither its seal nor a ticket, so it now gets a ticket for the map's own replica when its machine shuts down. |
-| [relay-forgets-in-power-cut](relay-forgets-in-power-cut.md) | Two old disks serve after a power cut, although a fourth node had heard of their later writes. This is open. |
+| [relay-forgets-in-power-cut](relay-forgets-in-power-cut.md) | Two old disks served after a power cut, although a fourth node had heard of their later writes, so an idle node now stores what it hears. |
 | [restart-hides-witness](restart-hides-witness.md) | An old disk that restarted without rows took a snapshot's voters for those of its log and could elect an old log, so such a replica now counts every witness that names voters. |
 | [restart-without-map](restart-without-map.md) | This bug is open, after an attempt that was undone: from five nodes up, two replicas that restart together cannot use their evidence until the map has a majority. |
 | [restored-beside](restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |

@@ -1,13 +1,19 @@
 # A node that only passed writes on forgot them in a power cut
 
-Two old disks serve after a power cut, although a fourth node had heard of their later writes. This is open.
+Two old disks served after a power cut, although a fourth node had heard of their later writes, so an idle node now stores what it hears.
 
 **Who found it.** An independent model's test of restarts.
 
 **How it showed.** Among four nodes, two of a shard were started on snapshots after a power cut, and a read missed 200 of 200 acknowledged keys. The writes had come through the fourth node. The old disks were refused in all 20 runs in which that node had written something itself, or had stayed up.
 
-**The cause.** A node stores [the counts that it has heard](../../decisions/sync-clock.md) only with a write of one of its replicas. A node whose replicas are idle has them only in memory.
+**The cause.** A node stored [the counts that it has heard](../../decisions/sync-clock.md) only with a write of one of its replicas. A node whose replicas were idle had them only in memory.
 
-**A fix that has not been tried.** A verified node could store counts that have risen within a second, in a write of their own. That would leave only the last second, as in [the case that no design prevents](heard-writes.md#what-is-left). It must not do so before its own questions are answered, since that would overwrite the counts which it asks about.
+**The fix.** Each worker looks twice a second. If counts have been heard, and no write has stored them since its last look, one replica whose disk is known to be current writes its record again. Such a replica could have made a write at any time, so nothing is stored that could not have been before.
 
-**The test.** `tools/defects/relay_forgets_in_power_cut.py` is expected to fail. It shows only if the shard map does not change in those seconds, since that is a write too.
+**The cost.** A node whose replicas are idle makes about one synced write a second for as long as other nodes write. An idle cluster makes none. No format changed.
+
+**The tests.** `tools/defects/relay_forgets_in_power_cut.py`, and the simulator's `that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle`. The first two forms of that scenario passed without the fix, since the fourth node's replicas of other groups were writing.
+
+## What is left
+
+The last second is still forgotten, which is a little more than [the case that no design prevents](heard-writes.md#what-is-left). A node whose disk is full makes no such write, so that its reserve lasts, and nor does one that has no current replica.

@@ -40,6 +40,8 @@ pub struct SyncCounts {
     /// The highest count of each kind of [`LostWrite`] that has been heard.
     heard_losses: [AtomicU64; 2],
     is_paged: AtomicBool,
+    /// The [sum](SyncCounts::sum_of_others) of the other nodes' counts that the disk has last been given.
+    stamped_sum: AtomicU64,
 }
 
 /// When a node made a write that its disk no longer has. Only runs that wrote entries count.
@@ -103,6 +105,7 @@ impl SyncCounts {
         counts.slot_for(node);
         stored.counts.iter().for_each(|(&node, &count)| counts.hear(node, count));
         counts.slots().for_each(|(_, slot)| slot.was_member.store(true, Relaxed));
+        counts.stamped_sum.store(counts.sum_of_others(), Relaxed);
         counts
     }
 
@@ -206,9 +209,21 @@ impl SyncCounts {
         }
         let count = own.last;
         drop(own);
+        self.stamped_sum.store(self.sum_of_others(), Relaxed);
         let others = self.known().filter(|&(number, ..)| number != SyncCounts::OWN);
         let counts = others.map(|(_, node, count)| (node, count)).chain([(slot.node, count)]);
         Stamp { count, counts: counts.collect(), gaps }
+    }
+
+    fn sum_of_others(&self) -> u64 {
+        let others = self.known().filter(|&(number, ..)| number != SyncCounts::OWN);
+        others.fold(0, |sum, (.., count)| sum.wrapping_add(count))
+    }
+
+    /// Tells whether some count has been heard since the last stamp, by a mark that changes with the next.
+    pub fn outdated_stamp(&self) -> Option<u64> {
+        let stamped = self.stamped_sum.load(Relaxed);
+        (stamped != self.sum_of_others()).then_some(stamped)
     }
 
     /// Lets the links pass on the count of a write that has been synced.
@@ -226,7 +241,7 @@ impl SyncCounts {
 /// The counts of a node that has no disk.
 impl Default for SyncCounts {
     fn default() -> SyncCounts {
-        let (numbers, own, opening_gap, heard_losses, is_paged) = Default::default();
+        let (numbers, own, opening_gap, heard_losses, is_paged, stamped_sum) = Default::default();
         SyncCounts {
             pages: [const { OnceLock::new() }; PAGE],
             numbers,
@@ -234,6 +249,7 @@ impl Default for SyncCounts {
             opening_gap,
             heard_losses,
             is_paged,
+            stamped_sum,
         }
     }
 }

@@ -138,6 +138,17 @@ impl Group {
         }
     }
 
+    /// Whether its disk is known to be current, and has made every write that it was asked for.
+    pub fn is_current_and_written(&self) -> bool {
+        self.disk_status.is_current() && self.writer.is_all_written(&self.ctx)
+    }
+
+    /// Writes the record again, for the sake of what the disk stores beside each write.
+    pub fn rewrite_record(&mut self) {
+        self.writer.mark_record_stale();
+        self.write(Discard::Nothing);
+    }
+
     /// The last entry that is readable in the engine.
     pub fn last_stored(&self) -> u64 {
         self.applier.stored()

@@ -197,6 +197,23 @@ fn so_does_a_node_outside_the_shard_though_the_planner_has_heard_of_nothing() {
 }
 
 #[test]
+fn that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle() {
+    let mut story = Story::among(4);
+    let outsider = (0..4).find(|it| !story.run.machines_of(SHARD).contains(it)).unwrap();
+    let groups = (0..super::SHARDS).map(GroupId).chain([GroupId::MAP]);
+    story.run.cluster.network.isolated_replicas = groups.map(|it| (outsider, it)).collect();
+    story.stop_third();
+    let snapshots = story.run.disks();
+    story.commit_through(outsider);
+    story.run.pass(millis(1500)).unwrap();
+    (0..4).for_each(|machine| story.switch_off(machine));
+    story.run.cluster.network.isolated_replicas.clear();
+    story.replace_disks(&snapshots);
+    story.run.start_all(0..4);
+    story.check_unread();
+}
+
+#[test]
 fn one_disk_that_has_lost_writes_is_healed_by_the_other_two() {
     for nodes in [3, 4, 5] {
         let mut story = Story::among(nodes);
