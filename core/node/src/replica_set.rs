@@ -378,10 +378,14 @@ impl ReplicaSet {
     /// Has one replica write if none has, since each write stores the counts that the node has heard.
     /// A full disk keeps its reserve for the writes that it must make.
     pub fn store_heard_counts(&mut self, now: Instant) {
-        if self.lost_writes.must_store_counts(now)
-            && !self.disk_full
-            && let Some((&group, slot)) =
-                self.running.iter_mut().find(|(_, it)| it.replica.raft.is_current_and_written())
+        let is_due = self.lost_writes.must_store_counts(now) && !self.disk_full;
+        if !is_due || !self.iter().all(|replica| replica.raft.is_all_written()) {
+            return;
+        }
+        // A leader whose write hangs would step down, although it can still serve reads.
+        let current = self.running.iter_mut().filter(|(_, it)| it.replica.raft.is_disk_current());
+        if let Some((&group, slot)) = current
+            .min_by_key(|(_, it)| it.replica.raft.leader() == Some(it.replica.raft.replica()))
         {
             coverage::reached("an idle node stores the counts that it has heard");
             slot.touch(group, &mut self.touched).raft.rewrite_record();

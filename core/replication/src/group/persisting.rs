@@ -138,9 +138,14 @@ impl Group {
         }
     }
 
-    /// Whether its disk is known to be current, and has made every write that it was asked for.
-    pub fn is_current_and_written(&self) -> bool {
-        self.disk_status.is_current() && self.writer.is_all_written(&self.ctx)
+    /// Whether its disk is known not to have lost any write.
+    pub fn is_disk_current(&self) -> bool {
+        self.disk_status.is_current()
+    }
+
+    /// Whether its disk has made every write that it was asked for.
+    pub fn is_all_written(&self) -> bool {
+        self.writer.is_all_written(&self.ctx)
     }
 
     /// Writes the record again, for the sake of what the disk stores beside each write.
