@@ -23,7 +23,7 @@ def check():
             call = ("EVAL", SCRIPT, 1, f"{{a}}shop:list{size}")
             admin.insist("ACL", "SETUSER", "game", "on", ">s3cret", "resetkeys", "~{a}shop:*", "+@read", "+@write")
             admin.insist("RPUSH", call[3], *range(size))
-            if size > 500 and failed(admin(*call)):
+            if size > 500 and failed(served := admin(*call)) and "too much work" in served:
                 continue
             time.sleep(2)
             game, before = cluster.client(login=("game", "s3cret")), cluster.log(0).count(DENIED)

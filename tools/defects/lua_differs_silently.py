@@ -11,6 +11,7 @@ IN_REDIS = {
     "return ({'b', [1] = 'a'})[1]": b"b",
     "return 1 / 3 .. ''": b"0.33333333333333",
     "for i = 1e-20, 1 do return tostring(i) end": b"0",
+    "local t = {1, 2} t.x, t.x = unpack(t) return t.x": 1,
     "math.randomseed(42) return math.random(100)": 75,
 }
 

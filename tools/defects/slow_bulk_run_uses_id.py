@@ -22,7 +22,7 @@ def check():
             call, name = ("EVAL", SCRIPT, 2, f"{{a}}list{size}", "{a}n"), f"{{a}}id{size}"
             client.insist("RPUSH", call[3], *range(size))
             quick = client(*call, "b")
-            if size > 500 and failed(quick):
+            if size > 500 and failed(quick) and "too much work" in quick:
                 continue
             reply = client.block([("TXID", name), (*call, "a")])
             outcome = client.insist("PEEK", name)

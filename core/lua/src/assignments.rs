@@ -2,7 +2,8 @@
 //!
 //! That shows when two of them are to one place, as in `t[i], t[#t] = t[#t], nil`. So the source becomes
 //! `do local __1, __2 = t[#t], nil; t[#t], t[i] = __2, __1 end`, which is charged no more work. That is done
-//! only if the statement calls no function, which could change what its targets mean.
+//! only if the statement calls no function, which could change what its targets mean. Nor may the source set
+//! a metatable, whose methods any index or operator could call.
 
 use std::ops::Range;
 
@@ -10,6 +11,9 @@ use crate::tokens::{is_in_word, may_end_statement, tokenize};
 
 /// Lua 5.1 compiles nothing deeper, and each token is then gone over only so often.
 const MAX_DEPTH: usize = 200;
+
+const KEYWORDS: &str = "and break do else elseif end false for function if in local nil not or repeat \
+    return then true until while";
 
 struct Source<'a> {
     text: &'a [u8],
@@ -41,7 +45,9 @@ impl Source<'_> {
     }
 
     fn is_name(&self, place: usize) -> bool {
-        matches!(self.word(place)[0], b'A'..=b'Z' | b'a'..=b'z' | b'_')
+        let word = self.word(place);
+        matches!(word[0], b'A'..=b'Z' | b'a'..=b'z' | b'_')
+            && !KEYWORDS.split(' ').any(|keyword| keyword.as_bytes() == word)
     }
 
     /// Whether a statement or an operand may have ended just before this token.
@@ -67,12 +73,15 @@ impl Source<'_> {
     }
 
     /// It gives up on Luau's `if` expressions and backticks, which Redis would not compile, and on a source
-    /// that has names like those of the new locals.
+    /// that sets a metatable or has names like those of the new locals.
     fn edits(&self) -> Option<Vec<(Range<usize>, Vec<u8>)>> {
         let mut edits = Vec::new();
         for place in 0..self.tokens.len() {
             let word = self.word(place);
-            if matches!(word, b"`" | [b'_', b'_', b'1'..=b'9', ..])
+            if matches!(word, b"`" | b"setmetatable")
+                || word
+                    .strip_prefix(b"__")
+                    .is_some_and(|it| it.iter().all(u8::is_ascii_digit) && !it.is_empty())
                 || word == b"if" && !self.follows_end(place)
             {
                 return None;

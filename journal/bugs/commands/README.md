@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [aborted-block-flushes-scripts](aborted-block-flushes-scripts.md) | `SCRIPT FLUSH` took effect although its block got `EXECABORT`. |
+| [assignment-reorders-lookups](assignment-reorders-lookups.md) | Two names silently exchanged the numbers that a metatable gave them. |
 | [bit-differs-from-redis](bit-differs-from-redis.md) | Fractions, and numbers from 2^51 up, were turned into other bits than in Redis. |
 | [block-outgrows-compiled-scripts](block-outgrows-compiled-scripts.md) | A `MULTI` block whose scripts outweighed what a thread keeps compiled always got `OVERLOADED`. |
 | [cached-script-never-stored](cached-script-never-stored.md) | A script that a node first met during an outage, or from a reader, stayed in that node's memory alone. |
@@ -19,9 +20,11 @@
 | [float-changes-whole-numbers](float-changes-whole-numbers.md) | `INCRBYFLOAT` added in double precision, and so rounded a whole balance above 2^53. |
 | [flush-then-count-refused](flush-then-count-refused.md) | A block with `FLUSHALL` and then a script that called `DBSIZE` always got `OVERLOADED`. |
 | [half-in-keyspace](half-in-keyspace.md) | With no fault, `DBSIZE`, `KEYS`, `FLUSHALL` and keys that expire together each showed half of a transaction. |
+| [keywords-taken-for-targets](keywords-taken-for-targets.md) | A source of 64 KiB held its node for over a second, and a harmless table turned off the reversal of assignments. |
 | [large-block-starves-in-session](large-block-starves-in-session.md) | A block whose scripts just outweighed a thread's cache got `OVERLOADED` while others wrote its key. |
 | [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
+| [nested-gsub-overflows](nested-gsub-overflows.md) | This bug is open, and is a cost of writing replaced numbers as Redis does. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
 | [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | This bug is open: a script that reads ahead in `SCAN` can wait for a lost shard that lies beyond its last page. |
 | [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
