@@ -53,11 +53,16 @@
 | [spinning-expiry](spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [gap-dated-early](gap-dated-early.md) | Drift between two clocks could leave a subscriber connected although it had missed a message, and a gap's age now has a margin. |
 | [deletion-called-off](deletion-called-off.md) | A snapshot could include an overdue key, if the time became doubtful while that key was being loaded. |
+| [time-runs-back-after-range-removal](time-runs-back-after-range-removal.md) | A script that removed members without naming them, and added its own, replaced a later time with an earlier one. |
 | [time-runs-back-after-removal](time-runs-back-after-removal.md) | A removal and an add were each unordered, and together they replaced a later time with an earlier one. |
+| [time-runs-back-after-take](time-runs-back-after-take.md) | This bug is open: a field that was missing, was written, and is missing again passes for unchanged. |
+| [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | This bug is open, and is a cost of telling the earlier of two clocks. |
 | [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
 | [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
 | [time-runs-back-under-id](time-runs-back-under-id.md) | A leader could tell a script a time up to a millisecond before that of the script before it. |
 | [time-runs-back-when-third-returns](time-runs-back-when-third-returns.md) | While one node was away, the other two told the time of a clock that was 1.5 seconds fast. |
+| [timed-bucket-never-commits](timed-bucket-never-commits.md) | A lone script on an idle cluster ran again for two seconds, and got `OVERLOADED`. |
+| [timed-high-water-marks-conflict](timed-high-water-marks-conflict.md) | `ZADD GT` of the time on a shared member fell to a tenth of its rate. |
 | [timed-profiles-conflict](timed-profiles-conflict.md) | A field of over 4 KiB was checked by the version of its whole key, so players of one hash conflicted. |
 | [timed-script-leaves-its-leader](timed-script-leaves-its-leader.md) | A one-key script that called `TIME` ran in its session if its ID or an add was on another shard. |
 | [timed-scripts-conflict](timed-scripts-conflict.md) | Once a script across shards had called `TIME`, its blind writes conflicted on their whole keys. |

@@ -14,4 +14,4 @@ A removal and an add were each unordered, and together they replaced a later tim
 
 **Wrong guesses.** That a step which stores no time cannot take one back.
 
-**The cost.** None.
+**The cost.** The check of `ZADD GT` was needless and [costly](timed-high-water-marks-conflict.md), and has been taken out.

@@ -10,6 +10,8 @@ Two old disks served after a power cut, although a fourth node had heard of thei
 
 **The fix.** Each worker looks twice a second. If counts have been heard, and no write has stored them since its last look, one replica whose disk is known to be current writes its record again. Such a replica could have made a write at any time, so nothing is stored that could not have been before.
 
+**Wrong guesses.** At first any replica that had no write pending could make it. On disks that hung, each idle leader then asked for one in turn and stepped down, which `followers_whose_logs_hang_stall_their_shard_until_they_resume` showed. A worker now asks only if none of its writes is pending, and prefers a follower.
+
 **The cost.** A node whose replicas are idle makes about one synced write a second for as long as other nodes write. An idle cluster makes none. No format changed.
 
 **The tests.** `tools/defects/relay_forgets_in_power_cut.py`, and the simulator's `that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle`. The first two forms of that scenario passed without the fix, since the fourth node's replicas of other groups were writing.

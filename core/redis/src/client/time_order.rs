@@ -32,6 +32,8 @@ pub struct TimeOrder {
     /// Reads of what that run overwrites in other keys, each with its output from before the time was taken.
     /// One that only the dated run has named, as by its time, has none, and is expected to be new.
     stamps: Vec<(Step, Option<Output>)>,
+    /// An earlier try had such a stamp and failed, so none is expected to be new any more.
+    has_misjudged: bool,
     pub stage: Stage,
 }
 
@@ -49,7 +51,7 @@ pub enum Stage {
 impl TimeOrder {
     /// Takes the steps of a run that was told the time, and the version checks of what its scripts saw.
     pub fn note_run(&mut self, steps: &[Step], seen: Vec<Step>, may_read: impl Fn(&[u8]) -> bool) {
-        let ordered = steps.iter().filter(|it| it.has_order()).chain(&seen);
+        let ordered = steps.iter().filter(|it| it.has_order() || removes_unnamed(it)).chain(&seen);
         let keys = ordered.map(|step| step.key.clone()).collect();
         let earlier_keys = std::mem::replace(&mut self.keys, keys);
         self.keys.sort_unstable();
@@ -57,6 +59,7 @@ impl TimeOrder {
         let reads =
             Vec::from_iter(steps.iter().filter(is_unordered).flat_map(reads_of_overwritten));
         let (earlier, are_few) = (std::mem::take(&mut self.stamps), reads.len() <= MAX_STAMPS);
+        let may_be_unread = !self.has_misjudged || !matches!(self.stage, Stage::Dated(_));
         let mut bytes = 0;
         for read in reads {
             let is_same = |(it, _): &&(Step, _)| (&it.key, &it.op) == (&read.key, &read.op);
@@ -64,7 +67,7 @@ impl TimeOrder {
             bytes += output.as_ref().map_or(0, Output::size);
             if are_few
                 && bytes <= MAX_STAMP_BYTES
-                && !matches!(output, Some(Output::Failed(_)))
+                && output.as_ref().map_or(may_be_unread, |it| !matches!(it, Output::Failed(_)))
                 && earlier_keys.binary_search(&read.key).is_err()
                 && may_read(&read.key)
             {
@@ -80,6 +83,7 @@ impl TimeOrder {
     /// Another try begins. It might name yet another field that is not new, so it checks such a field's key.
     pub fn restart(&mut self) {
         self.stage = Stage::Unread;
+        self.has_misjudged |= self.stamps.iter().any(|(_, output)| output.is_none());
         let unread = self.stamps.extract_if(.., |(_, output)| output.is_none());
         self.keys.extend(unread.map(|(read, _)| read.key));
         self.keys.sort_unstable();
@@ -146,21 +150,31 @@ fn reads_of_overwritten(step: &Step) -> Vec<Step> {
         Op::WriteOp { field: Some(field), edit } if matches!(**edit, WriteOp::Store { .. }) => {
             get(field)
         }
-        Op::Collection(op)
-            if let CollectionOp::Step { kind: SortedSet::KIND, step, .. } = &**op =>
-        {
-            match codec::decode(step) {
-                Ok(SortedSetStep::Add { members, .. }) => {
-                    members.into_iter().map(|(_, it)| score(it)).collect()
-                }
-                Ok(SortedSetStep::Remove(members)) => members.into_iter().map(score).collect(),
-                _ => Vec::new(),
+        _ => match sorted_set_step(step) {
+            // Raising a score, as `ZADD GT` does, takes no time back.
+            Some(SortedSetStep::Add { members, only, .. }) if only.greater.is_none() => {
+                members.into_iter().map(|(_, it)| score(it)).collect()
             }
-        }
-        _ => Vec::new(),
+            Some(SortedSetStep::Remove(members)) => members.into_iter().map(score).collect(),
+            _ => Vec::new(),
+        },
     };
     reads
         .into_iter()
         .map(|op| Step { key: step.key.clone(), op, answered: false, ..*step })
         .collect()
+}
+
+/// Whether a step removes members that it does not name, so that only its whole key can be checked.
+fn removes_unnamed(step: &Step) -> bool {
+    matches!(
+        sorted_set_step(step),
+        Some(SortedSetStep::RemoveSpan { .. } | SortedSetStep::Pop { .. })
+    )
+}
+
+fn sorted_set_step(step: &Step) -> Option<SortedSetStep> {
+    let Op::Collection(op) = &step.op else { return None };
+    let CollectionOp::Step { kind: SortedSet::KIND, step, .. } = &**op else { return None };
+    codec::decode(step).ok()
 }
