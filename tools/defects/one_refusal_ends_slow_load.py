@@ -4,9 +4,8 @@ healthy shard. Those must be served, as they are without that SET. Nearly all ge
 Promise 4: "A key that only single-shard commands have named is served while its shard has a majority, however those
 commands were pipelined". P104: a bulk load is slowed down, and is not refused by a cluster that has room.
 
-The cause is in Arrivals::note_served. Behind a failure, a load gets no new time until 128 commands in a row have succeeded.
-The SET has waited 1.7 of their 2 seconds, so commands of over about 2 ms cannot do that, and each refusal begins the count
-again. In the control the first SET is for the healthy shard."""
+The cause was in Arrivals::note_served. Behind any failure, even one that came at once as this does, a load got no new time
+until 128 commands in a row had succeeded. In the control the first SET is for the healthy shard."""
 
 import collections
 import itertools

@@ -83,6 +83,8 @@
 | [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restores-close-connections](restores-close-connections.md) | Commands that compiled to megabytes joined their pipelines unchecked, until the node closed connections to free memory. |
 | [scripts-share-draws](scripts-share-draws.md) | Under `CLIENT UNORDERED ON`, scripts across shards shared a seed, and a place in the queue of a hot key. |
+| [slow-failure-is-never-forgotten](slow-failure-is-never-forgotten.md) | Each later failure counted as slow, even after hundreds of successes. |
+| [slow-refusal-ends-slow-load](slow-refusal-ends-slow-load.md) | After one command had waited for a lost shard, a load for a healthy shard was refused. |
 | [slow-tail-runs-alone](slow-tail-runs-alone.md) | This bug is open: the hold on a Lettuce connection's first write ends after a second, even while a command is arriving. |
 | [split-tears-batched-block](split-tears-batched-block.md) | Blocks that waited out the pause of a split were half applied, so each payee was paid and no payer was charged. |
 | [split-tears-block](split-tears-block.md) | A split that parted the keys of a batched command left both halves loose, so one shard could drop its half while the other applied its own, and a sword was duplicated. |

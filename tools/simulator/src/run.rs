@@ -481,7 +481,7 @@ impl Run {
             let limit = if is_working { limit_while_working } else { RECOVERY_LIMIT };
             let lacks_only_moves = std::mem::take(&mut self.lacks_only_moves);
             awaits_pins |= lacks_only_moves && waited >= limit && self.cluster.holds_pins();
-            let limit = if awaits_pins { limit + PIN_PATIENCE } else { limit };
+            let limit = if awaits_pins && lacks_only_moves { limit + PIN_PATIENCE } else { limit };
             ensure!(waited < limit, Recovers, "after {waited:?}, {complaint}");
             if self.cluster.now >= operator_due {
                 self.trust_waiting_disks()?;

@@ -60,9 +60,9 @@ pub struct Arrivals {
     /// Whether the pipeline has had a failure, and whether a write without an ID.
     has_failed: bool,
     pub has_write_without_id: bool,
-    /// Whether a failure has just come, and whether any has taken more than a moment.
+    /// Whether a failure has just come, and how many have taken more than a moment since a whole run succeeded.
     has_new_failure: bool,
-    has_failed_slowly: bool,
+    slow_failures: usize,
     /// When the node last read, or the oldest command was last served, or a wait was last charged.
     progressed_at: Instant,
     /// When the oldest command was last served, or the node last caught up.
@@ -90,7 +90,7 @@ impl Arrivals {
     /// Input has come when all that was read before it has been answered.
     pub fn note_caught_up(&mut self, now: Instant) {
         (self.depth, self.successes, self.has_failed) = (Depth::Short, 0, false);
-        (self.stalled_for, self.has_failed_slowly, self.served_at) = (Duration::ZERO, false, now);
+        (self.stalled_for, self.slow_failures, self.served_at) = (Duration::ZERO, 0, now);
         if now - self.progressed_at >= MOMENT && !self.has_held_up_input {
             (self.held_up, self.has_write_without_id) = (None, false);
         }
@@ -99,7 +99,7 @@ impl Arrivals {
     /// Takes the time at which the failures since the last call came.
     pub fn charge_held_up_input(&mut self, now: Instant) {
         if std::mem::take(&mut self.has_new_failure) {
-            self.has_failed_slowly |= now - self.served_at >= MOMENT;
+            self.slow_failures += usize::from(now - self.served_at >= MOMENT);
         }
         if !std::mem::take(&mut self.has_held_up_input) {
             return;
@@ -181,6 +181,7 @@ impl Arrivals {
     /// The oldest `count` commands have been served. After a whole run of those, the rest of a bulk load
     /// counts as read when the run began. `is_far_ahead` says that the node holds more input than it
     /// would have read by choice, in which case a single command makes a run, unless a failure has cost time.
+    /// After one such failure it wins the next a moment at the head, and after two it wins nothing.
     /// `is_all_seen` says that every command of the input has been looked at.
     pub fn note_served(
         &mut self,
@@ -194,8 +195,11 @@ impl Arrivals {
             self.run_began = now;
         }
         (self.run, self.successes) = (self.run + count, self.successes + count);
+        if !self.is_failing() {
+            self.slow_failures = 0;
+        }
         if self.run >= PROMPT_RUN && self.depth == Depth::Bulk
-            || is_far_ahead && !(self.is_failing() && self.has_failed_slowly)
+            || is_far_ahead && self.slow_failures == 0
         {
             (self.floor, self.run) = (self.floor.max(self.run_began), 0);
         }
@@ -204,7 +208,8 @@ impl Arrivals {
             false if self.has_failed => PROMPT_RUN,
             false => 0,
         };
-        if self.depth >= Depth::Long && self.successes >= needed {
+        let may_recover = is_far_ahead && self.slow_failures == 1;
+        if self.depth >= Depth::Long && self.successes >= needed || may_recover {
             self.floor = self.floor.max(before(now, REQUEST_TIME - TIME_AT_HEAD));
         }
     }
@@ -246,6 +251,29 @@ mod tests {
     #[test]
     fn large_replies_that_are_taken_at_once_give_those_behind_them_no_time() {
         assert_eq!(begun_after(&[1, 1, 1]), 0);
+    }
+
+    /// How long the head of a load has been running, after slow failures that each have so many successes behind.
+    fn used_after(runs: &[usize]) -> Duration {
+        let (mut arrivals, mut now) = (Arrivals::default(), Instant(0));
+        for &successes in runs {
+            now = now + REQUEST_TIME;
+            arrivals.note_failure(false);
+            arrivals.charge_held_up_input(now);
+            arrivals.note_served(successes, true, true, now);
+        }
+        now - arrivals.begun(Instant(0))
+    }
+
+    #[test]
+    fn a_load_has_a_moment_after_one_slow_failure_but_not_after_two() {
+        assert_eq!(used_after(&[1]), REQUEST_TIME - TIME_AT_HEAD);
+        assert!(used_after(&[1, 1]) > REQUEST_TIME);
+    }
+
+    #[test]
+    fn a_whole_run_makes_a_load_forget_its_slow_failures() {
+        assert_eq!(used_after(&[1, PROMPT_RUN, 1]), used_after(&[1]));
     }
 
     #[test]
