@@ -169,3 +169,15 @@ impl Source<'_> {
         Some(self.tokens.len())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    /// Such a statement would have no end, so each would be followed through the whole source.
+    #[test]
+    fn a_keyword_is_no_target() {
+        for (name, is_target) in [("ab", true), ("or", false), ("and", false)] {
+            let source = format!("{name},{name}=x").into_bytes();
+            assert_eq!(super::reverse(source.clone()) != source, is_target, "{name}");
+        }
+    }
+}

@@ -51,17 +51,6 @@ fn scripts_reply_as_they_do_in_redis() {
 }
 
 #[test]
-fn a_source_of_false_assignments_is_refused_quickly() {
-    let time = |statement: &str| {
-        let (source, began) = (statement.repeat(8100) + "=", std::time::Instant::now());
-        assert!(run(&source).contains("compiling"));
-        began.elapsed()
-    };
-    let least = |statement| (0..5).map(|_| time(statement)).min().unwrap();
-    assert!(least("or,or=x ") < 5 * least("ab,ab=x "));
-}
-
-#[test]
 fn every_endless_script_is_stopped_by_its_count_and_the_next_runs() {
     for source in include_str!("endless.txt").lines() {
         assert!(["Work", "Memory"].contains(&&*run(source)), "{source} gave {}", run(source));

@@ -51,6 +51,7 @@
 | [s3-passing-conflict](s3-passing-conflict.md) | A 409 on a plain upload, which passes by itself, ended the command with status 1. |
 | [s3-silent](s3-silent.md) | A backup ignored `SIGTERM` for as long as a request to a silent bucket lasted, so a supervisor would kill it before it said which checkpoint was its last. |
 | [s3-slow-upload](s3-slow-upload.md) | Each request had 30 seconds in all, and a transfer now has as long as its size needs. |
+| [second-promote-hides-loss](second-promote-hides-loss.md) | After an interrupted run, six shards served without their parts of a payment, and nothing said so. |
 | [stale-follower-rewrites-users](stale-follower-rewrites-users.md) | A `restore --follow` that woke after the promotion gave the cluster its old users and periods, and the cluster now refuses those. |
 | [standby-drops-common-patterns](standby-drops-common-patterns.md) | The rules that both sides give named each key pattern twice, and they now name it once. |
 | [standby-follows-ended-backup](standby-follows-ended-backup.md) | A supervisor's restart of the old follower made a planned promotion lose trades, and a standby now refuses to go back to an older backup. |

@@ -10,7 +10,7 @@ A source of 64 KiB held its node for over a second, and a harmless table turned 
 
 **The fix.** A keyword is no name. A statement now always ends where the next may begin, so each token is gone over once for each level of nesting.
 
-**The test.** `bad_source_stalls_node.py`, `constructor_stops_turning.py` and, in `core/lua/tests`, `as_in_redis.txt` and `a_source_of_false_assignments_is_refused_quickly`.
+**The test.** `bad_source_stalls_node.py`, `constructor_stops_turning.py`, `a_keyword_is_no_target`, and a case in `core/lua/tests/as_in_redis.txt`.
 
 **Wrong guesses.** None.
 

@@ -16,6 +16,7 @@
 | [empty-node-damaged](empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
 | [expired-keys-eat-the-reserve](expired-keys-eat-the-reserve.md) | Each expiry leaves a record while history is on, and those are now rationed once the reserve is short. |
 | [expiries-eat-the-reserve](expiries-eat-the-reserve.md) | Writes that add no data still add history and rows of expiry, and a full shard now rations those as it does receipts. |
+| [expiries-outrun-the-pace](expiries-outrun-the-pace.md) | This bug is open: the pace of the sweep leaves two gaps, which the last release has too. |
 | [failed-directory-sync](failed-directory-sync.md) | A failed sync of the log's directory made the node abort and blame a bug, and it now exits with advice, as it does after any other failed sync. |
 | [failed-manifest-sync](failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed. |
 | [failed-probe](failed-probe.md) | If opening `CURRENT` failed at one moment of a start, the node called its healthy disk damaged, and it now stops with an I/O error. |

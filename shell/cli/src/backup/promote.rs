@@ -47,8 +47,8 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
     let status = Admin::among(&members).status()?;
     let cluster = Cluster::new(members, &status, Patience::new(false));
     let found = reports(&cluster).context("nothing was promoted")?;
-    let mut open = found.iter().filter(|it| !it.is_shut);
-    if let Some((id, state)) = open.find_map(|it| it.id.zip(it.notes.standby)) {
+    let open = found.iter().filter(|it| !it.is_shut).filter_map(|it| it.id.zip(it.notes.standby));
+    if let Some((id, state)) = open.max_by_key(|(_, state)| state.applied) {
         let standby = Standby { cluster: &cluster, id, epoch: PROMOTION };
         return open_the_rest(&standby, &found, state.applied);
     }
@@ -89,17 +89,18 @@ fn announce(mark: Mark, is_drained: bool) {
 /// Finishes a promotion at `mark` that has opened some shards, which may have taken writes since. Each of
 /// the others was interrupted at that mark, or a recovery has taken it back and its loss has been accepted.
 fn open_the_rest(standby: &Standby, found: &[RestoreReport], mark: Mark) -> Result<()> {
-    let shut: Vec<_> = (0..found.len()).filter(|&shard| found[shard].is_shut).collect();
-    if shut.is_empty() {
-        println!("it was promoted already, as of {}", format_time(mark.time));
-        return Ok(());
-    }
-    let (filled, unfilled): (Vec<_>, Vec<_>) = shut.into_iter().partition(|&shard| {
-        found[shard].id == Some(standby.id) && found[shard].notes.standby.is_some()
-    });
-    let mut earliest = mark;
-    for shard in filled {
-        let reached = open_shard(standby, shard, mark).context(UNFINISHED)?;
+    let (mut earliest, mut unfilled) = (mark, Vec::new());
+    for (shard, report) in found.iter().enumerate() {
+        let state = report.notes.standby.filter(|_| report.id == Some(standby.id));
+        let reached = match (state, report.is_shut) {
+            (Some(_), true) => open_shard(standby, shard, mark).context(UNFINISHED)?,
+            // An earlier run may have opened it short, and ended before it could say so.
+            (Some(state), false) => state.applied,
+            (None, is_shut) => {
+                unfilled.extend(is_shut.then_some(shard));
+                continue;
+            }
+        };
         if reached < mark {
             println!(
                 "warning: a recovery took shard {shard} back to {}; it lacks its part of every \
@@ -115,7 +116,10 @@ fn open_the_rest(standby: &Standby, found: &[RestoreReport], mark: Mark) -> Resu
         "the cluster has been promoted, but shards {unfilled:?} have only part of a backup; \
          restore a backup into a new cluster"
     );
-    announce(earliest, false);
+    match found.iter().any(|it| it.is_shut) {
+        true => announce(earliest, false),
+        false => println!("it was promoted already, as of {}", format_time(earliest.time)),
+    }
     Ok(())
 }
 
