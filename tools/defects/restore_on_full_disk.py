@@ -83,12 +83,17 @@ def wrong_keys(client, allowed, keys):
     return [] if failed(reply) else [key for key, value in zip(keys, reply, strict=True) if value not in allowed[key]]
 
 
+def logged(cluster):
+    """The bytes in the node's log. The volume's use also grows with the ballast, before any restore has begun."""
+    return sum(file.stat().st_blocks * 512 for file in cluster.dir(0).glob("log/*.raftlog"))
+
+
 def restore_while_filling(backup, allowed, left):
     keys = list(allowed)
     with SmallDisk(size=1, shards=3, memory_mib=128, port=PORT + 30) as target:
-        client, empty = target.client(), shutil.disk_usage(target.dir(0)).used
+        client, empty = target.client(), logged(target)
         restore = target.spawn("restore", "--from", backup)
-        while restore.poll() is None and shutil.disk_usage(target.dir(0)).used < empty + (1 << 20):
+        while restore.poll() is None and logged(target) < empty + (1 << 20):
             time.sleep(0.001)
         restore.send_signal(signal.SIGSTOP)
         fill(target.dir(0), left)

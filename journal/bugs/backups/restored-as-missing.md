@@ -18,3 +18,4 @@ A full disk answers `UNAVAILABLE disk full`. If it refused the `SADD` and took t
 Some commands failed, as they should. No read of a half-restored node gave a wrong value, and both backups then restored all 3,000 keys as they had been acknowledged, in three runs of three. A fourth run, after a review had listed the case again, lost nothing either.
 
 **Wrong guesses.** The first script restored 24 MB, which was over before the volume had filled. It says so as a failure of its set-up, and restores 90 MB.
+It also took a rise in the volume's use for the start of the restore. On a busy machine the ballast could cause that first, and the script then read an empty cluster and called its keys missing. In each of seven such failures the log held only a few KiB. It now waits for the log to grow.

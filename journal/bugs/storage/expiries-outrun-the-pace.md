@@ -10,7 +10,7 @@ This bug is open: [the pace of the sweep](mass-expiry-eats-the-reserve.md) leave
 
 **The fix.** None has been tried, for lack of time. The pace could be divided among the replicas on the fullest disk, and could hold for requests too.
 
-**The test.** `many_shards_outrun_the_pace.py` and `reads_of_expired_keys_eat_the_reserve.py` are expected to fail.
+**The test.** `many_shards_outrun_the_pace.py` and `reads_of_expired_keys_eat_the_reserve.py` are expected to fail. They did in six of seven runs on a busy machine, and neither did in one run on a quiet one.
 
 **Wrong guesses.** None.
 
