@@ -1,7 +1,7 @@
 """As relay_forgets_in_power_cut, but the fourth node has joined a cluster of three with one shard, and so holds no replica.
 The power fails everywhere two seconds after the last write. No read may miss the keys. A refusal is right.
 
-docs/known-bugs.md: a power cut makes an idle node forget only "what it heard in its last second, or since its disk became full".
+docs/guarantees.md: if a majority is old, "Tallyport refuses wherever a node that it can reach can tell".
 
 Counts are stored only with a write of a replica (`store_heard_counts` in core/node/src/replica_set.rs), so this node never
 stores any. In the control it keeps its power."""
