@@ -152,7 +152,7 @@ fn reads_of_overwritten(step: &Step) -> Vec<Step> {
         }
         _ => match sorted_set_step(step) {
             // Raising a score, as `ZADD GT` does, takes no time back.
-            Some(SortedSetStep::Add { members, only, .. }) if only.greater.is_none() => {
+            Some(SortedSetStep::Add { members, only, .. }) if only.greater != Some(true) => {
                 members.into_iter().map(|(_, it)| score(it)).collect()
             }
             Some(SortedSetStep::Remove(members)) => members.into_iter().map(score).collect(),

@@ -65,7 +65,7 @@ pub struct Arrivals {
     slow_failures: usize,
     /// When the node last read, or the oldest command was last served, or a wait was last charged.
     progressed_at: Instant,
-    /// When the oldest command was last served, or the node last caught up.
+    /// When the oldest command was last served or failed slowly, or the node last caught up.
     served_at: Instant,
     /// Whether a request has just failed while the node was leaving input in the socket.
     has_held_up_input: bool,
@@ -98,8 +98,8 @@ impl Arrivals {
 
     /// Takes the time at which the failures since the last call came.
     pub fn charge_held_up_input(&mut self, now: Instant) {
-        if std::mem::take(&mut self.has_new_failure) {
-            self.slow_failures += usize::from(now - self.served_at >= MOMENT);
+        if std::mem::take(&mut self.has_new_failure) && now - self.served_at >= MOMENT {
+            (self.slow_failures, self.served_at) = (self.slow_failures + 1, now);
         }
         if !std::mem::take(&mut self.has_held_up_input) {
             return;
@@ -269,6 +269,17 @@ mod tests {
     fn a_load_has_a_moment_after_one_slow_failure_but_not_after_two() {
         assert_eq!(used_after(&[1]), REQUEST_TIME - TIME_AT_HEAD);
         assert!(used_after(&[1, 1]) > REQUEST_TIME);
+    }
+
+    #[test]
+    fn one_wait_is_one_slow_failure_however_many_commands_have_shared_it() {
+        let (mut arrivals, now) = (Arrivals::default(), Instant(0) + REQUEST_TIME);
+        for _ in 0..2 {
+            arrivals.note_failure(false);
+            arrivals.charge_held_up_input(now);
+        }
+        arrivals.note_served(1, true, true, now);
+        assert_eq!(now - arrivals.begun(Instant(0)), used_after(&[1]));
     }
 
     #[test]
