@@ -38,7 +38,7 @@ Two clocks can differ by less than the agreed time shows, and a node whose own c
 
 ## What is left
 
-- In a session, an add, a lifetime or a change to a set is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md). None of them replaces a stored time.
+- In a session, an add, a lifetime or a change to a set is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md). Only [a lifetime that deletes its key](../bugs/clocks/time-runs-back-after-expire-zero.md) can replace a stored time.
 - The time can run back [in a stamp that is taken away](../bugs/clocks/time-runs-back-after-take.md), and [after a restart beside a slow clock](../bugs/clocks/time-runs-back-beside-slow-clock.md).
 - Before version 2 is active, no told time is passed on, a clause on another shard is not ordered, and two scripts that a node of the previous release sends to two leaders may be told two times.
 - Transactions across shards that lock different fields of one key may commit in another order than their times.
