@@ -235,7 +235,7 @@ fn only_one_of_a_clients_masters_lists_the_keys() {
     }
 }
 
-/// An expected failure: journal/decisions/listing-in-cluster-mode.md says why.
+/// An expected failure: journal/bugs/commands/every-master-by-hand.md says why.
 #[test]
 #[should_panic(expected = "two masters each list all keys")]
 fn a_program_that_asks_every_master_by_hand_gets_each_key_once() {
@@ -254,7 +254,7 @@ fn only_one_master_counts_the_keys_for_info() {
     assert!(!is_counted(to_second_node(true)));
 }
 
-/// An expected failure, which the same page explains.
+/// An expected failure: journal/bugs/commands/lister-changes-between-questions.md says why.
 #[test]
 #[should_panic(expected = "two masters each list all keys")]
 fn keys_are_listed_once_though_the_lowest_address_leaves_between_two_questions() {
@@ -264,7 +264,7 @@ fn keys_are_listed_once_though_the_lowest_address_leaves_between_two_questions()
     assert!(!is_listed(heir, "KEYS *"), "two masters each list all keys");
 }
 
-/// An expected failure, which the same page explains.
+/// An expected failure: journal/bugs/commands/default-listing-refused.md says why.
 #[test]
 #[should_panic(expected = "a client with its default settings is refused")]
 fn no_master_refuses_a_listing_from_a_client_with_its_default_settings() {

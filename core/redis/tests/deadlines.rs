@@ -654,7 +654,7 @@ fn a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_rea
     assert!(refusal_behind_successes(PROMPT_RUN + 1, 1900) <= 3000);
 }
 
-/// An expected failure: journal/decisions/time-at-the-head.md says why.
+/// An expected failure: journal/bugs/connections/late-refusal-behind-successes.md says why.
 #[test]
 #[should_panic(expected = "the refusal is late")]
 fn so_is_one_that_reaches_the_head_with_less_than_a_second_left() {

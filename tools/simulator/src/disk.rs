@@ -172,6 +172,12 @@ impl Contents {
         self.log.sync_clock = SyncClock::default();
     }
 
+    /// Makes the log like one that 0.2.0 wrote among more than 64 nodes.
+    #[cfg(test)]
+    pub fn keep_counts_of(&mut self, neighbours: &[NodeId]) {
+        self.log.sync_clock.counts.retain(|node, _| neighbours.contains(node));
+    }
+
     pub fn node_record(&mut self) -> Option<&mut bytes::Bytes> {
         self.log.node.as_mut()
     }

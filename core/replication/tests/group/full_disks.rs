@@ -212,20 +212,30 @@ fn a_full_follower_is_needed_while_the_other_has_no_rows() {
     assert!(harness.group(0).is_full());
 }
 
+/// What the leader knows of the reserves, once both followers are full and have or lack a spare one.
+fn known_reserve(harness: &mut Harness, is_told: bool, spare: [bool; 2]) -> Option<bool> {
+    (0..3).for_each(|node| harness.group(node).set_reserve_told(is_told));
+    for (node, spare) in (1..).zip(spare) {
+        harness.group(node).set_disk_full(true);
+        harness.group(node).set_spare_reserve(spare);
+    }
+    harness.run(500);
+    assert!(harness.group(0).is_full());
+    harness.group(0).has_spare_reserve()
+}
+
 #[test]
 fn a_leader_knows_the_reserve_of_the_followers_that_it_needs_once_they_may_tell_it() {
-    let mut harness = Harness::new();
-    let mut seen = |is_told, spare: [bool; 2]| {
-        (0..3).for_each(|node| harness.group(node).set_reserve_told(is_told));
-        for (node, spare) in (1..).zip(spare) {
-            harness.group(node).set_disk_full(true);
-            harness.group(node).set_spare_reserve(spare);
-        }
-        harness.run(500);
-        assert!(harness.group(0).is_full());
-        harness.group(0).has_spare_reserve()
-    };
-    assert_eq!(seen(false, [true, true]), None);
-    assert_eq!(seen(true, [true, false]), Some(true));
-    assert_eq!(seen(true, [false, false]), Some(false));
+    let harness = &mut Harness::new();
+    assert_eq!(known_reserve(harness, false, [true, true]), None);
+    assert_eq!(known_reserve(harness, true, [true, false]), Some(true));
+    assert_eq!(known_reserve(harness, true, [false, false]), Some(false));
+}
+
+/// An expected failure: journal/bugs/storage/lifetimes-exhaust-followers.md says why.
+#[test]
+#[should_panic(expected = "the leader goes on spending")]
+fn a_leader_knows_that_its_followers_are_short_before_the_upgrade_is_finalized() {
+    let known = known_reserve(&mut Harness::new(), false, [false, false]);
+    assert_eq!(known, Some(false), "the leader goes on spending");
 }

@@ -148,6 +148,10 @@ fn a_trade_is_acknowledged_only_once_its_anchor_has_recorded_it() {
 /// Commits a transaction, whose anchor then loses its majority before any Resolve has arrived.
 fn acknowledged_by_a_lost_anchor(harness: &mut Harness, line: &str) {
     [Resolve, Push, CheckStatus].into_iter().for_each(|kind| harness.delay(kind));
+    // A shard that is cut off still tells of its receipts, which would leave the coordinator nothing to do.
+    if line.starts_with("ID a") {
+        harness.delay(CheckReceipt);
+    }
     assert_eq!(harness.run(line), "ok");
     harness.shard('a').cut_off();
 }
@@ -254,6 +258,31 @@ fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
 #[test]
 fn nor_is_it_if_nothing_has_been_sent_to_that_shard_since() {
     crowd_out_an_outcome(false);
+}
+
+/// Reads the key of the first of so many acknowledged trades, whose anchor is lost before any is resolved.
+fn read_behind_stranded_trades(count: usize) -> String {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_outcome_bytes = 1000);
+    [Resolve, Push, CheckStatus, CheckReceipt, Status].into_iter().for_each(|it| harness.delay(it));
+    for number in 0..count {
+        assert_eq!(harness.run(&format!("ID a{number}, ADD b{number} 1, ADD a{number} 1")), "ok");
+    }
+    harness.shard('a').cut_off();
+    assert_eq!(harness.run("GET a0"), "Unavailable");
+    harness.intercept(Status);
+    harness.pass(3000);
+    let answer = harness.run("GET b0");
+    restore_anchor(&mut harness);
+    harness.pass(5000);
+    answer
+}
+
+/// An expected failure: journal/bugs/transactions/outcomes-crowded-out.md says why.
+#[test]
+#[should_panic(expected = "the key stays blocked")]
+fn a_coordinator_tells_of_every_commit_however_many_a_lost_anchor_has_stranded() {
+    assert_eq!(read_behind_stranded_trades(2), "1");
+    assert_ne!(read_behind_stranded_trades(30), "Unavailable", "the key stays blocked");
 }
 
 /// Shard `a` is the anchor, `b` has the receipt, and `c` is a further participant.

@@ -462,19 +462,43 @@ fn no_read_or_write_waits_for_a_time_that_only_another_leader_takes_to_have_pass
         "ok"
     );
     harness.pass(50);
-    let set_ahead = |harness: &mut Harness, shard| {
-        let clock = &mut harness.shard(shard).clock;
-        clock.set_wall(clock.now(), Timestamp((wall as u64 + 3_600_000) * 1_000_000));
-    };
-    set_ahead(&mut harness, 'e');
+    set_wall(&mut harness, 'e', wall + 3_600_000);
     assert_eq!(harness.run("GET d, GET e"), "1 nil");
     assert_eq!(count(&mut harness), 4);
     assert_eq!(harness.run("SET a1 1, IF d GE 1, GET e"), "ok");
     // A pin names the time through which keys have gone, so it cannot be made.
     assert_ne!(harness.run("PIN"), "pinned");
-    set_ahead(&mut harness, 'd');
+    set_wall(&mut harness, 'd', wall + 3_600_000);
     harness.pass(2000);
     assert_eq!(harness.run("GET d"), "nil");
+}
+
+/// Reads two keys of one expiry time, which has passed by the clock of a leader that is so far ahead.
+fn read_twins_beside_a_leader_ahead_by(seconds: i64) -> String {
+    let mut harness = Harness::new();
+    let wall = harness.shard('d').clock.wall() + seconds * 1000;
+    let time = wall - 100;
+    assert_eq!(harness.run(&format!("SET d 1, SET e 1, EXPIRE d {time}, EXPIRE e {time}")), "ok");
+    harness.pass(50);
+    set_wall(&mut harness, 'e', wall);
+    let answer = harness.run("GET d, GET e");
+    set_wall(&mut harness, 'd', wall);
+    harness.pass(2000);
+    answer
+}
+
+/// An expected failure: journal/bugs/clocks/two-wrong-clocks-part-expiries.md says why.
+#[test]
+#[should_panic(expected = "one key has gone without the other")]
+fn keys_of_one_expiry_time_go_together_although_leaders_differ_by_an_hour() {
+    assert_eq!(read_twins_beside_a_leader_ahead_by(1), "nil nil");
+    let answer = read_twins_beside_a_leader_ahead_by(3600);
+    assert_ne!(answer, "1 nil", "one key has gone without the other");
+}
+
+fn set_wall(harness: &mut Harness, shard: char, millis: i64) {
+    let clock = &mut harness.shard(shard).clock;
+    clock.set_wall(clock.now(), Timestamp(millis as u64 * 1_000_000));
 }
 
 /// What a pin gets once one leader has deleted a key by a clock that is so far ahead of the others.
@@ -485,25 +509,21 @@ fn pin_beside_a_leader_ahead_by(seconds: i64) -> String {
     let line = format!("SET d 1, SET e 1, EXPIRE d {sooner}, EXPIRE e {later}");
     assert_eq!(harness.run(&line), "ok");
     harness.pass(50);
-    let set_ahead = |harness: &mut Harness, shard| {
-        let clock = &mut harness.shard(shard).clock;
-        clock.set_wall(clock.now(), Timestamp(wall as u64 * 1_000_000));
-    };
-    set_ahead(&mut harness, 'e');
+    set_wall(&mut harness, 'e', wall);
     assert_eq!(harness.run("GET e"), "nil");
     harness.pass(5000);
     let answer = harness.run("PIN");
     if answer == "pinned" {
         harness.run("UNPIN");
     }
-    set_ahead(&mut harness, 'd');
+    set_wall(&mut harness, 'd', wall);
     harness.pass(2000);
     assert_eq!(harness.run("PIN"), "pinned", "the clocks of the two now agree");
     harness.run("UNPIN");
     answer
 }
 
-/// An expected failure: journal/decisions/whole-keyspace.md says why.
+/// An expected failure: journal/bugs/clocks/wrong-clocks-stop-pins.md says why.
 #[test]
 #[should_panic(expected = "no snapshot can begin")]
 fn a_pin_is_made_although_leaders_differ_by_an_hour_about_an_expiry() {

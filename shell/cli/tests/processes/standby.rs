@@ -191,7 +191,10 @@ fn neither_an_older_backup_nor_a_displaced_follower_changes_a_standby() {
     let mut later = start(&standby, &format!("restore --from {newer_dir} --follow"));
     assert_eq!(earlier.exit_code(), Some(1));
     // Its supervisor starts it again at once, while its backup still grows.
-    assert_eq!(start(&standby, &follow_older).exit_code(), Some(1));
+    let log = standby.path("older.log");
+    assert_eq!(Process::start(command(&standby, &follow_older), &log).exit_code(), Some(1));
+    let complaint = fs::read_to_string(log).unwrap();
+    assert!(complaint.contains("has moved on"), "{complaint}");
     let as_later = present_prefix();
 
     let mut session = Session::open(standby.host(0));

@@ -192,7 +192,7 @@ fn a_power_cut_that_costs_a_voter_of_the_map_stops_no_shard_that_it_did_not_hold
     assert!(run.serves(voters[0], SHARD));
 }
 
-/// An expected failure: journal/decisions/witnessed-runs.md says why.
+/// An expected failure: journal/bugs/old-disks/power-cut-costs-two-map-disks.md says why.
 #[test]
 #[should_panic(expected = "a shard that has all of its disks waits")]
 fn a_power_cut_that_costs_two_voters_of_the_map_stops_no_other_shard() {

@@ -91,25 +91,32 @@ fn a_shard_whose_replicas_were_all_copied_just_before_a_transaction_is_found() {
     run.check_refused();
 }
 
-#[test]
-fn among_seventy_nodes_a_shard_that_shares_no_node_with_the_early_one_is_refused() {
-    let mut run = cluster_with(70, |setup| setup.workers = [1, 1]);
-    let map = run.cluster.map.clone().unwrap();
-    let homes = |run: &Run, group| -> Vec<_> {
-        map.nodes_of(group).into_iter().map(|node| run.cluster.home(node)).collect()
-    };
+fn homes_of(run: &Run, group: GroupId) -> Vec<usize> {
+    let nodes = run.cluster.map.as_ref().unwrap().nodes_of(group);
+    nodes.into_iter().map(|node| run.cluster.home(node)).collect()
+}
+
+/// The first shard whose nodes hold nothing else.
+fn shard_apart(run: &Run) -> GroupId {
+    let map = run.cluster.map.as_ref().unwrap();
     let is_apart = |&group: &GroupId| {
         map.nodes_of(group).into_iter().all(|it| map.replicas_on(it).count() == 1)
     };
-    let apart: Vec<_> = (0..SHARDS).map(GroupId).filter(is_apart).collect();
+    (0..SHARDS).map(GroupId).find(is_apart).unwrap()
+}
+
+#[test]
+fn among_seventy_nodes_a_shard_that_shares_no_node_with_the_early_one_is_refused() {
+    let mut run = cluster_with(70, |setup| setup.workers = [1, 1]);
+    let apart = shard_apart(&run);
     let before = run.disks();
     let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
     run.retry_until_final(write(&keys)).unwrap();
     run.commit_on_every_shard().unwrap();
-    let (disks, early) = ([before, run.disks()], homes(&run, apart[0]));
+    let (disks, early) = ([before, run.disks()], homes_of(&run, apart));
     run.restore(&disks, &early);
     run.start_all(0..70);
-    for machine in homes(&run, GroupId((apart[0].0 + 1) % SHARDS)) {
+    for machine in homes_of(&run, GroupId((apart.0 + 1) % SHARDS)) {
         let answer = run.ask(machine, AdminRequest::Status).unwrap();
         let Some(AdminAnswer::Status(status)) = answer else { panic!("{answer:?}") };
         assert!(status.verdict.contains("DIFFERENT MOMENTS"), "m{machine}: {}", status.verdict);
@@ -196,9 +203,35 @@ fn disks_that_have_no_clock_serve_no_part_of_the_one_transaction_between_them() 
     disks.iter_mut().flatten().for_each(Contents::forget_sync_clock);
     run.restore(&disks, &early);
     run.start_all(0..9);
-    if let Some(Answer::Snapshot { outputs, .. }) = run.call(0, read(&keys)).unwrap() {
+    expect_no_part(run.call(0, read(&keys)).unwrap());
+}
+
+fn expect_no_part(answer: Option<Answer>) {
+    if let Some(Answer::Snapshot { outputs, .. }) = answer {
         assert!(outputs.iter().all(|it| *it == outputs[0]), "part of a transaction is served");
     }
+}
+
+/// An expected failure: journal/bugs/old-disks/staggered-by-earlier-releases.md says why.
+#[test]
+#[should_panic(expected = "part of a transaction is served")]
+fn nor_do_seventy_disks_that_have_only_their_neighbours_counts() {
+    let mut run = cluster_with(70, |setup| setup.workers = [1, 1]);
+    let map = run.cluster.map.clone().unwrap();
+    let early = homes_of(&run, shard_apart(&run));
+    let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
+    let before = run.disks();
+    run.retry_until_final(write(&keys)).unwrap();
+    run.commit_on_every_shard().unwrap();
+    let mut disks = [before, run.disks()];
+    for (index, machine) in run.cluster.machines.iter().enumerate() {
+        let groups = map.replicas_on(machine.node).flat_map(|(group, _)| map.nodes_of(group));
+        let neighbours = Vec::from_iter(groups.chain([machine.node]));
+        disks.iter_mut().for_each(|moment| moment[index].keep_counts_of(&neighbours));
+    }
+    run.restore(&disks, &early);
+    run.start_all(0..70);
+    expect_no_part(run.call(early[0], read(&keys)).unwrap());
 }
 
 #[test]

@@ -66,7 +66,7 @@ fn does_map_outlive_its_founder(voters: usize) -> bool {
     run.cluster.leaders().contains_key(&GroupId::MAP)
 }
 
-/// An expected failure: journal/decisions/fencing.md says why.
+/// An expected failure: journal/bugs/recovery/founder-of-map-is-lost.md says why.
 #[test]
 #[should_panic(expected = "the shard map has no majority")]
 fn the_new_group_for_the_map_outlives_its_founder_from_the_start() {

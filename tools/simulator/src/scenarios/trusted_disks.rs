@@ -329,6 +329,15 @@ fn a_rebuild_that_a_restart_has_interrupted_is_finished_with_no_second_word() {
     assert!(is_committed(&mut run, 0, &key), "the command must be run again");
 }
 
+/// An expected failure: journal/bugs/old-disks/word-forgotten-at-restart.md says why.
+#[test]
+#[should_panic(expected = "the command must be run again")]
+fn a_rebuild_that_a_reboot_has_interrupted_is_finished_with_no_second_word() {
+    let mut run = restarted_before_the_rebuild(Version::NEWEST, true);
+    let key = run.unused_key(SHARD);
+    assert!(is_committed(&mut run, 0, &key), "the command must be run again");
+}
+
 #[test]
 fn nothing_is_acknowledged_until_a_second_survivor_votes_again() {
     let mut run = waiting_beside_a_dead_node();

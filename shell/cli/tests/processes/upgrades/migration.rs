@@ -15,7 +15,7 @@ use super::{
     MIGRATED, PARALLEL, contents, expect_whole_in_place,
     fixture::{Fixture, NODES},
 };
-use crate::harness::Process;
+use crate::harness::{Process, eventually};
 
 const FORMAT: u8 = 11;
 /// Where the format's number is in `IDENTITY`, after the magic.
@@ -117,6 +117,21 @@ fn a_node_that_holds_an_unfinished_parallel_commit_is_refused_untouched() {
         assert!(complaint.contains("shows no open intents"), "{complaint}");
         assert!(format_of(&dir) == 7 && data_files(&dir) == before);
     }
+}
+
+/// An expected failure: journal/bugs/storage/parallel-commit-not-migrated.md says why.
+#[test]
+#[should_panic(expected = "shows no open intents")]
+fn a_node_that_holds_an_unfinished_parallel_commit_migrates() {
+    let mut fixture = Fixture::unpack(PARALLEL, "killed");
+    fixture.leave_addresses();
+    let log = fixture.path("node.log");
+    let _node = Process::start(fixture.node(1), &log);
+    eventually("the migration", || {
+        let said = fs::read_to_string(&log).unwrap();
+        assert!(!said.contains("shows no open intents"), "{said}");
+        (format_of(&fixture.path("killed/node1")) == FORMAT).then_some(())
+    });
 }
 
 #[test]

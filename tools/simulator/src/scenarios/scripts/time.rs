@@ -128,13 +128,26 @@ fn a_leader_tells_the_time_unless_another_shard_has_an_order_to_keep() {
         (format!("GET {fees}"), true),
         (format!(r#"EVAL "return 1" 1 {fees} 0"#), true),
     ] {
-        let ([id], mut has_read) = (keys_on(run, [2]), false);
-        let txn = format!("TXN {id} {} {clause}", stamp(&format!("1 {list} 0")));
-        let reply =
-            Caller::new().say_amid(run, &txn, |_, request| has_read |= reads(request, &list));
-        assert!(reply.starts_with("[committed"), "{reply}");
-        assert_eq!(has_read, is_ordered, "{clause}");
+        assert_eq!(is_stamped_in_session(run, &list, &clause), is_ordered, "{clause}");
     }
+}
+
+/// Whether a script that stamps the list leaves its leader, in a transaction with this other clause.
+fn is_stamped_in_session(run: &mut Run, list: &str, clause: &str) -> bool {
+    let ([id], mut has_read) = (keys_on(run, [2]), false);
+    let txn = format!("TXN {id} {} {clause}", stamp(&format!("1 {list} 0")));
+    let reply = Caller::new().say_amid(run, &txn, |_, request| has_read |= reads(request, list));
+    assert!(reply.starts_with("[committed"), "{reply}");
+    has_read
+}
+
+/// An expected failure: journal/bugs/clocks/timed-script-leaves-its-leader.md says why.
+#[test]
+#[should_panic(expected = "it runs in its session")]
+fn a_timed_script_stays_at_its_leader_beside_a_read_of_another_shard() {
+    let run = &mut cluster(3);
+    let [list, fees] = keys_on(run, [0, 1]);
+    assert!(!is_stamped_in_session(run, &list, &format!("GET {fees}")), "it runs in its session");
 }
 
 #[test]

@@ -81,7 +81,7 @@ fn a_broken_link_among_dead_strangers_gets_its_turn() {
     assert!(is_found_among_the_dead(140));
 }
 
-/// An expected failure: journal/decisions/background-traffic.md says why.
+/// An expected failure: journal/bugs/cluster/search-waits-its-turn.md says why.
 #[test]
 #[should_panic(expected = "no relay in time")]
 fn a_broken_link_among_dead_strangers_is_relayed_around_within_five_seconds() {
