@@ -6,31 +6,13 @@ none may be served, and each must be in the listing that `salvage` names, with i
 read the 990 later writes from the old files.
 The control flips no bit, and all of its writes must be served."""
 
-import os
-import time
-
 from rig import CONTROL, Cluster, judge, require
-from salvaging import listed_values, salvage
-from standbys import set_up
+from salvaging import listed_values, salvage_after_tenth_write
 
 
 def check():
     with Cluster(size=1, shards=1) as cluster:
-        client, written = cluster.client(), {f"key:{number}": os.urandom(100) for number in range(1, 1001)}
-        for key, value in written.items():
-            client.insist("SET", key, value)
-        cluster.stop(0)
-        if not CONTROL:
-            newest = max(cluster.dir(0).glob("log/*.raftlog"))
-            contents = bytearray(newest.read_bytes())
-            contents[contents.index(written["key:10"])] ^= 1
-            newest.write_bytes(contents)
-
-        said = salvage(cluster.dir(0))
-        cluster.start(0)
-        time.sleep(2)
-        cluster.command("recover", "--accept-data-loss")
-        set_up(20, cluster.stuck_shards, "after the salvage")
+        written, said = salvage_after_tenth_write(cluster)
         values = cluster.client().insist("MGET", *written)
         kept = len(written) if CONTROL else 9
         require(values[:kept] == list(written.values())[:kept], "a write that follows no damage is not served")

@@ -73,3 +73,5 @@
 | [time-runs-back-across-shards](time-runs-back-across-shards.md) | A blind write of a field was not ordered by its time, and nothing ordered the times of two nodes' clocks. |
 | [timed-slot-never-commits](timed-slot-never-commits.md) | Each try expected its field to be new, found that it was not, and then took a new time and so another field. |
 | [timed-trims-conflict](timed-trims-conflict.md) | This bug is open, and is a cost of keeping the time in order. The last release does not have it. |
+| [two-wrong-clocks-part-expiries](two-wrong-clocks-part-expiries.md) | This bug is open: where leaders differ by over ten seconds about the time, a read can find one key gone and another of the same expiry time present. |
+| [wrong-clocks-stop-pins](wrong-clocks-stop-pins.md) | This bug is open: no snapshot or backup can begin while leaders differ by over ten seconds about a key's expiry. |

@@ -14,4 +14,4 @@ A one-key script that called `TIME` ran in its session if its ID or an add was o
 
 **Wrong guesses.** None.
 
-**The cost.** A time of zero in a request needs version 2. Until then, a transaction with scripts on two shards runs them in its session if they use a lifetime. Beside a `GET` or a `SET` on another shard, a script that calls `TIME` still runs at the rate of a session.
+**The cost.** A time of zero in a request needs version 2. Until then, a transaction with scripts on two shards runs them in its session if they use a lifetime. Beside a `GET` or a `SET` on another shard, a script that calls `TIME` still runs at the rate of a session. `a_timed_script_stays_at_its_leader_beside_a_read_of_another_shard` is the expected failure.

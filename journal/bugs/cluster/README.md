@@ -20,6 +20,7 @@
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
 | [ready-after-newcomer-restarts](ready-after-newcomer-restarts.md) | A node knew that it was a newcomer only for one run, and it now keeps a file until it has been ready. |
+| [search-waits-its-turn](search-waits-its-turn.md) | This bug is open: among more than 128 nodes, a broken link between two that share no shard can take over 5 seconds to relay around. |
 | [split-holds-up-splits](split-holds-up-splits.md) | This bug is open: splits end in order, so one whose nodes are down keeps healthy shards from splitting. |
 | [ready-after-split](ready-after-split.md) | A newcomer took itself for a founder, which does not wait for the cluster to be whole, and only the groups that `init` made now count for that. |
 | [ready-too-soon](ready-too-soon.md) | `/ready` said 200 on a node that was empty or far behind, so an orchestrator that went on to the next machine stopped every shard or erased the cluster. |

@@ -15,6 +15,7 @@
 | [crowded-cursor](crowded-cursor.md) | This bug is open: a writer can crowd one cursor so that `SCAN`, `HSCAN` or `SSCAN` gets an error there. |
 | [crowded-scans](crowded-scans.md) | A scan now returns no more keys from one cursor than it has taken room for. |
 | [deep-script-overflows-stack](deep-script-overflows-stack.md) | Compiling 54 KB of bracketed chains overflowed a worker's stack. |
+| [default-listing-refused](default-listing-refused.md) | This bug is open: all nodes but one refuse `SCAN 0`, `KEYS` and `DBSIZE` from a cluster-mode client with its default settings, unless it is redis-py. |
 | [draws-come-in-clumps](draws-come-in-clumps.md) | A draw from a large set took neighbours, so the same members won together. |
 | [failed-rename-succeeds](failed-rename-succeeds.md) | A lone script across shards that wrote nothing was answered without a check of the calls that it had not waited for. |
 | [float-changes-whole-numbers](float-changes-whole-numbers.md) | `INCRBYFLOAT` added in double precision, and so rounded a whole balance above 2^53. |
@@ -23,9 +24,12 @@
 | [keywords-taken-for-targets](keywords-taken-for-targets.md) | A source of 64 KiB held its node for over a second, and a harmless table turned off the reversal of assignments. |
 | [large-block-starves-in-session](large-block-starves-in-session.md) | A block whose scripts just outweighed a thread's cache got `OVERLOADED` while others wrote its key. |
 | [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
+| [lister-changes-between-questions](lister-changes-between-questions.md) | This bug is open: a cluster-mode client with two masters gets each key twice if the duty to list passes from one to the other between its questions. |
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
+| [long-chain-of-reads-refused](long-chain-of-reads-refused.md) | This bug is open: a script on its client's node gets an error beyond about 150 reads that each depend on the last, though it is within the limit on commands. |
 | [nested-gsub-overflows](nested-gsub-overflows.md) | This bug is open, and is a cost of writing replaced numbers as Redis does. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
+| [one-read-waits-for-script](one-read-waits-for-script.md) | This bug is open: an endless script adds under 10 ms to the p99 of other requests, but can delay a single one by more. |
 | [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | This bug is open: a script that reads ahead in `SCAN` can wait for a lost shard that lies beyond its last page. |
 | [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
 | [stalled-disk-keeps-lister](stalled-disk-keeps-lister.md) | When a lower address joined while the lowest one's disk hung, both counted all keys for as long as it hung. |

@@ -32,6 +32,7 @@
 | [late-deep-in-pipeline](late-deep-in-pipeline.md) | A command deep in a pipeline was given a whole new deadline, and could be answered late. |
 | [late-huge-backlog](late-huge-backlog.md) | A paused node judged by counts of bytes and seconds where a backlog ended, and now waits for evidence that its client has nothing left to send. |
 | [late-on-the-wire](late-on-the-wire.md) | This bug is open: a write without an ID that is held up between its client and the node can replace a newer value long afterwards. |
+| [late-refusal-behind-successes](late-refusal-behind-successes.md) | This bug is open: a command that has used most of its time behind successes can be refused over 3 seconds after it was read. |
 | [late-slow-backlog](late-slow-backlog.md) | Only the first second of a backlog was taken for stale, so over a slow link an abandoned write still replaced a newer value. |
 | [late-small-window](late-small-window.md) | If a paused node's sockets held less than 32 KiB, an abandoned write without an ID that came over a slow link could replace a newer value. |
 | [late-under-tls](late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |
@@ -83,6 +84,7 @@
 | [resent-single-lines](resent-single-lines.md) | After a pause, a node hung up on a client that wrote one pipeline a few commands at a time, and that client made its writes twice. |
 | [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restores-close-connections](restores-close-connections.md) | Commands that compiled to megabytes joined their pipelines unchecked, until the node closed connections to free memory. |
+| [returned-node-stays-unused](returned-node-stays-unused.md) | This bug is open: with their default settings, redis-py, ioredis, Jedis and Lettuce may never again use a node that was down when they fetched their map. |
 | [scripts-share-draws](scripts-share-draws.md) | Under `CLIENT UNORDERED ON`, scripts across shards shared a seed, and a place in the queue of a hot key. |
 | [slow-failure-is-never-forgotten](slow-failure-is-never-forgotten.md) | Each later failure counted as slow, even after hundreds of successes. |
 | [slow-refusal-ends-slow-load](slow-refusal-ends-slow-load.md) | After one command had waited for a lost shard, a load for a healthy shard was refused. |

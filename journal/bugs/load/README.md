@@ -23,6 +23,7 @@
 | [order-book-collapses](order-book-collapses.md) | A thousand scripts spent the processors on reads that could lead to no commit. |
 | [order-of-locks-turns-round](order-of-locks-turns-round.md) | In a surge of races, two hot keys lost a third of their commits to the order of locks, and most losers were refused. Among hundreds of coordinators many still are. |
 | [overload-never-ends](overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
+| [refused-near-sigterm](refused-near-sigterm.md) | This bug is open: on a starved machine, a pipeline of writes to hot keys can get `OVERLOADED` while another node stops, which the audit counts against P65. |
 | [refusing-script-livelocks](refusing-script-livelocks.md) | A failed attempt gave up its reservations before the read that had to prove its failure. |
 | [scores-spelled-slowly](scores-spelled-slowly.md) | A block of `ZRANGE WITHSCORES` spent seconds on printing scores before its reply was found too large. |
 | [script-deadlocks-with-trades](script-deadlocks-with-trades.md) | A script's reservation held back a trade on one shard, while the script waited for that trade's intent on another. |

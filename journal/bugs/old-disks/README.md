@@ -55,6 +55,7 @@
 | [paused-original](paused-original.md) | An original that was only paused wrote over the file that said it was rolled back, so its copy now replaces that file with a new one. |
 | [planned-reboot](planned-reboot.md) | A planned reboot beside a dead node serves on a seal, from five nodes up or after SIGUSR1, and the bug stays open only for a bare SIGTERM in a smaller cluster. |
 | [power-cut-bad-disk](power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
+| [power-cut-costs-two-map-disks](power-cut-costs-two-map-disks.md) | This bug is open: if two of the shard map's five voters stay down after a power cut, even shards that have all of their disks wait. |
 | [power-cut-new-address](power-cut-new-address.md) | This bug is open, and is the price of a worse one's fix: if every node reboots and one comes back at a new peer address, its shards wait for `trust-disk`. |
 | [power-cut-new-fingerprint](power-cut-new-fingerprint.md) | This bug is open, and is the price of a worse one's fix: if machines draw a new ID at each boot, or their file system numbers its inodes anew at each mount and has no times of birth, every reboot counts as a move. |
 | [preferred-leftover](preferred-leftover.md) | A rebooted disk that a peer told of its later incarnation kept the trust that the flag had given it at its start, and lost acknowledged writes, so that news now withdraws the trust. |
@@ -74,6 +75,7 @@
 | [sole-voter-in-change](sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
 | [split-beside-restart](split-beside-restart.md) | A node that restarted just as a split began did not count its evidence for the new shard, which could then wait for an operator, and it now does. |
 | [staggered-among-many](staggered-among-many.md) | The check of the disks took a count that it lacked for a write that was not lost, so more than 64 nodes served half a trade. |
+| [staggered-by-earlier-releases](staggered-by-earlier-releases.md) | This bug is open: the files of earlier releases can lack the counts by which disks from different moments are found, and then serve parts of transactions. |
 | [staggered-out-of-reach](staggered-out-of-reach.md) | This bug is open: a node cannot tell silent nodes with earlier snapshots from nodes that a power cut has destroyed, and in the second case it must serve. |
 | [staggered-then-restarted](staggered-then-restarted.md) | A node kept its open question only in memory, so after a restart it never learnt that late nodes were from an earlier moment. |
 | [staggered-volumes](staggered-volumes.md) | Volumes that were copied at different moments started as a healthy cluster with parts of transactions, so a copied cluster now starts by itself only if its disks show that they form one cut. |

@@ -17,7 +17,7 @@ For the clones it is `clones_of_the_only_two_voters_make_no_second_majority_with
 
 **The wrong guess** was argued, and not built. Making every rolled-back disk of a pair wait would stop a shard that can safely mend itself.
 
-**The cost.** One of two voters waits for `trust-disk` after a move, or if its disk is from before its last reboot or move, or if it reboots again while it claims after a rollback. It used to catch up by itself. No format has changed.
+**The cost.** One of two voters waits for `trust-disk` after a move, or if its disk is from before its last reboot or move, or if it reboots again while it claims after a rollback. It used to catch up by itself. No format has changed. `one_of_two_voters_catches_up_by_itself_on_a_disk_from_before_its_last_reboot` is the expected failure.
 
 **The two runs.** B has rebooted or moved since its disk was copied, and now starts on that copy beside A, which tells it of its later number. In one run A is the node's only copy. In the other, A was cloned unseen after that, the clone committed with B's successor, and this A is what was left behind.
 A and B see the same in both. Only one of the two voters has a current disk even in the first, so the shard has no majority to serve with.

@@ -14,6 +14,6 @@ At first only a hold counted. Real processes that were killed 0.3 and 0.5 second
 
 **The cost** is two saves of the record for each command. The word is stored only from cluster version 2.
 
-**What is left.** A reboot voids the word, since a copy of the disk would have it too. A disk that was snapshotted during the hold, and put back after the rebuilt shard had committed, is the same as one that only rebooted. The command must then be run again.
+**What is left.** A reboot voids the word, since a copy of the disk would have it too. A disk that was snapshotted during the hold, and put back after the rebuilt shard had committed, is the same as one that only rebooted. The command must then be run again. `a_rebuild_that_a_reboot_has_interrupted_is_finished_with_no_second_word` is the expected failure.
 
 **The tests** are `a_rebuild_that_a_restart_has_interrupted_is_finished_with_no_second_word`, the one before it, and `a_restart_takes_the_word_back_only_until_a_node_has_been_fenced` in [`trusted_disks.rs`](../../../tools/simulator/src/scenarios/trusted_disks.rs). The mutant is `word_outlasts_reboot`.

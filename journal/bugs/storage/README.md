@@ -34,9 +34,11 @@
 | [mass-expiry-eats-the-reserve](mass-expiry-eats-the-reserve.md) | Without history nothing limited the sweep, and a full shard now deletes at most 500 small keys a second. |
 | [no-descriptors](no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [overlooked-log-file](overlooked-log-file.md) | If asking for a log file's status failed at a start, the node went on without that file, and called its disk damaged or lost its last write, but it now stops with an I/O error. |
+| [parallel-commit-not-migrated](parallel-commit-not-migrated.md) | This bug is open: a node of `dffd4bf` that crashed with a parallel commit unfinished must run that release once more before it is upgraded. |
 | [power-cut-reused-log-file](power-cut-reused-log-file.md) | A file was overwritten before its new name was durable, so the next start called the directory damaged, and the folder is now synced first. |
 | [quota-stops-nodes](quota-stops-nodes.md) | RocksDB stopped for good when a quota ran out, and it now takes that for a full disk. |
 | [salvage-drops-sound-writes](salvage-drops-sound-writes.md) | `salvage` ended a shard's log at its first damaged entry, and no command could read the sound writes after it, which it now lists. |
+| [salvage-withholds-sound-writes](salvage-withholds-sound-writes.md) | This bug is open: if a shard's last copy has a damaged log, the sound writes after the damage are only listed. |
 | [scrub-misses-its-period](scrub-misses-its-period.md) | The scrub was charged for whole names, of which tables store only a part, so a pass over collections outlasted its period. |
 | [scrub-skips-table-ends](scrub-skips-table-ends.md) | Damage to a table's footer or to the manifest went unseen until the next start, so it could gather on every replica. |
 | [stalled-disk-hang](stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |

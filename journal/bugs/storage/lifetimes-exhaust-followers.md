@@ -10,6 +10,6 @@ A leader with room did not know how much reserve its followers had left, and the
 
 **The fix.** A full follower says with each answer whether most of its reserve is unused. The leader [counts the reserve as spare](../../../core/replication/src/disk_space.rs) only if that holds for itself and for a majority.
 
-**The cost.** That is a new value of `Health`, so it waits for the gate `TOLD_RESERVE`. Until the upgrade is finalized, the old ration applies.
+**The cost.** That is a new value of `Health`, so it waits for the gate `TOLD_RESERVE`. Until the upgrade is finalized, the old ration applies, and `a_leader_knows_that_its_followers_are_short_before_the_upgrade_is_finalized` is the expected failure.
 
 **The tests** are the script and `a_leader_knows_the_reserve_of_the_followers_that_it_needs_once_they_may_tell_it`, which also runs with the gate shut.
