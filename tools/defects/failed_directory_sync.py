@@ -3,28 +3,13 @@ does after any other failed sync, and must have all that it acknowledged after a
 so the node aborted and blamed a bug (journal/bugs/storage/failed-directory-sync.md)."""
 
 import os
-import shutil
-import subprocess
-from pathlib import Path
 
-from rig import CONTROL, Cluster, Skipped, eventually, failed, judge, require
-
-
-class FailingDirectory(Cluster):
-    def form(self):
-        self.flag, self.library = self.root / "failing", self.root / "directory.so"
-        source = Path(__file__).with_name("failing_directory.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", self.library, source], check=True)
-        super().form()
-
-    def options(self, node):
-        return {"env": {**os.environ, "LD_PRELOAD": self.library, "SYNC_FLAG": self.flag}}
+from failing_syncs import FailingSyncs
+from rig import CONTROL, Skipped, eventually, failed, judge, require
 
 
 def check():
-    if not shutil.which("cc"):
-        raise Skipped("needs cc")
-    with FailingDirectory(size=1, shards=2, memory_mib=256) as cluster:
+    with FailingSyncs("failing_directory.c", shards=2) as cluster:
         cluster.write_sample()
         client, node, acknowledged = cluster.client(), cluster.processes[0], 0
         if not CONTROL:

@@ -36,12 +36,13 @@ class SmallDisks(Cluster):
     def free_kib(self):
         return [shutil.disk_usage(self.dir(node)).free >> 10 for node in range(self.size)]
 
-    def fill(self):
+    def fill(self, until_refusals=25):
         client, value, refusals = self.client(), os.urandom(100_000), 0
         for n in range(4000):
             refusals = refusals + 1 if "disk full" in client("SET", f"filler:{n}", value) else 0
-            if refusals == 25:
+            if refusals == until_refusals:
                 return
+            # Slowly enough that the nodes see the end coming, and keep their reserve.
             time.sleep(0.2 if refusals else 0.004)
         raise SetUpFailed("the disks never filled")
 

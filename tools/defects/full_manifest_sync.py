@@ -3,59 +3,7 @@ of a flush finds no space, and then so do the syncs of the manifest, as they can
 then killed, and must keep all that it acknowledged. RocksDB went on reporting the write, so it seemed only to be out of
 space, and was allowed to delete files that the manifest listed (journal/bugs/storage/full-manifest-sync.md)."""
 
-import os
-import random
-import shutil
-import subprocess
-import time
-from pathlib import Path
+from failing_syncs import overwrite_amid_failures
+from rig import judge
 
-from rig import CONTROL, Cluster, Skipped, eventually, judge, require
-
-ROUNDS = 3
-
-
-class FullManifest(Cluster):
-    def form(self):
-        self.flag, self.library = self.root / "failing", self.root / "manifest.so"
-        source = Path(__file__).with_name("full_manifest.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", self.library, source], check=True)
-        super().form()
-
-    def options(self, node):
-        return {"env": {**os.environ, "LD_PRELOAD": self.library, "SYNC_FLAG": self.flag}}
-
-
-def check():
-    if not shutil.which("cc"):
-        raise Skipped("needs cc")
-    with FullManifest(size=1, shards=3, memory_mib=256) as cluster:
-        cluster.write_sample()
-        client, draws, failures = cluster.client(timeout=2), random.Random(1), 0
-
-        def overwrite(seconds):
-            end = time.monotonic() + seconds
-            while time.monotonic() < end and cluster.processes[0].poll() is None:
-                client("SET", f"large{draws.randrange(400)}", os.urandom(draws.choice([3000, 200_000])))
-
-        def complaint():
-            require("damaged" not in cluster.log(0), f"after {failures} failed syncs, the node's disk is damaged")
-            return cluster.unserved()
-
-        for _ in range(ROUNDS):
-            overwrite(4)
-            cluster.shut_down()
-            if not CONTROL:
-                cluster.flag.touch()
-            cluster.start(0)
-            overwrite(13)
-            cluster.stop(0)
-            failures += cluster.flag.exists() and cluster.flag.stat().st_size
-            cluster.flag.unlink(missing_ok=True)
-            cluster.start(0)
-            eventually(20, complaint, "restarted")
-        if not CONTROL and not failures:
-            raise Skipped("full_manifest.c saw no sync, so nothing failed")
-
-
-judge(check)
+judge(lambda: overwrite_amid_failures("full_manifest.c", rounds=3, seconds=13, timeout=2, is_killed=True))

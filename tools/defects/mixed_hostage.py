@@ -3,49 +3,28 @@ must be written together and keys that need not. Each key of an INCR on a shard 
 readable a few seconds after the fault. Once the nodes are back, those keys must be as they were read, every
 acknowledged write must be there, no refused one, and no MSET may be half applied. It is a race, tried three times."""
 
-import itertools
 import random
-import threading
-import time
 
+from hostages import lose_pair_under
 from rig import CONTROL, Cluster, at_once, failed, judge, require
 
-CONNECTIONS, PAIRS = 8, 1 if CONTROL else 1000
+PAIRS = 1 if CONTROL else 1000
 
 
 def attempt():
     with Cluster(size=5, shards=10, memory_mib=512) as cluster:
-        cluster.settle()
-        holders = {tag: set(cluster.locate(tag)[2]) for tag in cluster.tags}
-
-        def lost_with(pair):
-            return tuple(tag for tag, nodes in holders.items() if set(pair) <= nodes)
-
-        pairs = filter(lost_with, itertools.combinations(range(1, 5), 2))
-        pair = min(pairs, key=lambda pair: len(lost_with(pair)))
-        stop, answered = threading.Event(), []
+        answered = []
 
         def key():
             return f"{random.choice(cluster.tags)}{random.getrandbits(60)}"
 
-        def write():
-            client = cluster.client(timeout=60)
-            while not stop.is_set():
-                commands = [it for _ in range(PAIRS) for it in (("INCR", key()), ("MSET", key(), 1, key(), 1))]
-                answered.extend(zip(commands, client.pipeline(commands)))
+        def send(client):
+            commands = [it for _ in range(PAIRS) for it in (("INCR", key()), ("MSET", key(), 1, key(), 1))]
+            answered.extend(zip(commands, client.pipeline(commands)))
 
-        writers = [threading.Thread(target=write) for _ in range(CONNECTIONS)]
-        for writer in writers:
-            writer.start()
-        time.sleep(2)
-        cluster.stop(*pair)
-        time.sleep(0.5)
-        stop.set()
-        for writer in writers:
-            writer.join()
-        time.sleep(6)
+        pair, lost = lose_pair_under(cluster, send)
         keys = [it[1] for it, reply in answered if it[0] == "INCR" and failed(reply) and reply.code == "UNKNOWN"]
-        keys = [key for key in keys if not key.startswith(lost_with(pair))]
+        keys = [key for key in keys if not key.startswith(lost)]
         sample = random.sample(keys, min(len(keys), 300))
         seen = dict(zip(sample, at_once(lambda key: cluster.client()("GET", key), sample))) if sample else {}
         held = sum(map(failed, seen.values()))

@@ -7,43 +7,24 @@ second failure has taken that long too", which is "over a tenth of a second". Th
 The cause, now fixed: `Arrivals::charge_held_up_input` (core/redis/src/session/arrivals.rs) measures every failure from `served_at`, which only a success
 moves. So one wait is counted again for each failure that follows it. The control leaves the GET out."""
 
-import collections
-import itertools
-import threading
 import time
 
-from rig import CONTROL, Cluster, SetUpFailed, encode, failed, judge, require
-
-SLOW = "for i = 1, 6000 do end return redis.call('INCR', KEYS[1])"
+from rig import CONTROL, Cluster, SetUpFailed, judge
+from slow_loads import lose_far_shard, require_served, slow_script, timed_replies
 
 
 def check():
     with Cluster(size=5, shards=8, memory_mib=512) as cluster:
-        cluster.settle()
-        holders = {tag: set(cluster.locate(tag)[2]) for tag in cluster.tags}
-
-        def lost_with(pair):
-            return [tag for tag, nodes in holders.items() if set(pair) <= nodes]
-
-        lost = next(tag for tag, nodes in holders.items() if 0 not in nodes)
-        pair = min(itertools.combinations(holders[lost], 2), key=lambda it: len(lost_with(it)))
-        healthy = next(tag for tag in cluster.tags if tag not in lost_with(pair))
-        cluster.stop(*pair)
+        lost, healthy = lose_far_shard(cluster)
         time.sleep(25)  # Node 0 forgets that the shard is silent.
-        client, script = cluster.client(timeout=30), ("EVAL", SLOW, 1, healthy + "n")
+        client, script = cluster.client(timeout=30), slow_script(healthy)
         client.insist(*script)
         head = [("SET", lost, 1), *([] if CONTROL else [("GET", lost)])]
-        commands = [*head, *[script] * 1500]
-        sender = threading.Thread(target=client.socket.sendall, args=(b"".join(map(encode, commands)),))
-        began = time.monotonic()
-        sender.start()
-        replies = [(client.receive(), time.monotonic() - began) for _ in commands]
-        sender.join()
+        replies = timed_replies(client, [*head, *[script] * 1500])
         first, last = replies[0][1], replies[len(head) - 1][1]
         if first < 1 or last - first > 0.05:
             raise SetUpFailed(f"the refusals came after {first:.2f} and {last:.2f} s")
-        refused = collections.Counter(reply.code for reply, _ in replies[len(head) :] if failed(reply))
-        require(not refused, f"of 1,500 commands for a healthy shard, these were refused: {dict(refused)}")
+        require_served(replies[len(head) :])
 
 
 judge(check)

@@ -8,47 +8,29 @@ served again once 128 commands in a row have succeeded". Those have succeeded, a
 The cause was in core/redis/src/session/arrivals.rs. A slow failure was forgotten only when the node caught up with the
 client, so every later failure of the load counted as slow. In the control the first SET is sent beforehand, by itself."""
 
-import collections
-import itertools
-import threading
 import time
 
-from rig import CONTROL, Cluster, SetUpFailed, encode, failed, judge, require
-
-SLOW = "for i = 1, 20000 do end return redis.call('INCR', KEYS[1])"
+from rig import CONTROL, Cluster, SetUpFailed, failed, judge
+from slow_loads import lose_far_shard, require_served, slow_script, timed_replies
 
 
 def check():
     with Cluster(size=5, shards=8, memory_mib=512) as cluster:
-        cluster.settle()
-        holders = {tag: set(cluster.locate(tag)[2]) for tag in cluster.tags}
-
-        def lost_with(pair):
-            return [tag for tag, nodes in holders.items() if set(pair) <= nodes]
-
-        lost = next(tag for tag, nodes in holders.items() if 0 not in nodes)
-        pair = min(itertools.combinations(holders[lost], 2), key=lambda it: len(lost_with(it)))
-        healthy = next(tag for tag in cluster.tags if tag not in lost_with(pair))
-        cluster.stop(*pair)
+        lost, healthy = lose_far_shard(cluster)
         time.sleep(25)  # Node 0 forgets that the shard is silent.
         client = cluster.client(timeout=30)
         client.insist("SET", healthy, 1)
-        refused, script = ("SET", lost, 1), ("EVAL", SLOW, 1, healthy + "n")
+        refused, script = ("SET", lost, 1), slow_script(healthy, 20000)
         client.insist(*script)  # A script that is new to the node would go by itself.
         if CONTROL:
             client(*refused)
         head = [*([] if CONTROL else [refused]), *[("SET", healthy, 1)] * 400, *[script] * 200]
-        commands = [*head, refused, *[script] * 1100]
-        sender = threading.Thread(target=client.socket.sendall, args=(b"".join(map(encode, commands)),))
-        sender.start()
-        replies = [(client.receive(), time.monotonic()) for _ in commands]
-        sender.join()
+        replies = timed_replies(client, [*head, refused, *[script] * 1100])
         if any(failed(reply) for reply, _ in replies[1 : len(head)]):
             raise SetUpFailed("the load did not recover from the first refusal")
         if replies[len(head)][1] - replies[len(head) - 1][1] > 0.1:
             raise SetUpFailed("the second refusal was slow")
-        errors = collections.Counter(reply.code for reply, _ in replies[len(head) + 1 :] if failed(reply))
-        require(not errors, f"of 1,100 commands for a healthy shard, these were refused: {dict(errors)}")
+        require_served(replies[len(head) + 1 :])
 
 
 judge(check)

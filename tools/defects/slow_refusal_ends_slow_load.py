@@ -9,43 +9,22 @@ Unlike in one_refusal_ends_slow_load.py, the node does not know of the loss, so 
 core/redis/src/session/arrivals.rs wanted 128 successes in the 0.3 seconds that were left.
 In the control the first SET is for the healthy shard."""
 
-import collections
-import itertools
-import threading
 import time
 
-from rig import CONTROL, Cluster, SetUpFailed, encode, failed, judge, require
-
-SLOW = "for i = 1, 6000 do end return redis.call('INCR', KEYS[1])"
+from rig import CONTROL, Cluster, SetUpFailed, judge
+from slow_loads import lose_far_shard, require_served, slow_script, timed_replies
 
 
 def check():
     with Cluster(size=5, shards=8, memory_mib=512) as cluster:
-        cluster.settle()
-        holders = {tag: set(cluster.locate(tag)[2]) for tag in cluster.tags}
-
-        def lost_with(pair):
-            return [tag for tag, nodes in holders.items() if set(pair) <= nodes]
-
-        lost = next(tag for tag, nodes in holders.items() if 0 not in nodes)
-        pair = min(itertools.combinations(holders[lost], 2), key=lambda it: len(lost_with(it)))
-        healthy = next(tag for tag in cluster.tags if tag not in lost_with(pair))
-        cluster.stop(*pair)
-        time.sleep(25)
+        lost, healthy = lose_far_shard(cluster)
+        time.sleep(25)  # Node 0 forgets that the shard is silent.
         client = cluster.client(timeout=30)
         client.insist("SET", healthy, 1)
-        commands = [("SET", healthy if CONTROL else lost, 1), *[("EVAL", SLOW, 1, healthy + "n")] * 1500]
-        sender = threading.Thread(target=client.socket.sendall, args=(b"".join(map(encode, commands)),))
-        began = time.monotonic()
-        sender.start()
-        client.receive()
-        waited = time.monotonic() - began
-        replies = [client.receive() for _ in commands[1:]]
-        sender.join()
-        if waited < 1 and not CONTROL:
+        replies = timed_replies(client, [("SET", healthy if CONTROL else lost, 1), *[slow_script(healthy)] * 1500])
+        if (waited := replies[0][1]) < 1 and not CONTROL:
             raise SetUpFailed(f"the SET was refused after only {waited:.2f} s")
-        refused = collections.Counter(reply.code for reply in replies if failed(reply))
-        require(not refused, f"of 1,500 commands for a healthy shard, these were refused: {dict(refused)}")
+        require_served(replies[1:])
 
 
 judge(check)

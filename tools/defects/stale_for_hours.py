@@ -10,49 +10,7 @@ Cause: Backlog::is_endless (core/connections/src/clients/backlog.rs) needs arriv
 Larger writes that come more often give neither. The test's cases in pauses.rs leave out just that pair.
 The control's documents have 3 KB."""
 
-import signal
-import threading
-import time
+from rig import CONTROL, encode, judge
+from standstills import serve_again
 
-from rig import CONTROL, Cluster, encode, judge, require, unsure
-
-BYTES, INTERVAL, PAUSE, WAIT = 3000 if CONTROL else 5000, 0.05, 3, 40
-
-
-def check():
-    with Cluster(memory_mib=512) as cluster:
-        cluster.settle()
-        client, replies, stop = cluster.client(), [], threading.Event()
-        client.insist("PING")
-
-        def send():
-            while not stop.wait(INTERVAL):
-                try:
-                    client.socket.sendall(encode(("SET", "document", "x" * BYTES)))
-                except (OSError, AttributeError):
-                    pass
-
-        def read():
-            while not stop.is_set():
-                if unsure(reply := client.receive()):
-                    client.send([])
-                replies.append(reply)
-
-        for work in (send, read):
-            threading.Thread(target=work, daemon=True).start()
-        time.sleep(1)
-        cluster.processes[0].send_signal(signal.SIGSTOP)
-        time.sleep(PAUSE)
-        replies.clear()
-        cluster.processes[0].send_signal(signal.SIGCONT)
-        time.sleep(WAIT)
-        seen = list(replies)
-        stop.set()
-        require(
-            "OK" in seen[-20:],
-            f"{WAIT} s after a pause of {PAUSE} s, {seen.count('OK')} of {len(seen)} writes were served, "
-            f"the connection was closed {sum(map(unsure, seen))} times, and the last got {seen[-1]:.70}",
-        )
-
-
-judge(check)
+judge(lambda: serve_again(encode(("SET", "document", "x" * (3000 if CONTROL else 5000))), interval=0.05))

@@ -5,38 +5,25 @@ acknowledged. The first record was in the manifest, and RocksDB was allowed to d
 
 import os
 import random
-import shutil
-import subprocess
 import time
-from pathlib import Path
 
-from rig import CONTROL, Cluster, Skipped, eventually, judge, require
+from failing_syncs import FailingSyncs
+from rig import CONTROL, Skipped, eventually, judge, require
 
 ROUNDS = 3
 
 
-class TornManifest(Cluster):
-    def form(self):
-        self.flag, self.library = self.root / "failing", self.root / "manifest.so"
-        source = Path(__file__).with_name("torn_manifest.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", self.library, source], check=True)
-        super().form()
-
+class TornManifest(FailingSyncs):
     def flags(self, node):
         # Records queue up only if two compactions can run beside a flush.
         return {**super().flags(node), "--threads": 4}
-
-    def options(self, node):
-        return {"env": {**os.environ, "LD_PRELOAD": self.library, "SYNC_FLAG": self.flag}}
 
     def is_full(self):
         return self.flag.exists() and self.flag.stat().st_size > 0
 
 
 def check():
-    if not shutil.which("cc"):
-        raise Skipped("needs cc")
-    with TornManifest(size=1, shards=3, memory_mib=256) as cluster:
+    with TornManifest("torn_manifest.c") as cluster:
         cluster.write_sample()
         client, draws = cluster.client(timeout=2), random.Random(1)
 
