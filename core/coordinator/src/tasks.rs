@@ -76,6 +76,9 @@ impl Task {
                 Task::finalize(OutcomeRequest::for_id(id, Purpose::Peek, slots))
             }
             Request::KeyScan(scope) => Task::KeyScan(KeyScanTask::new(scope, None, slots)),
+            Request::KeyScanAhead(scope, enough) => {
+                Task::KeyScan(KeyScanTask::new(scope, None, slots).content_with(Some(enough)))
+            }
             Request::KeyScanPinned(pin, scope) => {
                 Task::KeyScan(KeyScanTask::new(scope, Some(pin), slots))
             }

@@ -345,12 +345,15 @@ impl Access {
                 steps.iter().try_for_each(|step| login.may_take(step))
             }
             Request::Abort { idempotency_key, .. } => login.may_settle(&idempotency_key.id),
-            Request::KeyScan(_) | Request::KeyScanPinned(..) | Request::Pin
+            Request::KeyScan(_)
+            | Request::KeyScanAhead(..)
+            | Request::KeyScanPinned(..)
+            | Request::Pin
                 if reaches_all(&login.user, Right::Read) =>
             {
                 Ok(())
             }
-            Request::KeyScan(_) | Request::KeyScanPinned(..) => {
+            Request::KeyScan(_) | Request::KeyScanAhead(..) | Request::KeyScanPinned(..) => {
                 Err(login.lacks("list or count all keys"))
             }
             // Pins are few, and backups need them.

@@ -298,7 +298,9 @@ impl Client {
 fn confine(request: Request, pin: Pin) -> Result<Request> {
     match request {
         Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
-        Request::KeyScan(scope) => Ok(Request::KeyScanPinned(pin, scope)),
+        Request::KeyScan(scope) | Request::KeyScanAhead(scope, _) => {
+            Ok(Request::KeyScanPinned(pin, scope))
+        }
         Request::Control { control: ControlRequest::Retain(None), .. } => Ok(request),
         Request::ScriptTime { .. } | Request::PubSub(_) => Ok(request),
         Request::Publishing(ops, request) => {

@@ -125,7 +125,7 @@ impl Harness {
                 let shards = (0..16_384).map(|slot| (tallyport_model::Slot(slot), Timestamp(0)));
                 Answer::KeyScan(KeyScan { shards: shards.collect(), ..KeyScan::default() })
             }
-            Request::KeyScan(_) => {
+            Request::KeyScan(_) | Request::KeyScanAhead(..) => {
                 Answer::KeyScan(KeyScan { names: vec!["a".into()], ..KeyScan::default() })
             }
             Request::PubSub(ops) => {

@@ -26,7 +26,7 @@
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [nested-gsub-overflows](nested-gsub-overflows.md) | The wrapper that writes replaced numbers as Redis does took a nested call from C, and deep in a script it is now written in Lua. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
-| [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | This bug is open: a script that reads ahead in `SCAN` can wait for a lost shard that lies beyond its last page. |
+| [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | A scan that runs ahead of its script now ends at a silent shard, once it has the page that was wanted. |
 | [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
 | [stalled-disk-keeps-lister](stalled-disk-keeps-lister.md) | When a lower address joined while the lowest one's disk hung, both counted all keys for as long as it hung. |
 | [every-master-by-hand](every-master-by-hand.md) | This bug is open: every master answers a plain redis-py connection, and one that takes the name `all-keys` after its program has fetched a map. |

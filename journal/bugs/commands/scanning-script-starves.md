@@ -11,6 +11,6 @@ While other clients created keys, a script that scanned many pages before it wro
 **The fix.** Once a script goes on to a second page, each scan fetches three times as many names as it has had, and is cut into the pages that it asks for. The replies of those pages are guessed, so one read proves them all. A guess decides only what is read, as before. If a scan that ran ahead meets a lost shard, the script goes on page by page.
 That took a try to 0.25 seconds, but three calls of five still starved, since the second try fetched the names again while the writers' patience ran out. A script now keeps the names of several scans for its next try, which is safe because every read asks for the keys that a scan has missed. All 38 calls then committed, each within half a second.
 
-**The cost.** A script that stops early may have had up to four times its names fetched. If that reaches a shard in the first seconds after it was lost, the script can be refused although it did not need it.
+**The cost.** A script that stops early may have had up to four times its names fetched. If that reaches a lost shard, the script [waits for a moment](scan-waits-for-shard-beyond.md) although it did not need it.
 
 **The tests** are in `tools/simulator/src/scenarios/scripts/scans.rs`. The script's verdict depends on the machine's speed.

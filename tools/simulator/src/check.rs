@@ -276,9 +276,10 @@ impl<'a> Replay<'a> {
                 self.check_keyspace_recency(number, *at)?;
                 self.check_recency(number, steps.iter(), *at)
             }
-            (Answer::KeyScan(key_scan), Request::KeyScan(scope)) => {
-                self.check_key_scan(number, *scope, key_scan, *heard)
-            }
+            (
+                Answer::KeyScan(key_scan),
+                Request::KeyScan(scope) | Request::KeyScanAhead(scope, _),
+            ) => self.check_key_scan(number, *scope, key_scan, *heard),
             (Answer::Unavailable | Answer::DiskFull | Answer::Overloaded | Answer::Outdated, _) => {
                 ensure!(
                     commit.is_none(),
@@ -297,7 +298,7 @@ impl<'a> Replay<'a> {
                 Answer::Pinned(_) | Answer::SnapshotLost | Answer::Control(_) | Answer::Expired,
                 _,
             )
-            | (_, Request::Read(_) | Request::KeyScan(_)) => {
+            | (_, Request::Read(_) | Request::KeyScan(_) | Request::KeyScanAhead(..)) => {
                 Err(Promise::Answered.broken(format!("{answer:?} is no answer to call {number}")))
             }
             (Answer::Unknown, _) => Ok(()),

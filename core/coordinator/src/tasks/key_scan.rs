@@ -19,6 +19,8 @@ pub struct KeyScanTask {
     asked: Scope,
     /// What is still wanted.
     scope: Scope,
+    /// How many names will do if a shard is silent, for a scan that runs ahead of its script.
+    enough: Option<u32>,
     pin: Option<Pin>,
     /// The name of the round in flight, and the shards that have yet to answer it.
     pub request_id: Option<RequestId>,
@@ -48,6 +50,7 @@ impl KeyScanTask {
         KeyScanTask {
             asked: scope,
             scope,
+            enough: None,
             pin,
             request_id: None,
             awaited,
@@ -56,6 +59,14 @@ impl KeyScanTask {
             slots: slots.clone(),
             shards,
         }
+    }
+
+    pub fn content_with(self, enough: Option<u32>) -> KeyScanTask {
+        KeyScanTask { enough, ..self }
+    }
+
+    fn restart(&mut self, slots: &SlotMap) {
+        *self = KeyScanTask::new(self.asked, self.pin, slots).content_with(self.enough);
     }
 
     /// The shards that have yet to answer.
@@ -75,7 +86,7 @@ impl KeyScanTask {
         clock: &mut Clock,
     ) -> Progress {
         if self.shards != context.routes.shards() {
-            *self = KeyScanTask::new(self.asked, self.pin, &context.routes.slots);
+            self.restart(&context.routes.slots);
         }
         if self.awaited.is_empty() {
             return Progress::Done(Answer::KeyScan(std::mem::take(&mut self.found)));
@@ -90,8 +101,12 @@ impl KeyScanTask {
         if let Some(shard) = self.shards().filter(|&shard| !context.reach(shard, now)).min() {
             // It keeps its room while a leader is found. In a longer wait it can keep no names.
             let is_brief = context.routes.silence(shard, now) < context.tuning.leader_timeout;
-            if has_permit && is_brief && !deadline.has_passed(now) {
+            let has_enough = self.enough.is_some_and(|it| self.found.names.len() >= it as usize);
+            if (has_permit || has_enough) && is_brief && !deadline.has_passed(now) {
                 return Progress::AwaitingMajority(shard);
+            }
+            if has_enough {
+                return Progress::Done(Answer::KeyScan(std::mem::take(&mut self.found)));
             }
             if room.is_some() {
                 self.request_id = None;
@@ -104,7 +119,7 @@ impl KeyScanTask {
             return Progress::Done(Answer::Overloaded);
         }
         if let Some(bytes) = room.filter(|_| !has_permit) {
-            *self = KeyScanTask::new(self.asked, self.pin, &context.routes.slots);
+            self.restart(&context.routes.slots);
             let most = context.tuning.large_bytes_limit;
             return Progress::NeedsPermit(Resource::LargeReads, bytes.min(most));
         }

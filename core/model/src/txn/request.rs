@@ -51,6 +51,8 @@ pub enum Request {
     },
     /// Lists or counts keys.
     KeyScan(Scope),
+    /// As `KeyScan`, for more names than are needed yet. Once it has so many, it waits for no silent shard.
+    KeyScanAhead(Scope, u32),
     /// Pins a snapshot, which the coordinator keeps alive until it is told to `Unpin` it.
     Pin,
     /// Releases a pin.

@@ -358,7 +358,10 @@ fn id_and_steps(request: &Request) -> (Option<&Blob>, &[Step]) {
         }
         Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), &[]),
         Request::Outcome { id } | Request::Peek { id } => (Some(id), &[]),
-        Request::KeyScan(_) | Request::ScriptTime { .. } | Request::PubSub(_) => (None, &[]),
+        Request::KeyScan(_)
+        | Request::KeyScanAhead(..)
+        | Request::ScriptTime { .. }
+        | Request::PubSub(_) => (None, &[]),
         Request::Publishing(_, request) => id_and_steps(request),
         other => unreachable!("{other:?} is never queued"),
     }

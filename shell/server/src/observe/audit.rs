@@ -126,6 +126,7 @@ fn describe_request(request: &Request) -> Option<(&'static str, String)> {
         | Request::MergedRead(_)
         | Request::ReadPinned(..)
         | Request::KeyScan(_)
+        | Request::KeyScanAhead(..)
         | Request::KeyScanPinned(..)
         | Request::Pin
         | Request::Unpin(_)

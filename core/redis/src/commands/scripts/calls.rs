@@ -1,7 +1,7 @@
 //! Runs a script, and turns each command that it calls into steps. Leaders and sessions both use this.
 
 mod read_ahead;
-mod scan_ahead;
+pub mod scan_ahead;
 
 use std::collections::BTreeMap;
 
@@ -340,13 +340,10 @@ impl Calls<'_, '_> {
                 Ok(Answer::Snapshot { at: Timestamp(0), outputs })
             }
             Request::KeyScan(scope) => {
-                let Surroundings { key_scans, forbids_guesses, .. } = self.surroundings;
-                if let Some(found) = scan_ahead::find(scope, key_scans) {
+                if let Some(found) = scan_ahead::find(scope, self.surroundings.key_scans) {
                     self.work += 4 * found.names.len();
                     return Ok(Answer::KeyScan(found));
                 }
-                let scope =
-                    if forbids_guesses { scope } else { scan_ahead::widen(scope, key_scans) };
                 Err(self.stop(ScriptEnd::Listing(scope)))
             }
             other => unreachable!("no command that a script may call asks for {other:?}"),

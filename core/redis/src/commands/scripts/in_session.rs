@@ -13,7 +13,7 @@ use tallyport_model::{
     },
 };
 
-use super::calls::{self, Surroundings};
+use super::calls::{self, Surroundings, scan_ahead};
 use crate::{
     acl::Rights,
     error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN},
@@ -99,8 +99,14 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         ref end => matches!(end, ScriptEnd::Error(_)),
     };
     match end {
-        ScriptEnd::Listing(scope) => {
-            Err(plan.ask_for_script(Request::KeyScan(scope), Purpose::KeyScan(position, scope)))
+        ScriptEnd::Listing(wanted) => {
+            let (request, scope) = match scan_ahead::widen(wanted, &snapshot.key_scans) {
+                Some((wider, enough)) if !snapshot.forbids_guesses => {
+                    (Request::KeyScanAhead(wider, enough), wider)
+                }
+                _ => (Request::KeyScan(wanted), wanted),
+            };
+            Err(plan.ask_for_script(request, Purpose::KeyScan(position, scope)))
         }
         _ if snapshot.is_stale && !snapshot.seen.is_empty() => read(tried, plan),
         ScriptEnd::OutOfWork(_) | ScriptEnd::TooSlow if allowance < MAX_SCRIPT_WORK => {

@@ -18,6 +18,10 @@ fn scanning(pattern: &str, action: &str, most_pages: usize) -> String {
     )
 }
 
+fn is_question(request: &Request) -> bool {
+    matches!(request, Request::Read(_) | Request::KeyScan(_) | Request::KeyScanAhead(..))
+}
+
 /// Makes 300 keys. A third are offers, which are hashes, and a third share a slot.
 fn fill(run: &mut Run) {
     let keys = |it| format!("HSET offer:{it} price 1; MSET {{ann}}{it} 1 other:{it} 1");
@@ -32,7 +36,7 @@ fn a_script_meets_each_key_once_in_far_fewer_requests_than_pages() {
     for (pattern, met) in [("*", &*keys), ("offer:*", "100"), ("{ann}*", "100")] {
         let mut requests = 0;
         let reply = Caller::new().say_amid(run, &scanning(pattern, "", 100), |_, request| {
-            requests += usize::from(matches!(request, Request::Read(_) | Request::KeyScan(_)));
+            requests += usize::from(is_question(request));
         });
         assert!(reply == met && requests <= 12, "{pattern}: {reply} in {requests} requests");
     }
@@ -50,7 +54,7 @@ fn a_script_that_loses_to_a_new_key_reserves_all_of_its_pages_at_once_and_finds_
             say(run, "SET offer:late 1; DEL offer:7");
         }
         commits += usize::from(is_commit);
-        let asks = matches!(request, Request::Read(_) | Request::KeyScan(_));
+        let asks = is_question(request);
         requests_between += usize::from(commits == 1 && asks);
     });
     assert_eq!((&*reply, commits), ("100", 2));
@@ -58,12 +62,12 @@ fn a_script_that_loses_to_a_new_key_reserves_all_of_its_pages_at_once_and_finds_
     assert_eq!(say(run, "KEYS offer:*"), "[]");
 }
 
-#[test]
-fn a_script_that_stops_short_of_a_lost_shard_does_not_need_it() {
-    let run = &mut cluster(9);
+/// Puts 25 keys in the first shard, has the caller read two pages of them, and then loses a later shard.
+fn lose_later_shard(run: &mut Run, caller: &mut Caller) {
     run.pass(seconds(40)).unwrap();
     let keys = [(); 25].map(|()| keys_on(run, [0])).concat();
     say(run, &format!("MSET {} 1", keys.join(" 1 ")));
+    assert_eq!(caller.say(run, &scanning("*", "", 2)), "20");
     let spared = [vec![0], run.machines_of(GroupId(0))].concat();
     let can_be_lost = |run: &Run, shard| {
         let mut machines = run.machines_of(GroupId(shard));
@@ -73,6 +77,21 @@ fn a_script_that_stops_short_of_a_lost_shard_does_not_need_it() {
     let lost = (1..SHARDS).find_map(|shard| can_be_lost(run, shard)).unwrap();
     lost[..2].iter().for_each(|&machine| run.cluster.crash(machine));
     run.pass(seconds(5)).unwrap();
+}
+
+#[test]
+fn a_script_that_stops_short_of_a_lost_shard_does_not_need_it() {
+    let run = &mut cluster(9);
+    lose_later_shard(run, &mut Caller::new());
     assert!(say(run, &scanning("*", "", 100)).starts_with("-UNAVAILABLE"));
     assert_eq!(say(run, &scanning("*", "", 2)), "20");
+}
+
+#[test]
+fn a_script_does_not_wait_out_a_shard_beyond_its_pages_that_its_node_has_yet_to_miss() {
+    let (run, mut caller) = (&mut cluster(9), Caller::new());
+    lose_later_shard(run, &mut caller);
+    let began = run.cluster.now;
+    assert_eq!(caller.say(run, &scanning("*", "", 2)), "20");
+    assert!(run.cluster.now - began < seconds(1), "it took {:?}", run.cluster.now - began);
 }

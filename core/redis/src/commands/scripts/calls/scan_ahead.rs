@@ -15,15 +15,17 @@ use crate::{limits::MAX_SCAN_COUNT, plan::scripts::continues_scan, reply::ReplyF
 /// A scan asks for so many times the names that the script has had.
 const REACH: usize = 3;
 
-/// What to scan in place of `wanted`, of which none of these scans has any part.
-pub fn widen(wanted: Scope, known: &[(Scope, KeyScan)]) -> Scope {
-    let Scope::Names { from, count } = wanted else { return wanted };
+/// What to scan in place of `wanted`, of which none of these scans has any part, and how many of its
+/// names were wanted.
+pub fn widen(wanted: Scope, known: &[(Scope, KeyScan)]) -> Option<(Scope, u32)> {
+    let Scope::Names { from, count } = wanted else { return None };
     let was_tried = |it: &Scope| matches!(*it, Scope::Names { from: other, .. } if other == from);
     if !continues_scan(wanted, known) || known.iter().any(|(scope, _)| was_tried(scope)) {
-        return wanted;
+        return None;
     }
     let names: usize = known.iter().map(|(_, scan)| scan.names.len()).sum();
-    Scope::Names { from, count: count.max((REACH * names).min(MAX_SCAN_COUNT as usize) as u32) }
+    let most = (REACH * names).min(MAX_SCAN_COUNT as usize) as u32;
+    (most > count).then_some((Scope::Names { from, count: most }, count))
 }
 
 /// The result of a scan, if it is one of these or begins within one that has run ahead.
