@@ -29,7 +29,7 @@ use crate::{
         read_modify_write::{Ending, ReadModifyWrite},
     },
     commands::{client::ClientsReply, history::feed::Consumer, listing_guard, pubsub::PubSubReply},
-    error::Result,
+    error::{Error, Result},
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     plan::scripts::{Scripts, Setting},
     reply::{ReplyFormat, outcome},
@@ -94,6 +94,8 @@ pub enum Awaited {
     Watch(Vec<Blob>),
     Exec(Vec<ReplyFormat>),
     ReadModifyWrite(Box<ReadModifyWrite>),
+    /// A queued script that has failed. A refusal has only this error's text, and not its kind.
+    Failure(Error),
     /// A blocking pop, which is looking at its keys or is between two looks.
     Blocked,
     Locate,

@@ -17,6 +17,8 @@ pub enum Error {
     Reply(Cow<'static, str>),
     /// The same, in a script's own words. They may imitate any other error, so they are never looked at.
     Raised(String),
+    /// A denial of a script that has its line in the audit log already.
+    Audited(String),
     /// The command needs a [read phase](crate::plan::read_phase) before it can say what its steps
     /// are. This is never sent to a client.
     Deferred,
@@ -51,7 +53,7 @@ impl Error {
     pub fn into_text(self) -> Cow<'static, str> {
         match self {
             Error::Reply(text) => text,
-            Error::Raised(text) => text.into(),
+            Error::Raised(text) | Error::Audited(text) => text.into(),
             Error::Deferred => "ERR the command must wait for an answer".into(),
         }
     }
@@ -68,6 +70,7 @@ impl Error {
     /// Whether it is for want of a right.
     pub fn is_denial(&self) -> bool {
         matches!(self, Error::Reply(text) if text.starts_with("NOPERM "))
+            || matches!(self, Error::Audited(_))
     }
 
     pub fn arity(command: &str) -> Error {

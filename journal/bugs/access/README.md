@@ -3,6 +3,7 @@
 | bug | |
 |---|---|
 | [cached-password-guesses](cached-password-guesses.md) | The cache of passwords answered a right guess at once, so a guesser could skip the slow hash by never waiting for the wrong ones. |
+| [caught-denial-logged-twice](caught-denial-logged-twice.md) | A script that had been noted in the audit log was noted again when a later run ended with `NOPERM`. |
 | [console-without-cert](console-without-cert.md) | With `--require-client-certs`, a password alone still read stored values through the HTTP port. |
 | [deleted-admin-recovers](deleted-admin-recovers.md) | A node that missed an admin's deletion let that admin run `recover` or `trust-disk`, so a node that cannot confirm its users now asks for a key from its own directory. |
 | [deleted-admin-returns](deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |

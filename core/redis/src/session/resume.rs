@@ -32,6 +32,7 @@ impl Client {
     pub fn resume(&mut self, awaited: Awaited, response: Response) -> Result {
         let replies = &mut self.replies;
         match (awaited, response) {
+            (Awaited::Failure(error), _) => return Err(error),
             (Awaited::LogIn(login), Response::Verified(proven)) => {
                 connection::conclude(self, *login, Ok(proven))?;
             }

@@ -127,7 +127,12 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         ScriptEnd::NeedsTime => Err(NO_AGREED_TIME.into()),
         ScriptEnd::TooSlow => Err(SCRIPT_TOO_SLOW.into()),
-        ScriptEnd::Forbidden(denial) => Err(denial.into()),
+        ScriptEnd::Forbidden(text) => match Error::from(text) {
+            denial if denial.is_denial() && snapshot.has_been_denied => {
+                Err(Error::Audited(denial.into_text().into_owned()))
+            }
+            refusal => Err(refusal),
+        },
         ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) if shares_commit => {
             add_steps(steps, &text, plan)?;
             end_with(ScriptOp::Stop(text), script, plan)

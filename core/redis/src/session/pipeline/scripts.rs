@@ -97,7 +97,7 @@ impl Pipeline {
                 (Awaited::Exec(reply_formats), no_outputs)
             }
             Ok(Next::Exec(_) | Next::AskTime(_)) => unreachable!("neither ends a queued command"),
-            Err(error) => return Some(refusal(error)),
+            Err(error) => (Awaited::Failure(error.clone()), refusal(error)),
         };
         self.entry(sequence).awaited = Some(awaited);
         Some(response)
