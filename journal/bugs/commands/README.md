@@ -5,6 +5,7 @@
 | [aborted-block-flushes-scripts](aborted-block-flushes-scripts.md) | `SCRIPT FLUSH` took effect although its block got `EXECABORT`. |
 | [assignment-reorders-lookups](assignment-reorders-lookups.md) | Two names silently exchanged the numbers that a metatable gave them. |
 | [bit-differs-from-redis](bit-differs-from-redis.md) | Fractions, and numbers from 2^51 up, were turned into other bits than in Redis. |
+| [blind-error-lacks-sha](blind-error-lacks-sha.md) | A failure that had gone by the second run, and was back at its commit, was reported in the words of that commit. |
 | [block-outgrows-compiled-scripts](block-outgrows-compiled-scripts.md) | A `MULTI` block whose scripts outweighed what a thread keeps compiled always got `OVERLOADED`. |
 | [cached-script-never-stored](cached-script-never-stored.md) | A script that a node first met during an outage, or from a reader, stayed in that node's memory alone. |
 | [cluster-scan-counts-twice](cluster-scan-counts-twice.md) | A cluster-mode client that asked every master for its keys got each key from each. |

@@ -71,6 +71,9 @@ pub struct Surroundings<'a> {
     pub receivers: Option<&'a BTreeMap<Topic, i64>>,
     /// Whether it must not [read ahead](read_ahead).
     pub forbids_guesses: bool,
+    /// Whether a blind call has failed a commit. Those whose outputs are known are then checked like any
+    /// other, so that a failure which comes back makes the script run again.
+    pub checks_blind_calls: bool,
     /// A leader need not know, since it leaves every listing to the session.
     pub other_lister: listing_guard::OtherLister,
 }
@@ -369,7 +372,8 @@ impl Calls<'_, '_> {
             let (answered, writes) = (step.answered, step.op.writes());
             let is_seen = !is_blind && (answered || step.may_fail());
             is_waiting |= is_seen && output.is_none();
-            self.record(step, output.as_ref(), is_seen);
+            let is_suspect = self.surroundings.checks_blind_calls && step.may_fail();
+            self.record(step, output.as_ref(), is_seen || is_suspect && output.is_some());
             match reply::failure(output.as_slice()).and_then(&error_for).filter(|_| !is_waiting) {
                 // Half of a command must not stay, so no script can catch this.
                 Some(error) if has_written => {

@@ -56,6 +56,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         written_keys: &written_keys,
         receivers: Some(&publications.receivers),
         forbids_guesses: snapshot.forbids_guesses,
+        checks_blind_calls: snapshot.suspects_blind_calls,
         other_lister: other_lister.clone(),
     };
     let (Expansion { mut steps, end }, side_effects) =

@@ -155,3 +155,22 @@ fn more_scripts_than_a_thread_keeps_get_an_error_that_names_the_limit_and_leaves
     let reply = caller.say(run, &format!("TXN id {}", clauses[1..].join(" ")));
     assert!(reply.starts_with("[committed"), "{reply}");
 }
+
+#[test]
+fn a_blind_call_whose_failure_goes_and_comes_back_is_told_with_its_line() {
+    let run = &mut cluster(3);
+    let [counter, other] = keys_on(run, [0, 1]);
+    let script = "redis.call('INCR', KEYS[2]) redis.call('INCR', KEYS[1])";
+    let mut tries = 0;
+    let command = format!(r#"EVAL "{script}" 2 {counter} {other}"#);
+    let reply = Caller::new().say_amid(run, &command, |run, request| {
+        if commits(request, &counter) {
+            tries += 1;
+            say(run, &format!("SET {counter} word"));
+        } else if tries == 1 && reads(request, &counter) {
+            say(run, &format!("SET {counter} 0"));
+        }
+    });
+    assert!(reply.ends_with("on @user_script:1.") && tries == 2, "{reply} after {tries} tries");
+    assert_eq!(say(run, &format!("EXISTS {other}")), "0");
+}
