@@ -10,6 +10,7 @@
 | [expired-leader-is-not-relayed](expired-leader-is-not-relayed.md) | A node whose certificate had expired went on leading over its open connections, and a peer that restarted could not reach it by any path. |
 | [decommission-counts-dead](decommission-counts-dead.md) | `tallyport decommission` neither refused nor ended if only a dead node could have taken the replicas, and it now refuses. |
 | [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
+| [hung-reads-block-stop](hung-reads-block-stop.md) | Closing a disk waited for its threads without limit, and a node that is told to stop now exits once the device has answered no read for 10 seconds. |
 | [hung-reads-keep-leader](hung-reads-keep-leader.md) | Only writes counted as a stalled disk, and now a load that gets no answer does too. |
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [late-snapshot-lost](late-snapshot-lost.md) | This bug is open: a move for balance waits for snapshots for 30 seconds in all, so one that begins near the end of that time is lost. |

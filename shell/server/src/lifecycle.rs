@@ -44,7 +44,10 @@ use crate::{
     system::wall_time,
     web,
     web::newcomer,
-    worker::{driver::Driver, watchdog::TurnWatchdog},
+    worker::{
+        driver::Driver,
+        watchdog::{TurnWatchdog, exit_if_reads_hang},
+    },
 };
 
 /// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
@@ -60,6 +63,8 @@ pub(crate) fn run_once(
     acceptor: &mut Acceptor,
     acceptance: &mut acceptance::Acceptance,
 ) -> Result<Option<Stop>> {
+    // This is declared before the disk, so that it outlives it.
+    let mut _closing = None;
     let shares = Shares::of(config.memory);
     let receivers: Result<Vec<_>, _> =
         (0..config.threads).map(|_| MailboxReceiver::new()).collect();
@@ -203,6 +208,9 @@ pub(crate) fn run_once(
                 .take_clients_when(&shared, LEADER_SEARCH_TIMEOUT, || shared.knows_leaders())?;
             Ok(supervise(&shared, acceptor))
         });
+        if let Ok(None | Some(Stop::Drained | Stop::Ticketed(_))) = ending {
+            _closing = exit_if_reads_hang(&config.dir);
+        }
         shared.tls_handshaker.send(None);
         shared.broadcast(|| Mail::Exit);
         // The allocator outlives a node's restart within the process.

@@ -76,6 +76,7 @@ pub use crate::{
     evidence::BOOT_ID,
     evidence::default_run_dir,
     fresh_marker::discard_if_unused,
+    read_probe::ReadProbe,
     salvage::{Salvaged, salvage},
 };
 use crate::{
@@ -252,7 +253,8 @@ impl Disk {
         }
         let (answers, stop_watching) = (read_probe::start(&config.dir)?, stop.clone());
         threads.spawn("watcher", move |shared| {
-            read_probe::watch(&answers, &shared.notifier, &stop_watching)
+            let report = |hang| shared.notifier.notify([DiskEvent::Reads { hang }]);
+            read_probe::watch(&answers, &stop_watching, report)
         })?;
         let dir = config.dir.join(layout::ENGINE);
         threads

@@ -5,10 +5,10 @@
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::Path, thread, time::Duration};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, bounded};
-use tallyport_model::{disk::DiskEvent, health::Slowness};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
+use tallyport_model::health::Slowness;
 
-use crate::{layout::IDENTITIES, notifier::Notifier};
+use crate::layout::IDENTITIES;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 
@@ -29,14 +29,28 @@ pub(crate) fn start(dir: &Path) -> io::Result<Receiver<()>> {
 }
 
 /// Reports each change. It counts intervals, so a pause of the whole process counts as only one.
-pub(crate) fn watch(answers: &Receiver<()>, notifier: &Notifier, stop: &Receiver<()>) {
+pub(crate) fn watch(answers: &Receiver<()>, stop: &Receiver<()>, report: impl Fn(bool)) {
     let (mut waited, mut hung) = (Duration::ZERO, false);
     while stop.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
         waited = if answers.try_recv().is_ok() { Duration::ZERO } else { waited + INTERVAL };
         let hang = waited >= Slowness::HUNG_AFTER;
         if std::mem::replace(&mut hung, hang) != hang {
-            notifier.notify([DiskEvent::Reads { hang }]);
+            report(hang);
         }
+    }
+}
+
+/// Watches a data directory's device until it is dropped, whether or not a disk is open there.
+pub struct ReadProbe {
+    _stop: Sender<()>,
+}
+
+impl ReadProbe {
+    /// `report` is told whenever reads have begun to hang, or have ceased to.
+    pub fn start(dir: &Path, report: impl Fn(bool) + Send + 'static) -> io::Result<ReadProbe> {
+        let (answers, (_stop, stop)) = (start(dir)?, bounded(0));
+        let thread = thread::Builder::new().name("disk-watcher".into());
+        thread.spawn(move || watch(&answers, &stop, report)).map(|_| ReadProbe { _stop })
     }
 }
 

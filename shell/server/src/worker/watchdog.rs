@@ -9,6 +9,7 @@
 
 use std::{
     fs,
+    path::Path,
     sync::{
         Arc, Mutex, Once,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -18,6 +19,7 @@ use std::{
 };
 
 use tallyport_model::activity::{self, Activities};
+use tallyport_storage::ReadProbe;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest legitimate turn, with the largest request that is allowed, takes about a tenth of this.
@@ -75,6 +77,17 @@ pub fn log_panics() {
 /// fails. Nothing else in that file unwraps an error of the operating system.
 fn is_failed_directory_sync(place: &str, message: &str) -> bool {
     place.contains("src/file_pipe_log/pipe.rs:") && message.contains("`Err` value: Os {")
+}
+
+/// A disk is closed by waiting for its threads, which a read may hold for ever. So a node that has been
+/// asked to stop ends without closing it if its reads hang, for as long as the probe is kept.
+pub fn exit_if_reads_hang(dir: &Path) -> Option<ReadProbe> {
+    let exit = |_| {
+        abort_even_if_log_blocks();
+        tracing::error!("the disk's reads hang, so the node stops as if it had been killed");
+        exit_at_once()
+    };
+    ReadProbe::start(dir, exit).ok()
 }
 
 /// Ends the process as a kill would, but with the status of any other failure. An ordinary exit
