@@ -5,6 +5,7 @@
 | [aborted-block-flushes-scripts](aborted-block-flushes-scripts.md) | `SCRIPT FLUSH` took effect although its block got `EXECABORT`. |
 | [assignment-reorders-lookups](assignment-reorders-lookups.md) | Two names silently exchanged the numbers that a metatable gave them. |
 | [bit-differs-from-redis](bit-differs-from-redis.md) | Fractions, and numbers from 2^51 up, were turned into other bits than in Redis. |
+| [blind-error-lacks-sha](blind-error-lacks-sha.md) | A failure that had gone by the second run, and was back at its commit, was reported in the words of that commit. |
 | [block-outgrows-compiled-scripts](block-outgrows-compiled-scripts.md) | A `MULTI` block whose scripts outweighed what a thread keeps compiled always got `OVERLOADED`. |
 | [cached-script-never-stored](cached-script-never-stored.md) | A script that a node first met during an outage, or from a reader, stayed in that node's memory alone. |
 | [cluster-scan-counts-twice](cluster-scan-counts-twice.md) | A cluster-mode client that asked every master for its keys got each key from each. |
@@ -27,10 +28,10 @@
 | [lister-changes-between-questions](lister-changes-between-questions.md) | This bug is open: a cluster-mode client with two masters gets each key twice if the duty to list passes from one to the other between its questions. |
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [long-chain-of-reads-refused](long-chain-of-reads-refused.md) | This bug is open: a script on its client's node gets an error beyond about 150 reads that each depend on the last, though it is within the limit on commands. |
-| [nested-gsub-overflows](nested-gsub-overflows.md) | This bug is open, and is a cost of writing replaced numbers as Redis does. |
+| [nested-gsub-overflows](nested-gsub-overflows.md) | The wrapper that writes replaced numbers as Redis does took a nested call from C, and deep in a script it is now written in Lua. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
 | [one-read-waits-for-script](one-read-waits-for-script.md) | This bug is open: an endless script adds under 10 ms to the p99 of other requests, but can delay a single one by more. |
-| [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | This bug is open: a script that reads ahead in `SCAN` can wait for a lost shard that lies beyond its last page. |
+| [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | A scan that runs ahead of its script now ends at a silent shard, once it has the page that was wanted. |
 | [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
 | [stalled-disk-keeps-lister](stalled-disk-keeps-lister.md) | When a lower address joined while the lowest one's disk hung, both counted all keys for as long as it hung. |
 | [every-master-by-hand](every-master-by-hand.md) | This bug is open: every master answers a plain redis-py connection, and one that takes the name `all-keys` after its program has fetched a map. |

@@ -13,7 +13,7 @@ use tallyport_model::{
     },
 };
 
-use super::calls::{self, Surroundings};
+use super::calls::{self, Surroundings, scan_ahead};
 use crate::{
     acl::Rights,
     error::{Error, NO_AGREED_TIME, Result, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN},
@@ -56,6 +56,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         written_keys: &written_keys,
         receivers: Some(&publications.receivers),
         forbids_guesses: snapshot.forbids_guesses,
+        checks_blind_calls: snapshot.suspects_blind_calls,
         other_lister: other_lister.clone(),
     };
     let (Expansion { mut steps, end }, side_effects) =
@@ -99,8 +100,14 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         ref end => matches!(end, ScriptEnd::Error(_)),
     };
     match end {
-        ScriptEnd::Listing(scope) => {
-            Err(plan.ask_for_script(Request::KeyScan(scope), Purpose::KeyScan(position, scope)))
+        ScriptEnd::Listing(wanted) => {
+            let (request, scope) = match scan_ahead::widen(wanted, &snapshot.key_scans) {
+                Some((wider, enough)) if !snapshot.forbids_guesses => {
+                    (Request::KeyScanAhead(wider, enough), wider)
+                }
+                _ => (Request::KeyScan(wanted), wanted),
+            };
+            Err(plan.ask_for_script(request, Purpose::KeyScan(position, scope)))
         }
         _ if snapshot.is_stale && !snapshot.seen.is_empty() => read(tried, plan),
         ScriptEnd::OutOfWork(_) | ScriptEnd::TooSlow if allowance < MAX_SCRIPT_WORK => {
@@ -121,7 +128,12 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         ScriptEnd::NeedsTime => Err(NO_AGREED_TIME.into()),
         ScriptEnd::TooSlow => Err(SCRIPT_TOO_SLOW.into()),
-        ScriptEnd::Forbidden(denial) => Err(denial.into()),
+        ScriptEnd::Forbidden(text) => match Error::from(text) {
+            denial if denial.is_denial() && snapshot.has_been_denied => {
+                Err(Error::Audited(denial.into_text().into_owned()))
+            }
+            refusal => Err(refusal),
+        },
         ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) if shares_commit => {
             add_steps(steps, &text, plan)?;
             end_with(ScriptOp::Stop(text), script, plan)
