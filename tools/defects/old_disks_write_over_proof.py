@@ -5,8 +5,8 @@ Seconds later the power fails everywhere, and all six come back. No read may mis
 docs/guarantees.md: "From five nodes up, two old or cloned disks of one shard are refused too."
 
 The two catch up in the map's group, which gives them new counts. The others keep the lost count only in memory
-(`former_count` in core/model/src/sync_clock/counts.rs), and store the new one over it. The two record their loss only beside a
-current witness of that shard (`note_lost_write` in core/replication/src/group/verifying_disk.rs), and there is none.
+(`former_count` in core/model/src/sync_clock/counts.rs), and store the new one over it. So the two must store what
+they were told with those writes, since no current witness of that shard is there to make them record it.
 In the control the power stays on, and the third replica just returns."""
 
 import shutil

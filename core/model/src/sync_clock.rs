@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::counts::{LostWrite, PAGED_COUNTS, Stamp, SyncCounts};
+pub use self::counts::{KEPT_LOSSES, LostWrite, PAGED_COUNTS, Stamp, SyncCounts};
 use crate::{GroupId, NodeId, disk::Recovered};
 
 /// What a disk that has no clock asks about, in place of a count. Only evidence shows that no write is lost.
@@ -27,6 +27,8 @@ pub struct SyncClock {
     pub counts: BTreeMap<NodeId, u64>,
     /// The counts that this disk has skipped between its runs. It is empty if the log has no clock.
     pub gaps: Vec<Range<u64>>,
+    /// The highest count of each kind of [`LostWrite`] of which this disk has been told, or zero.
+    pub losses: [u64; 2],
 }
 
 impl SyncClock {
@@ -36,6 +38,7 @@ impl SyncClock {
         if let Some(gaps) = stamp.gaps {
             self.gaps = gaps;
         }
+        self.losses = stamp.losses.unwrap_or(self.losses);
     }
 }
 

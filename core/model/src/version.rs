@@ -20,6 +20,7 @@ pub const GATES: &[Gate] = &[
     crate::wall_time::KERNELS,
     crate::pubsub::STEADY_ROUNDS,
     crate::sync_clock::PAGED_COUNTS,
+    crate::sync_clock::KEPT_LOSSES,
     crate::last_run::RESTART_NOTES,
     crate::backup::standby::FENCED_SETTINGS,
     crate::backup::standby::GAPLESS_FILL,

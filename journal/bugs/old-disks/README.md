@@ -41,7 +41,7 @@
 | [new-shards-of-two-histories](new-shards-of-two-histories.md) | **Fixed,** unless the trusted disks are at cluster version 1. |
 | [old-disk-after-replacement](old-disk-after-replacement.md) | Three nodes waited as four do if the old disk was from just after a replacement, so a replaced member no longer counts. |
 | [old-disk-without-remedy](old-disk-without-remedy.md) | A node whose disk a shard found old before the shard map did was not told to put its latest disk back. |
-| [old-disks-write-over-proof](old-disks-write-over-proof.md) | This bug is open: the proof that they are old is lost once they have written again. |
+| [old-disks-write-over-proof](old-disks-write-over-proof.md) | Two old disks that had been refused caught up in another group, and a power cut then erased the proof against them, so a disk now stores the lost count of which it is told. |
 | [old-machines-in-turn](old-machines-in-turn.md) | A disk that was told that it had been superseded only asked again, as after a reboot, so two such disks and a node that was behind lost acknowledged writes, and such a disk now counts as known to be old. |
 | [old-machines-return](old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |
 | [old-machines-same-address](old-machines-same-address.md) | Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones that differ in nothing which a node can see. |

@@ -20,6 +20,9 @@ use crate::{
 /// From this version on, a link passes on the counts of more than one page of slots.
 pub const PAGED_COUNTS: Gate = Gate { version: Version(2), forms: &[] };
 
+/// From this version on, a disk keeps the [losses](SyncClock::losses) of which it has been told.
+pub const KEPT_LOSSES: Gate = Gate { version: Version(2), forms: &["storage::log::stamp::Losses"] };
+
 /// A disk remembers exactly how this many of its runs ended. Earlier runs count as lost.
 const KEPT_GAPS: usize = 1024;
 /// A gap is at least this wide, so that it covers the rest of a run that was lost.
@@ -40,6 +43,7 @@ pub struct SyncCounts {
     /// The highest count of each kind of [`LostWrite`] that has been heard.
     heard_losses: [AtomicU64; 2],
     is_paged: AtomicBool,
+    keeps_losses: AtomicBool,
     /// The [sum](SyncCounts::sum_of_others) of the other nodes' counts that the disk has last been given.
     stamped_sum: AtomicU64,
 }
@@ -68,6 +72,7 @@ struct OwnWrites {
     next: u64,
     gaps: Vec<Range<u64>>,
     has_unstored_gap: bool,
+    stored_losses: [u64; 2],
 }
 
 impl OwnWrites {
@@ -88,6 +93,8 @@ pub struct Stamp {
     pub counts: Vec<(NodeId, u64)>,
     /// All of the disk's [gaps](SyncClock::gaps), if they have changed.
     pub gaps: Option<Vec<Range<u64>>>,
+    /// The disk's [losses](SyncClock::losses), if they have changed.
+    pub losses: Option<[u64; 2]>,
 }
 
 impl SyncCounts {
@@ -98,10 +105,12 @@ impl SyncCounts {
     pub fn begin(node: NodeId, stored: &SyncClock, wall: Timestamp) -> SyncCounts {
         let last = stored.counts.get(&node).copied().unwrap_or(0);
         let next = last + 1;
-        let mut own = OwnWrites { last, next, gaps: stored.gaps.clone(), has_unstored_gap: false };
+        let (gaps, stored_losses) = (stored.gaps.clone(), stored.losses);
+        let mut own = OwnWrites { last, next, gaps, has_unstored_gap: false, stored_losses };
         let opening_gap = next..wall.0.max(next + MIN_GAP);
         own.skip_to(opening_gap.end);
-        let counts = SyncCounts { own: Mutex::new(own), opening_gap, ..SyncCounts::default() };
+        let (own, heard_losses) = (Mutex::new(own), stored.losses.map(AtomicU64::new));
+        let counts = SyncCounts { own, opening_gap, heard_losses, ..SyncCounts::default() };
         counts.slot_for(node);
         stored.counts.iter().for_each(|(&node, &count)| counts.hear(node, count));
         counts.slots().for_each(|(_, slot)| slot.was_member.store(true, Relaxed));
@@ -135,6 +144,7 @@ impl SyncCounts {
     /// Forgets the counts of the nodes that have left this map.
     pub fn track(&self, map: &ShardMap) {
         self.is_paged.fetch_or(map.cluster_version().allows(PAGED_COUNTS), Relaxed);
+        self.keeps_losses.fetch_or(map.cluster_version().allows(KEPT_LOSSES), Relaxed);
         for (_, slot) in self.slots().filter(|&(number, _)| number != SyncCounts::OWN) {
             let is_member = map.members.contains_key(&slot.node);
             let was_member = slot.was_member.fetch_or(is_member, Relaxed);
@@ -175,6 +185,10 @@ impl SyncCounts {
         self.heard_losses[lost as usize].load(Relaxed)
     }
 
+    fn losses(&self) -> [u64; 2] {
+        self.heard_losses.each_ref().map(|count| count.load(Relaxed))
+    }
+
     /// Learns of a count whose slot is not at hand.
     pub fn hear(&self, node: NodeId, count: u64) {
         self.slot_for(node).into_iter().for_each(|slot| self.raise(slot, count));
@@ -207,12 +221,17 @@ impl SyncCounts {
             (own.last, own.next) = (own.next, own.next + 1);
             gaps = std::mem::take(&mut own.has_unstored_gap).then(|| own.gaps.clone());
         }
+        // The others will store this write's count over the lost one, and then only this disk can tell.
+        let losses = Some(self.losses()).filter(|&losses| {
+            self.keeps_losses.load(Relaxed)
+                && std::mem::replace(&mut own.stored_losses, losses) != losses
+        });
         let count = own.last;
         drop(own);
         self.stamped_sum.store(self.sum_of_others(), Relaxed);
         let others = self.known().filter(|&(number, ..)| number != SyncCounts::OWN);
         let counts = others.map(|(_, node, count)| (node, count)).chain([(slot.node, count)]);
-        Stamp { count, counts: counts.collect(), gaps }
+        Stamp { count, counts: counts.collect(), gaps, losses }
     }
 
     fn sum_of_others(&self) -> u64 {
@@ -249,6 +268,7 @@ impl Default for SyncCounts {
             opening_gap,
             heard_losses,
             is_paged,
+            keeps_losses: AtomicBool::default(),
             stamped_sum,
         }
     }

@@ -14,6 +14,7 @@ use crate::{OpenError, error::DiskError};
 
 const COUNTS: &[u8] = b"c";
 const GAPS: &[u8] = b"g";
+const LOSSES: &[u8] = b"l";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Counts(Vec<(NodeId, u64)>);
@@ -21,13 +22,17 @@ struct Counts(Vec<(NodeId, u64)>);
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Gaps(Vec<Range<u64>>);
 
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Losses([u64; 2]);
+
 #[cfg(test)]
-tallyport_golden::stored_types!(Counts, Gaps);
+tallyport_golden::stored_types!(Counts, Gaps, Losses);
 
 /// Reads the clock in `log`, and begins a run.
 pub(crate) fn begin_run(log: &Log, node: NodeId) -> Result<(SyncClock, SyncCounts), OpenError> {
     let (Counts(counts), Gaps(gaps)) = (read(log, COUNTS)?, read(log, GAPS)?);
-    let clock = SyncClock { counts: counts.into_iter().collect(), gaps };
+    let Losses(losses) = read(log, LOSSES)?;
+    let clock = SyncClock { counts: counts.into_iter().collect(), gaps, losses };
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let counts = SyncCounts::begin(node, &clock, Timestamp(wall.as_nanos() as u64));
     Ok((clock, counts))
@@ -39,7 +44,10 @@ pub(super) fn stamp(
     known: &SyncCounts,
     has_entries: bool,
 ) -> Result<u64, DiskError> {
-    let Stamp { count, counts, gaps } = known.stamp(has_entries);
+    let Stamp { count, counts, gaps, losses } = known.stamp(has_entries);
+    if let Some(losses) = losses {
+        batch.put(NODE, LOSSES.into(), codec::encode(&Losses(losses)))?;
+    }
     if let Some(gaps) = gaps {
         batch.put(NODE, GAPS.into(), codec::encode(&Gaps(gaps)))?;
     }

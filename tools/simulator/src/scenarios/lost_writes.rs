@@ -4,9 +4,10 @@ use tallyport_model::{
     Blob, GroupId,
     placement::{AdminAnswer, AdminRequest},
     request::{Answer, Outcome},
+    version::Version,
 };
 
-use super::cluster;
+use super::{cluster, cluster_with};
 use crate::{
     disk::Contents,
     faults::single::{read, write},
@@ -25,7 +26,10 @@ struct Story {
 
 impl Story {
     fn among(nodes: usize) -> Story {
-        let mut run = cluster(nodes);
+        Story::in_run(cluster(nodes))
+    }
+
+    fn in_run(mut run: Run) -> Story {
         let [first, second, third] = run.machines_of(SHARD)[..] else { panic!("three voters") };
         let key = run.unused_key(SHARD);
         Story { run, pair: [first, second], third, key }
@@ -211,6 +215,39 @@ fn that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle() {
     story.replace_disks(&snapshots);
     story.run.start_all(0..4);
     story.check_unread();
+}
+
+/// The pair is refused, catches up in its other groups, and then loses power with every other node.
+fn refuse_and_cut_power(version: Version) {
+    let mut story = Story::in_run(cluster_with(6, |it| (it.version, it.shards) = (version, 2)));
+    // The map's group must have all its voters, or the pair could not catch up in it.
+    let (voters, mut holders) = (story.run.machines_of(GroupId::MAP), story.run.machines_of(SHARD));
+    let outsider = (0..6).find(|it| !holders.contains(it)).unwrap();
+    holders.sort_by_key(|it| !voters.contains(it));
+    (story.pair, story.third) = ([holders[0], holders[1]], holders[2]);
+    assert!(!voters.contains(&story.third));
+    story.stop_third();
+    let snapshots = story.run.disks();
+    story.commit_through(outsider);
+    story.replace_disks(&snapshots);
+    story.run.start_all(story.pair);
+    story.run.pass(seconds(10)).unwrap();
+    (0..6).for_each(|machine| story.switch_off(machine));
+    story.run.start_all(0..6);
+    story.run.pass(seconds(5)).unwrap();
+    story.check_unread();
+}
+
+#[test]
+fn a_pair_that_was_refused_is_refused_after_a_power_cut_though_it_has_written_since() {
+    refuse_and_cut_power(Version::NEWEST);
+}
+
+/// An expected failure: journal/bugs/old-disks/old-disks-write-over-proof.md says why.
+#[test]
+#[should_panic(expected = "the old disks serve")]
+fn so_it_is_before_the_upgrade_is_finalized() {
+    refuse_and_cut_power(Version::FIRST);
 }
 
 #[test]
