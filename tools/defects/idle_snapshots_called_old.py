@@ -1,10 +1,10 @@
 """Seven nodes are idle, and no client is connected. Two nodes of a shard that do not vote in the shard map have snapshots taken
 of their volumes. Twelve seconds later they reboot on those, which lack no entry, vote or row. Their shards must serve.
 
-They served before c77b7e90. Promise 4: a majority runs.
+Promise 4: a majority runs.
 
-The planner saves the nodes' `sync_seq` every five seconds, which is an entry. The others hear its counts, and rewrite a record
-(`store_heard_counts` in core/node/src/replica_set.rs). That raises their `sync_seq`, so the planner calls the snapshots old
+The planner saves the nodes' `sync_seq` every five seconds, which is an entry. The others hear its counts, and store them.
+If that raised their `sync_seq`, the planner would call the snapshots old
 (`is_ahead_of` in core/placement/src/planner/liveness.rs). In the control they reboot on their own disks."""
 
 import shutil

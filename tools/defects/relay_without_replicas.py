@@ -3,8 +3,7 @@ The power fails everywhere two seconds after the last write. No read may miss th
 
 docs/guarantees.md: if a majority is old, "Tallyport refuses wherever a node that it can reach can tell".
 
-Counts are stored only with a write of a replica (`store_heard_counts` in core/node/src/replica_set.rs), so this node never
-stores any. In the control it keeps its power."""
+Counts were stored only with a write of a replica, so this node never stored any. In the control it keeps its power."""
 
 import shutil
 import signal

@@ -10,10 +10,11 @@ use crate::{
     last_run::LastRun,
     rows::{Change, Changes},
     step,
+    sync_clock::Hearsay,
     txn::receipt::Receipt,
 };
 
-stored_types!(Applied, ChangeRecord, Epoch, LastRun, Receipt);
+stored_types!(Applied, ChangeRecord, Epoch, Hearsay, LastRun, Receipt);
 
 #[test]
 fn the_changes_in_a_log_entry_match_their_golden_bytes() {

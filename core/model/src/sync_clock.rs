@@ -6,11 +6,11 @@
 
 mod counts;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::counts::{KEPT_LOSSES, LostWrite, PAGED_COUNTS, Stamp, SyncCounts};
+pub use self::counts::{KEPT_HEARSAY, KEPT_LOSSES, LostWrite, PAGED_COUNTS, Stamp, SyncCounts};
 use crate::{GroupId, NodeId, disk::Recovered};
 
 /// What a disk that has no clock asks about, in place of a count. Only evidence shows that no write is lost.
@@ -40,6 +40,20 @@ impl SyncClock {
         }
         self.losses = stamp.losses.unwrap_or(self.losses);
     }
+}
+
+/// What a node has heard since its last write, kept beside the log so that a power cut leaves it a witness.
+///
+/// No entry depends on it. So it is no part of the [`SyncClock`], and a copy that lacks it is not old.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hearsay {
+    counts: Vec<(NodeId, u64)>,
+    losses: [u64; 2],
+}
+
+impl Hearsay {
+    /// How often a disk [looks for news](SyncCounts::store_if_idle).
+    pub const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 }
 
 /// The node's own count when each replica was last known to be current.

@@ -21,6 +21,7 @@ pub const GATES: &[Gate] = &[
     crate::pubsub::STEADY_ROUNDS,
     crate::sync_clock::PAGED_COUNTS,
     crate::sync_clock::KEPT_LOSSES,
+    crate::sync_clock::KEPT_HEARSAY,
     crate::last_run::RESTART_NOTES,
     crate::backup::standby::FENCED_SETTINGS,
     crate::backup::standby::GAPLESS_FILL,

@@ -375,23 +375,6 @@ impl ReplicaSet {
         self.running.values_mut().for_each(|slot| slot.replica.check_progress(timeout, now));
     }
 
-    /// Has one replica write if none has, since each write stores the counts that the node has heard.
-    /// A full disk keeps its reserve for the writes that it must make.
-    pub fn store_heard_counts(&mut self, now: Instant) {
-        let is_due = self.lost_writes.must_store_counts(now) && !self.disk_full;
-        if !is_due || !self.iter().all(|replica| replica.raft.is_all_written()) {
-            return;
-        }
-        // A leader whose write hangs would step down, although it can still serve reads.
-        let current = self.running.iter_mut().filter(|(_, it)| it.replica.raft.is_disk_current());
-        if let Some((&group, slot)) = current
-            .min_by_key(|(_, it)| it.replica.raft.leader() == Some(it.replica.raft.replica()))
-        {
-            coverage::reached("an idle node stores the counts that it has heard");
-            slot.touch(group, &mut self.touched).raft.rewrite_record();
-        }
-    }
-
     /// Keeps the leaderships away while the disk has left a load unanswered for too long. That is renewed
     /// with each turn, and the replicas act on it at their next tick.
     pub fn note_read_wait(&mut self, wait: Duration) {

@@ -83,7 +83,6 @@ impl StatusReporter {
         }
         self.next = now + self.interval;
         replica_set.check_progress(self.stall_timeout, now);
-        replica_set.store_heard_counts(now);
         self.report_new_leaders(replica_set, router);
         let report = |replica: &Replica| {
             let doubt = replica.raft.doubt();

@@ -1,6 +1,6 @@
 # Snapshots of idle nodes are called old although they lack nothing
 
-This bug is open, and is a cost of storing heard counts.
+Storing heard counts was a write of the log, which made an idle node's snapshot look old, so they now go to a file of their own.
 
 **Who found it.** An independent model's attempt to break [the storing of heard counts](relay-forgets-in-power-cut.md).
 
@@ -8,9 +8,9 @@ This bug is open, and is a cost of storing heard counts.
 
 **The cause.** The planner writes an entry every five seconds, so the other nodes store its counts. That raises their `sync_seq`, by which the planner tells an old disk.
 
-**The fix.** None has been made. The wait is safe, and the bug that those writes cure lost acknowledged keys.
+**The fix.** The counts go to [a file beside the log](relay-without-replicas.md), which raises no `sync_seq`.
 
-**The test.** `tools/defects/idle_snapshots_called_old.py` is expected to fail.
+**The test.** `tools/defects/idle_snapshots_called_old.py` shows it.
 
 **Wrong guesses.** None.
 

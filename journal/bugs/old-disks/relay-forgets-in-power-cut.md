@@ -8,14 +8,14 @@ Two old disks served after a power cut, although a fourth node had heard of thei
 
 **The cause.** A node stored [the counts that it has heard](../../decisions/sync-clock.md) only with a write of one of its replicas. A node whose replicas were idle had them only in memory.
 
-**The fix.** Each worker looks twice a second. If counts have been heard, and no write has stored them since its last look, one replica whose disk is known to be current writes its record again. Such a replica could have made a write at any time, so nothing is stored that could not have been before.
+**The fix** is now [a file beside the log](relay-without-replicas.md). The rest of this entry describes the first fix, which that has replaced. Each worker looks twice a second. If counts have been heard, and no write has stored them since its last look, one replica whose disk is known to be current writes its record again. Such a replica could have made a write at any time, so nothing is stored that could not have been before.
 
 **Wrong guesses.** At first any replica that had no write pending could make it. On disks that hung, each idle leader then asked for one in turn and stepped down, which `followers_whose_logs_hang_stall_their_shard_until_they_resume` showed. A worker now asks only if none of its writes is pending, and prefers a follower.
 
-**The cost.** A node whose replicas are idle makes about one synced write a second for as long as other nodes write. Even an idle cluster makes one every five seconds, after the planner's own, so [recent snapshots of idle nodes are now called old](idle-snapshots-called-old.md). No format changed.
+**The cost.** A node whose replicas are idle makes about one synced write a second for as long as other nodes write. Even an idle cluster makes one every five seconds, after the planner's own, so [recent snapshots of idle nodes were called old](idle-snapshots-called-old.md). No format changed.
 
 **The tests.** `tools/defects/relay_forgets_in_power_cut.py`, and the simulator's `that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle`. The first two forms of that scenario passed without the fix, since the fourth node's replicas of other groups were writing.
 
 ## What is left
 
-The last second is still forgotten, which is a little more than [the case that no design prevents](heard-writes.md#what-is-left). A node whose disk is full makes no such write, so that its reserve lasts, and nor does one that has no current replica. `relay_without_replicas.py` shows that, and is expected to fail. A write that the log makes by itself, with no replica, would cover it.
+The last second is still forgotten, which is a little more than [the case that no design prevents](heard-writes.md#what-is-left). The file is a new stored form, so until the upgrade is finalized an idle node forgets, as in the last release. `it_remembers_before_the_upgrade_is_finalized` shows that, and is expected to fail.

@@ -11,6 +11,7 @@
 //! STAGGERED                 present if the files depend on writes that others have lost: see `sync_clock.rs`
 //! UNCHECKED                 the counts that other nodes have yet to confirm: see `sync_clock.rs`
 //! VERIFIED                  the node's count when each replica was last current: see `sync_clock.rs`
+//! HEARD, HEARD.copy         the counts that the node heard while it wrote nothing: see `sync_clock.rs`
 //! ACCEPTED                  present if the last start was given `--accept-partial-transactions`
 //! RECOVERY_KEY              a secret that the server writes at each start, for `tallyport recover`
 //! NEWCOMER                  kept by the server from a start without replicas until `/ready` first says 200

@@ -1,5 +1,5 @@
 //! The maintenance thread does the slow work that neither writer may wait for. It flushes the engine,
-//! truncates the log and watches free space.
+//! truncates the log, watches free space and stores what an idle node has heard.
 //!
 //! A log entry may be discarded only once the engine has flushed its effects, so this thread flushes
 //! before it asks replicas to trim their logs.
@@ -14,11 +14,12 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use tallyport_model::{
     GroupId, ReplicaId,
     disk::{Applied, DiskCompletion, DiskEvent, LogPressure},
+    sync_clock::Hearsay,
 };
 
 use crate::{Requester, Shared, error::DiskError, set_aside, watermarks::Watermarks};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Hearsay::CHECK_INTERVAL;
 /// A discard makes the log's thread copy that group's whole index of entries. For all groups at once
 /// that takes tens of milliseconds, so they are asked in turn, over at most this long.
 const MAX_TRIM_SPREAD: Duration = Duration::from_secs(2);
@@ -92,6 +93,7 @@ impl Maintenance<'_> {
         let Shared { space, directory, log, engine, .. } = self.shared;
         space.set_engine_needs(engine.space_needed());
         space.check();
+        crate::sync_clock::store_hearsay(self.shared);
         if log.size() > MIN_LOG_BYTES_FOR_BALLAST {
             space.grow_ballast(log.size());
         }

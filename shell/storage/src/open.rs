@@ -79,6 +79,7 @@ pub(crate) fn recover(
             && (file.evidence.id == last.evidence || originals.contains(&last.evidence))
     });
     let (sync_clock, sync_counts) = log::begin_run(&log, directory.node())?;
+    crate::sync_clock::recall_hearsay(&config.dir, directory.node(), &sync_counts);
     let sync_counts = Arc::new(sync_counts);
     let recovered = Recovered {
         sync_clock,

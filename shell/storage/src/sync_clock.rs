@@ -1,4 +1,5 @@
-//! The files that record an open question about the node's [`SyncCounts`], or a verdict against them.
+//! The files that record an open question about the node's [`SyncCounts`], or a verdict against them,
+//! and those that keep its [`Hearsay`].
 
 use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 
@@ -6,17 +7,42 @@ use serde::de::DeserializeOwned;
 use tallyport_model::{
     NodeId, codec,
     disk::Recovered,
-    sync_clock::{SyncCounts, VerifiedCounts},
+    sync_clock::{Hearsay, SyncCounts, VerifiedCounts},
 };
 
 use crate::{
-    Disk,
+    Disk, Shared,
     fs_util::{checksummed, if_found, read_if_found, sync_directory, verified, write_durably},
 };
 
 const STAGGERED: &str = "STAGGERED";
 const UNCHECKED: &str = "UNCHECKED";
 const VERIFIED: &str = "VERIFIED";
+/// Each is synced before the other is written, so a power cut tears only one.
+const HEARSAY: [&str; 2] = ["HEARD", "HEARD.copy"];
+
+/// Adds the stored hearsay to a run that is beginning. A file that cannot be read is only proof that is gone.
+pub(crate) fn recall_hearsay(dir: &Path, node: NodeId, counts: &SyncCounts) {
+    let files = HEARSAY.iter().filter_map(|name| std::fs::read(dir.join(name)).ok());
+    files.filter_map(|file| decode_own(node, &file)).for_each(|heard| counts.recall(&heard));
+}
+
+/// Stores the hearsay, if that is due. The files do not grow, so a full disk's reserve lasts.
+pub(crate) fn store_hearsay(shared: &Shared) {
+    shared.sync_counts.store_if_idle(|heard: Hearsay| {
+        let dir = &shared.config.dir;
+        let file = checksummed(&codec::encode(&(shared.directory.node(), heard)));
+        let paths = HEARSAY.map(|name| dir.join(name));
+        let is_new = !paths.iter().all(|path| path.exists());
+        let written = paths.iter().try_for_each(|path| write_durably(path, &file));
+        written.and_then(|()| if is_new { sync_directory(dir) } else { Ok(()) }).is_ok()
+    });
+}
+
+fn decode_own<T: DeserializeOwned>(own: NodeId, file: &[u8]) -> Option<T> {
+    let (node, contents) = codec::decode::<(NodeId, T)>(verified(file)?).ok()?;
+    (node == own).then_some(contents)
+}
 
 /// The file names its node, since a later one may be given the directory.
 pub(crate) fn is_staggered(dir: &Path, node: NodeId) -> io::Result<bool> {
@@ -45,13 +71,8 @@ impl Disk {
     fn unchecked_counts(&self, recovered: &Recovered) -> io::Result<Option<BTreeMap<NodeId, u64>>> {
         Ok(read_if_found(&self.shared.config.dir.join(UNCHECKED))?.map(|bytes| {
             // The present counts stand in for a damaged file's, or an earlier node's.
-            self.decode_own(&bytes).unwrap_or_else(|| recovered.sync_clock.counts.clone())
+            decode_own(self.node(), &bytes).unwrap_or_else(|| recovered.sync_clock.counts.clone())
         }))
-    }
-
-    fn decode_own<T: DeserializeOwned>(&self, file: &[u8]) -> Option<T> {
-        let (node, contents) = codec::decode::<(NodeId, T)>(verified(file)?).ok()?;
-        (node == self.node()).then_some(contents)
     }
 
     /// Fills in [`Recovered::verified_counts`], and keeps them for the next start if any replica must wait.
@@ -59,7 +80,8 @@ impl Disk {
         let dir = &self.shared.config.dir;
         let path = dir.join(VERIFIED);
         let file = read_if_found(&path)?;
-        let kept = file.as_ref().and_then(|bytes| self.decode_own(bytes)).unwrap_or_default();
+        let kept =
+            file.as_ref().and_then(|bytes| decode_own(self.node(), bytes)).unwrap_or_default();
         recovered.verified_counts = VerifiedCounts::new(self.node(), recovered, &kept);
         if !recovered.has_evidence() {
             let body = codec::encode(&(self.node(), &recovered.verified_counts.by_group));

@@ -539,7 +539,7 @@ impl Cluster {
         if node.is_some_and(|node| node != machine.node) {
             return;
         }
-        machine.disk.hear(&sync_counts);
+        machine.disk.hear(&sync_counts, self.now);
         self.trace.absorb((self.now, from, to, &bytes));
         let mut envelope: Envelope = codec::decode(&bytes).expect("what was encoded decodes");
         if self.network.storm.as_ref().is_some_and(|storm| storm.hides_clocks) {

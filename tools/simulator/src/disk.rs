@@ -16,7 +16,7 @@ use tallyport_model::{
     },
     last_run::{LastRun, RebootTicket, Seal},
     rows::{Query, Row},
-    sync_clock::{SyncClock, SyncCounts},
+    sync_clock::{Hearsay, SyncClock, SyncCounts},
 };
 
 pub use self::engine::Rows;
@@ -73,6 +73,7 @@ pub struct Contents {
     pub is_staggered: bool,
     pub unchecked_counts: Option<BTreeMap<NodeId, u64>>,
     pub verified_counts: BTreeMap<GroupId, u64>,
+    hearsay: Hearsay,
     /// The clusters from which files have been set aside.
     pub quarantined: Vec<ClusterId>,
     pub last_run: Option<LastRun>,
@@ -169,7 +170,7 @@ impl Contents {
     /// Makes the log like one that an earlier release wrote.
     #[cfg(test)]
     pub fn forget_sync_clock(&mut self) {
-        self.log.sync_clock = SyncClock::default();
+        (self.log.sync_clock, self.hearsay) = Default::default();
     }
 
     pub fn node_record(&mut self) -> Option<&mut bytes::Bytes> {
@@ -207,6 +208,7 @@ pub struct Disk {
     reads: VecDeque<(Time, Read)>,
     views: BTreeMap<(GroupId, u64), Rows>,
     next_flush: Time,
+    next_hearsay_check: Time,
     /// For each lane, the extra time that its work takes, and until when.
     slowness: [(Duration, Time); 3],
     /// Every sync fails for as long as this is set.
@@ -231,6 +233,7 @@ impl Disk {
             reads: VecDeque::new(),
             views: BTreeMap::new(),
             next_flush: Time::NEVER,
+            next_hearsay_check: Time::NEVER,
             slowness: Default::default(),
             fails_syncs: false,
             has_bad_blocks: false,
@@ -325,7 +328,7 @@ impl Disk {
             return Time::NEVER;
         }
         let queues = [due(&self.log_queue), due(&self.engine_queue), due(&self.reads)];
-        queues.into_iter().fold(self.next_flush, Time::min)
+        queues.into_iter().fold(self.next_flush.min(self.next_hearsay_check), Time::min)
     }
 
     /// Finishes the work that is due.
@@ -360,6 +363,16 @@ impl Disk {
                 }
             }
         }
+        if self.next_hearsay_check <= now {
+            self.next_hearsay_check = Time::NEVER;
+            self.sync_counts.store_if_idle(|heard| {
+                tallyport_model::coverage::reached(
+                    "an idle node stores the counts that it has heard",
+                );
+                self.contents.hearsay = heard;
+                true
+            });
+        }
         if self.next_flush <= now {
             self.next_flush = Time::NEVER;
             self.flush(&mut events);
@@ -379,7 +392,7 @@ impl Disk {
         self.reads.clear();
         self.views.clear();
         self.has_failed = false;
-        self.next_flush = Time::NEVER;
+        (self.next_flush, self.next_hearsay_check) = (Time::NEVER, Time::NEVER);
     }
 
     pub fn recover(&mut self, owner: NodeId) -> Recovered {
@@ -414,11 +427,13 @@ impl Disk {
     pub fn begin_run(&mut self, owner: NodeId, wall: Timestamp) -> SyncClock {
         let stored = self.contents.log.sync_clock.clone();
         self.sync_counts = SyncCounts::begin(owner, &stored, wall).into();
+        self.sync_counts.recall(&self.contents.hearsay);
         stored
     }
 
     /// Learns the counts that a packet carries.
-    pub fn hear(&mut self, counts: &[(NodeId, u64)]) {
+    pub fn hear(&mut self, counts: &[(NodeId, u64)], now: Time) {
+        self.next_hearsay_check = self.next_hearsay_check.min(now + Hearsay::CHECK_INTERVAL);
         counts.iter().for_each(|&(node, count)| self.sync_counts.hear(node, count));
     }
 

@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use super::SyncClock;
+use super::{Hearsay, SyncClock};
 use crate::{
     NodeId, Timestamp,
     placement::ShardMap,
@@ -22,6 +22,9 @@ pub const PAGED_COUNTS: Gate = Gate { version: Version(2), forms: &[] };
 
 /// From this version on, a disk keeps the [losses](SyncClock::losses) of which it has been told.
 pub const KEPT_LOSSES: Gate = Gate { version: Version(2), forms: &["storage::log::stamp::Losses"] };
+
+/// From this version on, an idle disk keeps its node's [`Hearsay`].
+pub const KEPT_HEARSAY: Gate = Gate { version: Version(2), forms: &["model::sync_clock::Hearsay"] };
 
 /// A disk remembers exactly how this many of its runs ended. Earlier runs count as lost.
 const KEPT_GAPS: usize = 1024;
@@ -44,8 +47,11 @@ pub struct SyncCounts {
     heard_losses: [AtomicU64; 2],
     is_paged: AtomicBool,
     keeps_losses: AtomicBool,
-    /// The [sum](SyncCounts::sum_of_others) of the other nodes' counts that the disk has last been given.
-    stamped_sum: AtomicU64,
+    keeps_hearsay: AtomicBool,
+    /// The [sum](SyncCounts::sum_of_heard) of what the disk has last been given.
+    stored_sum: AtomicU64,
+    /// It has been given that since it last [looked for news](SyncCounts::store_if_idle).
+    has_stored: AtomicBool,
 }
 
 /// When a node made a write that its disk no longer has. Only runs that wrote entries count.
@@ -109,12 +115,10 @@ impl SyncCounts {
         let mut own = OwnWrites { last, next, gaps, has_unstored_gap: false, stored_losses };
         let opening_gap = next..wall.0.max(next + MIN_GAP);
         own.skip_to(opening_gap.end);
-        let (own, heard_losses) = (Mutex::new(own), stored.losses.map(AtomicU64::new));
-        let counts = SyncCounts { own, opening_gap, heard_losses, ..SyncCounts::default() };
+        let counts = SyncCounts { own: Mutex::new(own), opening_gap, ..SyncCounts::default() };
         counts.slot_for(node);
-        stored.counts.iter().for_each(|(&node, &count)| counts.hear(node, count));
-        counts.slots().for_each(|(_, slot)| slot.was_member.store(true, Relaxed));
-        counts.stamped_sum.store(counts.sum_of_others(), Relaxed);
+        let stored_counts = stored.counts.clone().into_iter().collect();
+        counts.recall(&Hearsay { counts: stored_counts, losses: stored.losses });
         counts
     }
 
@@ -145,6 +149,7 @@ impl SyncCounts {
     pub fn track(&self, map: &ShardMap) {
         self.is_paged.fetch_or(map.cluster_version().allows(PAGED_COUNTS), Relaxed);
         self.keeps_losses.fetch_or(map.cluster_version().allows(KEPT_LOSSES), Relaxed);
+        self.keeps_hearsay.fetch_or(map.cluster_version().allows(KEPT_HEARSAY), Relaxed);
         for (_, slot) in self.slots().filter(|&(number, _)| number != SyncCounts::OWN) {
             let is_member = map.members.contains_key(&slot.node);
             let was_member = slot.was_member.fetch_or(is_member, Relaxed);
@@ -221,6 +226,7 @@ impl SyncCounts {
             (own.last, own.next) = (own.next, own.next + 1);
             gaps = std::mem::take(&mut own.has_unstored_gap).then(|| own.gaps.clone());
         }
+        self.note_stored(self.sum_of_heard());
         // The others will store this write's count over the lost one, and then only this disk can tell.
         let losses = Some(self.losses()).filter(|&losses| {
             self.keeps_losses.load(Relaxed)
@@ -228,21 +234,46 @@ impl SyncCounts {
         });
         let count = own.last;
         drop(own);
-        self.stamped_sum.store(self.sum_of_others(), Relaxed);
-        let others = self.known().filter(|&(number, ..)| number != SyncCounts::OWN);
-        let counts = others.map(|(_, node, count)| (node, count)).chain([(slot.node, count)]);
+        let counts = self.others().chain([(slot.node, count)]);
         Stamp { count, counts: counts.collect(), gaps, losses }
     }
 
-    fn sum_of_others(&self) -> u64 {
+    fn others(&self) -> impl Iterator<Item = (NodeId, u64)> {
         let others = self.known().filter(|&(number, ..)| number != SyncCounts::OWN);
-        others.fold(0, |sum, (.., count)| sum.wrapping_add(count))
+        others.map(|(_, node, count)| (node, count))
     }
 
-    /// Tells whether some count has been heard since the last stamp, by a mark that changes with the next.
-    pub fn outdated_stamp(&self) -> Option<u64> {
-        let stamped = self.stamped_sum.load(Relaxed);
-        (stamped != self.sum_of_others()).then_some(stamped)
+    /// Changes whenever the node hears anything that it must not forget.
+    fn sum_of_heard(&self) -> u64 {
+        self.others().map(|(_, count)| count).chain(self.losses()).fold(0, u64::wrapping_add)
+    }
+
+    /// Calls `store` if there is news, and nothing has been stored since the last call. The disk calls this
+    /// every [`Hearsay::CHECK_INTERVAL`], and `store` says whether it has succeeded.
+    pub fn store_if_idle(&self, store: impl FnOnce(Hearsay) -> bool) {
+        let sum = self.sum_of_heard();
+        let is_due = !self.has_stored.swap(false, Relaxed) && sum != self.stored_sum.load(Relaxed);
+        if is_due
+            && self.keeps_hearsay.load(Relaxed)
+            && store(Hearsay { counts: self.others().collect(), losses: self.losses() })
+        {
+            self.note_stored(sum);
+        }
+    }
+
+    fn note_stored(&self, sum: u64) {
+        self.stored_sum.store(sum, Relaxed);
+        self.has_stored.store(true, Relaxed);
+    }
+
+    /// Learns what an earlier run has stored. No link may have been opened yet.
+    pub fn recall(&self, heard: &Hearsay) {
+        heard.counts.iter().for_each(|&(node, count)| self.hear(node, count));
+        for (known, &count) in self.heard_losses.iter().zip(&heard.losses) {
+            known.fetch_max(count, Relaxed);
+        }
+        self.slots().for_each(|(_, slot)| slot.was_member.store(true, Relaxed));
+        self.stored_sum.store(self.sum_of_heard(), Relaxed);
     }
 
     /// Lets the links pass on the count of a write that has been synced.
@@ -260,7 +291,7 @@ impl SyncCounts {
 /// The counts of a node that has no disk.
 impl Default for SyncCounts {
     fn default() -> SyncCounts {
-        let (numbers, own, opening_gap, heard_losses, is_paged, stamped_sum) = Default::default();
+        let (numbers, own, opening_gap, heard_losses, is_paged, stored_sum) = Default::default();
         SyncCounts {
             pages: [const { OnceLock::new() }; PAGE],
             numbers,
@@ -269,7 +300,9 @@ impl Default for SyncCounts {
             heard_losses,
             is_paged,
             keeps_losses: AtomicBool::default(),
-            stamped_sum,
+            keeps_hearsay: AtomicBool::default(),
+            stored_sum,
+            has_stored: AtomicBool::default(),
         }
     }
 }
@@ -349,6 +382,29 @@ mod tests {
             write(&counts, &mut disk);
         }
         assert_eq!(disk.gaps.len(), KEPT_GAPS);
+    }
+
+    #[test]
+    fn news_is_stored_by_itself_only_if_no_write_has_stored_anything_lately() {
+        let counts = run(&SyncClock::default(), 1);
+        let look = |succeeds| {
+            let mut found = None;
+            counts.store_if_idle(|heard| found.replace(heard).is_none() && succeeds);
+            found
+        };
+        counts.hear(NodeId(2), 7);
+        assert_eq!(look(true), None, "the gate is shut");
+        counts.keeps_hearsay.store(true, Relaxed);
+        counts.stamp(false);
+        counts.hear(NODE, 5);
+        let heard = Some(Hearsay { counts: vec![(NodeId(2), 7)], losses: [5, 0] });
+        let looks = [true, false, true, true, true].map(look);
+        assert_eq!(looks, [None, heard.clone(), heard.clone(), None, None]);
+
+        let next = run(&SyncClock::default(), 2);
+        next.recall(&heard.unwrap());
+        assert_eq!(next.latest_heard(LostWrite::UpToLastRun), 5);
+        assert!(next.iter().eq([(1, NodeId(2), 7)]));
     }
 
     #[test]

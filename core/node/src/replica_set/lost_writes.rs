@@ -4,10 +4,10 @@
 //! messages are delivered. So a replica never counts a witness's answer without knowing what that witness
 //! has heard. No crash loses a write that was announced, so none of this delays a plain restart.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tallyport_model::{
-    GroupId, Instant,
+    GroupId,
     disk::Recovered,
     placement::{Role, ShardMap},
     replication::{Body, Credibility},
@@ -17,8 +17,6 @@ use tallyport_replication::Group;
 
 /// Among this many nodes, each is a voter of every group.
 const ALL_ARE_WITNESSES: usize = 3;
-/// Counts that no write has stored between two such checks get a write of their own.
-const STORE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct LostWrites {
     counts: Arc<SyncCounts>,
@@ -29,9 +27,6 @@ pub(super) struct LostWrites {
     has_bystanders: bool,
     /// The shard map judges the disk at this start, by its record of the node's runs.
     pub is_run_witnessed: bool,
-    next_store_check: Instant,
-    /// The [mark](SyncCounts::outdated_stamp) that the last check found.
-    outdated_stamp: Option<u64>,
 }
 
 impl LostWrites {
@@ -42,8 +37,6 @@ impl LostWrites {
             is_accepted: disk.is_accepted,
             has_bystanders: false,
             is_run_witnessed: false,
-            next_store_check: Instant(0),
-            outdated_stamp: None,
         }
     }
 
@@ -52,16 +45,6 @@ impl LostWrites {
         let roles = map.members.values().map(|member| member.role);
         let mut present = roles.filter(|role| matches!(role, Role::Active | Role::Leaving));
         self.has_bystanders = present.nth(ALL_ARE_WITNESSES).is_some();
-    }
-
-    /// Whether the node has heard of writes and made none since, so that a power cut would make it forget them.
-    pub fn must_store_counts(&mut self, now: Instant) -> bool {
-        if now < self.next_store_check {
-            return false;
-        }
-        self.next_store_check = now + STORE_CHECK_INTERVAL;
-        let outdated = self.counts.outdated_stamp();
-        mem::replace(&mut self.outdated_stamp, outdated) == outdated && outdated.is_some()
     }
 
     /// Tells a replica of any loss, before it takes this message.

@@ -138,22 +138,6 @@ impl Group {
         }
     }
 
-    /// Whether its disk is known not to have lost any write.
-    pub fn is_disk_current(&self) -> bool {
-        self.disk_status.is_current()
-    }
-
-    /// Whether its disk has made every write that it was asked for.
-    pub fn is_all_written(&self) -> bool {
-        self.writer.is_all_written(&self.ctx)
-    }
-
-    /// Writes the record again, for the sake of what the disk stores beside each write.
-    pub fn rewrite_record(&mut self) {
-        self.writer.mark_record_stale();
-        self.write(Discard::Nothing);
-    }
-
     /// The last entry that is readable in the engine.
     pub fn last_stored(&self) -> u64 {
         self.applier.stored()

@@ -217,6 +217,35 @@ fn that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle() {
     story.check_unread();
 }
 
+/// The only node that has heard of the lost write holds no replica, and loses power too.
+fn cut_power_of_bare_relay(version: Version) {
+    let mut story = Story::in_run(cluster_with(3, |it| (it.version, it.shards) = (version, 1)));
+    let relay = 3;
+    story.run.cluster.machines[relay].in_service = true;
+    story.run.start_all([relay]);
+    assert!([SHARD, GroupId::MAP].iter().all(|&it| !story.run.machines_of(it).contains(&relay)));
+    story.stop_third();
+    let snapshots = story.run.disks();
+    story.commit_through(relay);
+    story.run.pass(millis(1500)).unwrap();
+    (0..4).for_each(|machine| story.switch_off(machine));
+    story.replace_disks(&snapshots);
+    story.run.start_all(0..4);
+    story.check_unread();
+}
+
+#[test]
+fn so_does_one_that_has_no_replica() {
+    cut_power_of_bare_relay(Version::NEWEST);
+}
+
+/// An expected failure: journal/bugs/old-disks/relay-forgets-in-power-cut.md says why.
+#[test]
+#[should_panic(expected = "the old disks serve")]
+fn it_remembers_before_the_upgrade_is_finalized() {
+    cut_power_of_bare_relay(Version::FIRST);
+}
+
 /// The pair is refused, catches up in its other groups, and then loses power with every other node.
 fn refuse_and_cut_power(version: Version) {
     let mut story = Story::in_run(cluster_with(6, |it| (it.version, it.shards) = (version, 2)));
@@ -233,6 +262,8 @@ fn refuse_and_cut_power(version: Version) {
     story.run.start_all(story.pair);
     story.run.pass(seconds(10)).unwrap();
     (0..6).for_each(|machine| story.switch_off(machine));
+    // Packets that are still on their way would tell of the loss.
+    story.run.pass(millis(500)).unwrap();
     story.run.start_all(0..6);
     story.run.pass(seconds(5)).unwrap();
     story.check_unread();
