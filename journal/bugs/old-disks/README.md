@@ -7,7 +7,7 @@
 | [accepted-for-ever](accepted-for-ever.md) | `accept-partial-transactions` turned the check off at every start, so a line left in a file let half a trade through long afterwards. |
 | [advice-after-restart](advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
 | [announced-claim](announced-claim.md) | A third replica announced the claims of two rebooted ones faster than their slow link carried them, so each refused the other's for ever, and a claim is now announced only once its number is in use. |
-| [bystander-ignores-acceptance](bystander-ignores-acceptance.md) | This bug is open, and the last release does not have it. |
+| [bystander-ignores-acceptance](bystander-ignores-acceptance.md) | The flag did not count on a node that had only waited for those which refused, and now does if the machine vouches for its files. |
 | [claim-spends-evidence](claim-spends-evidence.md) | A restarted replica gave up its seal or evidence for a claim that a hanging disk never granted, and now keeps them unless the claim is refused. |
 | [clone-among-five](clone-among-five.md) | Among five voters, a clone took part on the word of three, and the fourth could still lead with the original and one of those three, so now every other voter must grant a claim. |
 | [clone-beside-promotion](clone-beside-promotion.md) | A voter that a clone had not asked could count the original during a change of members, and commits were lost, so votes now carry the incarnations, and a replica that learns of one gives up what it had counted. |
