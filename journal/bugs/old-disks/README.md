@@ -22,6 +22,7 @@
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [heard-writes](heard-writes.md) | Only nodes that had rebooted compared their counts of writes, so a node now takes any count of its own that it lacks as proof that it was rolled back. |
 | [idle-snapshots-called-old](idle-snapshots-called-old.md) | Storing heard counts was a write of the log, which made an idle node's snapshot look old, so they now go to a file of their own. |
+| [relay-starts-late](relay-starts-late.md) | Rebooted nodes waited only for a majority of each group, so two old disks could serve before another node told of their loss, and they now wait briefly for every member. |
 | [relay-without-replicas](relay-without-replicas.md) | A node that had no replica never stored the counts that it had heard, and now keeps them in a file. |
 | [killed-pair-spends-evidence](killed-pair-spends-evidence.md) | Processes that were killed a second after each start, while the shard map was down, later waited for an operator. |
 | [lost-write-still-witness](lost-write-still-witness.md) | Two old disks of three served beside a node that had heard of their later writes, so a disk that has lost a write is now no witness until its own silence ends. |

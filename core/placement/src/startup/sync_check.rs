@@ -283,12 +283,20 @@ impl SyncCheck {
         let is_any_lost = self.answers.values().any(|loss| *loss != Loss::default());
         if self.is_staggered || is_any_lost && self.has_any_group_lost(false) {
             self.refuse();
+        } else if self.awaits_member(now) {
+            // Any member may have heard of a write that this disk has lost, and tells of it with its answer.
         } else if !self.has_any_group_lost(true) {
             (self.stage, self.next_round) = (Stage::Open, None);
             self.effects.push(Effect::Ended);
         } else if matches!(self.stage, Stage::Waiting(until) if now >= until) {
             self.stage = Stage::Open;
         }
+    }
+
+    fn awaits_member(&self, now: Instant) -> bool {
+        let mut members = self.map.iter().flat_map(|map| &map.members);
+        matches!(self.stage, Stage::Waiting(until) if now < until)
+            && members.any(|(node, it)| !it.role.is_gone() && !self.answers.contains_key(node))
     }
 
     /// Whether a commit may be gone, if the nodes that have not answered have lost writes or have not.

@@ -1,5 +1,7 @@
 //! Two replicas of a shard commit without the third, and reboot on snapshots from before that.
 
+use std::time::Duration;
+
 use tallyport_model::{
     Blob, GroupId,
     placement::{AdminAnswer, AdminRequest},
@@ -218,7 +220,7 @@ fn that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle() {
 }
 
 /// The only node that has heard of the lost write holds no replica, and loses power too.
-fn cut_power_of_bare_relay(version: Version) {
+fn cut_power_of_bare_relay(version: Version, its_delay: Duration) {
     let mut story = Story::in_run(cluster_with(3, |it| (it.version, it.shards) = (version, 1)));
     let relay = 3;
     story.run.cluster.machines[relay].in_service = true;
@@ -230,20 +232,27 @@ fn cut_power_of_bare_relay(version: Version) {
     story.run.pass(millis(1500)).unwrap();
     (0..4).for_each(|machine| story.switch_off(machine));
     story.replace_disks(&snapshots);
-    story.run.start_all(0..4);
+    (0..relay).for_each(|machine| story.run.cluster.start(machine));
+    story.run.pass(its_delay).unwrap();
+    story.run.start_all([relay]);
     story.check_unread();
 }
 
 #[test]
 fn so_does_one_that_has_no_replica() {
-    cut_power_of_bare_relay(Version::NEWEST);
+    cut_power_of_bare_relay(Version::NEWEST, Duration::ZERO);
+}
+
+#[test]
+fn it_is_heard_though_it_starts_a_moment_after_the_others() {
+    cut_power_of_bare_relay(Version::NEWEST, millis(300));
 }
 
 /// An expected failure: journal/bugs/old-disks/relay-forgets-in-power-cut.md says why.
 #[test]
 #[should_panic(expected = "the old disks serve")]
 fn it_remembers_before_the_upgrade_is_finalized() {
-    cut_power_of_bare_relay(Version::FIRST);
+    cut_power_of_bare_relay(Version::FIRST, Duration::ZERO);
 }
 
 /// The pair is refused, catches up in its other groups, and then loses power with every other node.
