@@ -20,6 +20,8 @@ def check():
         cluster.start(RELAY)
         eventually(20, lambda: len(cluster.status()["nodes"]) < 4 and "three nodes", "joining")
         cluster.settle()
+        # The snapshots must list the fourth node, and a map that gives a node no work is saved within ten seconds.
+        time.sleep(11)
         _, leader, holders = cluster.locate("key")
         if RELAY in holders:
             raise SetUpFailed("the fourth node was given a replica")
@@ -43,7 +45,10 @@ def check():
         shutil.rmtree(f"{cluster.memory}/{third}")
         for node in pair:
             cluster.roll_back_volume(node, cluster.root / f"copy{node}")
-        cluster.start(*lost, third)
+        # A node that is not yet up cannot be reached.
+        cluster.start(*set(lost) - set(pair))
+        cluster.client(RELAY).insist("PING")
+        cluster.start(*pair, third)
         for _ in range(4):
             time.sleep(2)
             reply = cluster.client(RELAY)("MGET", *keys)

@@ -18,6 +18,8 @@ use crate::{
 };
 
 const SHARD: GroupId = GroupId(0);
+/// A node may take this long to save a map that gives it no work.
+const MAP_SAVED: Duration = Duration::from_secs(10);
 
 struct Story {
     run: Run,
@@ -220,11 +222,12 @@ fn that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle() {
 }
 
 /// The only node that has heard of the lost write holds no replica, and loses power too.
-fn cut_power_of_bare_relay(version: Version, its_delay: Duration) {
+fn cut_power_of_bare_relay(version: Version, membership: Duration, its_delay: Duration) {
     let mut story = Story::in_run(cluster_with(3, |it| (it.version, it.shards) = (version, 1)));
     let relay = 3;
     story.run.cluster.machines[relay].in_service = true;
     story.run.start_all([relay]);
+    story.run.pass(membership).unwrap();
     assert!([SHARD, GroupId::MAP].iter().all(|&it| !story.run.machines_of(it).contains(&relay)));
     story.stop_third();
     let snapshots = story.run.disks();
@@ -240,19 +243,26 @@ fn cut_power_of_bare_relay(version: Version, its_delay: Duration) {
 
 #[test]
 fn so_does_one_that_has_no_replica() {
-    cut_power_of_bare_relay(Version::NEWEST, Duration::ZERO);
+    cut_power_of_bare_relay(Version::NEWEST, MAP_SAVED, Duration::ZERO);
 }
 
 #[test]
 fn it_is_heard_though_it_starts_a_moment_after_the_others() {
-    cut_power_of_bare_relay(Version::NEWEST, millis(300));
+    cut_power_of_bare_relay(Version::NEWEST, MAP_SAVED, millis(300));
+}
+
+/// An expected failure: journal/bugs/old-disks/relay-starts-late.md says why.
+#[test]
+#[should_panic(expected = "the old disks serve")]
+fn so_it_is_if_it_had_only_just_joined() {
+    cut_power_of_bare_relay(Version::NEWEST, Duration::ZERO, millis(300));
 }
 
 /// An expected failure: journal/bugs/old-disks/relay-forgets-in-power-cut.md says why.
 #[test]
 #[should_panic(expected = "the old disks serve")]
 fn it_remembers_before_the_upgrade_is_finalized() {
-    cut_power_of_bare_relay(Version::FIRST, Duration::ZERO);
+    cut_power_of_bare_relay(Version::FIRST, MAP_SAVED, Duration::ZERO);
 }
 
 /// The pair is refused, catches up in its other groups, and then loses power with every other node.
