@@ -397,12 +397,12 @@ mod tests {
         counts.keeps_hearsay.store(true, Relaxed);
         counts.stamp(false);
         counts.hear(NODE, 5);
-        let heard = Some(Hearsay { counts: vec![(NodeId(2), 7)], losses: [5, 0] });
+        let heard = Hearsay { counts: vec![(NodeId(2), 7)], losses: [5, 0] };
         let looks = [true, false, true, true, true].map(look);
-        assert_eq!(looks, [None, heard.clone(), heard.clone(), None, None]);
+        assert_eq!(looks, [None, Some(heard.clone()), Some(heard.clone()), None, None]);
 
         let next = run(&SyncClock::default(), 2);
-        next.recall(&heard.unwrap());
+        next.recall(&heard);
         assert_eq!(next.latest_heard(LostWrite::UpToLastRun), 5);
         assert!(next.iter().eq([(1, NodeId(2), 7)]));
     }
