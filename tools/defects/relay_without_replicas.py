@@ -3,8 +3,7 @@ The power fails everywhere two seconds after the last write. No read may miss th
 
 docs/guarantees.md: if a majority is old, "Tallyport refuses wherever a node that it can reach can tell".
 
-Counts are stored only with a write of a replica (`store_heard_counts` in core/node/src/replica_set.rs), so this node never
-stores any. In the control it keeps its power."""
+Counts were stored only with a write of a replica, so this node never stored any. In the control it keeps its power."""
 
 import shutil
 import signal
@@ -21,6 +20,8 @@ def check():
         cluster.start(RELAY)
         eventually(20, lambda: len(cluster.status()["nodes"]) < 4 and "three nodes", "joining")
         cluster.settle()
+        # The snapshots must list the fourth node, and a map that gives a node no work is saved within ten seconds.
+        time.sleep(11)
         _, leader, holders = cluster.locate("key")
         if RELAY in holders:
             raise SetUpFailed("the fourth node was given a replica")
@@ -44,7 +45,10 @@ def check():
         shutil.rmtree(f"{cluster.memory}/{third}")
         for node in pair:
             cluster.roll_back_volume(node, cluster.root / f"copy{node}")
-        cluster.start(*lost, third)
+        # A node that is not yet up cannot be reached.
+        cluster.start(*set(lost) - set(pair))
+        cluster.client(RELAY).insist("PING")
+        cluster.start(*pair, third)
         for _ in range(4):
             time.sleep(2)
             reply = cluster.client(RELAY)("MGET", *keys)

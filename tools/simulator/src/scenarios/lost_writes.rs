@@ -1,12 +1,15 @@
 //! Two replicas of a shard commit without the third, and reboot on snapshots from before that.
 
+use std::time::Duration;
+
 use tallyport_model::{
     Blob, GroupId,
     placement::{AdminAnswer, AdminRequest},
     request::{Answer, Outcome},
+    version::Version,
 };
 
-use super::cluster;
+use super::{cluster, cluster_with};
 use crate::{
     disk::Contents,
     faults::single::{read, write},
@@ -15,6 +18,8 @@ use crate::{
 };
 
 const SHARD: GroupId = GroupId(0);
+/// A node may take this long to save a map that gives it no work.
+const MAP_SAVED: Duration = Duration::from_secs(10);
 
 struct Story {
     run: Run,
@@ -25,7 +30,10 @@ struct Story {
 
 impl Story {
     fn among(nodes: usize) -> Story {
-        let mut run = cluster(nodes);
+        Story::in_run(cluster(nodes))
+    }
+
+    fn in_run(mut run: Run) -> Story {
         let [first, second, third] = run.machines_of(SHARD)[..] else { panic!("three voters") };
         let key = run.unused_key(SHARD);
         Story { run, pair: [first, second], third, key }
@@ -211,6 +219,85 @@ fn that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle() {
     story.replace_disks(&snapshots);
     story.run.start_all(0..4);
     story.check_unread();
+}
+
+/// The only node that has heard of the lost write holds no replica, and loses power too.
+fn cut_power_of_bare_relay(version: Version, membership: Duration, its_delay: Duration) {
+    let mut story = Story::in_run(cluster_with(3, |it| (it.version, it.shards) = (version, 1)));
+    let relay = 3;
+    story.run.cluster.machines[relay].in_service = true;
+    story.run.start_all([relay]);
+    story.run.pass(membership).unwrap();
+    assert!([SHARD, GroupId::MAP].iter().all(|&it| !story.run.machines_of(it).contains(&relay)));
+    story.stop_third();
+    let snapshots = story.run.disks();
+    story.commit_through(relay);
+    story.run.pass(millis(1500)).unwrap();
+    (0..4).for_each(|machine| story.switch_off(machine));
+    story.replace_disks(&snapshots);
+    (0..relay).for_each(|machine| story.run.cluster.start(machine));
+    story.run.pass(its_delay).unwrap();
+    story.run.start_all([relay]);
+    story.check_unread();
+}
+
+#[test]
+fn so_does_one_that_has_no_replica() {
+    cut_power_of_bare_relay(Version::NEWEST, MAP_SAVED, Duration::ZERO);
+}
+
+#[test]
+fn it_is_heard_though_it_starts_a_moment_after_the_others() {
+    cut_power_of_bare_relay(Version::NEWEST, MAP_SAVED, millis(300));
+}
+
+/// An expected failure: journal/bugs/old-disks/relay-starts-late.md says why.
+#[test]
+#[should_panic(expected = "the old disks serve")]
+fn so_it_is_if_it_had_only_just_joined() {
+    cut_power_of_bare_relay(Version::NEWEST, Duration::ZERO, millis(300));
+}
+
+/// An expected failure: journal/bugs/old-disks/relay-forgets-in-power-cut.md says why.
+#[test]
+#[should_panic(expected = "the old disks serve")]
+fn it_remembers_before_the_upgrade_is_finalized() {
+    cut_power_of_bare_relay(Version::FIRST, MAP_SAVED, Duration::ZERO);
+}
+
+/// The pair is refused, catches up in its other groups, and then loses power with every other node.
+fn refuse_and_cut_power(version: Version) {
+    let mut story = Story::in_run(cluster_with(6, |it| (it.version, it.shards) = (version, 2)));
+    // The map's group must have all its voters, or the pair could not catch up in it.
+    let (voters, mut holders) = (story.run.machines_of(GroupId::MAP), story.run.machines_of(SHARD));
+    let outsider = (0..6).find(|it| !holders.contains(it)).unwrap();
+    holders.sort_by_key(|it| !voters.contains(it));
+    (story.pair, story.third) = ([holders[0], holders[1]], holders[2]);
+    assert!(!voters.contains(&story.third));
+    story.stop_third();
+    let snapshots = story.run.disks();
+    story.commit_through(outsider);
+    story.replace_disks(&snapshots);
+    story.run.start_all(story.pair);
+    story.run.pass(seconds(10)).unwrap();
+    (0..6).for_each(|machine| story.switch_off(machine));
+    // Packets that are still on their way would tell of the loss.
+    story.run.pass(millis(500)).unwrap();
+    story.run.start_all(0..6);
+    story.run.pass(seconds(5)).unwrap();
+    story.check_unread();
+}
+
+#[test]
+fn a_pair_that_was_refused_is_refused_after_a_power_cut_though_it_has_written_since() {
+    refuse_and_cut_power(Version::NEWEST);
+}
+
+/// An expected failure: journal/bugs/old-disks/old-disks-write-over-proof.md says why.
+#[test]
+#[should_panic(expected = "the old disks serve")]
+fn so_it_is_before_the_upgrade_is_finalized() {
+    refuse_and_cut_power(Version::FIRST);
 }
 
 #[test]
