@@ -1,7 +1,7 @@
 # The time in scripts
 
 **Conclusion.** `TIME` in a script, or in a block that writes, is read from a wall clock after every earlier commit on its keys. If the agreed time shows that clock to be wrong, the agreed time is told instead.
-The other options were argued, not built.
+On fields and members that are written unseen, [their leader compares the times](#fields-and-members). The other options were argued, not built.
 
 ## The problem
 
@@ -23,6 +23,30 @@ The clock is read after each batch of input, and not only as a turn begins, sinc
 
 A session [reads the keys first](../../core/redis/src/client/time_order.rs), then takes the time, and commits only if no key has been written since that read.
 
+## Fields and members
+
+Many scripts must be able to write different fields or members of one key at once, so such a key cannot be checked by its version.
+
+| option | verdict |
+|---|---|
+| The session lists what each command overwrites, and checks those values | It was built, and needed seven patches. It still missed [a value that came back](../bugs/clocks/time-runs-back-after-take.md), and made [trims take turns](../bugs/clocks/timed-trims-conflict.md). |
+| The leader keeps the latest time of each key | Scripts on different members would refuse each other whenever they arrived out of order. |
+| The leader refuses a change to any member that was written since the read | Scripts that raise one score would take turns, though their times rise. |
+| [The leader refuses such a change unless the writer had an earlier time](../../core/shard/src/eval/plan/timed.rs) | Chosen. |
+
+A commit up to the read's timestamp had reached the leader before the read, so its time has been passed on and is earlier. Every later commit is in the undo log, with its time if it carried one. If the log does not reach back so far, the leader refuses. So a new leader needs to inherit nothing.
+What a transaction changes comes from its evaluation. Only two things depend on the command: a field or score that is only added to is spared, and `HSETNX` and `ZADD NX` count even where they change nothing.
+
+These are the calls served in two seconds to 600 callers, on three real nodes, in one run each on a shared machine.
+
+| each script across shards | by values | by the leader |
+|---|---|---|
+| stamps its own member | 7,293 | 11,526 |
+| raises one score with `GT` | 8,570 | 9,999 |
+| trims stamps that are 20 ms old | 763, and 338 refused | 11,946 |
+| saves its own field of 50 KB | 1,717 | 4,659 |
+| stamps one shared field | 1,040, and 108 refused | 1,298, and 73 refused |
+
 ## Between nodes
 
 Two clocks can differ by less than the agreed time shows, and a node whose own clock is wrong tells the earliest agreed time. Either [took the time back](../bugs/clocks/time-runs-back-across-shards.md) by up to a tenth of a second or so. Only the last option was built.
@@ -38,8 +62,8 @@ Two clocks can differ by less than the agreed time shows, and a node whose own c
 
 ## What is left
 
-- In a session, an add, a lifetime or a change to a set is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md). Only [a lifetime that deletes its key](../bugs/clocks/time-runs-back-after-expire-zero.md) can replace a stored time.
-- The time can run back [in a stamp that is taken away](../bugs/clocks/time-runs-back-after-take.md), and [after a restart beside a slow clock](../bugs/clocks/time-runs-back-beside-slow-clock.md).
-- Before version 2 is active, no told time is passed on, a clause on another shard is not ordered, and two scripts that a node of the previous release sends to two leaders may be told two times.
+- In a session, an add or a lifetime is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md). Nor is a write that changes nothing.
+- The time can run back [after a restart beside a slow clock](../bugs/clocks/time-runs-back-beside-slow-clock.md).
+- Before version 2 is active, no told time is passed on, neither a clause on another shard nor a field that is written unseen is ordered, and two scripts that a node of the previous release sends to two leaders may be told two times.
 - Transactions across shards that lock different fields of one key may commit in another order than their times.
 - A leader of the previous release tells the time at which the request came.

@@ -5,8 +5,7 @@ and must never find an earlier time than it has stored. All clocks are right. In
 docs/reference/scripts.md: `TIME` "is never earlier than the time that those were told", and "a change to a field or a score that it
 overwrites or removes makes it run again". journal/decisions/time-in-scripts.md says of lifetimes: "None of them replaces a stored time."
 
-Cause: `Step::has_order` (core/model/src/txn/step/script.rs) is false for every `WriteOp::Expire`, even one that deletes its key at
-once, and `removes_unnamed` (core/redis/src/client/time_order.rs) knows only ranges and pops."""
+The cause, now fixed: the session guessed from the commands which members a script removes, and took no lifetime for a removal."""
 
 from __future__ import annotations
 

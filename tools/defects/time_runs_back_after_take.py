@@ -5,8 +5,8 @@ In the control the consumer only reads the stamp.
 docs/reference/scripts.md: `TIME` "is read after every earlier commit on the script's keys, and is never earlier than the time that
 those were told", and "a change to a field or a score that it overwrites or removes makes it run again".
 
-Cause: `TimeOrder::checks` (core/redis/src/client/time_order.rs) compares a stamp by its value. One that was missing, was then
-written with a later time, and was taken away again, passes for unchanged."""
+The cause, now fixed: `TimeOrder::checks` (core/redis/src/client/time_order.rs) compared a stamp by its value. One that was missing, was then
+written with a later time, and was taken away again, passed for unchanged."""
 
 from __future__ import annotations
 

@@ -5,8 +5,7 @@ same script without the trim. The last release and c77b7e90 run both at one rate
 docs/known-bugs.md allows such a script "as little as a quarter of the rate". docs/reference/scripts.md names no trim among the
 writes for which "the whole key counts after all".
 
-Cause: `removes_unnamed` (core/redis/src/client/time_order.rs) checks the whole key for every `RemoveSpan`, even one whose scores
-are far below any time that a concurrent script can store."""
+The cause, now fixed: the session checked the whole key for every `RemoveSpan`, even one that removed nothing."""
 
 from __future__ import annotations
 

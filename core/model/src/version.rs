@@ -15,6 +15,7 @@ pub const GATES: &[Gate] = &[
     crate::split::FROZEN_ROWS,
     crate::placement::INHERITED_SHARDS,
     crate::step::UNTOLD_TIME,
+    crate::step::TIMED_WRITES,
     crate::told_time::TOLD_TIME,
     crate::replication::TOLD_RESERVE,
     crate::wall_time::KERNELS,

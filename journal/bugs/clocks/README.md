@@ -53,10 +53,10 @@
 | [spinning-expiry](spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [gap-dated-early](gap-dated-early.md) | Drift between two clocks could leave a subscriber connected although it had missed a message, and a gap's age now has a margin. |
 | [deletion-called-off](deletion-called-off.md) | A snapshot could include an overdue key, if the time became doubtful while that key was being loaded. |
-| [time-runs-back-after-expire-zero](time-runs-back-after-expire-zero.md) | This bug is open, and the last release has it too. |
+| [time-runs-back-after-expire-zero](time-runs-back-after-expire-zero.md) | A script that deleted a sorted set with `EXPIRE key 0`, and stored its time there, replaced a later one. |
 | [time-runs-back-after-range-removal](time-runs-back-after-range-removal.md) | A script that removed members without naming them, and added its own, replaced a later time with an earlier one. |
 | [time-runs-back-after-removal](time-runs-back-after-removal.md) | A removal and an add were each unordered, and together they replaced a later time with an earlier one. |
-| [time-runs-back-after-take](time-runs-back-after-take.md) | This bug is open: a field that was missing, was written, and is missing again passes for unchanged. |
+| [time-runs-back-after-take](time-runs-back-after-take.md) | A field that was missing, was written, and was missing again passed for unchanged. |
 | [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | This bug is open, and is a cost of telling the earlier of two clocks. |
 | [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
 | [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
@@ -72,4 +72,4 @@
 | [small-errors](small-errors.md) | This bug is open: an error that is within the allowance for reading another clock misdates commits, and shortens or lengthens lifetimes. |
 | [time-runs-back-across-shards](time-runs-back-across-shards.md) | A blind write of a field was not ordered by its time, and nothing ordered the times of two nodes' clocks. |
 | [timed-slot-never-commits](timed-slot-never-commits.md) | Each try expected its field to be new, found that it was not, and then took a new time and so another field. |
-| [timed-trims-conflict](timed-trims-conflict.md) | This bug is open, and is a cost of keeping the time in order. The last release does not have it. |
+| [timed-trims-conflict](timed-trims-conflict.md) | The removal of a range had its whole key checked, even if it removed nothing. |

@@ -14,4 +14,4 @@ A script that removed members without naming them, and added its own, replaced a
 
 **Wrong guesses.** That the removal of a range never replaces a stored time.
 
-**The cost.** Timed scripts across shards that trim one sorted set now take turns on it, as those that read it do. That [costs most of their rate](timed-trims-conflict.md).
+**The cost.** Timed scripts across shards that trimmed one sorted set took turns on it, which [cost most of their rate](timed-trims-conflict.md) until the leader made the check.

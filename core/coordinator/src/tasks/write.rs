@@ -280,6 +280,7 @@ impl Write {
                 }
                 self.has_used_admission = true;
                 self.withhold_unordered_time(context);
+                self.drop_timed_checks(context);
                 self.choose_lock_order(context, now);
                 let anchor = self.choose_anchor(context, now);
                 self.prepare(anchor, deadline, context, clock);

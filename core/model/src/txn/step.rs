@@ -6,10 +6,11 @@ mod keyspace;
 mod priority;
 mod reply;
 mod script;
+mod timed;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{edit::*, keyspace::*, reply::ReplyToken, script::*};
+pub use self::{edit::*, keyspace::*, reply::ReplyToken, script::*, timed::*};
 use crate::{
     Blob, Timestamp, codec,
     collections::{Access, CollectionOp},
@@ -414,7 +415,7 @@ pub enum Reason {
     NotFloat,
     /// An edit would make a string longer than [`MAX_VALUE_BYTES`].
     TooLong,
-    /// An [`Op::Unchanged`] or a [`ScriptOp::Returned`] failed.
+    /// An [`Op::Unchanged`], a [`ScriptOp::Returned`] or a [`Timed`] check failed.
     /// This alone is never an outcome, and never uses up an ID.
     Outdated,
 }

@@ -183,16 +183,16 @@ impl ReadModifyWrite {
             (response, _) => response,
         };
         match (response, self.ending.take()) {
-            (Response::Answer(Answer::Snapshot { at, outputs }), _)
+            (Response::Answer(Answer::Snapshot { at, .. }), _)
                 if self.time_order.stage == Stage::Reading =>
             {
-                self.time_order.end_read(at, outputs);
+                self.time_order.stage = Stage::AwaitingTime(at);
                 return Ok(Next::AskTime(self));
             }
             (Response::Moment(moment), _)
-                if let Stage::AwaitingTime(at) = self.time_order.stage =>
+                if let Stage::AwaitingTime(since) = self.time_order.stage =>
             {
-                self.time_order.stage = Stage::Dated(at);
+                self.time_order.stage = Stage::Dated { since, time: moment.told };
                 self.restart(moment);
                 self.plan.scripts().into_iter().for_each(Scripts::note_later_time);
             }

@@ -7,6 +7,7 @@ mod memo;
 mod need;
 mod order;
 mod spent;
+mod timed;
 mod trial;
 
 use std::{cell::RefCell, collections::BTreeMap};
@@ -311,6 +312,9 @@ impl Plan {
             return Err(too_large);
         }
         let (mut evaluation, outputs) = self.run(cache, Spent::new(false), |_, _| true)?;
+        if self.has_script_ops() {
+            self.check_times(&evaluation, cache)?;
+        }
         evaluation.outputs = Order::restore(self.order(), outputs);
         let is_too_large = self.is_too_large_to_log(&evaluation, cache.records_history, cache);
         if is_too_large { Err(too_large) } else { Ok(evaluation) }
@@ -503,11 +507,15 @@ impl Plan {
         cache: &mut Cache,
         outbox: &mut Outbox,
     ) {
+        let times = self.has_script_ops().then(|| self.times());
         for (&key, overlay) in
             self.keys.iter().zip(evaluation.overlays).filter(|(_, overlay)| overlay.written)
         {
             let shared = |field: Option<&Blob>| self.only_adds(requests, key, field);
             cache.commit(key, overlay, stamp, shared, outbox);
+            if let Some(&time) = times.as_ref().and_then(|times| times.get(&key)) {
+                cache.note_told(stamp.at, time);
+            }
         }
     }
 

@@ -20,6 +20,7 @@ use tallyport_model::{
     protocol::{Attempt, RequestId},
     request::Receipt,
     rows::{Query, Range, Row},
+    step::Timed,
 };
 
 use self::{
@@ -39,7 +40,7 @@ use crate::{
         header::{self, KeyMeta, Value},
         key::{Key, Part},
         overlay::Overlay,
-        undo_log::UndoLog,
+        undo_log::{Undo, UndoLog},
     },
     outbox::Outbox,
     row_keys::{self, FieldKey, KeyRow, Space},
@@ -374,6 +375,24 @@ impl Cache {
             written,
             is_counted,
         ));
+    }
+
+    /// Notes the time that the latest commit, at `at`, was told.
+    pub fn note_told(&mut self, at: Timestamp, time: Timestamp) {
+        let (_, id, entries, ..) = self.commits.back_mut().expect("it follows a commit");
+        let told = Undo::Told { time, entries: *entries };
+        self.keys[id.0 as usize].remember(at, told, &mut self.undo_log);
+        *entries += 1;
+    }
+
+    /// See [`Key::may_have_later_write`].
+    pub fn may_have_later_write(
+        &self,
+        id: KeyId,
+        timed: &Timed,
+        is_chosen: impl Fn(&FieldKey) -> bool,
+    ) -> bool {
+        self[id].may_have_later_write(timed, is_chosen, &self.undo_log, &self.cost)
     }
 
     /// The key as it was at `at`, unless that is too long ago.

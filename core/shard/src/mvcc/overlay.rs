@@ -92,7 +92,9 @@ impl Overlay {
         let field = op.field();
         let is_hash = self.meta.kind == CollectionKind::HASH;
         if !is_hash && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
-            return Err(Reason::WrongType);
+            // A timed check leaves that failure to the write, which has a position to blame.
+            let is_timed = matches!(op, Op::Script(op) if matches!(**op, ScriptOp::Timed(_)));
+            return if is_timed { Ok(Output::Nil) } else { Err(Reason::WrongType) };
         }
         let flag = |set: bool| Output::Integer(set.into());
         let text = |value: Option<Blob>| value.map_or(Output::Nil, Output::String);
@@ -147,8 +149,10 @@ impl Overlay {
             // Its plan runs this, with all of its overlays.
             Op::Keyspace(_) => return Err(Reason::Error),
             Op::Script(op) => match &**op {
-                // Its plan compares the output.
-                ScriptOp::Returned { .. } | ScriptOp::Declare { .. } => Output::Nil,
+                // Its plan makes these checks.
+                ScriptOp::Returned { .. } | ScriptOp::Timed(_) | ScriptOp::Declare { .. } => {
+                    Output::Nil
+                }
                 ScriptOp::Reply(reply) => Output::Reply(reply.clone()),
                 ScriptOp::Stop(_) => return Err(Reason::Error),
                 ScriptOp::Run(_) => return Err(Reason::Outdated),
@@ -251,6 +255,7 @@ impl Overlay {
                 self.fields.insert(FieldKey::new(*place, name.clone()), was.clone());
             }
             Undo::KeyMeta { was } => self.meta = *was,
+            Undo::Told { .. } => {}
             Undo::Added { field, amount } => {
                 // A field that is not loaded is one that this reader did not ask for.
                 if let Ok(Some(sum)) = self.get(key, field.as_ref()) {

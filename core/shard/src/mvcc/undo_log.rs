@@ -35,6 +35,11 @@ pub enum Undo {
     KeyMeta {
         was: KeyMeta,
     },
+    /// Undoes nothing. So many entries before it are those of a transaction that was told this time.
+    Told {
+        time: Timestamp,
+        entries: usize,
+    },
 }
 
 /// One key's entries.
@@ -100,7 +105,7 @@ impl UndoRecord {
             Undo::String { was } | Undo::Field { was, .. } => {
                 was.as_ref().map_or(0, Blob::heap_bytes)
             }
-            Undo::Added { .. } | Undo::KeyMeta { .. } => 0,
+            Undo::Added { .. } | Undo::KeyMeta { .. } | Undo::Told { .. } => 0,
         };
         size_of::<UndoRecord>() + held
     }

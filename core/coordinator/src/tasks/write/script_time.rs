@@ -5,13 +5,22 @@
 
 use tallyport_model::{
     Timestamp,
-    step::{Op, ScriptOp, Step, UNTOLD_TIME},
+    step::{Op, ScriptOp, Step, TIMED_WRITES, UNTOLD_TIME},
 };
 
 use super::Write;
 use crate::context::TaskContext;
 
 impl Write {
+    /// The last release knows no such check, and keeps no order in the time either.
+    pub(super) fn drop_timed_checks(&mut self, context: &TaskContext) {
+        if !context.routes.directory.as_ref().is_some_and(|it| it.allows(TIMED_WRITES)) {
+            for batch in &mut self.shard_batches.batches {
+                batch.steps.retain(|step| step.timed().is_none());
+            }
+        }
+    }
+
     pub(super) fn withhold_unordered_time(&mut self, context: &TaskContext) {
         let batches = &mut self.shard_batches.batches;
         let shards_with =

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Op, Output, Reason, Step, StepError, UnixMillis, WriteOp};
+use super::{Op, Output, Reason, Step, StepError, Timed, UnixMillis, WriteOp};
 use crate::{
     Blob, Timestamp,
     collections::{List, OrderedKind},
@@ -48,18 +48,28 @@ pub enum ScriptOp {
     /// Is expanded by its shard's leader. It fails with [`Reason::Outdated`]
     /// if it needs more than that shard has.
     Run(Script),
+    /// Keeps the time in order on the fields or members that its transaction writes.
+    Timed(Timed),
 }
 
 impl ScriptOp {
     pub(super) fn field(&self) -> Option<&Blob> {
-        if let ScriptOp::Returned { field, .. } = self { field.as_ref() } else { None }
+        match self {
+            ScriptOp::Returned { field, .. } | ScriptOp::Timed(Timed { field, .. }) => {
+                field.as_ref()
+            }
+            _ => None,
+        }
     }
 
     pub(super) fn writes(&self) -> bool {
         match self {
             ScriptOp::Declare { may_write } => *may_write,
             ScriptOp::Run(script) => script.writes == Writes::Allowed,
-            ScriptOp::Returned { .. } | ScriptOp::Reply(_) | ScriptOp::Stop(_) => false,
+            ScriptOp::Returned { .. }
+            | ScriptOp::Reply(_)
+            | ScriptOp::Stop(_)
+            | ScriptOp::Timed(_) => false,
         }
     }
 
@@ -69,7 +79,7 @@ impl ScriptOp {
         match self {
             ScriptOp::Returned { output, .. } => output.size(),
             ScriptOp::Reply(text) | ScriptOp::Stop(text) => text.len(),
-            ScriptOp::Declare { .. } => 0,
+            ScriptOp::Declare { .. } | ScriptOp::Timed(_) => 0,
             ScriptOp::Run(script) => {
                 EXPANDED_BYTES + script.arguments.iter().map(|it| it.len()).sum::<usize>()
             }

@@ -1,6 +1,6 @@
 //! Making a new version of a key from an overlay, and rebuilding an old version as one.
 
-use tallyport_model::{Blob, Timestamp, coverage, integer, rows::Change};
+use tallyport_model::{Blob, Timestamp, coverage, integer, rows::Change, step::Timed};
 
 use super::Key;
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
         undo_log::{Chain, Undo, UndoLog, UndoRecord},
     },
     outbox::Outbox,
-    row_keys,
+    row_keys::{self, FieldKey},
 };
 
 impl Key {
@@ -26,6 +26,37 @@ impl Key {
             }
         }
         Some(overlay)
+    }
+
+    /// Whether a commit that may have had a later time than this check's has written a chosen row.
+    pub fn may_have_later_write(
+        &self,
+        &Timed { since, time, .. }: &Timed,
+        is_chosen: impl Fn(&FieldKey) -> bool,
+        undo_log: &UndoLog,
+        cost: &Cost,
+    ) -> bool {
+        let mut earlier_entries = 0;
+        let is_later_write = |past: &UndoRecord| {
+            cost.charge(1, 0);
+            if earlier_entries > 0 {
+                earlier_entries -= 1;
+                return false;
+            }
+            match &past.undo {
+                _ if past.at <= since => false,
+                Undo::Told { time: theirs, entries } => {
+                    earlier_entries = if *theirs < time { *entries } else { 0 };
+                    false
+                }
+                Undo::Field { place, name, .. } => is_chosen(&FieldKey::new(*place, name.clone())),
+                Undo::Added { field: Some(name), .. } => is_chosen(&FieldKey::of(name.clone())),
+                Undo::String { .. } | Undo::Added { field: None, .. } => true,
+                Undo::KeyMeta { .. } => false,
+            }
+        };
+        since < self.known_from
+            || undo_log.walk(self.past).take_while(|past| past.highest > since).any(is_later_write)
     }
 
     /// Whether the key can still be [rewound](Key::rewind) once `overlay` has been committed.
@@ -105,7 +136,7 @@ impl Key {
         }
     }
 
-    fn remember(&mut self, at: Timestamp, undo: Undo, undo_log: &mut UndoLog) {
+    pub fn remember(&mut self, at: Timestamp, undo: Undo, undo_log: &mut UndoLog) {
         undo_log.remember(&mut self.past, UndoRecord { at, highest: self.version, undo });
     }
 

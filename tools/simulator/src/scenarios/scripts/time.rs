@@ -163,6 +163,92 @@ fn a_script_that_is_overtaken_on_a_field_that_it_never_reads_is_told_a_later_tim
     }
 }
 
+/// Runs a script that writes `k` unseen, and `others` just before it commits. Returns how often it tried.
+fn tries_when_overtaken(run: &mut Run, script: &str, others: &[&str]) -> usize {
+    let [key] = keys_on(run, [0]);
+    let eval = |script: &str| {
+        let script = script.replace("'k'", &format!("'{key}'"));
+        format!(r#"EVAL "{NOW_IN_MICROS} {script}" 0"#)
+    };
+    let mut tries = 0;
+    let reply = Caller::new().say_amid(run, &eval(script), |run, request| {
+        tries += usize::from(commits(request, &key));
+        if commits(request, &key) && tries == 1 {
+            others.iter().for_each(|other| assert_eq!(say(run, &eval(other)), "nil"));
+        }
+    });
+    assert_eq!(reply, "nil");
+    tries
+}
+
+#[test]
+fn a_script_runs_again_if_it_would_write_over_a_later_time_however_it_writes() {
+    let run = &mut cluster(3);
+    let [post, add] =
+        ["redis.call('HSET', 'k', 'due', now)", "redis.call('ZADD', 'k', now, 'due')"];
+    let replace =
+        |removal: &str| format!("redis.call({removal}) redis.call('ZADD', 'k', now, now)");
+    for (script, then) in [
+        (post, "redis.call('HDEL', 'k', 'due')"),
+        (post, "redis.call('DEL', 'k')"),
+        (add, "redis.call('ZPOPMIN', 'k')"),
+        ("redis.call('ZADD', 'k', 'GT', -now, 'due')", ""),
+        ("redis.call('ZADD', 'k', 'NX', now, 'due')", ""),
+        ("redis.call('HSETNX', 'k', 'due', now)", ""),
+        ("redis.call('ZREM', 'k', 'due') redis.call('ZINCRBY', 'k', now, 'due')", ""),
+        (&replace("'EXPIRE', 'k', 0"), ""),
+        (&replace("'ZREMRANGEBYSCORE', 'k', 0, 'inf'"), ""),
+    ] {
+        assert_eq!(tries_when_overtaken(run, script, &[script, then]), 2, "{script} {then}");
+    }
+}
+
+#[test]
+fn a_script_is_not_held_up_by_later_times_that_it_leaves_alone() {
+    let run = &mut cluster(3);
+    for script in [
+        "redis.call('ZADD', 'k', 'GT', now, 'latest')",
+        "redis.call('ZREMRANGEBYSCORE', 'k', 0, 9) redis.call('ZADD', 'k', now, now)",
+        "redis.call('ZINCRBY', 'k', 1, 'guild') redis.call('ZADD', 'k', now, now)",
+        "redis.call('HINCRBY', 'k', 'count', 1) redis.call('HSET', 'k', now, 1, 'state', 'open')",
+    ] {
+        assert_eq!(tries_when_overtaken(run, script, &[script]), 1, "{script}");
+    }
+}
+
+#[test]
+fn a_script_runs_again_if_its_leader_has_forgotten_who_overtook_it() {
+    let run = &mut cluster(3);
+    let (command, mut tries) =
+        (format!(r#"EVAL "{NOW_IN_MICROS} redis.call('HSET', 'h', 'due', now)" 0"#), 0);
+    Caller::new().say_amid(run, &command, |run, request| {
+        tries += usize::from(commits(request, "h"));
+        if commits(request, "h") && tries == 1 {
+            say(run, &command);
+            say(run, "HDEL h due");
+            run.pass(crate::rng::millis(1300)).unwrap();
+        }
+    });
+    assert_eq!(tries, 2);
+}
+
+/// An expected failure: journal/bugs/clocks/time-runs-back-after-take.md says why.
+#[test]
+#[should_panic(expected = "an earlier time has replaced a later one")]
+fn a_field_keeps_its_order_before_the_upgrade_is_finalized() {
+    let run = &mut cluster_with(3, |setup| {
+        setup.tuning.shard.evaluator = Some(tallyport_redis::evaluate_script);
+        (setup.skew, setup.version) =
+            (Default::default(), tallyport_model::version::Version::FIRST);
+    });
+    run.pass(crate::rng::seconds(3)).unwrap();
+    let post = "redis.call('HSET', 'k', 'due', now)";
+    assert!(
+        tries_when_overtaken(run, post, &[post]) > 1,
+        "an earlier time has replaced a later one"
+    );
+}
+
 /// The list's leader and the session take turns, while one machine's clock is off by so many milliseconds.
 #[test]
 fn the_time_does_not_run_back_between_nodes_whose_clocks_differ() {
