@@ -5,8 +5,8 @@ the list run back by about a second. In the control node 2 starts with the other
 docs/reference/scripts.md: `TIME` "is never earlier than the time that those were told, even if the nodes' clocks differ. It goes
 back only if most clocks are set back by over half a second."
 
-Cause: of two clocks that differ, `Timestamp::corrected` (core/model/src/types/time.rs) now tells the earlier, on both nodes. It
-relies on `ToldTime` to hold `TIME` until that has caught up, but the told time is only in memory."""
+The cause, now fixed: of two clocks that differ, `Timestamp::corrected` (core/model/src/types/time.rs) told the earlier. It
+relied on `ToldTime` to hold `TIME` until that has caught up, but the told time is only in memory."""
 
 from __future__ import annotations
 

@@ -150,9 +150,10 @@ impl Worker {
         self.ctx.router.clock.set_wall_after_input(wall);
     }
 
-    /// What `TIME` is to tell a session's block or script, given this node's `own` wall clock.
+    /// What `TIME` is to tell a session's block or script, given this node's `own` wall clock. It is zero
+    /// if the clocks are too far apart.
     pub fn tell_time(&self, now: Instant, own: Timestamp) -> Timestamp {
-        self.ctx.router.clock.tell_time(now, own).unwrap_or(own)
+        self.ctx.router.clock.tell_time(now, own).unwrap_or_default()
     }
 
     /// Bounds on the wall time that this node and others agree on.

@@ -120,13 +120,19 @@ pub struct Moment {
     pub now: Instant,
     /// By this node's own wall clock, in nanoseconds since 1970. It may be wrong by any amount.
     pub wall: Timestamp,
-    /// What `TIME` tells a block or a script, if enough clocks agree.
+    /// What `TIME` tells a block or a script. It is zero unless enough clocks agree closely.
     pub told: Timestamp,
     /// The earliest and the latest that the time can be, in milliseconds since 1970, if
     /// [enough clocks agree](tallyport_model::wall_time).
     pub agreed: Option<[i64; 2]>,
     /// Differs between calls that are answered at the same time, so that their random draws do.
     pub serial: u64,
+}
+
+impl Moment {
+    pub(crate) fn can_tell_time(&self) -> bool {
+        self.agreed.is_some() && self.told > Timestamp(0)
+    }
 }
 
 /// Where a key lives. Nodes are named by their client addresses.

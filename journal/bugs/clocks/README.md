@@ -57,7 +57,7 @@
 | [time-runs-back-after-range-removal](time-runs-back-after-range-removal.md) | A script that removed members without naming them, and added its own, replaced a later time with an earlier one. |
 | [time-runs-back-after-removal](time-runs-back-after-removal.md) | A removal and an add were each unordered, and together they replaced a later time with an earlier one. |
 | [time-runs-back-after-take](time-runs-back-after-take.md) | A field that was missing, was written, and was missing again passed for unchanged. |
-| [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | This bug is open, and is a cost of telling the earlier of two clocks. |
+| [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | Two nodes told the earlier of their clocks, although that was the wrong one. |
 | [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
 | [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
 | [time-runs-back-under-id](time-runs-back-under-id.md) | A leader could tell a script a time up to a millisecond before that of the script before it. |

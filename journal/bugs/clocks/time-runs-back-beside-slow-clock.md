@@ -1,6 +1,6 @@
-# `TIME` runs back after a restart beside a slow clock
+# `TIME` ran back after a restart beside a slow clock
 
-This bug is open, and is a cost of [telling the earlier of two clocks](time-runs-back-when-third-returns.md).
+Two nodes [told the earlier of their clocks](time-runs-back-when-third-returns.md), although that was the wrong one.
 
 **Who found it.** An independent model's second attempt to break [the order of the time](../../decisions/time-in-scripts.md).
 
@@ -8,10 +8,10 @@ This bug is open, and is a cost of [telling the earlier of two clocks](time-runs
 
 **The cause.** Two nodes cannot tell which of their clocks is wrong, and the time that was last told is only in memory.
 
-**The fix.** None has been made. The earlier fix is kept, since its bug took only a fast clock and one node's restart. Refusing `TIME` while only two clocks are heard, and they differ by over 300 ms, would end both, and has not been tried.
+**The fix.** `TIME` in a script or a block is refused unless the agreed time is known to within half a second. That is as far as a told time is passed on and believed. No answer would be right: the earlier clock can be behind a time that was told, and the later one ahead of the next.
 
-**The test.** `tools/defects/time_runs_back_beside_slow_clock.py` is expected to fail.
+**The tests.** `tools/defects/time_runs_back_beside_slow_clock.py`, and the simulator's `the_time_is_not_told_while_the_only_two_clocks_differ`.
 
 **Wrong guesses.** None.
 
-**The cost.** None.
+**The cost.** While a node hears only one other clock, and the two are between half a second and two seconds apart, such scripts and blocks get `UNAVAILABLE`. They already did beyond two seconds. Other scripts are served.

@@ -14,4 +14,4 @@ While one node was away, the other two told the time of a clock that was 1.5 sec
 
 **Wrong guesses.** None.
 
-**The cost.** Beside a slow clock and no third, `TIME` can be up to two seconds slow.
+**The cost.** Beside a slow clock and no third, `TIME` could be up to two seconds slow. Beyond half a second it is [now refused](time-runs-back-beside-slow-clock.md).

@@ -202,9 +202,10 @@ impl Clock {
         self.tell_time(self.base.1, self.wall_after_input)
     }
 
-    /// The same for a session, which has just read this node's `own` wall clock.
+    /// The same for a session, which has just read this node's `own` wall clock. If the clocks are further
+    /// apart than a [told time](ToldTime) is passed on for, any choice could be behind one that was told.
     pub fn tell_time(&self, now: Instant, own: Timestamp) -> Option<Timestamp> {
-        let agreed = self.agreed_wall(now);
+        let agreed = Some(self.agreed_wall(now)).filter(|it| it.is_narrow())?;
         Some(self.told.tell(own.corrected(agreed.if_agreed()?), agreed.latest))
     }
 

@@ -349,7 +349,7 @@ impl ReadModifyWrite {
         // Only a lone `TIME` tells this node's own clock.
         let has_scripts = self.scripts.is_some() || self.plan.scripts().is_ok();
         let mut told = moment;
-        if self.block.open || has_scripts {
+        if (self.block.open || has_scripts) && moment.can_tell_time() {
             told.wall = moment.told;
         }
         // A script's lifetimes count from no earlier than the time that it is told.

@@ -123,7 +123,7 @@ impl<'a> Invocation<'a> {
             if !tallyport_lua::has_time_to_run() {
                 return Err(await_turn(SHORT_SCRIPT_WORK, plan));
             }
-            return in_session::run(&script, plan);
+            return in_session::run(&Script { wall: moment.told, ..script }, plan);
         }
         let may_write = script.writes == Writes::Allowed;
         plan.ask(self.keys.get(0).ok_or(Error::Deferred)?, ScriptOp::Run(script).into())?;

@@ -42,7 +42,9 @@ impl Plan {
     /// is [kept in order](crate::client::time_order).
     pub fn tell_time(&mut self) -> Result<Timestamp> {
         if self.is_in_block() {
-            self.now()?;
+            if !self.moment()?.can_tell_time() {
+                return Err(NO_AGREED_TIME.into());
+            }
             // A leader would tell the block's scripts another time.
             if self.scripts().is_ok() {
                 self.run_scripts_here()?;

@@ -50,9 +50,6 @@ pub fn evaluate_script(
 ) -> Expansion {
     let (mut expansion, side_effects) =
         expand(script, position, work, try_step, Surroundings::default());
-    if side_effects.has_told_time && script.wall == Timestamp(0) {
-        expansion.end = ScriptEnd::NeedsTime;
-    }
     // Only its session can tell the audit log.
     if let Some(denial) = side_effects.denial {
         expansion.end = forbidden(denial);

@@ -270,3 +270,22 @@ fn the_time_does_not_run_back_between_nodes_whose_clocks_differ() {
         }
     }
 }
+
+/// A third clock could side with either, and the time that was last told does not outlive a restart.
+#[test]
+fn the_time_is_not_told_while_the_only_two_clocks_differ() {
+    for (error, is_told) in [(0, true), (200, true), (1500, false)] {
+        let run = &mut cluster(3);
+        run.cluster.setup.skew = crate::rng::seconds(100);
+        run.cluster.machines[1].process.as_mut().unwrap().wall_error = crate::rng::millis(error);
+        run.cluster.crash(2);
+        run.pass(crate::rng::seconds(8)).unwrap();
+        let [list, other] = keys_on(run, [0, 1]);
+        let (alone, across) = (stamp(&format!("1 {list}")), stamp(&format!("2 {list} {other}")));
+        for command in [&alone, &across, "MULTI; TIME; INCR n; EXEC"] {
+            let reply = say(run, command);
+            assert_eq!(!reply.contains("UNAVAILABLE"), is_told, "{error} ms: {command}: {reply}");
+        }
+        assert_eq!(say(run, r#"EVAL "return redis.call('SADD', 's', 1)" 1 s"#), "1");
+    }
+}
