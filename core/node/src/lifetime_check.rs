@@ -23,7 +23,7 @@ use crate::router::Router;
 
 /// Another clock may be this far ahead. A node takes a reading for its own time if drift explains
 /// the difference, so a healthy cluster needs some allowance.
-const TOLERANCE: Duration = Duration::from_millis(20);
+const TOLERANCE: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct LifetimeCheck {

@@ -64,7 +64,7 @@ pub struct Timestamp(
 );
 
 /// A suspension that is shorter than this is not told from drift.
-const LEAST_SLEEP: Duration = Duration::from_millis(20);
+const LEAST_SLEEP: Duration = Duration::from_millis(100);
 /// No more of one step counts as a wait for other clocks, since this node may have stood still.
 const MAX_WAIT_STEP: Duration = Duration::from_millis(250);
 
