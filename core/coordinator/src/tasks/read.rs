@@ -39,8 +39,6 @@ pub struct Read {
     follower_checks: FollowerChecks,
     /// The newest commit that any shard has reported on these keys.
     newest: Timestamp,
-    /// The sum of the shards' newest commits in this pass, and in the one before.
-    versions: (u128, Option<u128>),
     /// Whether a shard no longer had the versions at `at`.
     too_old: bool,
     lifetimes: Lifetimes,
@@ -61,7 +59,6 @@ impl Read {
             pass: ReadPass::First,
             follower_checks: FollowerChecks::default(),
             newest: zero,
-            versions: (0, None),
             too_old: false,
             lifetimes: Lifetimes::default(),
             sizes: Vec::new(),
@@ -215,7 +212,6 @@ impl Read {
         }
         self.at = reading.at;
         self.newest = self.newest.max(reading.newest);
-        self.versions.0 += u128::from(reading.newest.0);
         self.lifetimes.merge(reading.lifetimes);
         self.too_old |= reading.outputs.is_none();
         self.shard_batches.batches[index].outputs = Some(reading.outputs.unwrap_or_default());
@@ -241,11 +237,9 @@ impl Read {
         };
         // A key that an intent holds is seen after its time, and by itself it is half of nothing.
         let is_torn = is_torn && !self.is_of_one_key();
-        let is_confirmed =
-            self.shard_batches.batches.len() == 1 || Some(self.versions.0) == self.versions.1;
-        if self.pass == ReadPass::First && (self.newest > self.at || !is_confirmed) {
+        if self.pass == ReadPass::First && self.newest > self.at {
             coverage::reached("a read takes a second pass");
-            Some(ReadPass::First)
+            Some(ReadPass::Second)
         } else if let Some(time) = expired.filter(|_| is_torn && !self.too_old) {
             coverage::reached("a read falls between keys that expire together");
             Some(ReadPass::Expiring(time))
@@ -267,7 +261,6 @@ impl Read {
     fn begin(&mut self, pass: ReadPass) {
         (self.request_id, self.pass, self.too_old) = (None, pass, false);
         self.lifetimes = Lifetimes::default();
-        self.versions = (0, Some(self.versions.0));
         self.shard_batches.reset();
         self.follower_checks = FollowerChecks::default();
     }
