@@ -22,4 +22,7 @@ The wait is felt when a leader's process dies and its followers notice at once, 
 **What remains.** Clocks can still differ because monotonic clocks drift. [A fast wall clock at a start](../connections/fast-start-reorders.md) no longer parts them. Two shards that exchange no message cannot order their commits by anything but their clocks.
 To rule that out, every commit would have to ask one oracle, or wait out a bound on skew that nothing enforces. See [timestamps](../../decisions/timestamps.md).
 The expected failure is `a_snapshot_keeps_the_order_of_unrelated_writes_although_one_leaders_clock_has_leapt`, with a leap of 50 ms.
-A reader could instead read again until no shard has anything newer, but it might then never end on busy keys. That was not tried.
+
+**An attempt that was undone.** `85896565` read across shards until two passes found the same newest commits, which needs no clocks. It left batched reads alone. The expected failure then passed, but reads of busy keys starved.
+On three real nodes, beside 30 clients that added to its keys, one client finished 5 or 6 `MGET`s in three seconds, against 322 to 394. More writers would stop it altogether.
+Reading again only when a shard reports a newer commit is not enough, and the expected failure still failed with that. Both writes can fall between the reader's visits to the two shards.

@@ -18,5 +18,15 @@ This bug is open: an error that is within the allowance for reading another cloc
 A key whose time lies between the clocks is alive in the first and gone in the second, so only a refusal is right in both. No date is right in both, and a commit must go on there.
 So exact dates are impossible, and [a margin of zero was tried](clock-small-error-until.md) for them.
 
-That is no proof for lifetimes. Reading the other clocks for every request, and refusing or waiting where they differ, could bring the error down to a round trip.
-That was not tried. It would cost every such request [about 4 ms](clock-sleep-unseen.md).
+The same holds for a suspension. In one run the leader sleeps for 90 ms with its clocks stopped, and in the other both clocks of the only other node leap by 90 ms. Every message is the same in both, and the shard has its majority, so it must serve.
+
+**An attempt that was undone.** While all three nodes run, the third clock could tell those runs apart. `9d18f2b6` cut the margins for a doubt and for a new lifetime to 20 ms. Both expected failures about suspensions then passed, and no other scenario of wrong clocks failed.
+But a clock that is merely a little fast then looks like a suspension. These are one client's requests on three real nodes, with another node's clock 50 ms fast.
+
+| | margins of 100 and 250 ms | margins of 20 ms |
+|---|---|---|
+| `GET`s of a key with a lifetime, in two seconds | 8,705 | 653 |
+| `SET EX`, in four seconds | 2,159 | 681 |
+| the same with the third node down | 2,901 | 393, and two that waited two seconds for `UNAVAILABLE` |
+
+Any margin leaves the suspensions that are shorter, and a narrower one refuses a shard that has its majority at a skew that ordinary machines have. So the margins stay.
