@@ -97,5 +97,7 @@ class Stranding(FarCluster, Copied):
 
     def recover_without(self, lost: list[int], via: int) -> None:
         done = self.command("recover", "--lost", ",".join(map(self.address, lost)), "--accept-data-loss", via=via, timeout=120)
-        if done.returncode:
+        # The proxies cut shard 1's links when its copy begins. If it has a second voter by then, that deposes its leader.
+        is_deposed = self.ids and self.has_new_copy and "but 1 rebuilt groups have no leader" in done.stdout
+        if done.returncode and not is_deposed:
             raise SetUpFailed(f"recover said {done.stdout.strip()[-200:]!r}")

@@ -69,3 +69,7 @@ A first rebuild by `trust-disk` begins no copy while the stranded replica is cut
 
 A cut that is logged at cluster version 1 still deletes its rows, and has all three triggers. If the upgrade is finalized between such a cut and its revival, one recovery is enough. A leader of 0.2.0 would never delete frozen rows, and would list them in snapshots and count them in its next split.
 `a_child_serves_although_a_cut_from_before_the_upgrade_was_finalized_is_revived` is the expected failure.
+
+## A set-up that failed now and then
+
+On a loaded machine, `recover` once ended the script's set-up with "1 rebuilt groups have no leader". The product was right. The case with two rebuilds cuts the new shard's links as soon as its second copy begins. If that shard was elected a moment before its parent, it had a second voter by then, and so lost its leader a second later. The nodes' logs showed that when it happened again. The set-up now accepts that one ending, and only while its own proxies cut those links.
