@@ -14,6 +14,7 @@ use crate::placement::{Property, ShardMap};
 pub const GATES: &[Gate] = &[
     crate::split::FROZEN_ROWS,
     crate::placement::INHERITED_SHARDS,
+    crate::protocol::KEPT_COMMITS,
     crate::step::UNTOLD_TIME,
     crate::told_time::TOLD_TIME,
     crate::replication::TOLD_RESERVE,

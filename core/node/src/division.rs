@@ -15,8 +15,8 @@ use std::{
 
 use tallyport_model::{
     GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, coverage, placement::ShardMap,
-    quorum_recovery::Inspection, replication::TERMS_PER_GENERATION, split::FROZEN_ROWS,
-    told_time::TOLD_TIME,
+    protocol::KEPT_COMMITS, quorum_recovery::Inspection, replication::TERMS_PER_GENERATION,
+    split::FROZEN_ROWS, told_time::TOLD_TIME,
 };
 use tallyport_shard::SplitOrder;
 
@@ -27,6 +27,8 @@ const ASK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Division {
+    /// Whether the cluster's version allows [`KEPT_COMMITS`].
+    pub keeps_commits: bool,
     map: Option<Arc<ShardMap>>,
     /// The division once every pending split has been cut.
     planned: SlotMap,
@@ -45,6 +47,7 @@ impl Division {
     pub fn set_map(&mut self, map: &Arc<ShardMap>) {
         self.unsaved.take_if(|it| it.version <= map.version || it.lineage != map.lineage);
         self.planned = map.slots_with(u16::MAX);
+        self.keeps_commits = map.cluster_version().allows(KEPT_COMMITS);
         self.orders.clear();
         for child in self.planned.shards().skip(self.planned.formed_with().into()) {
             let split = self.planned.origin(child).expect("a split made it");

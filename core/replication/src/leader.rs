@@ -76,6 +76,10 @@ impl Leadership {
         self.term
     }
 
+    pub fn first_index(&self) -> u64 {
+        self.first_index
+    }
+
     pub fn is_ready(&self) -> bool {
         self.is_ready
     }

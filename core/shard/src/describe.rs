@@ -103,6 +103,7 @@ fn describe_record(row: &[u8], value: &[u8], line: Lines) -> Result<(), Malforme
         | RecordRow::Handover
         | RecordRow::Frozen
         | RecordRow::FoundCommit(_)
+        | RecordRow::KeptCommit(..)
         | RecordRow::LossyCut
         | RecordRow::SplitProgress => {}
         RecordRow::Page(_) => decisions_in(row, value)

@@ -51,10 +51,12 @@ use crate::{
     row_keys::{self, RecordRow},
     split::Splitter,
     txn::{
+        acknowledgements::Acknowledgements,
         context::txn_context,
         delegation::{self, DelegatedSums},
         intents::Intents,
         job::{Job, Prepare, Requester, table::Jobs},
+        kept_commits::KeptCommits,
         readers::{ReadRequest, Readers},
         receipt_gc::ReceiptGc,
         records::TxnRecords,
@@ -82,6 +84,8 @@ pub struct Leader {
     pub(crate) tuning: Tuning,
     pub(crate) cache: Cache,
     pub(crate) txn_records: TxnRecords,
+    pub(crate) kept_commits: KeptCommits,
+    pub(crate) acknowledgements: Acknowledgements,
     pub(crate) outbox: Outbox,
     pub(crate) intents: Intents,
     /// Writes that wait for a load or for their keys.
@@ -162,7 +166,9 @@ impl Leader {
             reservations: Reservations::default(),
             tuning,
             cache,
+            acknowledgements: Acknowledgements::new(txn_records.start()),
             txn_records,
+            kept_commits: KeptCommits::default(),
             outbox: Outbox::after(followed),
             intents: Intents::default(),
             jobs: Jobs::default(),
@@ -212,6 +218,9 @@ impl Leader {
                 RecordRow::FoundCommit(attempt) => {
                     let commit = leader.intents.recover_found_commit(attempt, row);
                     commit.map(|commit| found_commits.push((attempt, commit)))
+                }
+                RecordRow::KeptCommit(attempt, participant) => {
+                    leader.kept_commits.recover(attempt, participant, row, now)
                 }
                 _ => unreachable!("the standby has read the other rows"),
             };
@@ -283,6 +292,10 @@ impl Leader {
             }
             ToShard::Resolved { attempt, participant } => {
                 self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
+                self.kept_commits.forget(attempt, participant, &mut self.outbox);
+            }
+            ToShard::KeepCommit { attempt, participant } => {
+                self.keep_commit(attempt, participant, now)
             }
             ToShard::Push { attempt, asker } => {
                 clock.observe(attempt.start_ts);
@@ -370,6 +383,7 @@ impl Leader {
         self.receipt_gc.tick(self.restoration.follows(), clock, &mut self.outbox);
         self.history.tick(clock, context!(self));
         self.tick_split(clock);
+        self.kept_commits.remind(self.range.first, now, &self.tuning, &mut self.outbox);
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
@@ -429,6 +443,7 @@ impl Leader {
             self.polled.deadline(),
             self.reservations.deadline(),
             self.receipt_gc.deadline(),
+            self.kept_commits.deadline(),
             self.history.deadline(),
             self.split_deadline(),
             self.restoration.deadline(),

@@ -9,7 +9,7 @@
 //! | the anchor | the record of the commit | open intents abort; applied ones stay applied |
 //! | the anchor | that record, of which the ID's shard has a copy | its own part is lost; open intents commit |
 //! | a participant | the intent | its part is lost, since no other shard has those steps |
-//! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
+//! | a participant | only the intent's resolution | repaired from the record in the anchor's log, or its kept commit |
 
 mod examine;
 mod handovers;
@@ -432,6 +432,15 @@ impl LogScan {
         for (name, value) in std::mem::take(&mut self.txn_records) {
             match RecordRow::parse(&name)? {
                 RecordRow::Intent(attempt) => open.push((attempt, value)),
+                RecordRow::KeptCommit(attempt, participant) => {
+                    let shard = self.slots.owner(participant);
+                    let summary = request.rebuilt.get(&shard).and_then(Option::as_ref);
+                    if let Some(AttemptState::Prepared { .. }) =
+                        summary.and_then(|it| it.attempts.get(&attempt))
+                    {
+                        self.audit.commits.push((shard, attempt, codec::decode(&value)?));
+                    }
+                }
                 RecordRow::Page(number) => {
                     self.examine_copies(&value, request)?;
                     if !self.examined_pages.contains(&number) {

@@ -132,14 +132,19 @@ impl Outbox {
 
     /// As [`Outbox::send_after`], but worth no log entry of its own.
     pub fn send_eventually(&mut self, batch: BatchId, effect: Effect) {
-        let Some(place) = batch.0.checked_sub(self.committed.next().0) else {
-            return self.send(effect);
-        };
-        let place = place as usize;
+        match self.await_batch(batch) {
+            Some(awaiting) => awaiting.push(effect),
+            None => self.send(effect),
+        }
+    }
+
+    /// Counts the batch as awaited, and returns the messages that wait for it, unless it has committed.
+    pub fn await_batch(&mut self, batch: BatchId) -> Option<&mut Vec<Effect>> {
+        let place = batch.0.checked_sub(self.committed.next().0)? as usize;
         if self.awaiting_batch.len() <= place {
             self.awaiting_batch.resize_with(place + 1, || std::mem::take(&mut self.spare));
         }
-        self.awaiting_batch[place].push(effect);
+        Some(&mut self.awaiting_batch[place])
     }
 
     /// The first round that will begin after now, if anybody asks for one.

@@ -18,6 +18,7 @@
 //! 0 32                         how many keys a split's half has gained, while they are counted
 //! 0 33                         how much of its rows a child has, until it is a shard
 //! 0 35                         the slots whose rows a parent keeps until its child serves
+//! 0 36 attempt slot            a commit that is kept for a lagging replica of that participant
 //! 0 39                         the latest cut that may have parted a receipt from its record
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
@@ -84,6 +85,7 @@ const HISTORY_INDEX: &[u8] = &[Prefix::HistoryIndex as u8];
 pub const HISTORY_PAGE_OVERHEAD: usize = 32;
 const INTENT: u8 = 1;
 const PAGE: u8 = 2;
+const KEPT_COMMIT: u8 = 36;
 
 /// Receipts are kept apart from data, where no command can name them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -114,6 +116,7 @@ pub enum RecordRow {
     Intent(Attempt),
     Emptied(Attempt),
     FoundCommit(Attempt),
+    KeptCommit(Attempt, Slot),
     Page(u64),
     Ownership,
     Handover,
@@ -149,6 +152,9 @@ impl RecordRow {
             LOSSY_CUT => Ok(RecordRow::LossyCut),
             TALLY | RECEIVED | CARRIED => Ok(RecordRow::SplitProgress),
             [LEDGER, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
+            [LEDGER, KEPT_COMMIT, rest @ .., high, low] => {
+                Ok(RecordRow::KeptCommit(attempt(rest)?, Slot(u16::from_be_bytes([*high, *low]))))
+            }
             [LEDGER, INTENT, rest @ .., 0] if rest.len() == 16 => {
                 attempt(rest).map(RecordRow::Emptied)
             }
@@ -175,6 +181,10 @@ pub fn emptied(attempt: Attempt) -> RowName {
 
 pub fn found_commit(attempt: Attempt) -> RowName {
     join(&[&intent(attempt), &[1]])
+}
+
+pub fn kept_commit(attempt: Attempt, participant: Slot) -> RowName {
+    join(&[&[LEDGER, KEPT_COMMIT], &intent(attempt)[2..], &participant.0.to_be_bytes()])
 }
 
 pub fn page(number: u64) -> RowName {

@@ -38,6 +38,7 @@ fn the_names_of_rows_match_their_golden_bytes() {
         ("the mark of frozen rows", row_keys::FROZEN.into()),
         ("a commit found for a carried intent", row_keys::found_commit(attempt)),
         ("the latest lossy cut", row_keys::LOSSY_CUT.into()),
+        ("a kept commit", row_keys::kept_commit(attempt, Slot(9))),
     ];
     tallyport_golden::check_bytes("shard::row_keys", samples);
 }

@@ -108,6 +108,7 @@ impl Standby {
             | RecordRow::SplitProgress
             | RecordRow::Intent(_)
             | RecordRow::FoundCommit(_)
+            | RecordRow::KeptCommit(..)
             | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);
             }

@@ -4,10 +4,12 @@
 //! transaction, the *anchor*, decides by logging a *transaction record*, so no coordinator keeps
 //! anything durable. Whoever is kept waiting by an intent asks its anchor for the outcome.
 
+pub mod acknowledgements;
 pub mod context;
 pub mod delegation;
 pub mod intents;
 pub mod job;
+pub mod kept_commits;
 mod lines;
 mod read;
 mod read_batch;

@@ -55,7 +55,7 @@ impl Kind {
             Message::Shard(ToShard::Decide(_)) => Kind::Decide,
             Message::Shard(ToShard::Release { .. }) => Kind::Release,
             Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
-            Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
+            Message::Shard(ToShard::Resolved { .. } | ToShard::KeepCommit { .. }) => Kind::Resolved,
             Message::Shard(ToShard::Push { .. } | ToShard::CheckReceipt { .. })
             | Message::Coordinator(ToCoordinator::StatusWanted { .. }) => Kind::Push,
             Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,

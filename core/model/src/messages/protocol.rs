@@ -188,7 +188,21 @@ pub enum ToShard {
     },
     /// Between a shard and the one that is being split from it.
     Split(Box<crate::split::Message>),
+    /// To the anchor, in place of `Resolved`: the shard has durably resolved, but one of its replicas may
+    /// still have the intent. A `Resolved` follows once none has.
+    KeepCommit {
+        /// The attempt that the message is about.
+        attempt: Attempt,
+        /// The slot that the `Prepare` gave as its `participant`.
+        participant: Slot,
+    },
 }
+
+/// Once this is open, an anchor keeps a commit while any voter of a participant may have its intent.
+pub const KEPT_COMMITS: crate::version::Gate = crate::version::Gate {
+    version: crate::version::Version(2),
+    forms: &["model::messages::protocol::ToShard::KeepCommit", "shard::row_keys::a kept commit"],
+};
 
 /// A reader's question about an intent that it has met. Unlike a `Push`, it aborts nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -481,6 +495,7 @@ impl ToShard {
             ToShard::Release { attempt }
             | ToShard::AppliedWanted { attempt }
             | ToShard::Resolved { attempt, .. }
+            | ToShard::KeepCommit { attempt, .. }
             | ToShard::Push { attempt, .. }
             | ToShard::Status { attempt, .. }
             | ToShard::ReceiptWanted { attempt }

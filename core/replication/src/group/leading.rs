@@ -74,6 +74,22 @@ impl Group {
         self.flush();
     }
 
+    /// How many of this leader's proposals each voter surely has on its disk, and how many it may have
+    /// been sent. A voter that stops answering is sent no more than a window of appends.
+    pub fn reach_of_voters(&self) -> impl Iterator<Item = (u64, u64)> {
+        let (ctx, window) = (&self.ctx, self.ctx.tuning.appends_in_flight as u64);
+        self.leadership.iter().flat_map(move |leadership| {
+            let voters = leadership
+                .followers(ctx)
+                .filter(|(peer, _)| ctx.membership.voters.contains(&peer.id));
+            let logs = voters.map(|(_, progress)| (progress.matched, progress.next_idx));
+            logs.chain([(ctx.raft.raft_log.persisted, 0)]).map(move |(has, next)| {
+                let sent = next.max(has + window).saturating_sub(leadership.first_index());
+                (leadership.proposals.count_through(has), sent)
+            })
+        })
+    }
+
     fn append(&mut self, entry: eraftpb::Entry) -> u64 {
         assert!(self.ctx.raft.append_entry(&mut [entry]), "raft-rs is given no limit of its own");
         self.ctx.raft.bcast_append();

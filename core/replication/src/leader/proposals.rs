@@ -12,6 +12,8 @@ use crate::{api::Effect, context::Context};
 pub(crate) struct Proposals {
     proposed: u64,
     committed: u64,
+    /// The index of the latest proposal.
+    last_index: u64,
     /// The indexes of the latest proposals, back to the oldest that is not yet stored.
     unstored: VecDeque<u64>,
 }
@@ -23,6 +25,7 @@ impl Proposals {
 
     pub fn push(&mut self, index: u64) {
         self.proposed += 1;
+        self.last_index = index;
         self.unstored.push_back(index);
     }
 
@@ -43,6 +46,11 @@ impl Proposals {
             self.unstored.drain(..newly_stored);
             ctx.effects.push(Effect::Stored(self.stored()));
         }
+    }
+
+    /// At least so many proposals are at or before this index.
+    pub fn count_through(&self, index: u64) -> u64 {
+        self.proposed.saturating_sub(self.last_index.saturating_sub(index))
     }
 
     fn stored(&self) -> u64 {

@@ -51,6 +51,7 @@ pub fn is_copied(row: &[u8], slots: &Range<Slot>) -> bool {
         | RecordRow::Intent(_)
         | RecordRow::Emptied(_)
         | RecordRow::FoundCommit(_)
+        | RecordRow::KeptCommit(..)
         | RecordRow::Page(_)
         | RecordRow::Ownership
         | RecordRow::Handover

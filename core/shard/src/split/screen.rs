@@ -109,8 +109,8 @@ impl Leader {
             | ToShard::Status { .. }
             | ToShard::ReceiptWanted { .. }
             | ToShard::Resolve { .. } => return true,
-            // This is true whoever hears it. A child that misses it sends its `Resolve` again.
-            ToShard::Resolved { .. } => return true,
+            // These are true whoever hears them. A child that misses one sends its `Resolve` again.
+            ToShard::Resolved { .. } | ToShard::KeepCommit { .. } => return true,
             // These are sent to a shard by its number, and ask only about what it has itself done.
             ToShard::AppliedWanted { .. }
             | ToShard::CancelWait { .. }

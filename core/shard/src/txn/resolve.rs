@@ -7,10 +7,11 @@ use tallyport_model::{
     Address, Clock, Instant, Slot,
     activity::Action,
     coverage,
-    protocol::{Attempt, Commit, Status, ToCoordinator, ToShard},
+    protocol::{Attempt, Commit, Status, ToCoordinator},
 };
 
 use super::{
+    acknowledgements::Acknowledgement,
     context::{TxnContext, txn_context},
     intents::begin_resolution,
     records::Record,
@@ -41,7 +42,8 @@ impl Leader {
         // A deposed leader may never have seen the intent, so only a committed batch proves that
         // it is gone.
         coverage::reached("a Resolve finds no intent");
-        acknowledge(attempt, anchor, participant, false, &mut self.outbox);
+        let owed = Acknowledgement { attempt, anchor, participant, prepared_in: None };
+        self.acknowledgements.owe(owed, &mut self.outbox);
     }
 
     /// The anchor has logged the commit, so its writes can be read at once, unless a successor might
@@ -120,7 +122,10 @@ impl Leader {
             report(ToCoordinator::ReceiptLogged { attempt }, intent.coordinator, &mut self.outbox);
         }
         keep_copy(attempt, intent.anchor, commit, txn_context!(self));
-        acknowledge(attempt, intent.anchor, intent.participant, true, &mut self.outbox);
+        let (anchor, participant) = (intent.anchor, intent.participant);
+        let owed =
+            Acknowledgement { attempt, anchor, participant, prepared_in: Some(intent.logged_in) };
+        self.acknowledgements.owe(owed, &mut self.outbox);
         self.intents.release_intent(attempt, intent, txn_context!(self));
     }
 
@@ -224,17 +229,6 @@ impl Leader {
         }
         self.intents.ask_anchors(due, clock, txn_context!(self));
     }
-}
-
-fn acknowledge(
-    attempt: Attempt,
-    anchor: Slot,
-    participant: Slot,
-    routine: bool,
-    outbox: &mut Outbox,
-) {
-    let message = ToShard::Resolved { attempt, participant };
-    outbox.send_eventually(outbox.open_batch(), Effect::Tell { to: anchor, message, routine });
 }
 
 /// The copy is logged with the receipt, so it exists before any client can learn of the commit.

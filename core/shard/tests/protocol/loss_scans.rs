@@ -103,19 +103,80 @@ fn an_intent_is_completed_from_a_record_of_which_the_anchors_log_has_only_the_de
     assert_eq!(of_anchor.commits.len(), 1);
 }
 
+/// As [`survivor_with_an_intent`], and its leader knows that it has stopped there.
+fn stopped_survivor(harness: &mut Harness) -> Replica {
+    let survivor = survivor_with_an_intent(harness);
+    harness.shard('b').stopped_voter = Some((survivor.end as u64, survivor.end as u64));
+    survivor
+}
+
+/// How many commits an audit of `a` finds for the survivor, once all of its log has been trimmed.
+fn commits_after_trim(harness: &mut Harness, survivor: Replica) -> usize {
+    let nothing = AuditRequest::default();
+    let summary = survivor.scan(harness, &nothing).summarize().ok();
+    commits_kept_for(harness, summary)
+}
+
+fn commits_kept_for(harness: &mut Harness, summary: Option<TxnSummary>) -> usize {
+    let request = AuditRequest { rebuilt: [(GroupId(1), summary)].into() };
+    let rows = Leader::txn_records_query().answer(&harness.shard('a').rows);
+    let scan = LogScan::new(GroupId(0), SlotMap::even(SHARDS), rows);
+    scan.finish(false, &request).unwrap().commits.len()
+}
+
+#[test]
+fn an_intent_is_completed_although_a_healthy_anchor_has_trimmed_its_commit() {
+    let mut harness = Harness::new();
+    let survivor = stopped_survivor(&mut harness);
+    harness.allow(Resolve);
+    harness.pass(5000);
+    assert_eq!(commits_after_trim(&mut harness, survivor), 1, "the commit went with the log");
+
+    // It costs no record and no resends, and later commits are not kept.
+    assert_eq!(harness.run(TRANSFER), "ok");
+    let sent = harness.sent(Resolve);
+    harness.pass(5000);
+    assert_eq!((harness.report('a').records, harness.sent(Resolve)), (0, sent));
+    let rows = Leader::txn_records_query().answer(&harness.shard('a').rows);
+    assert_eq!(rows.iter().filter(|row| row.name.len() > 2).count(), 1);
+
+    harness.shard('b').stopped_voter = None;
+    harness.pass(2000);
+    assert_eq!(commits_after_trim(&mut harness, survivor), 0);
+}
+
+#[test]
+fn a_commit_is_kept_through_failovers_until_the_stopped_voter_has_gone() {
+    let mut harness = Harness::new();
+    let survivor = stopped_survivor(&mut harness);
+    let summary = survivor.scan(&mut harness, &AuditRequest::default()).summarize().ok();
+    harness.allow(Resolve);
+    // The first failover comes before the anchor has had any answer.
+    for (shard, milliseconds) in [('b', 100), ('a', 5000), ('b', 1000)] {
+        harness.pass(milliseconds);
+        harness.fail_over(shard);
+        harness.shard('b').stopped_voter = Some((0, 0));
+    }
+    harness.pass(70_000);
+    assert_eq!(commits_kept_for(&mut harness, summary.clone()), 1);
+    harness.fail_over('b');
+    harness.pass(70_000);
+    assert_eq!(commits_kept_for(&mut harness, summary), 0);
+}
+
 /// An expected failure: journal/bugs/recovery/trimmed-commit.md says why.
 #[test]
 #[should_panic(expected = "the commit went with the log")]
-fn an_intent_is_completed_although_a_healthy_anchor_has_trimmed_its_commit() {
+fn a_commit_is_kept_for_a_voter_that_is_sent_its_intent_only_while_it_catches_up() {
     let mut harness = Harness::new();
+    harness.shard('b').stopped_voter = Some((0, 0));
+    assert_eq!(harness.run("SET b1 1"), "ok");
     let survivor = survivor_with_an_intent(&mut harness);
     harness.allow(Resolve);
     harness.pass(5000);
-    let anchor = Replica::of(&mut harness, 'a');
-    let [whole, trimmed] = [anchor, Replica { first: anchor.end, ..anchor }]
-        .map(|it| it.audit(&mut harness, &[survivor]).commits.len());
-    assert_eq!(whole, 1);
-    assert_eq!(trimmed, 1, "the commit went with the log");
+    harness.shard('b').stopped_voter = Some((survivor.end as u64, survivor.end as u64));
+    harness.pass(5000);
+    assert_eq!(commits_after_trim(&mut harness, survivor), 1, "the commit went with the log");
 }
 
 #[test]

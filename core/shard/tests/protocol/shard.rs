@@ -29,6 +29,8 @@ pub struct Shard {
     pub leader: Leader,
     pub clock: Clock,
     pub stalls: Stalls,
+    /// How many batches a voter that has stopped has, and how many it may have been sent.
+    pub stopped_voter: Option<(u64, u64)>,
     pub rows: BTreeMap<Blob, Blob>,
     pub log: Vec<Bytes>,
     /// Its predecessor's entries that the engine lacks.
@@ -59,6 +61,7 @@ impl Shard {
             leader,
             clock,
             stalls,
+            stopped_voter: None,
             rows,
             log,
             inherited,
@@ -97,6 +100,7 @@ impl Shard {
             self.loaded_bytes += rows.iter().map(Row::size).sum::<usize>();
             leader.loaded(load, rows, &mut self.clock).expect("rows decode");
         }
+        leader.note_voters(self.stopped_voter.into_iter(), now);
         if leader.deadline().is_some_and(|due| due <= now) {
             leader.tick(&mut self.clock);
         }

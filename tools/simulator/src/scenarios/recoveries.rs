@@ -689,9 +689,7 @@ fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_firs
     }
 }
 
-/// An expected failure: journal/bugs/recovery/trimmed-commit.md says why.
 #[test]
-#[should_panic(expected = "the commit went with the log")]
 fn a_survivors_intent_is_completed_although_the_anchors_log_is_trimmed() {
     let mut run = cluster_with(3, |setup| setup.tuning.coordinator.max_outcome_bytes = 0);
     run.pass(seconds(20)).unwrap();

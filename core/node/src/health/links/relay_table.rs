@@ -148,7 +148,10 @@ fn expects_reply(message: &Message) -> bool {
         Message::Coordinator(_) => false,
         Message::Shard(message) => !matches!(
             message,
-            ToShard::Release { .. } | ToShard::Resolved { .. } | ToShard::Status { .. }
+            ToShard::Release { .. }
+                | ToShard::Resolved { .. }
+                | ToShard::KeepCommit { .. }
+                | ToShard::Status { .. }
         ),
         Message::Replication(message) => !matches!(
             message.body,

@@ -1,0 +1,133 @@
+//! Telling an anchor that an intent is resolved, and whether it may forget the commit.
+//!
+//! A recovery may go on from any replica, and needs the commit of each intent that is open there. So
+//! `Resolved` waits until no voter is *exposed*: each has the resolution, or cannot have been sent the
+//! intent. If one stays exposed, the anchor is told to [keep the commit](super::kept_commits) instead.
+//!
+//! A voter that has stopped is sent only a window of entries, which bounds all that is held here.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use tallyport_model::{
+    HashMap, Instant, Slot, Timestamp, coverage,
+    protocol::{Attempt, ToShard},
+};
+
+use crate::{Effect, Leader, ids::BatchId, outbox::Outbox};
+
+/// How often the kept commits are checked against the voters' logs.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The answer that a `Resolve` is owed.
+#[derive(Clone, Copy)]
+pub struct Acknowledgement {
+    pub attempt: Attempt,
+    pub anchor: Slot,
+    pub participant: Slot,
+    /// The batch that logged the intent, unless the `Resolve` found none.
+    pub prepared_in: Option<BatchId>,
+}
+
+/// The batches that logged an intent and its resolution.
+#[derive(Clone, Copy)]
+struct Span {
+    prepared_in: BatchId,
+    resolved_in: BatchId,
+}
+
+#[derive(Default)]
+pub struct Acknowledgements {
+    /// No attempt that started after this was resolved by an earlier leader.
+    inherited_through: Timestamp,
+    /// The last batch that each voter has, and the last that it may have been sent.
+    voters: Vec<(BatchId, BatchId)>,
+    uncommitted: VecDeque<(BatchId, Acknowledgement)>,
+    /// Those that wait for an exposed voter, each until its time.
+    waiting: VecDeque<(Instant, Span, Acknowledgement)>,
+    kept: BTreeMap<Attempt, (Span, Acknowledgement)>,
+    /// The spans of the waiting and the kept, for a `Resolve` that comes again.
+    spans: HashMap<Attempt, Span>,
+    next_review: Instant,
+}
+
+impl Acknowledgements {
+    pub fn new(inherited_through: Timestamp) -> Acknowledgements {
+        Acknowledgements { inherited_through, ..Acknowledgements::default() }
+    }
+
+    /// Answers once the open batch has committed, at the earliest.
+    pub fn owe(&mut self, owed: Acknowledgement, outbox: &mut Outbox) {
+        let batch = outbox.open_batch();
+        if self.voters.is_empty() {
+            return outbox.send_eventually(batch, owed.resolved());
+        }
+        outbox.await_batch(batch);
+        self.uncommitted.push_back((batch, owed));
+    }
+
+    fn answer(&mut self, now: Instant, patience: Duration, outbox: &mut Outbox) {
+        let Acknowledgements { voters, uncommitted, waiting, kept, spans, .. } = self;
+        let exposes = |span: &Span| {
+            voters.iter().any(|&(has, sent)| has < span.resolved_in && span.prepared_in <= sent)
+        };
+        let inherited = Span { prepared_in: BatchId::NONE, resolved_in: outbox.inherited().next() };
+        while let Some((resolved_in, owed)) =
+            uncommitted.pop_front_if(|(batch, _)| outbox.has_committed(*batch))
+        {
+            let span = (owed.prepared_in.map(|prepared_in| Span { prepared_in, resolved_in }))
+                .or_else(|| spans.get(&owed.attempt).copied())
+                .or((owed.attempt.start_ts <= self.inherited_through).then_some(inherited));
+            match span.filter(exposes) {
+                Some(span) => {
+                    spans.insert(owed.attempt, span);
+                    waiting.push_back((now + patience, span, owed));
+                }
+                None => outbox.send(owed.resolved()),
+            }
+        }
+        let mut release = |owed: &Acknowledgement, outbox: &mut Outbox| {
+            spans.remove(&owed.attempt);
+            outbox.send(owed.resolved());
+        };
+        while let Some((_, span, owed)) =
+            waiting.pop_front_if(|(due, span, _)| *due <= now || !exposes(span))
+        {
+            if exposes(&span) {
+                coverage::reached("an anchor is told to keep a commit");
+                let Acknowledgement { attempt, anchor: to, participant, .. } = owed;
+                let message = ToShard::KeepCommit { attempt, participant };
+                outbox.send(Effect::Tell { to, message, routine: false });
+                kept.entry(attempt).or_insert((span, owed));
+            } else {
+                release(&owed, outbox);
+            }
+        }
+        if self.next_review <= now {
+            self.next_review = now + REVIEW_INTERVAL;
+            kept.extract_if(.., |_, (span, _)| !exposes(span))
+                .for_each(|(_, (_, owed))| release(&owed, outbox));
+        }
+    }
+}
+
+impl Acknowledgement {
+    fn resolved(&self) -> Effect {
+        let message = ToShard::Resolved { attempt: self.attempt, participant: self.participant };
+        Effect::Tell { to: self.anchor, message, routine: self.prepared_in.is_some() }
+    }
+}
+
+impl Leader {
+    /// Takes how many batches each voter has on its disk, and how many it may have been sent. Call it in
+    /// every turn, with no voters unless [`KEPT_COMMITS`](tallyport_model::protocol::KEPT_COMMITS) is open.
+    pub fn note_voters(&mut self, reach: impl Iterator<Item = (u64, u64)>, now: Instant) {
+        let batch = |count| BatchId(self.outbox.inherited().0 + count);
+        self.acknowledgements.voters.clear();
+        self.acknowledgements.voters.extend(reach.map(|(has, sent)| (batch(has), batch(sent))));
+        let patience = self.tuning.resend + self.tuning.grace;
+        self.acknowledgements.answer(now, patience, &mut self.outbox);
+    }
+}

@@ -1,0 +1,101 @@
+//! The commits that an anchor keeps for a replica of a participant which may still have their intents.
+//!
+//! Each has a row of its own, so that its record's page can be collected. Only a recovery reads them. One
+//! goes when its participant says `Resolved`. That may be lost, so the `Resolve` is repeated now and then.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::{
+    Instant, Slot,
+    codec::{self, Malformed},
+    coverage,
+    protocol::{Attempt, Commit, ToShard},
+    rows::Change,
+};
+
+use crate::{Effect, Leader, Tuning, outbox::Outbox, row_keys};
+
+/// Every new leader loads these rows. A commit that would take them over this size is not kept.
+const MAX_BYTES: usize = 4 << 20;
+/// What one takes in memory, besides its commit's encoding.
+const OVERHEAD: usize = 96;
+const REMINDER_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct KeptCommits {
+    commits: BTreeMap<(Attempt, Slot), Commit>,
+    bytes: usize,
+    next_reminder: Instant,
+    /// Where a round of reminders goes on, if one is under way.
+    next_reminded: Option<(Attempt, Slot)>,
+}
+
+fn size(commit: &Commit) -> usize {
+    OVERHEAD + codec::encoded_size(commit)
+}
+
+impl KeptCommits {
+    pub fn recover(
+        &mut self,
+        attempt: Attempt,
+        participant: Slot,
+        row: &[u8],
+        now: Instant,
+    ) -> Result<(), Malformed> {
+        self.insert(attempt, participant, codec::decode(row)?, now);
+        Ok(())
+    }
+
+    fn insert(&mut self, attempt: Attempt, participant: Slot, commit: Commit, now: Instant) {
+        if self.commits.is_empty() {
+            self.next_reminder = now + REMINDER_INTERVAL;
+        }
+        self.bytes += size(&commit);
+        self.commits.insert((attempt, participant), commit);
+    }
+
+    pub fn forget(&mut self, attempt: Attempt, participant: Slot, outbox: &mut Outbox) {
+        if let Some(commit) = self.commits.remove(&(attempt, participant)) {
+            coverage::reached("a kept commit is forgotten");
+            self.bytes -= size(&commit);
+            outbox.log(Change::Delete { row: &row_keys::kept_commit(attempt, participant) });
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.commits.is_empty()).then_some(self.next_reminder)
+    }
+
+    /// `anchor` is a slot that this shard will always own.
+    pub fn remind(&mut self, anchor: Slot, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
+        if self.deadline().is_none_or(|due| now < due) {
+            return;
+        }
+        let first = self.next_reminded.unwrap_or((Attempt::default(), Slot(0)));
+        let mut commits = self.commits.range(first..);
+        for (&(attempt, participant), commit) in commits.by_ref().take(tuning.cleanup_budget) {
+            let message = ToShard::Resolve { attempt, anchor, participant, commit: commit.clone() };
+            outbox.send(Effect::Tell { to: participant, message, routine: false });
+        }
+        self.next_reminded = commits.next().map(|(&next, _)| next);
+        self.next_reminder = now + self.next_reminded.map_or(REMINDER_INTERVAL, |_| tuning.resend);
+    }
+}
+
+impl Leader {
+    /// Moves a participant's commit from its record to a row. If the batch has no room, the record's
+    /// next `Resolve` brings the request again.
+    pub(crate) fn keep_commit(&mut self, attempt: Attempt, participant: Slot, now: Instant) {
+        let owed = self.txn_records.record(attempt).map(|(record, _)| record);
+        let owed = owed.filter(|it| it.unresolved.contains(&participant) && !self.batch_is_full());
+        let Some(commit) = owed.and_then(|record| record.commit_for(participant)) else { return };
+        let kept = &mut self.kept_commits;
+        if kept.bytes + size(&commit) <= MAX_BYTES
+            && !kept.commits.contains_key(&(attempt, participant))
+        {
+            self.outbox.put(&row_keys::kept_commit(attempt, participant), &commit);
+            kept.insert(attempt, participant, commit, now);
+        }
+        self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
+    }
+}
