@@ -545,9 +545,6 @@ impl Leader {
     /// Tells the leader that its shard was rebuilt from one replica in this term, which interrupts
     /// its history. Repeating the call changes nothing.
     pub fn note_rebuilt(&mut self, term: u64, clock: &Clock) {
-        if self.receipt_gc.lost_before == 0 {
-            self.receipt_gc.lost_before = clock.wall_earliest();
-        }
         self.history.note_rebuilt(term, clock, &mut self.outbox);
     }
 

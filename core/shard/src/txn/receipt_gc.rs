@@ -53,8 +53,6 @@ pub struct ReceiptGc {
     logged: Logged,
     /// The batch that last raised the retention cutoff.
     raised_in: BatchId,
-    /// A rebuild may have lost the receipt of any ID that was made before this.
-    pub lost_before: UnixMillis,
     /// When it was last time to raise it.
     raised: Instant,
     /// When the next page of receipts is due, unless one is being loaded.
@@ -122,15 +120,6 @@ impl ReceiptGc {
             key.certain_after = key.certain_after.max(self.raised_in);
         }
         is_expired
-    }
-
-    /// Whether the plan's ID has no receipt, and may have had one before a rebuild.
-    pub fn may_have_lost(&self, plan: &Plan, cache: &Cache, locks: &LockTable) -> bool {
-        plan.receipt.is_some_and(|id| {
-            cache[id].value == crate::mvcc::header::Value::Missing
-                && !locks.is_held(id)
-                && row_keys::made_at(&cache[id].name).is_some_and(|made| made < self.lost_before)
-        })
     }
 
     /// Sets the retention period if `new` has one, and tells the caller what it is.

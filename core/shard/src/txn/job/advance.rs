@@ -185,9 +185,6 @@ impl Leader {
         if matches!(job.task, Task::CheckReceipt { .. }) {
             return Ok(Next::End);
         }
-        if self.receipt_gc.may_have_lost(&job.plan, ctx.cache, ctx.locks) {
-            return Err(Refusal::Expired);
-        }
         if self.disk_is_full && job.may_add_data() {
             return Err(Refusal::DiskFull);
         }
