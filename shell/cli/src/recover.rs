@@ -116,12 +116,6 @@ fn await_answer(
 
 /// Only its own log tells a shard that it stands by, so one that restarted empty would serve clients.
 fn ensure_standby_stays_shut(report: &RecoveryReport, status: &Status) -> Result<()> {
-    ensure!(
-        report.shards.len() < report.slots.shard_count().into()
-            || report.shards.iter().any(|it| it.last_commit_ms.is_some()),
-        "no survivor has seen a commit, so this may be a standby that nobody has promoted; start a \
-         lost node, or make a new cluster"
-    );
     let emptied = report.shards.iter().filter(|it| it.survivor.is_none());
     let emptied: Vec<_> = emptied.map(|it| it.shard).collect();
     ensure!(
