@@ -29,3 +29,5 @@ The property does not keep itself set, on purpose. If a shard's wait counted as 
 If every shard goes back to before its claim, the cluster serves as the empty one that it then is. `tools/defects/whole_standby_unclaimed.py` shows that, and is expected to fail. There the survivor has been down since before the restore began, so its disk is the same as in a run with no restore, in which `recover` must bring the cluster back into service.
 
 One such shard also serves if the upgrade is not finalized. If the map restarts from a copy that is older than the restore, it serves until the planner has heard from a shard that is shut.
+
+In `b0873b63`, `recover` refused if every shard was to be rebuilt and no survivor had seen a commit. That stopped the script's recovery. But it also stopped the one in `tools/defects/deleted_admin_recovers.py`, whose cluster has users and no keys and was never a standby, so it was undone. The only other way is to begin no standby while any node is down, which would let one dead machine of 400 prevent it.
