@@ -32,6 +32,8 @@ impl Story {
     }
 
     fn stop_third(&mut self) {
+        // A commit is answered before the third need have stored the others' counts of that write.
+        self.run.pass(millis(500)).unwrap();
         self.run.cluster.crash(self.third);
         self.run.pass(seconds(3)).unwrap();
     }

@@ -103,7 +103,8 @@ fn a_node_whose_log_hangs_routes_by_a_map_that_it_cannot_save() {
     // No map that lacks a node is adopted before it is saved.
     run.inject(Fault::Join, sick);
     run.pass(seconds(2)).unwrap();
-    let node = client_address(run.cluster.machines.len() - 1);
+    run.leaving = run.cluster.in_service().pop();
+    let node = client_address(run.leaving.unwrap());
     let (planner, _) = run.cluster.leaders()[&GroupId::MAP];
     run.cluster.admin(planner, AdminRequest::Decommission { node });
     run.pass(seconds(20)).unwrap();
