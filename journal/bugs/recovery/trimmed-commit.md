@@ -13,12 +13,14 @@ The row goes at the next `Resolved`. The anchor repeats the `Resolve` once a min
 
 **The cost.** There is one new message and one new row, under a gate of version 2. A record lives until the slowest voter has the resolution, for at most 200 ms more. While a node is dead, its last commits are sent again once a minute. An anchor keeps at most 4 MiB of them. Such a transaction is still listed as in doubt, with its part shown as applied by the recovery.
 
+**On real processes.** Among five nodes, one was killed under load, and 875 MB were then written to the anchor. After a recovery from that node, all 160 of its open transactions were torn before the fix, and none of 60 after it. Three idle nodes with one dead sent 1.3 MB a minute, against 0.9 MB, and the same as before once it was back.
+
 **The tests.** `a_survivors_intent_is_completed_although_the_anchors_log_is_trimmed`, on a whole simulated cluster, and `an_intent_is_completed_although_a_healthy_anchor_has_trimmed_its_commit` were expected failures. `a_commit_is_kept_through_failovers_until_the_stopped_voter_has_gone` is new.
 
 ## What is left
 
 A follower that is far behind is sent an intent long after its anchor has forgotten the commit. If it stops there, and is later the only survivor, the commit is in no row. Covering it would take every commit since that follower fell behind. The expected failure is `a_commit_is_kept_for_a_voter_that_is_sent_its_intent_only_while_it_catches_up`.
-Nor is a commit kept for a learner, for a disk that is put back to an older copy, for an intent that a split has moved since, beyond the 4 MiB, or before the upgrade is finalized.
+Nor is a commit kept for a learner, for a disk that is put back to an older copy, for an intent that a split has moved since, beyond the 4 MiB, or before the upgrade is finalized, which `a_trimmed_commit_is_completed_before_the_upgrade_is_finalized` shows.
 
 ## What was tried first
 

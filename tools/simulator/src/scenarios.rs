@@ -28,6 +28,7 @@ mod stale_cuts;
 mod stalls;
 mod subscribers;
 mod trial_reads;
+mod trimmed_commits;
 mod trust_amid_changes;
 mod trusted_disks;
 mod wrong_clocks;

@@ -688,32 +688,3 @@ fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_firs
         assert_eq!(Vec::from_iter(states), [PartState::SplitAway], "{splits_again}");
     }
 }
-
-#[test]
-fn a_survivors_intent_is_completed_although_the_anchors_log_is_trimmed() {
-    let mut run = cluster_with(3, |setup| setup.tuning.coordinator.max_outcome_bytes = 0);
-    run.pass(seconds(20)).unwrap();
-    let (leaders, participant) = (run.cluster.leaders(), GroupId(0));
-    let is_elsewhere = |it: &GroupId| leaders[it].0 != leaders[&participant].0;
-    let anchor = (1..SHARDS).map(GroupId).find(is_elsewhere).unwrap();
-    let survivor = leaders[&anchor].0;
-    let [anchored, key] = [anchor, participant].map(|it| run.unused_key(it));
-    let steps = vec![set(&anchored, None, Blob::new(&[b'x'; 200])), set(&key, None, "x".into())];
-    run.cluster.network.blocked.push((leaders[&participant].0, Kind::Resolve));
-    let call = run.cluster.request_of(survivor, 0, Request::Write { steps, idempotency_key: None });
-    run.await_answer(call).unwrap();
-    run.cluster.network.isolated_replicas.push((survivor, participant));
-    run.cluster.network.blocked.clear();
-    for _ in 0..1000 {
-        run.retry_until_final(write(std::slice::from_ref(&anchored))).unwrap();
-        run.pass(millis(30)).unwrap();
-    }
-
-    let lost = [1, 2].map(|it| (survivor + it) % 3);
-    lose(&mut run, &lost);
-    run.cluster.network.isolated_replicas.clear();
-    let mut command = Command::new(&mut run, survivor, &lost);
-    command.list(&mut run);
-    command.finish(&mut run);
-    assert!(is_present(&mut run, &key), "the commit went with the log");
-}
