@@ -476,16 +476,24 @@ impl LogScan {
         self.doubt_denials(&writers);
         self.find_forgotten(marks.gc_threshold, request);
         // A child may have the part that its parent's survivor lacks, along with the cut.
-        let lacks_cut = |shard: &GroupId| {
-            let known =
-                request.rebuilt.get(shard).and_then(Option::as_ref).map_or(0, |it| it.shards);
-            let mut later = self.slots.shards().skip(known.max(self.slots.formed_with()).into());
-            later.any(|child| self.slots.origin(child).is_some_and(|it| it.parent == *shard))
+        let has_child_from = |shard: GroupId, first: u16| {
+            let mut later = self.slots.shards().skip(first.max(self.slots.formed_with()).into());
+            later.any(|child| self.slots.origin(child).is_some_and(|it| it.parent == shard))
         };
-        let behind: BTreeSet<_> = request.rebuilt.keys().copied().filter(lacks_cut).collect();
-        for finding in self.findings.values_mut() {
-            if finding.fate == Some(TxnOutcome::HalfApplied)
-                && finding.rebuilt.iter().any(|it| behind.contains(it))
+        let lacks_cut = |shard: &GroupId| {
+            let known = |it: &Option<TxnSummary>| it.as_ref().map_or(0, |it| it.shards);
+            request.rebuilt.get(shard).is_some_and(|it| has_child_from(*shard, known(it)))
+        };
+        // An earlier rebuild may have lost that cut, so that the survivor's is a second one.
+        let may_have_cut_twice =
+            |shard: &GroupId| self.rebuilt_before.contains(shard) && has_child_from(*shard, 0);
+        let accused = self.findings.values_mut();
+        for finding in accused.filter(|it| it.fate == Some(TxnOutcome::HalfApplied)) {
+            let is_applied = finding.state == PartState::Applied;
+            if finding
+                .rebuilt
+                .iter()
+                .any(|it| lacks_cut(it) || is_applied && may_have_cut_twice(it))
             {
                 finding.fate = Some(TxnOutcome::InDoubt);
             }

@@ -42,6 +42,7 @@
 | [recover-revived-deletion](recover-revived-deletion.md) | If a survivor was a deposed leader that had logged a commit which its group refused, `tallyport recover` left it half applied and unlisted, unless a participant's part had a `SET`, an `ADD` or the ID. |
 | [recover-revived-refusal](recover-revived-refusal.md) | If a survivor was a deposed leader that had refused an attempt which its successor committed, `tallyport recover` did not list that attempt's open intents, and they could go either way. |
 | [recover-same-timestamp](recover-same-timestamp.md) | `tallyport recover` could show one transaction's writes under another, or leave out a half-applied one, if two shards had given them the same timestamp. |
+| [recover-second-cut](recover-second-cut.md) | A second `tallyport recover` could call a whole transaction half applied, if the first had made a parent cut again. |
 | [recover-stops-best-survivor](recover-stops-best-survivor.md) | A node judged its open question about lost writes by the rebuilt groups, in which one old disk could be a majority. |
 | [recover-unmarked-entries](recover-unmarked-entries.md) | In entries from before the marks of resolutions, `tallyport recover` could again list an aborted transaction as half applied, and show a write as applied that was never made. |
 | [recover-survivors-retry](recover-survivors-retry.md) | `tallyport recover` could list a survivor's write only as not applied although that survivor had applied a retry of it, so an operator would have made it twice. |
@@ -67,5 +68,6 @@
 | [since-after-recovery](since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [child-drops-its-copy](child-drops-its-copy.md) | A recovery just after a split could drop all of the new shard's keys, if its survivor's log ended at the wrong chunk. |
 | [trimmed-commit](trimmed-commit.md) | A survivor's intent was aborted once its anchor's log had lost the commit, which the anchor now keeps for a lagging voter. One that is lost while it catches up is still open. |
+| [unfinished-copy-survives](unfinished-copy-survives.md) | This bug is open: a new shard that has served restarts empty if its only survivor stopped in the middle of the copy. |
 | [resend-after-lost-id](resend-after-lost-id.md) | This bug is open: only the ID's shard keeps a receipt, so the other shards take a resend for a new transaction. |
 | [carried-intents-forgotten](carried-intents-forgotten.md) | After a failover just behind a split's cut, the parent passed on no `Release`, so an intent on the new shard held its keys until it asked. |

@@ -22,6 +22,7 @@ mod scripts;
 mod slow_nodes;
 mod sole_voters;
 mod split_restarts;
+mod split_survivors;
 mod splits;
 mod staggered_disks;
 mod stale_cuts;
