@@ -56,15 +56,6 @@ impl Run {
 }
 
 impl Cluster {
-    /// Whether some shard's leader holds a pinned snapshot.
-    pub fn holds_pins(&self) -> bool {
-        let threads = self.machines.iter().flat_map(|it| &it.process).flat_map(|it| &it.threads);
-        threads
-            .flat_map(|it| it.worker.report().replicas)
-            .filter_map(|it| it.shard)
-            .any(|it| it.pins > 0)
-    }
-
     /// This must hold at every moment.
     pub fn check_budgets(&self) -> Verdict {
         for (index, process) in self.processes() {

@@ -22,6 +22,7 @@ use crate::{
     features::Features,
     machine::Machine,
     network::Storm,
+    pin_waits::PinWaits,
     promise::{Promise, Verdict, Violation, ensure},
     rng::{SeededRng, Time, millis, millis_of, seconds, wall_time},
     sessions::Connections,
@@ -37,8 +38,6 @@ const RECOVERY_LIMIT: Duration = seconds(60);
 /// but must be done this soon after the last of them.
 const SMALL_PIECES_LIMIT: Duration = seconds(120);
 const AFTER_SMALL_PIECES: Duration = seconds(5);
-/// A move that is only for balance may wait this long for the snapshots that clients have left open.
-const PIN_PATIENCE: Duration = seconds(30);
 /// How many clients turn up together in a surge, of which there is one every few seconds of a storm.
 const SURGE: usize = 300;
 /// How long the operator lets a complaint last before looking for disks to trust.
@@ -473,16 +472,16 @@ impl Run {
     ) -> Verdict {
         let began = self.cluster.now;
         let mut operator_due = self.cluster.now + OPERATOR_TIMEOUT;
-        let mut awaits_pins = false;
+        let mut pin_waits = PinWaits::default();
         self.lacks_only_moves = false;
         while let Some(complaint) = complaint(self)? {
             let (now, waited) = (self.cluster.now, self.cluster.now - began);
             let is_working = now < self.cluster.last_small_piece + AFTER_SMALL_PIECES;
             let limit = if is_working { limit_while_working } else { RECOVERY_LIMIT };
             let lacks_only_moves = std::mem::take(&mut self.lacks_only_moves);
-            awaits_pins |= lacks_only_moves && waited >= limit && self.cluster.holds_pins();
-            let limit = if awaits_pins && lacks_only_moves { limit + PIN_PATIENCE } else { limit };
-            ensure!(waited < limit, Recovers, "after {waited:?}, {complaint}");
+            let waiting = lacks_only_moves.then(|| self.cluster.moves_that_await_pins());
+            pin_waits.note(now, waiting.unwrap_or_default());
+            ensure!(waited < limit + pin_waits.excused, Recovers, "after {waited:?}, {complaint}");
             if self.cluster.now >= operator_due {
                 self.trust_waiting_disks()?;
                 operator_due = self.cluster.now + OPERATOR_TIMEOUT;

@@ -1,0 +1,85 @@
+//! The time that moves spend waiting for clients' snapshots, which does not count against a recovery.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::GroupId;
+
+use crate::{
+    cluster::Cluster,
+    rng::{Time, seconds},
+};
+
+/// How long a leader that is moved only for balance may wait for the snapshots that it holds.
+const PIN_PATIENCE: Duration = seconds(30);
+
+/// A shard, and the term of the leader that is to leave it.
+pub type Move = (GroupId, u64);
+
+#[derive(Default)]
+pub struct PinWaits {
+    /// When each move was first found waiting.
+    began: BTreeMap<Move, Time>,
+    /// The time of the last poll, and the moves that were waiting then.
+    last: (Time, Vec<Move>),
+    /// Waits that overlap count once.
+    pub excused: Duration,
+}
+
+impl PinWaits {
+    /// Excuses the time since the last poll if one move has waited at both, and still may.
+    pub fn note(&mut self, now: Time, waiting: Vec<Move>) {
+        for &it in &waiting {
+            self.began.entry(it).or_insert(now);
+        }
+        let (polled, waited) = &self.last;
+        if waiting.iter().any(|it| waited.contains(it) && now - self.began[it] <= PIN_PATIENCE) {
+            self.excused += now - *polled;
+        }
+        self.last = (now, waiting);
+    }
+}
+
+impl Cluster {
+    /// The moves that lack only the removal of a leader which holds a pin.
+    pub fn moves_that_await_pins(&self) -> Vec<Move> {
+        let Some(map) = self.map.as_ref().filter(|_| !self.pinners.is_empty()) else {
+            return Vec::new();
+        };
+        let threads = self.machines.iter().flat_map(|it| &it.process).flat_map(|it| &it.threads);
+        let replicas = threads.flat_map(|it| it.worker.report().replicas);
+        let waiting = replicas.filter_map(|it| {
+            let (leading, target) = (it.leading?, &map.groups.get(&it.group)?.target);
+            let waits = it.shard?.pins > 0
+                && !target.contains(&it.replica)
+                && target.iter().all(|replica| leading.caught_up.contains(replica));
+            waits.then_some((it.group, leading.term))
+        });
+        waiting.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Polls each second for 100 seconds. Each shard's move waits from one second until another.
+    fn excused(waits: &[(u16, u64, u64)]) -> u64 {
+        let mut pin_waits = PinWaits::default();
+        for now in 0..100 {
+            let waiting = waits.iter().filter(|&&(_, from, until)| (from..=until).contains(&now));
+            let waiting = waiting.map(|&(shard, ..)| (GroupId(shard), 2)).collect();
+            pin_waits.note(Time::default() + seconds(now), waiting);
+        }
+        pin_waits.excused.as_secs()
+    }
+
+    #[test]
+    fn each_move_is_excused_for_as_long_as_it_waits_but_only_for_half_a_minute() {
+        assert_eq!(excused(&[]), 0);
+        assert_eq!(excused(&[(0, 5, 15)]), 10);
+        assert_eq!(excused(&[(0, 5, 99)]), 30);
+        assert_eq!(excused(&[(0, 0, 20), (0, 40, 60)]), 20);
+        assert_eq!(excused(&[(0, 0, 30), (1, 10, 40)]), 40);
+        assert_eq!(excused(&[(0, 0, 30), (1, 31, 61)]), 60);
+    }
+}
