@@ -119,6 +119,10 @@ fn open_authority(dir: &Path) -> Result<Authority> {
         write_pair(dir, "ca", &Authority::generate()?)?;
     }
     if !dir.join(ADMIN_HASH).exists() {
+        ensure!(
+            !dir.join(ADMIN_PASSWORD).exists(),
+            "put {ADMIN_HASH} back beside {ADMIN_PASSWORD}: each node's folder has a copy"
+        );
         let (password, hash) = tallyport_server::new_password();
         write(dir, ADMIN_PASSWORD, &format!("{password}\n"), PRIVATE)?;
         write(dir, ADMIN_HASH, &format!("{hash}\n"), PRIVATE)?;
