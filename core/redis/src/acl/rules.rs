@@ -202,7 +202,7 @@ fn parse(word: &[u8]) -> std::result::Result<Option<Rule>, String> {
         b"+@connection" | b"+@transaction" => return Ok(None),
         b"allchannels" => keys(b"*", false, false)?,
         b"resetchannels" => Rule::ResetChannels,
-        [b'&', ..] => keys(&word[1..], false, false)?,
+        [b'&', _, ..] => keys(&word[1..], false, false)?,
         [b'>', _, ..] => Rule::AddPassword(Password(word[1..].into())),
         [b'<', _, ..] => Rule::RemovePassword(Password(word[1..].into())),
         [b'#', ..] => Rule::AddHash(text(&word[1..])),

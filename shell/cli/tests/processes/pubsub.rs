@@ -68,6 +68,7 @@ fn channels_need_rights() {
     shop.expect("GET a", "nil");
     shop.expect("PSUBSCRIBE shop:*", "[psubscribe shop:* :1]");
     admin.expect("PUBSUB NUMPAT", ":1");
+    admin.expect("ACL SETUSER shop &", "-ERR");
     admin.expect("ACL SETUSER shop resetchannels", "OK");
     shop.expect_end();
 }
