@@ -2,6 +2,7 @@
 
 | bug | |
 |---|---|
+| [bench-refuses-market](bench-refuses-market.md) | The benchmark script refused the workload `market`, which the manual tells it to run. |
 | [block-of-slow-scripts-ends-nodes](block-of-slow-scripts-ends-nodes.md) | Thousands of scripts that each kept within the limit on CPU time held a worker until its watchdog ended the node. |
 | [collections-hold-worker](collections-hold-worker.md) | With many scripts compiled, a crowd of scripts that each made a long string kept a worker from answering anything else. |
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
