@@ -10,6 +10,7 @@ use clap::{
 use tallyport_client::{Client, CredentialOptions, Members};
 use tallyport_model::Slot;
 
+use crate::certs::renewal;
 pub use crate::values::address;
 
 #[derive(clap::Args)]
@@ -41,7 +42,10 @@ pub struct Hosts {
 
 impl Hosts {
     pub fn follow(&self) -> Result<Members> {
-        Ok(Members::follow(self.host.clone(), self.credentials.load()?))
+        let credentials = self.credentials.load()?;
+        let members = Members::follow(self.host.clone(), credentials.clone());
+        renewal::watch_for_command(self.credentials.clone(), credentials, members.clone())?;
+        Ok(members)
     }
 }
 

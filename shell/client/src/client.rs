@@ -10,8 +10,8 @@ use std::{
 use redis::{Arg, Cmd, Connection, ErrorKind, FromRedisValue, RedisError, RedisResult, Value};
 
 use crate::{
-    Credentials, Members, Outcome, RetryBudget, SlotRange, Transaction, members, retry::Backoff,
-    slot_map::SlotMap,
+    Credentials, Members, Outcome, RetryBudget, SlotRange, Transaction,
+    credentials::SharedCredentials, members, retry::Backoff, slot_map::SlotMap,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ type Request<'a> = &'a dyn Fn(&mut Connection) -> RedisResult<Value>;
 /// A blocking client for one cluster. It connects when it is first used.
 pub struct Client {
     hosts: Vec<Host>,
-    credentials: Credentials,
+    credentials: SharedCredentials,
     current: usize,
     /// Only if the client routes.
     slot_map: Option<SlotMap>,
@@ -149,7 +149,7 @@ impl Client {
         assert!(!hosts.is_empty(), "a client needs a host");
         Client {
             hosts,
-            credentials: Credentials::default(),
+            credentials: SharedCredentials::default(),
             current: 0,
             slot_map: None,
             members: None,
@@ -163,7 +163,11 @@ impl Client {
 
     /// For a cluster that has TLS or users.
     pub fn with_credentials(self, credentials: Credentials) -> Client {
-        Client { credentials, ..self }.disconnected()
+        self.sharing(&credentials.into())
+    }
+
+    pub(crate) fn sharing(self, credentials: &SharedCredentials) -> Client {
+        Client { credentials: credentials.clone(), ..self }.disconnected()
     }
 
     /// How long to wait for one reply before taking the node for dead. The default is 5 seconds.
@@ -406,14 +410,15 @@ impl Client {
     }
 
     fn open(&self) -> RedisResult<Connection> {
-        let dialler = self.credentials.dialler(&self.hosts[self.current].address)?;
+        let credentials = self.credentials.get();
+        let dialler = credentials.dialler(&self.hosts[self.current].address)?;
         // The kernel accepts a connection, but a TLS handshake waits for the node, as a reply does.
-        let uses_tls = self.credentials.authority.is_some();
+        let uses_tls = credentials.authority.is_some();
         let limit = if uses_tls { self.reply_timeout } else { CONNECT_TIMEOUT };
         let mut connection = dialler.get_connection_with_timeout(limit)?;
         connection.set_read_timeout(Some(self.reply_timeout))?;
         connection.set_write_timeout(Some(self.reply_timeout))?;
-        if let Some(login) = &self.credentials.login {
+        if let Some(login) = &credentials.login {
             redis::cmd("AUTH").arg(login).exec(&mut connection)?;
         }
         Ok(connection)

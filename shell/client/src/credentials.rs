@@ -1,5 +1,7 @@
 //! The certificates and the password with which a client and its cluster authenticate each other.
 
+use std::sync::{Arc, Mutex};
+
 use redis::{ClientTlsConfig, IntoConnectionInfo, RedisResult, TlsCertificates};
 
 /// The default is neither TLS nor a user. Certificates and keys are the text of PEM files.
@@ -30,6 +32,26 @@ impl Credentials {
     }
 }
 
+/// Credentials that can be replaced for several clients at once.
+#[derive(Clone, Default)]
+pub(crate) struct SharedCredentials(Arc<Mutex<Credentials>>);
+
+impl SharedCredentials {
+    pub fn get(&self) -> Credentials {
+        self.0.lock().expect("no holder panics").clone()
+    }
+
+    pub fn set(&self, credentials: Credentials) {
+        *self.0.lock().expect("no holder panics") = credentials;
+    }
+}
+
+impl From<Credentials> for SharedCredentials {
+    fn from(credentials: Credentials) -> SharedCredentials {
+        SharedCredentials(Arc::new(Mutex::new(credentials)))
+    }
+}
+
 #[cfg(feature = "clap")]
 pub use options::CredentialOptions;
 
@@ -44,7 +66,7 @@ mod options {
 
     // A doc comment would become the description of every command that includes these flags.
     #[expect(missing_docs)]
-    #[derive(clap::Args, Debug)]
+    #[derive(clap::Args, Clone, Debug)]
     pub struct CredentialOptions {
         /// Whom to log in as, if there is a password
         #[arg(long, env = "TALLYPORT_USER", default_value = "admin", help_heading = "Security")]
@@ -77,11 +99,25 @@ mod options {
                 Some(text) => Some(text.lines().next().unwrap_or_default().to_owned()),
                 None => env::var(PASSWORD).ok(),
             };
+            self.load_certificates(password.map(|password| (self.user.clone(), password)))
+        }
+
+        /// Whether certificates are given, and all as files. A pipe can be read only once.
+        pub fn can_reload(&self) -> bool {
+            let mut paths = [&self.tls_ca, &self.tls_cert, &self.tls_key].into_iter().flatten();
+            self.tls_ca.is_some() && paths.all(|path| path.is_file())
+        }
+
+        /// Reads only the certificates, which may have been renewed, and keeps this login.
+        pub fn load_certificates(
+            &self,
+            login: Option<(String, String)>,
+        ) -> io::Result<Credentials> {
             Ok(Credentials {
                 authority: read("--tls-ca", &self.tls_ca)?,
                 identity: read("--tls-cert", &self.tls_cert)?
                     .zip(read("--tls-key", &self.tls_key)?),
-                login: password.map(|password| (self.user.clone(), password)),
+                login,
             })
         }
     }

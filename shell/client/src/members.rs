@@ -13,7 +13,7 @@ use std::{
 
 use redis::{Cmd, InfoDict};
 
-use crate::{Client, Credentials, Error};
+use crate::{Client, Credentials, Error, credentials::SharedCredentials};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// A node that is frozen delays each round by this much.
@@ -28,7 +28,7 @@ pub struct Members(Arc<Shared>);
 
 struct Shared {
     seeds: Vec<String>,
-    credentials: Credentials,
+    credentials: SharedCredentials,
     cluster: OnceLock<String>,
     /// The nodes that have answered as members, those that answered last time first.
     found: Mutex<Vec<String>>,
@@ -48,7 +48,7 @@ impl Members {
     pub fn follow(seeds: Vec<String>, credentials: Credentials) -> Members {
         assert!(!seeds.is_empty(), "a client needs a host");
         let (cluster, found) = Default::default();
-        let shared = Arc::new(Shared { seeds, credentials, cluster, found });
+        let shared = Arc::new(Shared { seeds, credentials: credentials.into(), cluster, found });
         let mut contacts = BTreeMap::new();
         shared.refresh(&mut contacts);
         let weak = Arc::downgrade(&shared);
@@ -58,14 +58,17 @@ impl Members {
 
     /// A client that fails over to any member, and never talks to another cluster.
     pub fn client(&self) -> Client {
-        Client::new(&self.0.seeds)
-            .with_credentials(self.0.credentials.clone())
-            .following(self.clone())
+        Client::new(&self.0.seeds).sharing(&self.0.credentials).following(self.clone())
     }
 
     /// As [`Members::client`], but it begins with this one of the [addresses](Members::addresses).
     pub fn client_at(&self, address: &str) -> Client {
-        Client::new([address]).with_credentials(self.0.credentials.clone()).following(self.clone())
+        Client::new([address]).sharing(&self.0.credentials).following(self.clone())
+    }
+
+    /// Replaces the credentials of all its clients. Connections that are open stay open.
+    pub fn renew(&self, credentials: Credentials) {
+        self.0.credentials.set(credentials);
     }
 
     /// The cluster's ID, once a member has answered.
@@ -131,7 +134,7 @@ impl Shared {
         let before = contacts.len();
         for address in addresses {
             contacts.entry(address.clone()).or_insert_with(|| {
-                let client = Client::new([address]).with_credentials(self.credentials.clone());
+                let client = Client::new([address]).sharing(&self.credentials);
                 let client = client.with_reply_timeout(REPLY_TIMEOUT).with_timeout(Duration::ZERO);
                 Contact { client, is_member: false, has_answered: false }
             });

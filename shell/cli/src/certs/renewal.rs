@@ -1,4 +1,4 @@
-//! Takes up renewed certificates while a node runs, and warns before the present ones expire.
+//! Takes up renewed certificates while a node or a command runs, and warns before a node's expire.
 
 use std::{
     io,
@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::Result;
 use jiff::Timestamp;
+use tallyport_client::{CredentialOptions, Credentials, Members};
 use tallyport_tls::{NodeTls, host_of};
 
 use super::{parse_tls, read_tls};
@@ -35,6 +36,28 @@ pub fn watch(folder: PathBuf, tls: NodeTls, address: String) -> io::Result<()> {
         loop {
             watcher.poll();
             thread::sleep(POLL_INTERVAL);
+        }
+    };
+    thread::Builder::new().name("certificates".into()).spawn(run).map(drop)
+}
+
+/// Keeps the clients of `members` up to date with the files from which `first` was loaded.
+///
+/// Files that are still being copied fail a connection, which is tried again as after any outage.
+pub fn watch_for_command(
+    options: CredentialOptions,
+    first: Credentials,
+    members: Members,
+) -> io::Result<()> {
+    if !options.can_reload() {
+        return Ok(());
+    }
+    let run = move || {
+        loop {
+            thread::sleep(POLL_INTERVAL);
+            if let Ok(credentials) = options.load_certificates(first.login.clone()) {
+                members.renew(credentials);
+            }
         }
     };
     thread::Builder::new().name("certificates".into()).spawn(run).map(drop)
