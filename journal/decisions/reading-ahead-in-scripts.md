@@ -19,6 +19,6 @@ Such a run can only end by waiting, and a session reads only the shards that the
 
 ## What is left
 
-A guess cannot show a key that the last reply names. Such a chain ends with an error if it is refused after its runs have been paced for so long that even an idle worker would need 1.4 seconds, or once that worker would need more than the command has. A chain of 150 `GET`s fits.
+A guess cannot show a key that the last reply names. Such a chain ends with an error if it is refused after its runs have been paced for so long that even an idle worker would need 1.4 seconds, or once that worker would need more than the command has. A chain of 150 `GET`s fits. The error is an `OVERLOADED`, since [an `ERR` passed for final](../bugs/commands/stock-client-told-no-effect.md).
 
 `tools/defects/long_chain_of_reads_refused.py` shows the limit on dependent reads, and is expected to fail.

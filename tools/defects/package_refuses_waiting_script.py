@@ -1,7 +1,7 @@
 """A game server runs one TXN through the Python package. Its script walks a queue of orders, and pays for the last. The node
 is frozen with the first copy in its socket. The package resends to another node, where the queue is just then too long:
-"ERR script waited for too many replies, and had no effect". That error leaves the ID unused, and so says nothing of the
-first copy. The package must give up with `Unsettled`, as it does for NOSCRIPT and the CPU limit. Instead it raises the
+"script waited for too many replies, and had no effect". That error leaves the ID unused, and so says nothing of the
+first copy. The package must give up with `Unsettled`, as it does for NOSCRIPT and the CPU limit. Instead it raised the
 error as final. The queue then shrinks, the node wakes, and the first copy pays. The control freezes no node.
 
 docs/clients.md: `run` goes on "until the outcome is final", and otherwise gives up with `Unsettled`. P4, P25.

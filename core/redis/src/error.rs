@@ -36,7 +36,8 @@ pub const NO_ID: &str =
 pub const NO_SCRIPT: &str = "NOSCRIPT No matching script. Please use EVAL.";
 pub const SCRIPT_TOO_SLOW: &str =
     "ERR script used too much CPU time, and had no effect: the limit is 5 ms";
-pub const SCRIPT_WAITS_TOO_OFTEN: &str = "ERR script waited for too many replies, and had no effect: away from its leader, the limit is about 150 commands that each depend on the last, or 20 in a script that does much work";
+/// The try has run out of time, which load or other keys' values might have spared another copy. So it is not final.
+pub const SCRIPT_WAITS_TOO_OFTEN: &str = "OVERLOADED script waited for too many replies, and had no effect: its keys kept changing, or it passed the limit away from its leader, which is about 150 commands that each depend on the last, or 20 in a script that does much work";
 pub const TOO_MUCH_SOURCE: &str = "ERR scripts too large: the limit is 1 MiB in a TXN";
 pub const TOO_MANY_SCRIPTS: &str =
     "ERR scripts too large: the limit is 8 MiB of different scripts in one transaction";

@@ -52,7 +52,9 @@ fn a_chain_of_reads_that_could_never_end_in_time_gets_an_error_that_names_the_li
     let chain =
         r#"EVAL "local at = 0 for _ = 1, ARGV[1] do at = redis.call('GET', at) end return at" 0 1"#;
     let reply = say(run, &format!("TXN id {chain} 900"));
-    assert!(reply.starts_with("-ERR script waited for too many replies"), "{reply}");
+    // The ID is unused and another copy may commit, so the error must not pass for final.
+    assert!(reply.starts_with("-OVERLOADED script waited for too many replies"), "{reply}");
+    assert!(reply.contains("about 150 commands"), "{reply}");
     assert_eq!(say(run, &format!("TXN id {chain} 150")), "[committed [150]]");
 }
 
