@@ -31,6 +31,7 @@
 | [nested-gsub-overflows](nested-gsub-overflows.md) | The wrapper that writes replaced numbers as Redis does took a nested call from C, and deep in a script it is now written in Lua. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
 | [one-read-waits-for-script](one-read-waits-for-script.md) | This bug is open: an endless script adds under 10 ms to the p99 of other requests, but can delay a single one by more. |
+| [one-write-refuses-long-script](one-write-refuses-long-script.md) | Runs that another writer had wasted counted towards the limit on dependent commands, whose `ERR` told the caller not to try again. |
 | [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | A scan that runs ahead of its script now ends at a silent shard, once it has the page that was wanted. |
 | [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
 | [stalled-disk-keeps-lister](stalled-disk-keeps-lister.md) | When a lower address joined while the lowest one's disk hung, both counted all keys for as long as it hung. |
