@@ -31,7 +31,7 @@ var (
 	notFinal = regexp.MustCompile(`^(UNAVAILABLE|OVERLOADED|UNKNOWN|ERR max number of clients)\b`)
 	badLogin = regexp.MustCompile(`^(NOAUTH|WRONGPASS)\b`)
 	// Like a refused login, these say nothing of a copy that went out before, which may yet commit.
-	ofOneCopy = regexp.MustCompile(`^(NOPERM|NOSCRIPT|ERR script|ERR every master)`)
+	ofOneCopy = regexp.MustCompile(`^(NOPERM|NOSCRIPT|ERR script|ERR Error compiling script|ERR every master)`)
 	// These would change a pooled connection for its later callers, or leave them a reply.
 	unshareable = regexp.MustCompile(
 		`(?i)^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH|[PS]?(UN)?SUBSCRIBE)$`)

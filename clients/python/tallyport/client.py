@@ -226,4 +226,4 @@ def checking_cluster(log_in):
 def concerns_one_copy(error: redis.RedisError) -> bool:
     """Whether a refusal says nothing of a copy that went out before, which may yet commit."""
     kinds = (redis.AuthenticationError, redis.exceptions.NoPermissionError, redis.exceptions.NoScriptError)
-    return isinstance(error, kinds) or str(error).startswith(("script", "every master"))
+    return isinstance(error, kinds) or str(error).startswith(("script", "Error compiling script", "every master"))

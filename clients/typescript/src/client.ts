@@ -219,7 +219,7 @@ function isNotFinal(error: Error): boolean {
 
 /** Whether a refusal says nothing of a copy that went out before, which may yet commit. */
 function concernsOneCopy(error: Error): boolean {
-  return isLockedOut(error) || /^(NOSCRIPT|ERR script|ERR every master)/.test(error.message);
+  return isLockedOut(error) || /^(NOSCRIPT|ERR script|ERR Error compiling script|ERR every master)/.test(error.message);
 }
 
 function parseAddress(address: string): Address {

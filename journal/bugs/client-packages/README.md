@@ -10,6 +10,7 @@
 | [limiter-jams-after-lull](limiter-jams-after-lull.md) | This bug is open: a script that must release thousands of permits passes a limit, and so never releases them. |
 | [lost-shard-frees-other-locks](lost-shard-frees-other-locks.md) | This bug is open: Redisson renews unrelated locks in one script, which fails as a whole while any of their shards is down. |
 | [lost-shard-starves-resends](lost-shard-starves-resends.md) | When the node in use froze, calls on healthy shards waited for a retry budget that the callers of lost shards kept empty. |
+| [package-refuses-uncompiled-script](package-refuses-uncompiled-script.md) | During an upgrade, a resend reached a node that would not compile its script, and the packages reported a failure although an older node then committed the first copy. |
 | [package-refuses-waiting-script](package-refuses-waiting-script.md) | A resend met a limit that leaves its ID unused, and the packages reported a failure although the first copy then committed. |
 | [pooled-block](pooled-block.md) | A pipeline of the Python client could put a connection back in mid-block, so that another thread's `GET` returned `QUEUED` as if it were the value. |
 | [pooled-failed-watch](pooled-failed-watch.md) | The Python client put a connection back after its `WATCH` had failed, so the next block on it was aborted for a watch that it never had. |

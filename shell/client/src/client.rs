@@ -27,7 +27,8 @@ const SKIP_DURATION: Duration = Duration::from_secs(5);
 const NOT_FINAL: [&str; 4] =
     ["UNAVAILABLE ", "OVERLOADED ", "UNKNOWN ", "ERR max number of clients"];
 /// These refusals say nothing of a copy that went out before, which may yet commit. Nor does a lockout.
-const OF_ONE_COPY: [&str; 3] = ["NOSCRIPT", "ERR script", "ERR every master"];
+const OF_ONE_COPY: [&str; 4] =
+    ["NOSCRIPT", "ERR script", "ERR Error compiling script", "ERR every master"];
 const STRANGER: &str = "another cluster, or a copy of this one, now answers at";
 /// A node that is cut off may not know a new password, so up to this many are asked.
 const MAX_LOGINS: usize = 5;

@@ -47,6 +47,15 @@ fn nor_is_a_missing_script_a_refusal_once_a_copy_has_gone_out() {
 }
 
 #[test]
+fn nor_is_a_script_that_one_node_cannot_compile_or_finish() {
+    for error in ["-ERR Error compiling script\r\n", "-ERR script used too much CPU time\r\n"] {
+        assert!(matches!(client_of([error]).run(&payment()), Err(Error::Refused(_))));
+        let ending = client_of([HANGS_UP, error]).run(&payment());
+        assert!(matches!(ending, Err(Error::Unsettled { .. })), "{ending:?}");
+    }
+}
+
+#[test]
 fn a_scripts_error_that_only_begins_like_a_temporary_one_is_final() {
     let ending = client_of(["-UNKNOWN_ITEM sword\r\n", COMMITS]).run(&payment());
     assert!(matches!(ending, Err(Error::Refused(_))), "{ending:?}");
