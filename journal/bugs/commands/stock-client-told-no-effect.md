@@ -14,4 +14,4 @@ The error for a long chain of reads was an `ERR` that left its ID unused, so a s
 
 **Wrong guesses.** Recording the error as the ID's outcome was weighed and not tried. A `TXN` would then get only `aborted error`, which names no limit, and load or [a busy key](one-write-refuses-long-script.md) could use up the ID of a sound script.
 
-**The cost.** A client resends a chain that can never end until its own deadline, as with `f4bd482c`.
+**The cost.** A client resends a chain that can never end until its own deadline, as with `f4bd482c`. That [reopens a lesser bug](../load/market-large-order-overloaded.md).

@@ -2,7 +2,7 @@
 
 | bug | |
 |---|---|
-| [bench-refuses-market](bench-refuses-market.md) | The benchmark script refused the workload `market`, which the manual tells it to run. |
+| [bench-refuses-market](bench-refuses-market.md) | `scripts/bench market` now runs. |
 | [block-of-slow-scripts-ends-nodes](block-of-slow-scripts-ends-nodes.md) | Thousands of scripts that each kept within the limit on CPU time held a worker until its watchdog ended the node. |
 | [collections-hold-worker](collections-hold-worker.md) | With many scripts compiled, a crowd of scripts that each made a long string kept a worker from answering anything else. |
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
@@ -20,7 +20,7 @@
 | [listing-script-starves](listing-script-starves.md) | No reservation held back a new key, so a script that called `KEYS` and wrote got `OVERLOADED`. |
 | [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
 | [long-operators-end-nodes](long-operators-end-nodes.md) | A script with no loop and no call ended two nodes by adding a string of a million digits to itself. |
-| [market-large-order-overloaded](market-large-order-overloaded.md) | A script that was too costly for its leader, and too slow in its session, got `OVERLOADED` for ever. |
+| [market-large-order-overloaded](market-large-order-overloaded.md) | This bug is open: a script that is too costly for its leader, and too slow in its session, gets `OVERLOADED` for ever, though its words name the limit. |
 | [order-book-collapses](order-book-collapses.md) | A thousand scripts spent the processors on reads that could lead to no commit. |
 | [order-of-locks-turns-round](order-of-locks-turns-round.md) | In a surge of races, two hot keys lost a third of their commits to the order of locks, and most losers were refused. Among hundreds of coordinators many still are. |
 | [overload-never-ends](overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |

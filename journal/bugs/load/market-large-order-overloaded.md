@@ -1,6 +1,6 @@
-# An order that could never end was told to try again
+# An order that can never end is told to try again
 
-A script that was too costly for its leader, and too slow in its session, got `OVERLOADED` for ever.
+This bug is open: a script that is too costly for its leader, and too slow in its session, gets `OVERLOADED` for ever, though its words name the limit.
 
 **Who found it.** An independent model's test of the market guide.
 
@@ -8,10 +8,8 @@ A script that was too costly for its leader, and too slow in its session, got `O
 
 **The cause.** Each lot is named by the reply before it, so the session needed a paced run for each, and ran out of time.
 
-**The fix.** A try that even an idle worker could not pace in time ends with an `ERR` that names the limit, and leaves its ID unused.
+**Why it is open.** An `ERR` that left the ID unused closed it, but [was a wrong answer](../commands/stock-client-told-no-effect.md), which is worse. A final reply must be recorded as the ID's outcome. The limit mostly shows only once the command's time is up, when the session makes no more requests. A fix needs a limit that counts a script's own dependent reads, and is reached with time to spare.
 
-**The test.** `tools/defects/market_large_order_overloaded.py`, which depends on the machine's speed, and `a_chain_of_reads_that_could_never_end_in_time_gets_an_error_that_names_the_limit`.
+**The test.** `tools/defects/market_large_order_overloaded.py` is expected to fail.
 
 **Wrong guesses.** See [the decision](../../decisions/reading-ahead-in-scripts.md).
-
-**The cost.** A chain that took between 1.4 and 2 seconds is refused too.
