@@ -4,12 +4,12 @@
 |---|---|
 | [cached-password-guesses](cached-password-guesses.md) | The cache of passwords answered a right guess at once, so a guesser could skip the slow hash by never waiting for the wrong ones. |
 | [caught-denial-logged-twice](caught-denial-logged-twice.md) | A script that had been noted in the audit log was noted again when a later run ended with `NOPERM`. |
-| [certs-overwrite-password](certs-overwrite-password.md) | `tallyport certs` now refuses a folder that has `admin.password` without `admin.hash`. |
+| [certs-overwrite-password](certs-overwrite-password.md) | A renewal wrote a new password over the admin's if the hash was missing, and now refuses. |
 | [console-without-cert](console-without-cert.md) | With `--require-client-certs`, a password alone still read stored values through the HTTP port. |
 | [deleted-admin-recovers](deleted-admin-recovers.md) | A node that missed an admin's deletion let that admin run `recover` or `trust-disk`, so a node that cannot confirm its users now asks for a key from its own directory. |
 | [deleted-admin-returns](deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
 | [deleted-admin-trusts](deleted-admin-trusts.md) | A node that had not yet heard of an admin's deletion carried out that admin's `trust-disk` at once, even beside nodes that knew. |
-| [empty-channel-pattern](empty-channel-pattern.md) | `ACL SETUSER` now refuses a channel rule that has no pattern. |
+| [empty-channel-pattern](empty-channel-pattern.md) | A bare `&` was stored as `resetchannels`, and is now refused. |
 | [first-password-returns](first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
 | [flood-of-checks](flood-of-checks.md) | In a long surge of races among 240 coordinators, checks of queued guards took all of a worker's time, so that hardly anything committed and a reply missed the 3 seconds. |
 | [forbidden-script-uses-id](forbidden-script-uses-id.md) | A script that lacked a right aborted its ID for good, with a reply that named no right. |
