@@ -31,6 +31,7 @@
 | [nested-gsub-overflows](nested-gsub-overflows.md) | The wrapper that writes replaced numbers as Redis does took a nested call from C, and deep in a script it is now written in Lua. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
 | [one-read-waits-for-script](one-read-waits-for-script.md) | This bug is open: an endless script adds under 10 ms to the p99 of other requests, but can delay a single one by more. |
+| [one-write-refuses-long-script](one-write-refuses-long-script.md) | Runs that another writer had wasted counted towards the limit on dependent commands, whose `ERR` told the caller not to try again. |
 | [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | A scan that runs ahead of its script now ends at a silent shard, once it has the page that was wanted. |
 | [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
 | [stalled-disk-keeps-lister](stalled-disk-keeps-lister.md) | When a lower address joined while the lowest one's disk hung, both counted all keys for as long as it hung. |
@@ -52,6 +53,8 @@
 | [snapshot-writes](snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [spop-then-copy](spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
 | [steps-after-failed-script](steps-after-failed-script.md) | A block whose script had failed could blame a later command, for an error that it would never have met. |
+| [stock-client-told-forbidden](stock-client-told-forbidden.md) | This bug is open: a resend can get an error that leaves its ID unused, which a stock client takes for final while another copy can still commit. |
+| [stock-client-told-no-effect](stock-client-told-no-effect.md) | The error for a long chain of reads was an `ERR` that left its ID unused, so a stock client took it for final while another copy could still pay. |
 | [txn-outgrows-compiled-scripts](txn-outgrows-compiled-scripts.md) | A `TXN` that called more different scripts than a thread kept compiled got `OVERLOADED` every time. |
 | [txn-publishes-again](txn-publishes-again.md) | A script's messages were kept once for each time that its `TXN` was compiled. |
 | [uncompiled-script-is-refused](uncompiled-script-is-refused.md) | A script on one key was sent to its session when its leader had compiled too much in that turn, and failed there. |
