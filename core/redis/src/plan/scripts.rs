@@ -8,7 +8,7 @@ use tallyport_model::{
     Blob, Slot, SlotMap,
     key_scan::{Cursor, Scope},
     request::{Answer, Outcome},
-    step::{Op, Output, Reason, SHORT_SCRIPT_WORK, Step, StepError, Writes},
+    step::{MAX_SCRIPT_WORK, Op, Output, Reason, SHORT_SCRIPT_WORK, Step, StepError, Writes},
     users::User,
 };
 
@@ -64,7 +64,9 @@ pub struct Scripts {
     pub snapshots: BTreeMap<u32, Snapshot>,
     /// The places that have changed, and that the next request is to reserve.
     pub changed: Vec<Place>,
-    /// The most work that they may do together, and whether the worker has just made time for that.
+    /// The first of them that has run since the last answer.
+    resumed_at: Option<u32>,
+    /// The most work that they may do between two answers, and whether the worker has just made time for that.
     pub allowance: u64,
     pub has_time: bool,
     /// How long even an idle worker makes the runs of this try wait.
@@ -87,6 +89,7 @@ impl Scripts {
             purpose: None,
             snapshots: BTreeMap::new(),
             changed: Vec::new(),
+            resumed_at: None,
             allowance: SHORT_SCRIPT_WORK,
             has_time: false,
             paced: Duration::ZERO,
@@ -107,6 +110,17 @@ impl Scripts {
     pub fn note_later_time(&mut self) {
         self.has_time = false;
         self.snapshots.values_mut().for_each(|snapshot| snapshot.is_stale = true);
+    }
+
+    /// The most work that the script at this position may do now, and whether that is all that the request has left.
+    /// Scripts that ended before the last answer do not run again, so they need no pacing.
+    pub fn grant_work(&mut self, position: u32) -> (u64, bool) {
+        let first = *self.resumed_at.insert(self.resumed_at.unwrap_or(position).min(position));
+        let left = |most: u64, from: u32| {
+            most.saturating_sub(self.snapshots.range(from..position).map(|(_, it)| it.work).sum())
+        };
+        let (now, in_all) = (left(self.allowance, first), left(MAX_SCRIPT_WORK, 0));
+        (now.min(in_all), now >= in_all)
     }
 
     /// A commit has failed. Only a run that is told of the failure can say which call met it first, and in
@@ -130,6 +144,7 @@ impl Scripts {
     /// Takes the answer to a question, or returns the error that it is.
     pub fn tell(&mut self, purpose: Purpose, answer: Answer) -> Result {
         self.has_time = matches!(purpose, Purpose::Time);
+        self.resumed_at = None;
         match (purpose, answer) {
             (Purpose::Time, Answer::Snapshot { .. }) => {}
             (_, Answer::Overloaded) if self.paced > LATE_PACED => {

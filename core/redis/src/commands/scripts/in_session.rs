@@ -42,9 +42,9 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         return ask_for_time(scripts.allowance, plan);
     }
     coverage::reached("a script runs in its session");
-    let spent = scripts.snapshots.range(..position).map(|(_, earlier)| earlier.work).sum();
+    let (granted, is_all) = scripts.grant_work(position);
     let (allowance, snapshot) = (scripts.allowance, scripts.snapshots.entry(position).or_default());
-    let (mut work_left, mut replay) = (allowance.saturating_sub(spent), snapshot.replay());
+    let (mut work_left, mut replay) = (granted, snapshot.replay());
     let mut unproven = Vec::new();
     let try_step = &mut |step: &Step| {
         let output = replay.try_step(step);
@@ -90,7 +90,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         let needed: HashSet<_> = steps.iter().take(sure).map(|step| shard_of(&step.key)).collect();
         snapshot.seen.retain(|(key, _)| needed.contains(&shard_of(key)));
     }
-    snapshot.work = allowance.saturating_sub(spent) - work_left;
+    snapshot.work = granted - work_left;
     // Alone or in a snapshot, a script that writes nothing took effect when it read.
     let shares_commit = script.is_in_block && !scripts.setting.is_pinned;
     let rights = LazyCell::new(|| Rights::of_script(script));
@@ -99,6 +99,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         ScriptEnd::Reply(_) => snapshot.suspects_blind_calls,
         ref end => matches!(end, ScriptEnd::Error(_)),
     };
+    let may_do_better = allowance < MAX_SCRIPT_WORK && (!is_all || end == ScriptEnd::TooSlow);
     match end {
         ScriptEnd::Listing(wanted) => {
             let (request, scope) = match scan_ahead::widen(wanted, &snapshot.key_scans) {
@@ -110,7 +111,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
             Err(plan.ask_for_script(request, Purpose::KeyScan(position, scope)))
         }
         _ if snapshot.is_stale && !snapshot.seen.is_empty() => read(tried, plan),
-        ScriptEnd::OutOfWork(_) | ScriptEnd::TooSlow if allowance < MAX_SCRIPT_WORK => {
+        ScriptEnd::OutOfWork(_) | ScriptEnd::TooSlow if may_do_better => {
             scripts.allowance = MAX_SCRIPT_WORK.min(4 * allowance);
             ask_for_time(scripts.allowance, plan)
         }

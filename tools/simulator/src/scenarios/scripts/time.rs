@@ -52,6 +52,27 @@ fn a_block_that_is_overtaken_is_told_a_later_time() {
     assert!(reply[0] * 1_000_000 + reply[1] >= reply[2], "{reply:?}");
 }
 
+/// Each of these scripts runs in the session, and waits for a read of its own.
+#[test]
+fn short_scripts_of_one_block_are_not_paced_but_share_the_limit_on_work() {
+    let run = &mut cluster(3);
+    for (scripts, turns, is_within_limit) in [(40, 1000, true), (80, 1000, false)] {
+        let call = |n| {
+            let count = "return 1 + (redis.call('GET', KEYS[1]) or 0)";
+            format!(r#"EVAL "redis.call('TIME') for _ = 1, {turns} do end {count}" 1 key{n}; "#)
+        };
+        let block = format!("MULTI; {}INCR n; EXEC", String::from_iter((0..scripts).map(call)));
+        let mut waits = 0;
+        let reply = Caller::new().say_amid(run, &block, |_, request| {
+            waits += usize::from(matches!(request, Request::ScriptTime { work: 1.. }));
+        });
+        match is_within_limit {
+            true => assert_eq!((numbers(&reply), waits), (vec![1; scripts + 1], 0), "{reply}"),
+            false => assert!(reply.starts_with("-EXECABORT") && reply.contains("work"), "{reply}"),
+        }
+    }
+}
+
 #[test]
 fn a_script_that_writes_nothing_sees_no_time_later_than_its_own() {
     let run = &mut cluster(3);
