@@ -60,6 +60,7 @@
 | [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | Two nodes told the earlier of their clocks, although that was the wrong one. |
 | [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
 | [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
+| [time-runs-back-under-gt](time-runs-back-under-gt.md) | A score that falls with the time was raised by a script that had an earlier time. |
 | [time-runs-back-under-id](time-runs-back-under-id.md) | A leader could tell a script a time up to a millisecond before that of the script before it. |
 | [time-runs-back-under-lt](time-runs-back-under-lt.md) | A script that committed later lowered a stored time. |
 | [time-runs-back-when-third-returns](time-runs-back-when-third-returns.md) | While one node was away, the other two told the time of a clock that was 1.5 seconds fast. |
