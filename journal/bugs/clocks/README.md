@@ -65,6 +65,7 @@
 | [time-runs-back-under-lt](time-runs-back-under-lt.md) | A script that committed later lowered a stored time. |
 | [time-runs-back-when-third-returns](time-runs-back-when-third-returns.md) | While one node was away, the other two told the time of a clock that was 1.5 seconds fast. |
 | [timed-batch-is-refused](timed-batch-is-refused.md) | Each short run in a session was paced for the work of all the scripts before it in its block. |
+| [timed-block-collapses](timed-block-collapses.md) | This bug is open: a block that writes and calls `TIME` starts again whenever one of its keys is written meanwhile. |
 | [timed-bucket-never-commits](timed-bucket-never-commits.md) | A lone script on an idle cluster ran again for two seconds, and got `OVERLOADED`. |
 | [timed-high-water-marks-conflict](timed-high-water-marks-conflict.md) | `ZADD GT` of the time on a shared member fell to a tenth of its rate. |
 | [timed-profiles-conflict](timed-profiles-conflict.md) | A field of over 4 KiB was checked by the version of its whole key, so players of one hash conflicted. |
