@@ -41,7 +41,7 @@ def check() -> None:
                 scores.append(float(client.insist("ZSCORE", keys[0], player)))
             return scores
 
-        back = [max(it) - min(it) for it in zip(*at_once(report, range(SERVERS))) if len(set(it)) > 1]
+        back = [max(it) - min(it) for it in zip(*at_once(report, range(SERVERS)), strict=True) if len(set(it)) > 1]
         require(not back, f"{len(back)} of {PLAYERS} stored times were replaced by earlier ones, by up to {max(back, default=0):.0f} µs")
 
 
