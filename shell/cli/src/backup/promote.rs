@@ -188,7 +188,8 @@ fn await_follower(
     mut latest_states: impl FnMut() -> Result<Vec<StandbyState>>,
     mut has_edited_users: impl FnMut() -> Result<bool>,
 ) -> Result<bool> {
-    let (first, mut changed_at, mut progress) = (states[0], Instant::now(), Progress::new());
+    let (mut changed_at, mut progress) = (Instant::now(), Progress::new());
+    let (mut highest, mut rises) = ((states[0].epoch, states[0].cycles), 0);
     while states.iter().all(|it| it.epoch != PROMOTION) {
         // A follower gives a checkpoint's users before its data, and that leaves no trace in the shards.
         if changed_at.elapsed() >= wait {
@@ -197,9 +198,13 @@ fn await_follower(
             }
             changed_at = Instant::now();
         }
-        // The cycle that was under way may have read the manifest before this began.
-        let needed = if states[0].epoch == first.epoch { first.cycles + 2 } else { 1 };
-        if states[0].cycles >= needed {
+        // The cycle that was under way may have looked at the backup and the shards before this began.
+        // It alone can raise the count by any amount, if a recovery has taken that back.
+        let count = (states[0].epoch, states[0].cycles);
+        if count > highest {
+            (highest, rises) = (count, rises + u32::from(states[0].cycles > 0));
+        }
+        if rises == 2 {
             return Ok(true);
         }
         let time = format_time(states[0].applied.time);
@@ -222,10 +227,27 @@ mod tests {
     fn a_follower_that_changes_no_shard_is_awaited_for_as_long_as_it_edits_users() {
         for (edits, is_drained) in [(0, false), (2, false), (4, true)] {
             let states = |cycles| vec![StandbyState { cycles, ..StandbyState::default() }];
-            let (mut cycles, mut edits) = ([0, 0, 2].into_iter(), 0..edits);
+            let (mut cycles, mut edits) = ([0, 1, 2].into_iter(), 0..edits);
             let latest = || Ok(states(cycles.next().unwrap()));
             let has_edited = || Ok(edits.next().is_some());
             let result = await_follower(states(0), Duration::ZERO, latest, has_edited);
+            assert_eq!(result.unwrap(), is_drained);
+        }
+    }
+
+    #[test]
+    fn one_late_count_proves_nothing_however_far_a_recovery_has_taken_the_shard_back() {
+        let states = |(epoch, cycles)| vec![StandbyState { epoch, cycles, ..Default::default() }];
+        for (seen, is_drained) in [
+            ([(1, 50), (1, 50)], false),
+            ([(2, 0), (2, 50)], false),
+            ([(1, 3), (1, 11)], false),
+            ([(1, 50), (1, 51)], true),
+            ([(2, 1), (2, 2)], true),
+        ] {
+            let mut seen = seen.into_iter().chain([(PROMOTION, 0)]);
+            let latest = || Ok(states(seen.next().unwrap()));
+            let result = await_follower(states((1, 10)), Duration::MAX, latest, || Ok(false));
             assert_eq!(result.unwrap(), is_drained);
         }
     }
