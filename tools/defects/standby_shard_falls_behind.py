@@ -6,20 +6,7 @@ import time
 
 from backups import Backup
 from rig import CONTROL, PORT, Cluster, SetUpFailed, judge, require
-from standbys import Follower, set_up, switch_over
-
-PLAYERS = [f"wallet:{{{number}}}" for number in range(100)]
-
-
-def pay_everybody(first: Cluster, standby: Cluster, via: int, name: str) -> None:
-    first.client().insist("TXN", name, *[word for wallet in PLAYERS for word in ("ADD", wallet, 1)])
-    paid = time.time() * 1000 + 500
-
-    def lag() -> str | None:
-        restoring = standby.status(via).get("restoring")
-        return None if isinstance(restoring, dict) and restoring["standby_as_of"] > paid else f"it is at {restoring}"
-
-    set_up(40, lag, "following")
+from standbys import PLAYERS, Follower, pay_everybody, switch_over
 
 
 def check() -> None:

@@ -162,6 +162,7 @@ impl Follower<'_> {
                 marks.iter_mut().for_each(|mark| *mark = to.max(*mark));
                 applied = to.max(applied);
             }
+            self.standby.ensure_at(&marks)?;
             // A promotion takes cycles for proof that nothing is left, but another backup may have more.
             let is_behind = to < applied;
             cycles += u64::from(!is_behind && !has_gone_back);

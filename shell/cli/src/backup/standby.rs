@@ -88,6 +88,14 @@ impl Standby<'_> {
         }
     }
 
+    /// Fails unless each shard is still at its mark, since a recovery may take one back at any time.
+    pub fn ensure_at(&self, marks: &[Mark]) -> Result<()> {
+        for (report, &mark) in reports(self.cluster)?.iter().zip(marks) {
+            ensure!(self.state_in(report)?.applied >= mark, LOST_LOG);
+        }
+        Ok(())
+    }
+
     /// Gives one shard an order.
     pub fn order(&self, shard: usize, order: StandbyOrder) -> Result<RestoreReport> {
         report_in(shard, self.cluster.send(shard, self.request(order))?)
