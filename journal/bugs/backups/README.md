@@ -18,6 +18,7 @@
 | [backup-slow-link](backup-slow-link.md) | A backup failed every time if a page could not cross a link between nodes within a deadline, so it now asks for pieces once its requests fail. |
 | [commands-stay-on-cut-off-node](commands-stay-on-cut-off-node.md) | Commands took a cut-off node's view for the cluster's, and they now ask the other members before they believe that a majority is lost. |
 | [finalized-standby-forgets-move](finalized-standby-forgets-move.md) | A follower noted its backup only as it started, and it now does so again once the upgrade is finalized. |
+| [follower-rerun-refused](follower-rerun-refused.md) | A second run took a shard that had finished by itself for the work of a rival, and it now goes on unless another run follows. |
 | [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [growth-loses-snapshot](growth-loses-snapshot.md) | A leader whose own replica was moved for balance left at once, without the wait for snapshots that a transfer for balance makes. |
 | [killed-follower-disowns-default](killed-follower-disowns-default.md) | A follower that died among its edits of users no longer took `default` for the backup's, so it now notes both the old rules and the new. |

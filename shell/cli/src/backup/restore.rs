@@ -190,7 +190,9 @@ fn restore_moment(
     if let Some(settings) = reader.settings()?.filter(|_| !args.data_only && !is_filled) {
         match settings.give_to(Authority { cluster, id, epoch: 0 }, args.follow) {
             // Another run has filled every shard, and has given its own settings.
-            Err(error) if error.is::<Fenced>() => ensure!(!args.follow, error),
+            Err(error) if error.is::<Fenced>() => {
+                ensure!(!args.follow || awaits_follower(cluster)?, error)
+            }
             result => result.with_context(unfinished)?,
         }
     }
@@ -204,6 +206,13 @@ fn restore_moment(
     println!("restored {} into {shards} shards", describe(reader, moment, &totals));
     moment.edges.iter().for_each(|edges| println!("{edges}"));
     Ok(target.slots)
+}
+
+/// Whether a shard stands by, and no run has begun to follow. A shard ends a killed run's `Finish` by
+/// itself, so this can come true at any point of the next run.
+fn awaits_follower(cluster: &Cluster) -> Result<bool> {
+    let states = standby::reports(cluster)?.into_iter().filter_map(|it| it.notes.standby);
+    Ok(states.map(|it| it.epoch).max() == Some(0))
 }
 
 /// Each state of a backup has its own ID, so that a cluster is never filled with parts of two.
@@ -258,8 +267,9 @@ impl<'a> Target<'a> {
         let send_to_all = |phase| cluster.send_to_all(ControlRequest::Restore(id, phase));
         let mut responses = send_to_all(RestorePhase::Inspect)?;
         let is_restored = |response: &ControlResponse| *response == ControlResponse::Restored;
+        let follows = origin.is_some_and(|it| it.follows);
         ensure!(
-            !responses.iter().all(is_restored),
+            !responses.iter().all(is_restored) || follows && awaits_follower(cluster)?,
             "the cluster is not empty: it has this backup already"
         );
         // No shard is finished until all are filled.
