@@ -41,7 +41,7 @@ def check():
                 killed.process.kill()
                 time.sleep(2 if CONTROL else 0)
                 again = Follower(standby, backup.folder)
-                wait_until(lambda: "following" in again.said() or again.has_ended())
+                wait_until(lambda again=again: "following" in again.said() or again.has_ended())
                 require(not again.has_ended(), f"the second run exited with {again.process.returncode}: {again.last_words()}")
 
 
