@@ -18,6 +18,7 @@
 | [backup-slow-link](backup-slow-link.md) | A backup failed every time if a page could not cross a link between nodes within a deadline, so it now asks for pieces once its requests fail. |
 | [commands-stay-on-cut-off-node](commands-stay-on-cut-off-node.md) | Commands took a cut-off node's view for the cluster's, and they now ask the other members before they believe that a majority is lost. |
 | [finalized-standby-forgets-move](finalized-standby-forgets-move.md) | A follower noted its backup only as it started, and it now does so again once the upgrade is finalized. |
+| [follower-rerun-refused](follower-rerun-refused.md) | A second run took a shard that had finished by itself for the work of a rival, and it now goes on unless another run follows. |
 | [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [growth-loses-snapshot](growth-loses-snapshot.md) | A leader whose own replica was moved for balance left at once, without the wait for snapshots that a transfer for balance makes. |
 | [killed-follower-disowns-default](killed-follower-disowns-default.md) | A follower that died among its edits of users no longer took `default` for the backup's, so it now notes both the old rules and the new. |
@@ -28,6 +29,7 @@
 | [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
 | [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
+| [promote-trusts-stale-follower](promote-trusts-stale-follower.md) | An idle follower did not notice that a recovery had taken shards back, and it now asks every shard in each cycle. |
 | [promote-waits-for-other-edits](promote-waits-for-other-edits.md) | `promote` took any change to the users for a follower's progress, and it now counts only the users that came from a backup. |
 | [recovered-standby-lacks-outcomes](recovered-standby-lacks-outcomes.md) | A shard that lost the end of its log during a restore took the later entries and opened, and it now refuses both. |
 | [recovered-standby-serves](recovered-standby-serves.md) | `recover` now refuses to restart a standby's shard empty, and the shard map keeps a shard shut that it takes back to before the fill. |
