@@ -244,14 +244,6 @@ function strings.gmatch(subject, pattern)
   return string.gmatch(text(subject), text(pattern))
 end
 
--- Wraps a table or a function of replacements, for a `gsub` that is too deep for the wrapper in Rust.
-local function giving_text(with)
-  if type(with) == "table" then
-    return function(key) return (text(with[key])) end
-  end
-  return function(...) return (text((with(...)))) end
-end
-
 function strings.gsub(subject, pattern, with, most)
   screen_pattern(pattern)
   local template = type(with) == "string" and #with or 0
@@ -262,7 +254,7 @@ function strings.gsub(subject, pattern, with, most)
   -- Each match goes through all of the template, even if that adds nothing.
   local affordable = afford(0) // (template + 1) + 1
   most = most and math.min(int(most), affordable) or affordable
-  local result, count = string.gsub(text(subject), text(pattern), text(with), most, giving_text)
+  local result, count = string.gsub(text(subject), text(pattern), text(with), most)
   charge(count * (template + 1) + 1 + template / 32)
   return result, count
 end

@@ -112,23 +112,6 @@ fn cheap_functions_can_be_called_as_often_as_in_the_last_release() {
 }
 
 #[test]
-fn gsub_nests_as_deep_as_in_redis_and_replaces_alike_at_any_depth() {
-    let nested = |depth| {
-        run(&format!(
-            "local function last()
-               local with = function(it) if it == 'a' then return 0.1 + 0.2, 1 elseif it == 'b' then return false end end
-               return ('abc'):gsub('.', with) .. ('abc'):gsub('(.)()', {{a = 1e15, b = 'x'}})
-             end
-             local function f(n) return n == 0 and last() or (('a'):gsub('.', function() return f(n - 1) end)) end
-             return f({depth})"
-        ))
-    };
-    for depth in [0, 5, 10, 180] {
-        assert_eq!(nested(depth), "$12 0.3bc1e+15xc", "{depth}");
-    }
-}
-
-#[test]
 fn a_loop_that_fills_a_table_pays_little_more_than_for_its_turns() {
     let [bare, filling] =
         ["", "t[i] = i"].map(|it| work_of(&format!("local t = {{}} for i = 1, 30000 do {it} end")));

@@ -14,8 +14,6 @@ use crate::{
 };
 
 const WORK_PER_SPELLING: usize = 30;
-/// Beneath more calls than this, `gsub` spares the nested calls from C, of which Luau allows 200.
-const SHALLOW_CALLS: c_int = 32;
 
 /// Puts each in the place of Luau's own.
 pub fn install(lua: &Lua) -> Result<()> {
@@ -63,21 +61,12 @@ unsafe extern "C-unwind" fn of_text(state: *mut ffi::lua_State) -> c_int {
 }
 
 /// The numbers that a table or a function of replacements gives are written as in Redis.
-///
-/// [`replacement`] costs no work, but takes a second call from C for each nested `gsub`. So deep in a script,
-/// the fifth argument is asked for a wrapper in Lua, which takes none.
 unsafe extern "C-unwind" fn gsub(state: *mut ffi::lua_State) -> c_int {
-    // SAFETY: A new frame has room, each branch leaves just one more value in it, and this is a wrapper.
+    // SAFETY: A new frame has room, the closure takes the value that was pushed, and this is a wrapper.
     unsafe {
         if matches!(ffi::lua_type(state, 3), ffi::LUA_TTABLE | ffi::LUA_TFUNCTION) {
-            if ffi::lua_stackdepth(state) > SHALLOW_CALLS {
-                ffi::lua_pushvalue(state, 5);
-                ffi::lua_pushvalue(state, 3);
-                ffi::lua_call(state, 1, 1);
-            } else {
-                ffi::lua_pushvalue(state, 3);
-                ffi::lua_pushcclosured(state, replacement, c"gsub".as_ptr(), 1);
-            }
+            ffi::lua_pushvalue(state, 3);
+            ffi::lua_pushcclosured(state, replacement, c"gsub".as_ptr(), 1);
             ffi::lua_replace(state, 3);
         }
         call_wrapped(state)
