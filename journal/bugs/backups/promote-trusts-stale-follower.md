@@ -10,6 +10,11 @@ A backup had ended, and `recover` took every shard of a standby back to one earl
 
 A recovery also takes back the first shard's count of cycles, so one count that was delayed across it could look like many cycles. That was found by reading the code. `promote` now waits until it has seen the count rise twice, since the second of those cycles must have begun after `promote` did.
 
-**The cost.** The follower asks each shard one more question in each cycle, which is five a second while it is idle. `promote` waits one more cycle for a follower that starts after it. No format changed. `promote` does not notice a recovery that runs after it has stopped waiting and takes all shards back to one checkpoint, but the time that it prints is still right.
+**The cost.** The follower asks each shard one more question in each cycle, which is five a second while it is idle. `promote` waits one more cycle for a follower that starts after it. No format changed.
 
 **The tests** are `tools/defects/promote_trusts_stale_follower.py`, `tools/defects/idle_follower_misses_loss.py` and the unit test `one_late_count_proves_nothing_however_far_a_recovery_has_taken_the_shard_back`. Each failed before the fix.
+
+## What is left
+
+This part is open. `promote` does not notice a recovery that takes all shards back to one checkpoint between the end of its wait and its fence. It then says that the standby has all that the backup had, but the time that it prints is still right.
+That is argued from the code. It has not been seen, and has no test.

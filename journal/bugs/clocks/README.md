@@ -39,6 +39,7 @@
 | [clock-stopped-write](clock-stopped-write.md) | A leader whose clocks had all been stopped wrote to a key whose time had passed, and then deleted the write with it. |
 | [clock-votes-twice](clock-votes-twice.md) | A machine with a wrong clock that came back with an empty disk within two seconds could outvote another node's clock, which then took a time a year ahead to have come. |
 | [effect-before-cause](effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
+| [expire-zero-deletes-later-string](expire-zero-deletes-later-string.md) | The leader compared times only on fields and members, and a deleted string has none. |
 | [expiry-after-outage](expiry-after-outage.md) | Just after an outage a leader still went by the time at which it began, so it wrote to keys that it deleted a moment later. |
 | [guard-judges-expired-key](guard-judges-expired-key.md) | While an intent held up a key's expiry, a guard on that key could abort a transaction for good, and the transaction is now refused or waits instead. |
 | [last-timestamp](last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
@@ -53,17 +54,20 @@
 | [spinning-expiry](spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [gap-dated-early](gap-dated-early.md) | Drift between two clocks could leave a subscriber connected although it had missed a message, and a gap's age now has a margin. |
 | [deletion-called-off](deletion-called-off.md) | A snapshot could include an overdue key, if the time became doubtful while that key was being loaded. |
+| [time-refused-within-half-second](time-refused-within-half-second.md) | This bug is open: while only two clocks answer, `TIME` is sometimes refused although they are a little under half a second apart. |
 | [time-runs-back-after-expire-zero](time-runs-back-after-expire-zero.md) | A script that deleted a sorted set with `EXPIRE key 0`, and stored its time there, replaced a later one. |
 | [time-runs-back-after-range-removal](time-runs-back-after-range-removal.md) | A script that removed members without naming them, and added its own, replaced a later time with an earlier one. |
 | [time-runs-back-after-removal](time-runs-back-after-removal.md) | A removal and an add were each unordered, and together they replaced a later time with an earlier one. |
 | [time-runs-back-after-take](time-runs-back-after-take.md) | A field that was missing, was written, and was missing again passed for unchanged. |
 | [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | Two nodes told the earlier of their clocks, although that was the wrong one. |
 | [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
+| [time-runs-back-in-txn-clause](time-runs-back-in-txn-clause.md) | This bug is open: a script at its leader is not ordered with a field that a clause of its `TXN` writes on another shard. |
 | [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
 | [time-runs-back-under-gt](time-runs-back-under-gt.md) | A score that falls with the time was raised by a script that had an earlier time. |
 | [time-runs-back-under-id](time-runs-back-under-id.md) | A leader could tell a script a time up to a millisecond before that of the script before it. |
 | [time-runs-back-under-lt](time-runs-back-under-lt.md) | A script that committed later lowered a stored time. |
 | [time-runs-back-when-third-returns](time-runs-back-when-third-returns.md) | While one node was away, the other two told the time of a clock that was 1.5 seconds fast. |
+| [timed-adds-take-turns](timed-adds-take-turns.md) | This bug is open: an add in a script that calls `TIME` conflicts with other adds if the script also trims its key, or claims its field. |
 | [timed-batch-is-refused](timed-batch-is-refused.md) | Each short run in a session was paced for the work of all the scripts before it in its block. |
 | [timed-block-collapses](timed-block-collapses.md) | This bug is open: a block that writes and calls `TIME` starts again whenever one of its keys is written meanwhile. |
 | [timed-bucket-never-commits](timed-bucket-never-commits.md) | A lone script on an idle cluster ran again for two seconds, and got `OVERLOADED`. |

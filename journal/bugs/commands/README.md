@@ -28,6 +28,7 @@
 | [lister-changes-between-questions](lister-changes-between-questions.md) | This bug is open: a cluster-mode client with two masters gets each key twice if the duty to list passes from one to the other between its questions. |
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [long-chain-of-reads-refused](long-chain-of-reads-refused.md) | This bug is open: a script on its client's node gets an error beyond about 150 reads that each depend on the last, though it is within the limit on commands. |
+| [deep-gsub-costs-work](deep-gsub-costs-work.md) | A fix for nested calls of `gsub` made every deep one dearer, and has been undone. |
 | [nested-gsub-overflows](nested-gsub-overflows.md) | This bug is open, and is a cost of writing replaced numbers as Redis does. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
 | [one-read-waits-for-script](one-read-waits-for-script.md) | This bug is open: an endless script adds under 10 ms to the p99 of other requests, but can delay a single one by more. |

@@ -87,6 +87,7 @@ fn is_overtaken(
         }
     }
     let is_ours = |row: &FieldKey| kind.member(row).is_some() && names.contains(&row.name);
-    overlay.deletes_all_fields
-        || !names.is_empty() && cache.may_have_later_write(id, timed, is_ours)
+    // A string has no rows, and the undo log counts any write of one.
+    let changes_any = overlay.replaces_value || !names.is_empty();
+    overlay.deletes_all_fields || changes_any && cache.may_have_later_write(id, timed, is_ours)
 }

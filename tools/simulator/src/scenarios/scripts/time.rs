@@ -238,6 +238,16 @@ fn a_script_runs_again_if_it_would_write_over_a_later_time_however_it_writes() {
 }
 
 #[test]
+fn a_script_runs_again_if_its_lifetime_would_delete_a_later_string() {
+    let run = &mut cluster(3);
+    let renew = "redis.call('SET', 'k', now)";
+    for (seconds, tries) in [(0, 2), (100, 1)] {
+        let script = format!("redis.call('EXPIRE', 'k', {seconds})");
+        assert_eq!(tries_when_overtaken(run, &script, &[renew]), tries, "{script}");
+    }
+}
+
+#[test]
 fn a_script_is_not_held_up_by_later_times_that_it_leaves_alone() {
     let run = &mut cluster(3);
     for script in [
