@@ -40,7 +40,7 @@ def check() -> None:
             return times
 
         client, (renewed, ended) = cluster.client(), at_once(race, range(2))
-        back = [r - e for key, r, e in zip(sessions, renewed, ended) if r > e and not client.insist("EXISTS", key)]
+        back = [r - e for key, r, e in zip(sessions, renewed, ended, strict=True) if r > e and not client.insist("EXISTS", key)]
         require(not back, f"{len(back)} of {SESSIONS} sessions were ended with an earlier time than they held, by up to {max(back, default=0)} µs")
 
 

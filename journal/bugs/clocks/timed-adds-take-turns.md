@@ -4,7 +4,7 @@ This bug is open: an add in a script that calls `TIME` conflicts with other adds
 
 **Who found it.** An independent model's test of the fixes to `TIME` and to Lua.
 
-**How it shows.** 400 callers run a script across shards that calls `TIME` and adds to one score or field. Beside a trim that removes nothing, or after an `HSETNX` that changes nothing, it runs at about a seventeenth of the rate of the bare add, and 3 to 15% of calls are refused. The last release runs all three at one rate.
+**How it shows.** 400 callers run a script across shards that calls `TIME` and adds to one score or field. Beside a trim that removes nothing, or after an `HSETNX` that changes nothing, it runs at about a seventeenth of the rate of the bare add, and 3 to 23% of calls are refused. The last release runs all three at one rate.
 
 **The cause.** `is_overtaken` spares no add once its key has a step of `Reach::Any`, such as a trim. It also counts a claimed name against the adds of others, although the field was there before the read.
 
