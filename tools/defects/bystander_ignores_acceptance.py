@@ -2,9 +2,9 @@
 cluster refuses them, as it should. The operator stops every node, and gives each `--accept-partial-transactions` for one start, as
 docs/runbook/moves-and-copies.md says. Every node must then take its files as they are.
 
-The third had heard of no lost write, so the first start does not refuse it. But it has heard
-the lost counts from the fourth node meanwhile, and stored them with a record. Unless its flag counts too, it refuses at the
-second start, and most shards wait for its answer. In the control the third replica stays up until the power cut."""
+The third had heard of no lost write, so the first start does not refuse it, and its flag counts for nothing. But it has heard
+the lost counts from the fourth node meanwhile, and stored them with a record. So it refuses at the second start, and since the
+others need its answer, most shards wait. In the control the third replica stays up until the power cut."""
 
 import shutil
 import signal

@@ -12,6 +12,7 @@
 | [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
 | [hung-reads-block-stop](hung-reads-block-stop.md) | Closing a disk waited for its threads without limit, and a node that is told to stop now exits once the device has answered no read for 10 seconds. |
 | [hung-reads-keep-leader](hung-reads-keep-leader.md) | Only writes counted as a stalled disk, and now a load that gets no answer does too. |
+| [hung-syncs-block-stop](hung-syncs-block-stop.md) | This bug is open: a node whose disk answers reads but no syncs stays for as long as they hang. |
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [late-snapshot-lost](late-snapshot-lost.md) | This bug is open: a move for balance waits for snapshots for 30 seconds in all, so one that begins near the end of that time is lost. |
 | [many-broken-links](many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
@@ -21,6 +22,7 @@
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
 | [ready-after-newcomer-restarts](ready-after-newcomer-restarts.md) | A node knew that it was a newcomer only for one run, and it now keeps a file until it has been ready. |
+| [removed-node-stays](removed-node-stays.md) | This bug is open: a node that is decommissioned while its reads hang never exits, even on SIGTERM. |
 | [search-waits-its-turn](search-waits-its-turn.md) | This bug is open: among more than 128 nodes, a broken link between two that share no shard can take over 5 seconds to relay around. |
 | [split-holds-up-splits](split-holds-up-splits.md) | This bug is open: splits end in order, so one whose nodes are down keeps healthy shards from splitting. |
 | [ready-after-split](ready-after-split.md) | A newcomer took itself for a founder, which does not wait for the cluster to be whole, and only the groups that `init` made now count for that. |

@@ -13,3 +13,5 @@ Closing a disk waited for its threads without limit, and a node that is told to 
 **The test** is the script.
 
 **The cost.** Such a stop leaves no seal, just as when a supervisor loses patience and kills the node. A read that the kernel cannot interrupt still keeps the process, as it does after SIGKILL.
+
+**What is left.** A node still stays if [only its syncs hang](hung-syncs-block-stop.md), or if [it has been decommissioned](removed-node-stays.md).

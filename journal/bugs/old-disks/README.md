@@ -7,7 +7,7 @@
 | [accepted-for-ever](accepted-for-ever.md) | `accept-partial-transactions` turned the check off at every start, so a line left in a file let half a trade through long afterwards. |
 | [advice-after-restart](advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
 | [announced-claim](announced-claim.md) | A third replica announced the claims of two rebooted ones faster than their slow link carried them, so each refused the other's for ever, and a claim is now announced only once its number is in use. |
-| [bystander-ignores-acceptance](bystander-ignores-acceptance.md) | The flag did not count on a node that had only waited for those which refused, and now does if the machine vouches for its files. |
+| [bystander-ignores-acceptance](bystander-ignores-acceptance.md) | This bug is open, and the last release does not have it. |
 | [claim-spends-evidence](claim-spends-evidence.md) | A restarted replica gave up its seal or evidence for a claim that a hanging disk never granted, and now keeps them unless the claim is refused. |
 | [clone-among-five](clone-among-five.md) | Among five voters, a clone took part on the word of three, and the fourth could still lead with the original and one of those three, so now every other voter must grant a claim. |
 | [clone-beside-promotion](clone-beside-promotion.md) | A voter that a clone had not asked could count the original during a change of members, and commits were lost, so votes now carry the incarnations, and a replica that learns of one gives up what it had counted. |
@@ -20,8 +20,11 @@
 | [fenced-newcomer](fenced-newcomer.md) | A node that the map had admitted, but that had yet to receive it, ignored the news that it was fenced or lost, so it now heeds that without a map. |
 | [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
+| [full-relay-forgets](full-relay-forgets.md) | `HEARD` was truncated before each write, so another program could take its block, and it is now overwritten in place. |
 | [heard-writes](heard-writes.md) | Only nodes that had rebooted compared their counts of writes, so a node now takes any count of its own that it lacks as proof that it was rolled back. |
 | [idle-snapshots-called-old](idle-snapshots-called-old.md) | Storing heard counts was a write of the log, which made an idle node's snapshot look old, so they now go to a file of their own. |
+| [killed-start-accepts](killed-start-accepts.md) | A start that was killed early made the next one take a leftover `--accept-partial-transactions` for a new one, so the change that caused this was undone. |
+| [refuser-remembers-wrong-volumes](refuser-remembers-wrong-volumes.md) | This bug is open: a node that refuses old volumes stores their new counts, so every shard waits for `trust-disk` once the right volumes are attached. |
 | [relay-starts-late](relay-starts-late.md) | Rebooted nodes waited only for a majority of each group, so two old disks could serve before another node told of their loss, and they now wait briefly for every member. |
 | [relay-without-replicas](relay-without-replicas.md) | A node that had no replica never stored the counts that it had heard, and now keeps them in a file. |
 | [killed-pair-spends-evidence](killed-pair-spends-evidence.md) | Processes that were killed a second after each start, while the shard map was down, later waited for an operator. |
@@ -81,6 +84,7 @@
 | [staggered-out-of-reach](staggered-out-of-reach.md) | This bug is open: a node cannot tell silent nodes with earlier snapshots from nodes that a power cut has destroyed, and in the second case it must serve. |
 | [staggered-then-restarted](staggered-then-restarted.md) | A node kept its open question only in memory, so after a restart it never learnt that late nodes were from an earlier moment. |
 | [staggered-volumes](staggered-volumes.md) | Volumes that were copied at different moments started as a healthy cluster with parts of transactions, so a copied cluster now starts by itself only if its disks show that they form one cut. |
+| [stopped-relay-forgets](stopped-relay-forgets.md) | A node that stopped cleanly did not store the counts that it had just heard, and now does as its disk closes. |
 | [trusted-after-move](trusted-after-move.md) | If a shard had moved in the history that its trusted disks lacked, that history could go on, and the trusted disks were then deleted as leftovers, so a replica whose fork its group never saw now stops as diverged. |
 | [trusted-newcomer](trusted-newcomer.md) | With `--prefer-availability`, or after `trust-disk`, a new replica that had waited half a second to be added deposed its shard's leader, and requests got `UNKNOWN` with no fault. |
 | [trusted-twice](trusted-twice.md) | One copy that was trusted twice could give two histories the same term, so each now has a random name, and a node from the other stops and keeps its files. |

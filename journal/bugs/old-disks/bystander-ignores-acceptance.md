@@ -1,6 +1,6 @@
 # A node that was not refused at first ignores `--accept-partial-transactions`
 
-The flag did not count on a node that had only waited for those which refused, and now does if the machine vouches for its files.
+This bug is open, and the last release does not have it.
 
 **Who found it.** An independent model's attempt to break [the storing of heard counts](relay-forgets-in-power-cut.md).
 
@@ -8,10 +8,10 @@ The flag did not count on a node that had only waited for those which refused, a
 
 **The cause.** The flag counts only on a node that was held back at its last start. This one was not, and had stored the lost counts during that start.
 
-**The fix.** The flag also counts if the last start left a replica waiting, and the evidence shows that the files are as that start left them. That start did not have the flag, and the files are no snapshot, so the operator has just added it. It cannot be [a leftover](accepted-before-first-use.md).
+**What was tried.** Commit `d2b63e3d` let the flag count also if the last start had left a replica waiting, and the evidence showed that the files were as that start left them. That cured this bug, but [let torn transactions through after a start that was killed](killed-start-accepts.md), and was undone. The node's message says to delete `ACCEPTED`, which has not been tried.
 
-**The test.** `tools/defects/bystander_ignores_acceptance.py` shows it.
+**The test.** `tools/defects/bystander_ignores_acceptance.py` is expected to fail.
 
-**What was weighed.** Either condition alone is too wide. A snapshot can have a replica that waits. The latest of several snapshots can have evidence, and is the one that must refuse.
+**Wrong guesses.** That a start which had the flag always leaves `ACCEPTED` behind.
 
-**The cost.** None. If the machine reboots between the two starts, the node cannot tell its files from a snapshot with a leftover flag. It then refuses once, and its message says to delete `ACCEPTED`.
+**The cost.** None.

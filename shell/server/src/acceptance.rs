@@ -3,8 +3,7 @@
 //!
 //! The flag counts only if the last start was not given it. A snapshot may be from before its first use, so
 //! it overrules the sync clock only for files that the last start held back, for replicas that it left
-//! waiting, or for a `--new-cluster`. If the machine vouches that the files are no snapshot, the flag is new,
-//! so it then covers all of them if any replica waits.
+//! waiting, or for a `--new-cluster`.
 
 use std::{
     fs::{self, File},
@@ -55,10 +54,7 @@ impl Acceptance {
         found: &mut Recovered,
     ) -> io::Result<()> {
         let is_given = config.accepts_partial_transactions;
-        // A node that waits for those which refuse hears their counts, and would refuse at its next start.
-        let was_left_waiting = found.is_latest && !found.has_evidence();
-        let is_meant = is_given
-            && (config.new_cluster.is_some() || was_left_waiting || disk.was_held_back(found)?);
+        let is_meant = is_given && (config.new_cluster.is_some() || disk.was_held_back(found)?);
         found.is_accepted = *self.takes_all.get_or_insert(is_meant);
         disk.keep_verified_counts(found)?;
         let waiting = self.waiting.get_or_insert_with(|| {

@@ -62,6 +62,18 @@ pub(crate) fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes).and_then(|()| file.sync_all()).map_err(at(path))
 }
 
+/// Like [`write_durably`], but keeps the file's blocks, so that another program cannot take them on a
+/// full disk. A crash may leave a mix of old and new bytes, so they must be [`checksummed`].
+pub(crate) fn overwrite_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let overwrite = || {
+        let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all(bytes)?;
+        file.set_len(bytes.len() as u64)?;
+        file.sync_all()
+    };
+    overwrite().map_err(at(path))
+}
+
 /// Makes a directory and any missing parents, so that a power cut cannot unmake them.
 pub(crate) fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;

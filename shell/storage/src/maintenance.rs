@@ -77,7 +77,10 @@ impl Maintenance<'_> {
                 Ok(MaintenanceTask::Trim(requests)) => self.trim(requests)?,
                 Err(RecvTimeoutError::Timeout) => {}
                 // Both writers have finished. A flush now spares the next start a replay.
-                Err(RecvTimeoutError::Disconnected) => return self.flush(),
+                Err(RecvTimeoutError::Disconnected) => {
+                    crate::sync_clock::store_last_hearsay(self.shared);
+                    return self.flush();
+                }
             }
             let now = Instant::now();
             let due = std::iter::from_fn(|| self.trims.pop_front_if(|(due, _)| *due <= now));

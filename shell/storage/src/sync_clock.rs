@@ -12,7 +12,10 @@ use tallyport_model::{
 
 use crate::{
     Disk, Shared,
-    fs_util::{checksummed, if_found, read_if_found, sync_directory, verified, write_durably},
+    fs_util::{
+        checksummed, if_found, overwrite_durably, read_if_found, sync_directory, verified,
+        write_durably,
+    },
 };
 
 const STAGGERED: &str = "STAGGERED";
@@ -27,16 +30,23 @@ pub(crate) fn recall_hearsay(dir: &Path, node: NodeId, counts: &SyncCounts) {
     files.filter_map(|file| decode_own(node, &file)).for_each(|heard| counts.recall(&heard));
 }
 
-/// Stores the hearsay, if that is due. The files do not grow, so a full disk's reserve lasts.
+/// Stores the hearsay, if that is due. The files are overwritten in place, so that works on a full disk.
 pub(crate) fn store_hearsay(shared: &Shared) {
     shared.sync_counts.store_if_idle(|heard: Hearsay| {
         let dir = &shared.config.dir;
         let file = checksummed(&codec::encode(&(shared.directory.node(), heard)));
         let paths = HEARSAY.map(|name| dir.join(name));
         let is_new = !paths.iter().all(|path| path.exists());
-        let written = paths.iter().try_for_each(|path| write_durably(path, &file));
+        let written = paths.iter().try_for_each(|path| overwrite_durably(path, &file));
         written.and_then(|()| if is_new { sync_directory(dir) } else { Ok(()) }).is_ok()
     });
+}
+
+/// Stores any news, once the writers have finished. A look only notes it if something has been stored
+/// since the one before, so this takes two.
+pub(crate) fn store_last_hearsay(shared: &Shared) {
+    store_hearsay(shared);
+    store_hearsay(shared);
 }
 
 fn decode_own<T: DeserializeOwned>(own: NodeId, file: &[u8]) -> Option<T> {
