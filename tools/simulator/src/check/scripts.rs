@@ -1,5 +1,7 @@
 //! Judges scripts by their [meanings](crate::scripts), as statements and as steps.
 
+use std::collections::BTreeMap;
+
 use tallyport_model::{
     Blob, HashMap, integer,
     step::{Op, Reason, ScriptOp, Step, UnixMillis},
@@ -10,7 +12,7 @@ use crate::{
     history::{Call, Exchange},
     promise::{Promise, Verdict},
     scripts,
-    statement::{Command, Reply},
+    statement::{Command, Reply, Statement},
 };
 
 impl Model {
@@ -20,6 +22,35 @@ impl Model {
         let arguments = &words[words.len() - scripts::ARGUMENTS..];
         let step = |key: &Blob, op| self.values.get_mut(key).expect("it is named").apply(&op);
         scripts::run(&words[0], keys, arguments, step).map(Reply::Integer)
+    }
+
+    /// The first of these times from which the statement best explains what its commit has left. It need
+    /// not explain all of that, since other statements may have followed it in the same commit.
+    fn likeliest_wall(
+        &self,
+        statement: &Statement,
+        walls: impl Iterator<Item = UnixMillis>,
+        after: &BTreeMap<Blob, Value>,
+    ) -> Option<UnixMillis> {
+        let expiry = |value: Option<&Value>| match value {
+            Some(Value::Expiring(_, at)) => Some(*at),
+            _ => None,
+        };
+        let mut best = None;
+        for wall in walls {
+            let mut model = Model { wall, ..self.clone() };
+            if model.run(statement).is_err() {
+                continue;
+            }
+            let pairs = model.values.iter().map(|(key, ours)| (Some(ours), after.get(key)));
+            let misses: usize =
+                pairs.map(|(a, b)| usize::from(a != b) + usize::from(expiry(a) != expiry(b))).sum();
+            if misses == 0 {
+                return Some(wall);
+            }
+            best = best.filter(|&(fewest, _)| fewest <= misses).or(Some((misses, wall)));
+        }
+        best.map(|(_, wall)| wall)
     }
 }
 
@@ -33,12 +64,7 @@ impl Replay<'_> {
     ) -> Option<UnixMillis> {
         let exchange @ Exchange { statement, .. } = &self.history.exchanges[exchange];
         statement.commands().iter().any(Command::is_script).then_some(())?;
-        let after = self.latest_model(call).values;
-        exchange.restart_walls().find(|&wall| {
-            let mut model = before.clone();
-            model.wall = wall;
-            model.run(statement).is_ok() && model.values == after
-        })
+        before.likeliest_wall(statement, exchange.restart_walls(), &self.latest_model(call).values)
     }
 
     /// Replaces the scripts of a call that is about to be replayed with the steps that they must have made.
@@ -71,5 +97,28 @@ impl Replay<'_> {
         }
         call.expanded.get_or_init(|| steps);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lifetime_is_dated_although_later_statements_of_its_commit_change_keys() {
+        let lone = |name, words: &[&str]| {
+            Statement::Lone(Command::new(name, words.iter().map(|&it| it.into())))
+        };
+        let values = ["a{1}", "b{1}"].map(|key| (key.into(), Value::String("1".into())));
+        let before = Model { values: values.into(), wall: 0 };
+        let expire = lone("PEXPIRE", &["a{1}", "1000"]);
+        let mut after = Model { wall: 500, ..before.clone() };
+        for statement in [&expire, &lone("INCR", &["a{1}"]), &lone("INCR", &["b{1}"])] {
+            after.run(statement).unwrap();
+        }
+        let choice =
+            |walls: [_; 3]| before.likeliest_wall(&expire, walls.into_iter(), &after.values);
+        assert_eq!(choice([493, 500, 510]), Some(500));
+        assert_eq!(choice([493, 499, 510]), Some(493), "it takes no time that was not offered");
     }
 }
