@@ -15,7 +15,7 @@ A pipeline that may have a write without an ID gets that time only after 256 suc
 
 **Wrong guess.** Half a second at the head looked ample. But with 32 connections on two keys, those of one node commit only 5 times a second and wait over half a second now and then, where the others commit 25 times.
 
-**The cost.** A late command follows the one before it by up to 1.1 seconds, or 1.7 if a fault leaves its outcome unknown, and not at once. The simulator still demands 3 seconds from the read, which its pipelines have not exceeded.
+**The cost.** A late command follows the one before it by up to 1.1 seconds, or 1.7 if a fault leaves its outcome unknown, and not at once. The simulator still demands 3 seconds from the read, which [one seed](../bugs/simulator/campaign-on-dea6a004.md) has exceeded.
 
 ## What is left
 

@@ -8,6 +8,8 @@ This bug is open: a command that has used most of its time behind successes can 
 
 **The cause.** A command that reaches the head gets time of its own, so that a long pipeline on busy keys is served.
 
+In a bulk load it gets all of its time again, as in [seed 450001088](../simulator/campaign-on-dea6a004.md).
+
 **Why it is open.** For another half a second, the node cannot tell a lost shard from a commit that takes 0.6 seconds. Release 0.2.0 documents that the second is served.
 
 **The test.** `so_is_one_that_reaches_the_head_with_less_than_a_second_left` is expected to fail.

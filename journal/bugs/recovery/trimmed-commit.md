@@ -22,6 +22,14 @@ The row goes at the next `Resolved`. The anchor repeats the `Resolve` once a min
 A follower that is far behind is sent an intent long after its anchor has forgotten the commit. If it stops there, and is later the only survivor, the commit is in no row. Covering it would take every commit since that follower fell behind. The expected failure is `a_commit_is_kept_for_a_voter_that_is_sent_its_intent_only_while_it_catches_up`.
 Nor is a commit kept for a learner, for a disk that is put back to an older copy, for an intent that a split has moved since, beyond the 4 MiB, or before the upgrade is finalized, which `a_trimmed_commit_is_completed_before_the_upgrade_is_finalized` shows.
 
+### The first leader of a new shard
+
+[Disaster 430003499](../simulator/campaign-on-dea6a004.md) showed that the fix fails on a shard that a split made, until its first leader is replaced.
+`reach_of_voters` counts all of a term's proposals, including those of the split's copy. `LeaderState` takes `earlier_batches` off such a count before it tells the leader what is committed or stored, but `Replica::wake` hands this one to `note_voters` whole. So every voter seems to have that many batches more than it has, and `Resolved` goes out while one of them still lacks the resolution.
+Taking `earlier_batches` off both counts should fix it, and has not been tried. The expected failure is `a_trimmed_commit_is_completed_under_the_first_leader_of_a_new_shard`, and the same scenario passes under a later leader.
+
+The listing was wrong in that seed too. The anchor had kept the commit for another participant, so `describe_attempt` took the whole attempt for committed, and showed every open part as one that the recovery applies. But the audit hands a kept commit only to the participant for which it was kept, and the other intent was aborted. Any gap above can do the same, if it affects only one of two rebuilt participants. This has no test of its own.
+
 ## What was tried first
 
 After the trim, an anchor whose keys have been written again is in the same state whether the attempt committed or was aborted, so `recover` cannot tell.

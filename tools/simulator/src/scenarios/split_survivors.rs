@@ -19,19 +19,19 @@ use crate::{
 };
 
 const PARENT: GroupId = GroupId(0);
-const CHILD: GroupId = GroupId(SHARDS);
+pub(super) const CHILD: GroupId = GroupId(SHARDS);
 const MIDDLE: Slot = Slot(2048);
 
-fn key_for_child(run: &mut Run) -> Blob {
+pub(super) fn key_for_child(run: &mut Run) -> Blob {
     std::iter::repeat_with(|| run.unused_key(PARENT)).find(|key| Slot::of(key) >= MIDDLE).unwrap()
 }
 
-fn begin_split(run: &mut Run) {
+pub(super) fn begin_split(run: &mut Run) {
     let planner = run.cluster.leaders()[&GroupId::MAP].0;
     run.cluster.admin(planner, AdminRequest::Split(MIDDLE));
 }
 
-fn wait_until(run: &mut Run, what: &str, is_done: impl Fn(&Run) -> bool) {
+pub(super) fn wait_until(run: &mut Run, what: &str, is_done: impl Fn(&Run) -> bool) {
     let deadline = run.cluster.now + seconds(30);
     while !is_done(run) {
         assert!(run.cluster.now < deadline, "it never happens that {what}");
@@ -39,7 +39,7 @@ fn wait_until(run: &mut Run, what: &str, is_done: impl Fn(&Run) -> bool) {
     }
 }
 
-fn has_split(run: &Run, shard: GroupId) -> bool {
+pub(super) fn has_split(run: &Run, shard: GroupId) -> bool {
     run.cluster.leaders().get(&shard).is_some_and(|(_, led)| led.split.shards > CHILD.0)
 }
 
