@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tallyport_model::GroupId;
+use tallyport_model::{GroupId, placement::Status};
 
 use crate::{
     cluster::Cluster,
@@ -12,22 +12,19 @@ use crate::{
 /// How long a leader that is moved only for balance may wait for the snapshots that it holds.
 const PIN_PATIENCE: Duration = seconds(30);
 
-/// A shard, and the term of the leader that is to leave it.
-pub type Move = (GroupId, u64);
-
 #[derive(Default)]
 pub struct PinWaits {
-    /// When each move was first found waiting.
-    began: BTreeMap<Move, Time>,
+    /// When a move of each shard was first found waiting.
+    began: BTreeMap<GroupId, Time>,
     /// The time of the last poll, and the moves that were waiting then.
-    last: (Time, Vec<Move>),
+    last: (Time, Vec<GroupId>),
     /// Waits that overlap count once.
     pub excused: Duration,
 }
 
 impl PinWaits {
     /// Excuses the time since the last poll if one move has waited at both, and still may.
-    pub fn note(&mut self, now: Time, waiting: Vec<Move>) {
+    pub fn note(&mut self, now: Time, waiting: Vec<GroupId>) {
         for &it in &waiting {
             self.began.entry(it).or_insert(now);
         }
@@ -39,9 +36,17 @@ impl PinWaits {
     }
 }
 
+/// Whether it is healthy, but for the shards that count as short of a replica while they move.
+pub fn is_healthy_but_for_moves(status: &Status) -> bool {
+    let shards = &status.shards;
+    status.healthy
+        || (1..=shards.moving).contains(&shards.under_replicated)
+            && shards.unavailable + shards.stalled == 0
+}
+
 impl Cluster {
-    /// The moves that lack only the removal of a leader which holds a pin.
-    pub fn moves_that_await_pins(&self) -> Vec<Move> {
+    /// The shards whose moves lack only the removal of a leader which holds a pin.
+    pub fn moves_that_await_pins(&self) -> Vec<GroupId> {
         let Some(map) = self.map.as_ref().filter(|_| !self.pinners.is_empty()) else {
             return Vec::new();
         };
@@ -52,7 +57,7 @@ impl Cluster {
             let waits = it.shard?.pins > 0
                 && !target.contains(&it.replica)
                 && target.iter().all(|replica| leading.caught_up.contains(replica));
-            waits.then_some((it.group, leading.term))
+            waits.then_some(it.group)
         });
         waiting.collect()
     }
@@ -67,7 +72,7 @@ mod tests {
         let mut pin_waits = PinWaits::default();
         for now in 0..100 {
             let waiting = waits.iter().filter(|&&(_, from, until)| (from..=until).contains(&now));
-            let waiting = waiting.map(|&(shard, ..)| (GroupId(shard), 2)).collect();
+            let waiting = waiting.map(|&(shard, ..)| GroupId(shard)).collect();
             pin_waits.note(Time::default() + seconds(now), waiting);
         }
         pin_waits.excused.as_secs()

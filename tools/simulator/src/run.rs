@@ -22,7 +22,7 @@ use crate::{
     features::Features,
     machine::Machine,
     network::Storm,
-    pin_waits::PinWaits,
+    pin_waits::{PinWaits, is_healthy_but_for_moves},
     promise::{Promise, Verdict, Violation, ensure},
     rng::{SeededRng, Time, millis, millis_of, seconds, wall_time},
     sessions::Connections,
@@ -362,7 +362,7 @@ impl Run {
             |&machine: &usize| self.cluster.machines[machine].disk.contents.quarantined.is_empty();
         let well = whole
             && machines.iter().all(is_tidy)
-            && status.healthy
+            && is_healthy_but_for_moves(&status)
             && (self.splits_may_wait || !self.cluster.is_splitting());
         self.lacks_only_moves = well;
         Ok((!well || status.shards.moving > 0).then(|| format!("{status:?}")))
@@ -481,7 +481,8 @@ impl Run {
             let lacks_only_moves = std::mem::take(&mut self.lacks_only_moves);
             let waiting = lacks_only_moves.then(|| self.cluster.moves_that_await_pins());
             pin_waits.note(now, waiting.unwrap_or_default());
-            ensure!(waited < limit + pin_waits.excused, Recovers, "after {waited:?}, {complaint}");
+            let limit = if lacks_only_moves { limit + pin_waits.excused } else { limit };
+            ensure!(waited < limit, Recovers, "after {waited:?}, {complaint}");
             if self.cluster.now >= operator_due {
                 self.trust_waiting_disks()?;
                 operator_due = self.cluster.now + OPERATOR_TIMEOUT;

@@ -13,6 +13,7 @@ use super::{
 use crate::{
     disk::Contents,
     faults::single::{read, write},
+    pin_waits::is_healthy_but_for_moves,
     rng::{millis, seconds},
     run::Run,
 };
@@ -255,9 +256,8 @@ fn machines_that_lose_power_in_turn_recover_by_themselves() {
     (0..6).rev().for_each(|machine| run.start_all([machine]));
     run.commit_on_every_shard().unwrap();
     // A move that the deaths began may be ending.
-    if run.status().shards.moving > 0 {
-        run.pass(seconds(1)).unwrap();
-    }
+    assert!(is_healthy_but_for_moves(&run.status()));
+    run.pass(seconds(1)).unwrap();
     assert!(run.status().healthy);
 }
 
