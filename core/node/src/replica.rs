@@ -313,10 +313,10 @@ impl Replica {
         self.begin_inspection_if_due(ctx);
 
         // Run the leader's timers, and then serve what has waited for the election.
+        let voters = self.raft.reach_of_voters().filter(|_| ctx.division.keeps_commits);
+        self.leader_state.note_voters(voters, now);
         if let Some(leader) = self.leader_state.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
-            let voters = self.raft.reach_of_voters().filter(|_| ctx.division.keeps_commits);
-            leader.note_voters(voters, now);
             leader.note_reserve(match self.raft.has_spare_reserve() {
                 Some(true) => shard::Reserve::Spare,
                 Some(false) => shard::Reserve::Short,

@@ -24,11 +24,11 @@ Nor is a commit kept for a learner, for a disk that is put back to an older copy
 
 ### The first leader of a new shard
 
-[Disaster 430003499](../simulator/campaign-on-dea6a004.md) showed that the fix fails on a shard that a split made, until its first leader is replaced.
-`reach_of_voters` counts all of a term's proposals, including those of the split's copy. `LeaderState` takes `earlier_batches` off such a count before it tells the leader what is committed or stored, but `Replica::wake` hands this one to `note_voters` whole. So every voter seems to have that many batches more than it has, and `Resolved` goes out while one of them still lacks the resolution.
-Taking `earlier_batches` off both counts should fix it, and has not been tried. The expected failure is `a_trimmed_commit_is_completed_under_the_first_leader_of_a_new_shard`, and the same scenario passes under a later leader.
+[Disaster 430003499](../simulator/campaign-on-dea6a004.md) showed that the first form of the fix failed on a shard that a split made, until its first leader was replaced.
+`reach_of_voters` counts all of a term's proposals, including those of the split's copy. `LeaderState` takes `earlier_batches` off such a count before it tells the leader what is committed or stored, but `Replica::wake` handed this one to `note_voters` whole. So every voter seemed to have that many batches more than it had, and `Resolved` went out while one of them still lacked the resolution.
+These counts now pass through `LeaderState` too. `a_trimmed_commit_is_completed_under_the_first_leader_of_a_new_shard` failed without that.
 
-The listing was wrong in that seed too. The anchor had kept the commit for another participant, so `describe_attempt` took the whole attempt for committed, and showed every open part as one that the recovery applies. But the audit hands a kept commit only to the participant for which it was kept, and the other intent was aborted. Any gap above can do the same, if it affects only one of two rebuilt participants. This has no test of its own.
+The listing was wrong in that seed too. The anchor had kept the commit for another participant, so `describe_attempt` took the whole attempt for committed, and showed every open part as one that the recovery applies. But the audit hands a kept commit only to the participant for which it was kept, and the other intent was aborted. Any gap above can do the same, if it affects only one of two rebuilt participants. This is still open, and has no test of its own.
 
 ## What was tried first
 

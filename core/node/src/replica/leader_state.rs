@@ -266,6 +266,15 @@ impl LeaderState {
         }
     }
 
+    /// Takes how many of this term's proposals each voter has, and how many it may have been sent.
+    pub fn note_voters(&mut self, reach: impl Iterator<Item = (u64, u64)>, now: Instant) {
+        let earlier = self.earlier_batches;
+        let own = move |count: u64| count.saturating_sub(earlier);
+        if let Some(leader) = self.leader_mut() {
+            leader.note_voters(reach.map(|(has, sent)| (own(has), own(sent))), now);
+        }
+    }
+
     pub fn stored(&mut self, count: u64) {
         match &mut self.machine {
             Machine::Shard(leader) => leader.stored(count.saturating_sub(self.earlier_batches)),

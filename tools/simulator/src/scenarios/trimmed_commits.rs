@@ -28,9 +28,7 @@ fn a_trimmed_commit_is_completed_before_the_upgrade_is_finalized() {
     recover_after_trim(Version::FIRST, |_| GroupId(0));
 }
 
-/// An expected failure: journal/bugs/recovery/trimmed-commit.md says why.
 #[test]
-#[should_panic(expected = "the commit went with the log")]
 fn a_trimmed_commit_is_completed_under_the_first_leader_of_a_new_shard() {
     recover_after_trim(Version::NEWEST, split);
 }
