@@ -44,6 +44,7 @@
 | [guard-judges-expired-key](guard-judges-expired-key.md) | While an intent held up a key's expiry, a guard on that key could abort a transaction for good, and the transaction is now refused or waits instead. |
 | [last-timestamp](last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
 | [lease-ends-before-its-time](lease-ends-before-its-time.md) | A leader gave a script a later `TIME`, but counted its lifetimes from when the request came. |
+| [long-script-refuses-timed-block](long-script-refuses-timed-block.md) | One long script gets a block of 30 short ones that call `TIME` refused, and that is still open. |
 | [one-clock-two-nodes](one-clock-two-nodes.md) | Clocks were told apart by their nodes' addresses, so two nodes on one machine could be a majority, and each machine now has one vote. |
 | [one-zone-outvotes](one-zone-outvotes.md) | Containers that started while the other machines were down took their cluster for one on a laptop, and the shard map now tells them otherwise. |
 | [overtaken-expiry](overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
