@@ -12,6 +12,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [cpu-per-trade](decisions/cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
 | [cache-misses](decisions/cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
 | [release-comparison](decisions/release-comparison.md) | This release against the last in two comparisons, with each required ratio beside what was reached. Most were missed, and the best rate with `ASYNC` is not known. |
+| [cost-of-fixes](decisions/cost-of-fixes.md) | The fixes since 0.2.0 cost `peak` about 5% of its rate, and `market` nothing clear. |
 | [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
 | [rolling-upgrades](decisions/rolling-upgrades.md) | One cluster version that rises in two steps, and a test that insists on gates. |
