@@ -22,4 +22,5 @@
 | [last-campaign](last-campaign.md) | Commit `3175a147` ran 23,250 ordinary seeds (11000000 to 11011499, and 12000000 to 12011749), of which four failed, and the same disasters, of which one failed. |
 | [rows-of-removed-replica](rows-of-removed-replica.md) | **Who found it.** Disaster 91000098, in a campaign on frozen rows. It fails in the same way with that gate shut. |
 | [moves-wait-for-pins-in-turn](moves-wait-for-pins-in-turn.md) | The check of recovery did not allow for two moves that each wait 30 seconds for a snapshot. |
-| [campaign-on-dea6a004](campaign-on-dea6a004.md) | Of three seeds, one was a fault of the checker, one is a new open bug of `recover`, and one met a known late refusal. |
+| [campaign-on-dea6a004](campaign-on-dea6a004.md) | Of three seeds, one was a fault of the checker, one was a new bug of `recover`, and one met a known late refusal. |
+| [check-after-the-fixes](check-after-the-fixes.md) | The seeds, disasters, records and audit that followed the fixes since 0.2.0, with each failure. |
