@@ -36,11 +36,12 @@ impl PinWaits {
     }
 }
 
-/// Whether it is healthy, but for the shards that count as short of a replica while they move.
+/// Whether it is healthy, or else a move is under way, every shard serves, and no more are short of a
+/// replica than are moving.
 pub fn is_healthy_but_for_moves(status: &Status) -> bool {
     let shards = &status.shards;
     status.healthy
-        || (1..=shards.moving).contains(&shards.under_replicated)
+        || shards.moving >= shards.under_replicated.max(1)
             && shards.unavailable + shards.stalled == 0
 }
 

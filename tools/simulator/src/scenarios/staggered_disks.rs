@@ -256,9 +256,12 @@ fn machines_that_lose_power_in_turn_recover_by_themselves() {
     (0..6).rev().for_each(|machine| run.start_all([machine]));
     run.commit_on_every_shard().unwrap();
     // A move that the deaths began may be ending.
-    assert!(is_healthy_but_for_moves(&run.status()));
-    run.pass(seconds(1)).unwrap();
-    assert!(run.status().healthy);
+    let status = run.status();
+    assert!(is_healthy_but_for_moves(&status), "{}", status.verdict);
+    if !status.healthy {
+        run.pass(seconds(1)).unwrap();
+        assert!(run.status().healthy);
+    }
 }
 
 #[test]
