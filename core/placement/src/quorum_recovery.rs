@@ -406,6 +406,7 @@ impl Run {
                 }
                 return answer;
             }
+            plan::share_commits(plan, &self.audits);
             let report =
                 Box::new(report::write(map, plan, &self.poll, &self.survivors, &self.audits));
             self.phase = Phase::Planned(Arc::new(plan.clone()), report.clone());

@@ -8,6 +8,7 @@
 | [crash-after-refounding](crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
 | [founder-of-map-is-lost](founder-of-map-is-lost.md) | This bug is open: if the founder's disk is lost while it is the only voter of a new group for the shard map, that group has no majority. |
 | [late-generation](late-generation.md) | From generation 4,096 on, a rebuilt group had a term that its peers took for nonsense, so it never got a second replica, and the limit on terms now covers every generation. |
+| [listing-applies-lost-part](listing-applies-lost-part.md) | The listing said that the recovery applies an intent whose commit was kept only for another shard. |
 | [listing-drops-voters](listing-drops-voters.md) | A recovery imposes its map on the holders of a lost one, even for a listing, and they deleted every replica that it did not know, so they now keep those as diverged. |
 | [listing-hides-deletes](listing-hides-deletes.md) | A half-applied block that only deleted keys on its anchor was listed with no ID, no key and no write. |
 | [lost-anchor](lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |

@@ -28,7 +28,7 @@ Nor is a commit kept for a learner, for a disk that is put back to an older copy
 `reach_of_voters` counts all of a term's proposals, including those of the split's copy. `LeaderState` takes `earlier_batches` off such a count before it tells the leader what is committed or stored, but `Replica::wake` handed this one to `note_voters` whole. So every voter seemed to have that many batches more than it had, and `Resolved` went out while one of them still lacked the resolution.
 These counts now pass through `LeaderState` too. `a_trimmed_commit_is_completed_under_the_first_leader_of_a_new_shard` failed without that.
 
-The listing was wrong in that seed too. The anchor had kept the commit for another participant, so `describe_attempt` took the whole attempt for committed, and showed every open part as one that the recovery applies. But the audit hands a kept commit only to the participant for which it was kept, and the other intent was aborted. Any gap above can do the same, if it affects only one of two rebuilt participants. This is still open, and has no test of its own.
+The listing was wrong in that seed too, which has [its own entry](listing-applies-lost-part.md).
 
 ## What was tried first
 

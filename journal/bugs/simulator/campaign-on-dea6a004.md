@@ -20,7 +20,7 @@ But `restart_of_scripts` accepted a time only if the block alone explained all t
 **The cause.** Its anchor was shard 1, and its participants were shards 2 and 4. The survivor was cut off with both intents and neither resolution. Shard 2 had the anchor keep the commit. Shard 4, which a split had made and which still had its first leader, said `Resolved`: it credited the survivor with batch 27, and the resolution was in batch 25, but those were counted from different starts.
 The anchor trimmed its log, so the recovery completed shard 2's part and aborted shard 4's. The listing called the transaction in doubt, and showed both parts as applied by the recovery.
 
-**Is it new?** It was not listed. The loss is [fixed](../recovery/trimmed-commit.md#the-first-leader-of-a-new-shard), and the listing is not. It was a gap in `16c5899b`, before which no commit was kept and both parts would have been lost. The false line of the listing needs a commit that is kept for only one participant, so it came with that change.
+**Is it new?** It was not listed. The loss is [fixed](../recovery/trimmed-commit.md#the-first-leader-of-a-new-shard), and so is [the listing](../recovery/listing-applies-lost-part.md). It was a gap in `16c5899b`, before which no commit was kept and both parts would have been lost. The false line of the listing needs a commit that is kept for only one participant, so it came with that change.
 
 ## Seed 450001088: a refusal after 3.13 seconds
 

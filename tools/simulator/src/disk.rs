@@ -83,6 +83,13 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// Takes one group back to what an earlier copy has of it.
+    #[cfg(test)]
+    pub fn put_back(&mut self, group: GroupId, copy: &Contents) {
+        self.log.replicas.insert(group, copy.log.replicas[&group].clone());
+        self.engines.insert(group, copy.engines[&group].clone());
+    }
+
     /// Makes these rows durable behind the node's back, and with them all that the group has stored.
     pub fn overwrite(&mut self, group: GroupId, rows: Vec<Row>) {
         if let Some(engine) = self.engines.get_mut(&group) {

@@ -11,7 +11,7 @@ use tallyport_model::{
     disk::{Cut, Position},
     placement::{Assignment, Delta, DiskDoubt, Member, Role, ShardMap},
     protocol::{Attempt, Commit},
-    quorum_recovery::{GroupPlan, Rebuild, RecoveryPlan, Survivor},
+    quorum_recovery::{Audit, GroupPlan, PartState, Rebuild, RecoveryPlan, Survivor},
 };
 
 use super::poll::{GroupState, Poll, is_quorum};
@@ -238,6 +238,34 @@ pub(super) fn add_commits(plan: &mut RecoveryPlan, commits: &[(GroupId, Attempt,
     for rebuild in plan.groups.values_mut().filter_map(|it| it.rebuild.as_mut()) {
         rebuild.commits.sort_by_key(|(attempt, _)| *attempt);
         rebuild.commits.dedup_by_key(|(attempt, _)| *attempt);
+    }
+}
+
+/// Gives a commit that was found for one shard to every other rebuilt shard that holds an intent of that
+/// attempt. The ID's shard is left out, since only its own commit has the receipt.
+pub(super) fn share_commits(plan: &mut RecoveryPlan, audits: &BTreeMap<GroupId, Audit>) {
+    let found = rebuilds(plan).flat_map(|(_, it)| &it.commits);
+    let found: BTreeMap<_, _> = found.map(|(attempt, commit)| (*attempt, commit.at)).collect();
+    let findings =
+        audits.iter().flat_map(|(&shard, it)| it.findings.iter().map(move |it| (shard, it)));
+    let intents = findings.filter(|(_, it)| {
+        it.state == PartState::Pending && !it.writes.is_empty() && it.id.is_none()
+    });
+    let shared = intents.filter_map(|(shard, it)| {
+        let commit = Commit { at: *found.get(&it.attempt)?, receipt: None, relay: None };
+        Some((shard, it.attempt, commit))
+    });
+    add_commits(plan, &shared.collect::<Vec<_>>());
+}
+
+/// Whether the plan's commits will reach this shard's intent. A rebuilt shard needs its own, since the
+/// lost replicas may have told the anchor that the intent was resolved.
+pub(super) fn commits_intent(plan: &RecoveryPlan, shard: GroupId, attempt: Attempt) -> bool {
+    let has_commit =
+        |rebuild: &Rebuild| rebuild.commits.binary_search_by_key(&attempt, |it| it.0).is_ok();
+    match plan.groups.get(&shard).and_then(|it| it.rebuild.as_ref()) {
+        Some(own) => has_commit(own),
+        None => rebuilds(plan).any(|(_, it)| has_commit(it)),
     }
 }
 

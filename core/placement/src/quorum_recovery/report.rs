@@ -1,6 +1,6 @@
 //! Turning a plan and the shards' audits into what the operator is told.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId, Timestamp,
@@ -46,24 +46,25 @@ pub(super) fn write(
             unaudited: unaudited.map(|(other, _)| other.0).collect(),
         }
     });
-    let planned = plan::rebuilds(plan).flat_map(|(_, it)| &it.commits).map(|(attempt, _)| *attempt);
     RecoveryReport {
         suspends_users: plan.users.is_some(),
         lost: plan.lost.iter().filter_map(lost_node).collect(),
         rebuilds_map: plan::map_founder(plan).is_some(),
         slots: map.slots_with(u16::MAX),
         shards: shards.collect(),
-        transactions: merge_findings(audits, &planned.collect()),
+        transactions: merge_findings(audits, &|shard, attempt| {
+            plan::commits_intent(plan, shard, attempt)
+        }),
         omitted: audits.values().map(|audit| audit.omitted).sum(),
         clock_lead_ms: 0,
     }
 }
 
-/// Joins what different shards found about the same transaction, in any of its attempts. The
-/// `planned` commits are applied even if no finding says so.
+/// Joins what different shards found about the same transaction, in any of its attempts. An intent
+/// whose commit `is_planned` is applied even if no finding says so.
 fn merge_findings(
     audits: &BTreeMap<GroupId, Audit>,
-    planned: &BTreeSet<Attempt>,
+    is_planned: &dyn Fn(GroupId, Attempt) -> bool,
 ) -> Vec<AffectedTxn> {
     let mut attempts: BTreeMap<Attempt, Vec<(GroupId, &Finding)>> = BTreeMap::new();
     for (&shard, audit) in audits {
@@ -75,7 +76,6 @@ fn merge_findings(
     for (attempt, findings) in attempts {
         let first_start = findings.iter().find_map(|(_, it)| it.first_start);
         let first = Attempt { start_ts: first_start.unwrap_or(attempt.start_ts), ..attempt };
-        let is_planned = planned.contains(&attempt);
         let follows_listed = transactions.contains_key(&first);
         let described = describe_attempt(first.start_ts, &findings, is_planned, follows_listed);
         let Some(mut later) = described else { continue };
@@ -102,13 +102,15 @@ fn merge_findings(
 fn describe_attempt(
     started: Timestamp,
     found: &[(GroupId, &Finding)],
-    is_planned: bool,
+    is_planned: &dyn Fn(GroupId, Attempt) -> bool,
     follows_listed: bool,
 ) -> Option<AffectedTxn> {
     let findings = || found.iter().map(|(_, finding)| finding);
-    let is_committed = is_planned || findings().any(|finding| finding.is_committed);
+    let is_committed = findings().any(|finding| finding.is_committed);
     let described = found.iter().filter(|(_, it)| it.is_committed || !it.writes.is_empty());
-    let parts = described.flat_map(|(shard, finding)| describe_part(*shard, finding, is_committed));
+    let parts = described.flat_map(|&(shard, finding)| {
+        describe_part(shard, finding, is_committed || is_planned(shard, finding.attempt))
+    });
     // An anchor that has the commit is in doubt only of a lost part, which no other shard completes.
     let may_lack_part =
         findings().any(|it| it.is_committed && it.fate == Some(TxnOutcome::InDoubt));
@@ -151,6 +153,8 @@ fn milliseconds(at: Timestamp) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use tallyport_model::protocol::Commit;
 
     use super::*;
@@ -174,7 +178,7 @@ mod tests {
             finding(2, TxnOutcome::InDoubt, PartState::Applied),
         ];
         let audits = [(GroupId(1), Audit { findings, ..Audit::default() })].into();
-        let listed = merge_findings(&audits, &BTreeSet::new());
+        let listed = merge_findings(&audits, &|_, _| false);
         assert_eq!(Vec::from_iter(listed.iter().map(|it| it.fate)), [TxnOutcome::InDoubt]);
     }
 
@@ -200,10 +204,7 @@ mod tests {
             ];
             let audits =
                 audits.map(|(shard, it)| (shard, Audit { findings: vec![it], ..Audit::default() }));
-            assert_eq!(
-                merge_findings(&audits.into(), &BTreeSet::new())[0].fate,
-                TxnOutcome::InDoubt
-            );
+            assert_eq!(merge_findings(&audits.into(), &|_, _| false)[0].fate, TxnOutcome::InDoubt);
         }
     }
 
@@ -224,7 +225,7 @@ mod tests {
             };
             let audits = [(GroupId(1), Audit { findings: vec![finding], ..Audit::default() })];
             let AffectedTxn { fate, parts, .. } =
-                merge_findings(&audits.into(), &BTreeSet::new()).remove(0);
+                merge_findings(&audits.into(), &|_, _| false).remove(0);
             (fate, Vec::from_iter(parts.into_iter().map(|it| (it.state, it.writes.join("; ")))))
         };
         let parts = vec![
@@ -252,7 +253,7 @@ mod tests {
                 state: PartState::Aborted,
             };
             let audits = [(GroupId(1), Audit { findings: vec![finding], ..Audit::default() })];
-            let listed = merge_findings(&audits.into(), &BTreeSet::new()).remove(0);
+            let listed = merge_findings(&audits.into(), &|_, _| false).remove(0);
             let states = Vec::from_iter(listed.parts.iter().map(|it| it.state));
             assert_eq!((listed.fate, states), (fate, vec![PartState::MaybeSentBefore]));
         }
@@ -277,10 +278,10 @@ mod tests {
         let forgotten = Finding { fate, first_start: None, writes: Vec::new(), ..open.clone() };
         let audit = |findings| Audit { findings, ..Audit::default() };
         let mut audits = BTreeMap::from([(GroupId(0), audit(vec![open, retry]))]);
-        assert_eq!(merge_findings(&audits, &BTreeSet::new()), []);
+        assert_eq!(merge_findings(&audits, &|_, _| false), []);
 
         audits.insert(GroupId(1), audit(vec![forgotten]));
-        let parts = &merge_findings(&audits, &BTreeSet::new())[0].parts;
+        let parts = &merge_findings(&audits, &|_, _| false)[0].parts;
         let states = Vec::from_iter(parts.iter().map(|part| part.state));
         assert_eq!(states, [PartState::Aborted, PartState::Applied]);
     }
@@ -306,7 +307,7 @@ mod tests {
             (GroupId(0), audit(TxnOutcome::InDoubt, PartState::Applied)),
             (GroupId(1), audit(TxnOutcome::Completed, PartState::Pending)),
         ];
-        assert_eq!(merge_findings(&audits.into(), &BTreeSet::new())[0].fate, TxnOutcome::InDoubt);
+        assert_eq!(merge_findings(&audits.into(), &|_, _| false)[0].fate, TxnOutcome::InDoubt);
     }
 
     #[test]
@@ -331,7 +332,7 @@ mod tests {
             (participant, Audit { findings: vec![intent], ..Audit::default() }),
         ];
         assert_eq!(
-            merge_findings(&audits.into(), &[attempt].into())[0].parts[0].state,
+            merge_findings(&audits.into(), &|_, it| it == attempt)[0].parts[0].state,
             PartState::Pending
         );
     }

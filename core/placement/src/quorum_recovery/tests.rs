@@ -431,6 +431,37 @@ fn a_survivors_intent_is_applied_and_listed_so_if_only_its_coordinator_remembers
     }
 }
 
+/// Both shards' survivors hold an intent, and the commit is found only for shard 0.
+#[test]
+fn an_intent_is_listed_as_applied_only_if_the_plan_has_its_own_shards_commit() {
+    let attempt = Attempt::default();
+    let commit = Commit { at: Timestamp(1), receipt: None, relay: None };
+    for (id, state) in [(None, PartState::Pending), (Some("order-17".into()), PartState::Aborted)] {
+        let open = Finding {
+            attempt,
+            first_start: Some(attempt.start_ts),
+            is_committed: false,
+            fate: Some(TxnOutcome::InDoubt),
+            rebuilt: vec![GroupId(0), GroupId(1)],
+            id,
+            writes: vec!["ADD k 1".into()],
+            maybe_repeated: BTreeSet::new(),
+            may_be_resend: false,
+            state: PartState::Pending,
+        };
+        let mut script = Script::with_shards(2, &[3, 4, 5]);
+        let commits = vec![(GroupId(0), attempt, commit.clone())];
+        script.survivors_audit = Audit { findings: vec![open], commits, ..Audit::default() };
+        let parts = script.listing(&[3, 4, 5]).transactions.remove(0).parts;
+        assert_eq!(Vec::from_iter(parts.iter().map(|it| it.state)), [PartState::Pending, state]);
+
+        script.ask(&[3, 4, 5], true);
+        let plan = script.proposed.expect("it was accepted");
+        let commits = Vec::from_iter(plan::rebuilds(&plan).map(|(_, it)| it.commits.len()));
+        assert_eq!(commits[..2], [1, usize::from(state == PartState::Pending)]);
+    }
+}
+
 #[test]
 fn a_rebuild_on_a_trusted_copy_is_vouched_for_but_its_cut_says_that_it_was_a_copy() {
     use DiskDoubt::{Copied, Moved, RolledBack};

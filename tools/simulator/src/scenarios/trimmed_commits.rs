@@ -1,6 +1,8 @@
 //! A recovery goes on from a replica that stopped with an open intent, long after its anchor committed.
 
-use tallyport_model::{Blob, GroupId, request::Request, version::Version};
+use tallyport_model::{
+    Blob, GroupId, quorum_recovery::PartState, request::Request, version::Version,
+};
 
 use super::{
     SHARDS, cluster_with,
@@ -44,6 +46,49 @@ fn a_trimmed_commit_is_completed_under_a_later_leader_of_a_new_shard() {
     });
 }
 
+/// The anchor keeps the commit for the replica that stops, and not for the one that is put back later.
+#[test]
+fn a_commit_that_is_kept_for_one_participant_completes_the_intent_of_another() {
+    let mut run = cluster_with(3, |setup| setup.tuning.coordinator.max_outcome_bytes = 0);
+    run.pass(seconds(20)).unwrap();
+    let leaders = run.cluster.leaders();
+    let shards = || (0..SHARDS).map(GroupId);
+    let followed_by = |machine| Vec::from_iter(shards().filter(|it| leaders[it].0 != machine));
+    let anchor = shards().find(|it| followed_by(leaders[it].0).len() >= 2).unwrap();
+    let survivor = leaders[&anchor].0;
+    let lost = [1, 2].map(|it| (survivor + it) % 3);
+    let [stopped, put_back, ..] = followed_by(survivor)[..] else { unreachable!() };
+    let [anchored, keys @ ..] = [anchor, stopped, put_back].map(|shard| run.unused_key(shard));
+    let mut steps = vec![set(&anchored, None, Blob::new(&[b'x'; 200]))];
+    steps.extend(keys.iter().map(|key| set(key, None, "x".into())));
+    run.cluster.network.blocked.extend(lost.map(|machine| (machine, Kind::Resolve)));
+    let call = run.cluster.request_of(survivor, 0, Request::Write { steps, idempotency_key: None });
+    run.await_answer(call).unwrap();
+    run.pass(millis(50)).unwrap();
+    let copy = run.cluster.machines[survivor].disk.contents.clone();
+    run.cluster.network.isolated_replicas.push((survivor, stopped));
+    run.cluster.network.blocked.clear();
+    trim_log(&mut run, &anchored);
+
+    lose(&mut run, &[lost[0], lost[1], survivor]);
+    run.cluster.machines[survivor].disk.contents.put_back(put_back, &copy);
+    run.cluster.network.isolated_replicas.clear();
+    run.cluster.start(survivor);
+    run.pass(seconds(4)).unwrap();
+    let mut command = Command::new(&mut run, survivor, &lost);
+    let parts = command.list(&mut run).transactions.remove(0).parts;
+    command.finish(&mut run);
+    assert_eq!(Vec::from_iter(parts.iter().map(|it| it.state)), [PartState::Pending; 2]);
+    assert_eq!(keys.map(|key| is_present(&mut run, &key)), [true; 2], "a listed part is lost");
+}
+
+fn trim_log(run: &mut Run, key: &Blob) {
+    for _ in 0..1000 {
+        run.retry_until_final(write(std::slice::from_ref(key))).unwrap();
+        run.pass(millis(30)).unwrap();
+    }
+}
+
 fn split(run: &mut Run) -> GroupId {
     begin_split(run);
     wait_until(run, "the child serves", |run| has_split(run, CHILD));
@@ -69,10 +114,7 @@ fn recover_after_trim(version: Version, make_participant: fn(&mut Run) -> GroupI
     run.await_answer(call).unwrap();
     run.cluster.network.isolated_replicas.push((survivor, participant));
     run.cluster.network.blocked.clear();
-    for _ in 0..1000 {
-        run.retry_until_final(write(std::slice::from_ref(&anchored))).unwrap();
-        run.pass(millis(30)).unwrap();
-    }
+    trim_log(&mut run, &anchored);
 
     let lost = [1, 2].map(|it| (survivor + it) % 3);
     lose(&mut run, &lost);
