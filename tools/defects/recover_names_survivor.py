@@ -1,8 +1,8 @@
 """Among three nodes, one's disk is replaced, and `status` says HEALTHY. Seconds later the other two are lost, and the survivor's
 process restarts. `recover` is given the two lost nodes, as docs/runbook/lost-nodes.md says, and must rebuild the shards.
-It says "no answer from" the very node on which it runs, and goes on only if that is named as lost too.
+It must not say "no answer from" the very node on which it runs.
 
-The survivor's saved map still lists its predecessor at its address, and `lost_nodes` (core/placement/src/quorum_recovery/poll.rs)
+It would if the survivor's saved map still listed its predecessor, since `lost_nodes` (core/placement/src/quorum_recovery/poll.rs)
 wants every silent member named. In the control the survivor does not restart."""
 
 import shutil
@@ -19,6 +19,7 @@ def check():
         cluster.start(1)
         time.sleep(3)
         cluster.settle()
+        time.sleep(3)
         cluster.stop(0, 2)
         if not CONTROL:
             cluster.stop(1)

@@ -34,7 +34,7 @@
 | [recover-hides-retry](recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
 | [recover-known-retry](recover-known-retry.md) | A second `tallyport recover` could list a write only as not applied, although a retry had made it, so an operator would have made it twice. |
 | [recover-loses-running-node](recover-loses-running-node.md) | The one node with a current disk held back and ignored the poll, so `recover` advised naming it as lost, and then rebuilt every shard without it. |
-| [recover-names-survivor](recover-names-survivor.md) | This bug is open: just after a disk was replaced, `recover` on that node can ask for the node's own address to be named as lost. |
+| [recover-names-survivor](recover-names-survivor.md) | Just after a disk was replaced, `recover` on that node asked for the node's own address to be named as lost. |
 | [recover-open-beside-retry](recover-open-beside-retry.md) | `tallyport recover` could list a write only as not applied although a retry had applied it, if the intent of the first attempt was still open. |
 | [recover-plans-for-serving-shard](recover-plans-for-serving-shard.md) | It listed a shard that served as lost, and refused only once that listing had been accepted. |
 | [recover-record-copies](recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |

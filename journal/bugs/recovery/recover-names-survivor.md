@@ -1,6 +1,6 @@
 # `recover` says that the survivor itself does not answer
 
-This bug is open: just after a disk was replaced, `recover` on that node can ask for the node's own address to be named as lost.
+**Fixed.** Just after a disk was replaced, `recover` on that node could ask for the node's own address to be named as lost.
 
 **Who found it.** An independent model's attempt to break the fixes for old and sick disks.
 
@@ -8,6 +8,12 @@ This bug is open: just after a disk was replaced, `recover` on that node can ask
 
 **The cause.** The survivor's saved map still lists its predecessor at its address, and `lost_nodes` wants every silent member named.
 
-**The fix.** None has been tried, for lack of time.
+The map that forgets the predecessor changes nothing of the survivor's own part, so it could wait ten seconds to be saved.
 
-**The test** is `tools/defects/recover_names_survivor.py`, which is expected to fail.
+**The fix.** A node saves its map at once when the set of replaced members changes. That costs each node up to two early saves for each disk that is replaced.
+
+While the replacement is under way, and until the node has saved the map that ends it, `recover` still asks for the address, and the runbook says why. The former disk may then have the only copy of a shard, so it should not be declared lost without the operator's word.
+
+**What was tried first.** `lost_nodes` took a replaced member that held no replica for lost. The script still failed, since the saved map listed all of the predecessor's replicas as leaving.
+
+**The tests.** `a_survivor_whose_disk_was_just_replaced_need_not_be_named_as_lost`, with the mutant `replaced_disk_is_saved`, and `tools/defects/recover_names_survivor.py`. The script now leaves the survivor three more seconds to get the map, so that a busy machine cannot fail it. It still fails without the fix.

@@ -17,6 +17,7 @@ mod moves;
 mod overdue_transfers;
 mod pins;
 mod recoveries;
+mod replaced_survivor;
 mod restarts;
 mod scripts;
 mod slow_nodes;
