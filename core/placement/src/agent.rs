@@ -28,6 +28,7 @@ use tallyport_model::{
     request::Ticket,
     rows::Row,
     verify,
+    wall_time::Kernel,
 };
 
 use crate::{
@@ -65,6 +66,7 @@ pub struct Agent {
     tuning: Tuning,
     rng: Rng,
     out: Outbox,
+    kernel: Kernel,
     local_map_store: LocalMapStore,
     discovery: Discovery,
     heartbeater: Heartbeater,
@@ -122,6 +124,7 @@ impl Agent {
         let word = Trust::inherited_word(&record, disk);
         let mut agent = Agent {
             run_recorder,
+            kernel: identity.kernel,
             reboot_tickets: RebootTickets::new(heartbeater.incarnation, disk, now),
             local_map_store: LocalMapStore::new(
                 record,

@@ -13,7 +13,8 @@
 //!
 //! Other changes are published at once, and saved within `save_delay`. They are saved at once if
 //! they change which nodes share this node's groups, since after a restart it could not reach a
-//! node that its record does not name.
+//! node that its record does not name. So is a change to whether the cluster has several machines,
+//! which the node must know if it starts while the others are down.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -300,9 +301,10 @@ impl LocalMapStore {
     }
 
     fn changed(&mut self, now: Instant, out: &mut Outbox) {
-        let old_peers = self.published.as_ref().map(peers);
+        let needed_at_start = |view: &PlacementView| (peers(view), view.map.spans_machines());
+        let old = self.published.as_ref().map(needed_at_start);
         let may_wait =
-            self.publish_if_harmless(out) && self.published.as_ref().map(peers) == old_peers;
+            self.publish_if_harmless(out) && self.published.as_ref().map(needed_at_start) == old;
         let due = if may_wait { now + self.save_delay } else { now };
         self.save_at = Some(self.save_at.map_or(due, |at| at.min(due)));
         self.tick(now, out);

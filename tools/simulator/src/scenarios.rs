@@ -52,16 +52,20 @@ fn cluster(nodes: usize) -> Run {
 }
 
 fn cluster_with(nodes: usize, adjust: impl FnOnce(&mut Setup)) -> Run {
+    let mut run = unformed(nodes, adjust);
+    run.form().unwrap();
+    run.recover().unwrap();
+    run.commit_on_every_shard().unwrap();
+    run
+}
+
+fn unformed(nodes: usize, adjust: impl FnOnce(&mut Setup)) -> Run {
     let mut setup = Setup::draw(&mut SeededRng::new(1));
     (setup.nodes, setup.shards, setup.workers) = (nodes, SHARDS, [2, 2]);
     (setup.memory, setup.tuning, setup.drift) = (16 << 20, Tuning::default(), 0);
     adjust(&mut setup);
     setup.tuning.starts_at_own_wall = setup.skew >= seconds(2);
-    let mut run = Run::with_setup(SeededRng::new(1), setup, Trace::new(None));
-    run.form().unwrap();
-    run.recover().unwrap();
-    run.commit_on_every_shard().unwrap();
-    run
+    Run::with_setup(SeededRng::new(1), setup, Trace::new(None))
 }
 
 impl Run {

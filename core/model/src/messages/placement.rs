@@ -37,6 +37,7 @@ use crate::{
     split::SplitReport,
     users::Users,
     version::{Release, Version},
+    wall_time::Kernel,
 };
 
 /// From one node's agent to another's. Any of them may be lost, late or repeated.
@@ -330,6 +331,18 @@ pub enum Message {
         cluster: ClusterId,
         /// The new shard's first slot.
         at: Slot,
+    },
+    /// `init` asks which kernel a node runs on, before it claims that node.
+    KernelQuery {
+        /// The ID that the cluster will have if this `init` succeeds.
+        attempt: ClusterId,
+    },
+    /// The answer to a `KernelQuery`.
+    KernelResponse {
+        /// Copied from the question.
+        attempt: ClusterId,
+        /// The kernel that keeps the sender's wall clock.
+        kernel: Kernel,
     },
 }
 

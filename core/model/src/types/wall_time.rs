@@ -45,6 +45,8 @@ pub const KERNELS: Gate = Gate {
     version: Version(2),
     forms: &[
         "model::types::wall_time::Message::TellOn",
+        "model::messages::placement::Message::KernelQuery",
+        "model::messages::placement::Message::KernelResponse",
         "model::messages::placement::properties::Property::SpansMachines",
     ],
 };

@@ -82,6 +82,15 @@ impl Agent {
                     init.and_then(|it| it.probe_answered(address, node, peers, now, &mut self.out));
                 self.conclude_init(outcome, now);
             }
+            Message::KernelQuery { attempt } => {
+                self.out.send(from, Message::KernelResponse { attempt, kernel: self.kernel })
+            }
+            Message::KernelResponse { attempt, kernel } => {
+                if let Some(init) = self.bootstrap.as_mut().filter(|init| init.attempt() == attempt)
+                {
+                    init.kernel_named(from, kernel, &mut self.out);
+                }
+            }
             Message::Claim { claim, replacing } => self.handle_claim(from, claim, replacing, now),
             Message::Claimed { attempt, granted } => {
                 if let Some(init) = self.bootstrap.as_mut().filter(|init| init.attempt() == attempt)

@@ -3,6 +3,7 @@
 //! 1. **Probe** every address that any node knows of, until all have answered and enough nodes
 //!    are found. A member or a rival `init` ends the attempt.
 //! 2. **Claim** them all. Each records the claim durably, provided that it has not changed.
+//!    Each first names its kernel, so that no map ever takes several machines' clocks for one's.
 //! 3. The initiator saves the first map. That is the commit point.
 //!
 //! An attempt lives in its initiator's memory only, so one whose initiator is no longer trying can
@@ -20,6 +21,7 @@ use tallyport_model::{
     placement::{AdminAnswer, BootstrapState, Candidate, Claim, Message, Property, ShardMap},
     request::Ticket,
     version::ClusterVersion,
+    wall_time::{KERNELS, Kernel},
 };
 
 use crate::{
@@ -66,12 +68,26 @@ struct Attempt {
     addresses: BTreeMap<String, Option<Candidate>>,
     /// Once probing is over, the nodes that have yet to grant their claims.
     unclaimed: Option<BTreeSet<NodeId>>,
+    kernels: BTreeMap<NodeId, Kernel>,
 }
 
 impl Attempt {
     fn new(rng: &mut Rng, own_address: &str, now: Instant) -> Attempt {
         let addresses = BTreeMap::from([(own_address.to_owned(), None)]);
-        Attempt { id: ClusterId(rng.u64(..)), began: now, ask_at: now, addresses, unclaimed: None }
+        let (id, kernels) = (ClusterId(rng.u64(..)), BTreeMap::new());
+        Attempt { id, began: now, ask_at: now, addresses, unclaimed: None, kernels }
+    }
+
+    /// The newest that all of the nodes speak.
+    fn version(&self) -> ClusterVersion {
+        let common = self.addresses.values().flatten().map(|node| node.speaks).min();
+        ClusterVersion::at(common.unwrap_or_default())
+    }
+
+    fn claim(&self, node: &Candidate, out: &mut Outbox) {
+        let claim = Claim { cluster: self.id, initiator: out.me.peer.clone() };
+        let message = Message::Claim { claim, replacing: claimed_by(node) };
+        out.send_to_address(&node.profile.peer, message);
     }
 
     /// One node may answer at several addresses.
@@ -191,6 +207,14 @@ impl Bootstrap {
         self.ask(now, out);
     }
 
+    pub fn kernel_named(&mut self, from: NodeId, kernel: Kernel, out: &mut Outbox) {
+        let attempt = &mut self.attempt;
+        let is_awaited = attempt.unclaimed.as_ref().is_some_and(|it| it.contains(&from));
+        if is_awaited && attempt.kernels.insert(from, kernel).is_none() {
+            attempt.claim(attempt.found()[&from], out);
+        }
+    }
+
     pub fn claimed(&mut self, node: NodeId, granted: bool, now: Instant, out: &Outbox) {
         let Some(unclaimed) = &mut self.attempt.unclaimed else { return };
         if granted {
@@ -213,11 +237,13 @@ impl Bootstrap {
             }
             return;
         };
-        let claim = Claim { cluster: attempt.id, initiator: out.me.peer.clone() };
-        for (id, node) in attempt.found() {
-            if unclaimed.contains(&id) {
-                let message = Message::Claim { claim: claim.clone(), replacing: claimed_by(node) };
-                out.send_to_address(&node.profile.peer, message);
+        let name_kernels = attempt.version().allows(KERNELS);
+        for (id, node) in attempt.found().into_iter().filter(|(id, _)| unclaimed.contains(id)) {
+            if name_kernels && !attempt.kernels.contains_key(&id) {
+                let question = Message::KernelQuery { attempt: attempt.id };
+                out.send_to_address(&node.profile.peer, question);
+            } else {
+                attempt.claim(node, out);
             }
         }
     }
@@ -228,9 +254,10 @@ impl Bootstrap {
             let nodes = self.attempt.found().into_values().map(|node| node.profile.clone());
             let mut map =
                 layout::first_map(self.attempt.id, nodes.collect(), self.wanted, &self.tuning);
-            let common = self.attempt.found().into_values().map(|node| node.speaks).min();
-            let version = ClusterVersion::at(common.unwrap_or_default());
-            map.properties.set(Property::ClusterVersion(version));
+            map.properties.set(Property::ClusterVersion(self.attempt.version()));
+            if BTreeSet::from_iter(self.attempt.kernels.values()).len() > 1 {
+                map.properties.set(Property::SpansMachines(true));
+            }
             return Some(Outcome::Formed(map));
         }
         if now >= self.timeout_ends {

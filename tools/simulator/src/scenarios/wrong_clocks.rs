@@ -1,5 +1,6 @@
 //! Nothing is deleted, refused for good or left out on the word of one node's wall clock.
 
+mod new_machines;
 mod small_errors;
 
 use std::{collections::BTreeMap, slice::from_ref, time::Duration};
