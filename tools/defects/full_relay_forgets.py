@@ -10,6 +10,7 @@ Every later try failed on HEARD, and never got to HEARD.copy. In the control the
 import subprocess
 import sys
 import time
+from contextlib import nullcontext
 
 from bare_relay import RELAY, BareRelay
 from rig import CONTROL, judge, unshare
@@ -26,9 +27,10 @@ while True:
 """
 
 
-def attempt(cluster, filler, meanwhile):
+def attempt(cluster, filler, meanwhile, while_filling):
     cluster.add_relay()
-    cluster.processes["filler"] = subprocess.Popen([sys.executable, "-c", FILLER, filler, "stop" if CONTROL else "go"])
+    with while_filling(cluster):
+        cluster.processes["filler"] = subprocess.Popen([sys.executable, "-c", FILLER, filler, "stop" if CONTROL else "go"])
     for count in range(20):
         cluster.writer.insist("SET", "earlier", count)
         time.sleep(0.5)
@@ -41,14 +43,14 @@ def attempt(cluster, filler, meanwhile):
     cluster.require_no_loss_on_snapshots(RELAY)
 
 
-def check(meanwhile=lambda _: None):
+def check(meanwhile=lambda _: None, while_filling=nullcontext):
     unshare("-m", "mount", "umount")
     with BareRelay() as cluster:
         volume = cluster.dir(RELAY)
         volume.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", volume], check=True)
         try:
-            attempt(cluster, volume / "filler", meanwhile)
+            attempt(cluster, volume / "filler", meanwhile, while_filling)
         finally:
             subprocess.run(["umount", "-l", volume], check=False)
 

@@ -21,6 +21,7 @@
 | [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [full-relay-forgets](full-relay-forgets.md) | `HEARD` was truncated before each write, so another program could take its block, and it is now overwritten in place. |
+| [full-relay-needs-first-file](full-relay-needs-first-file.md) | `HEARD` and `HEARD.copy` were made only when they were first needed, and their blocks are now taken ahead of need. |
 | [heard-writes](heard-writes.md) | Only nodes that had rebooted compared their counts of writes, so a node now takes any count of its own that it lacks as proof that it was rolled back. |
 | [idle-snapshots-called-old](idle-snapshots-called-old.md) | Storing heard counts was a write of the log, which made an idle node's snapshot look old, so they now go to a file of their own. |
 | [killed-start-accepts](killed-start-accepts.md) | A start that was killed early made the next one take a leftover `--accept-partial-transactions` for a new one, so the change that caused this was undone. |

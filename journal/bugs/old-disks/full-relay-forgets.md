@@ -16,4 +16,4 @@
 
 ## What is left
 
-A node that first needs the files when its disk is already full cannot make them. `tools/defects/full_relay_has_no_file.py` shows that, and is expected to fail. The same must hold if the files need another block, or if the file system copies on write, though neither was tried. Making the files ahead of need was not tried, for lack of time.
+A node that first needed the files when its disk was already full could not make them. They are now [made ahead of need](full-relay-needs-first-file.md), and their length is no longer set. That entry says what is still open.

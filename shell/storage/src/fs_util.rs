@@ -11,6 +11,9 @@ use std::{
 
 use xxhash_rust::xxh3::xxh3_64;
 
+/// How much [`checksummed`] adds.
+pub(crate) const CHECKSUM_BYTES: usize = size_of::<u64>();
+
 /// Adds a file's name to an error, as in `result.map_err(at(path))`.
 pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
@@ -62,16 +65,29 @@ pub(crate) fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes).and_then(|()| file.sync_all()).map_err(at(path))
 }
 
-/// Like [`write_durably`], but keeps the file's blocks, so that another program cannot take them on a
-/// full disk. A crash may leave a mix of old and new bytes, so they must be [`checksummed`].
+/// Like [`write_durably`], but keeps the file's blocks, and any old bytes after the new, so that another
+/// program cannot take them on a full disk. A crash may leave a mix of old and new bytes, so they must be
+/// [`checksummed`].
 pub(crate) fn overwrite_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let overwrite = || {
         let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
         file.write_all(bytes)?;
-        file.set_len(bytes.len() as u64)?;
         file.sync_all()
     };
     overwrite().map_err(at(path))
+}
+
+/// Makes a file if there is none, and pads it to at least `length` bytes. The padding is not zeros,
+/// which a copy or the file system might store as a hole.
+pub(crate) fn lengthen_durably(path: &Path, length: u64) -> io::Result<()> {
+    let found = if_found(fs::metadata(path)).map_err(at(path))?.map_or(0, |file| file.len());
+    if found >= length {
+        return Ok(());
+    }
+    let mut file = File::options().append(true).create(true).open(path).map_err(at(path))?;
+    path.parent().map_or(Ok(()), sync_directory)?;
+    let padding = vec![u8::MAX; (length - found) as usize];
+    file.write_all(&padding).and_then(|()| file.sync_all()).map_err(at(path))
 }
 
 /// Makes a directory and any missing parents, so that a power cut cannot unmake them.

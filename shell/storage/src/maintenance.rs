@@ -96,6 +96,7 @@ impl Maintenance<'_> {
         let Shared { space, directory, log, engine, .. } = self.shared;
         space.set_engine_needs(engine.space_needed());
         space.check();
+        crate::sync_clock::reserve_hearsay(&self.shared.config.dir, space);
         crate::sync_clock::store_hearsay(self.shared);
         if log.size() > MIN_LOG_BYTES_FOR_BALLAST {
             space.grow_ballast(log.size());

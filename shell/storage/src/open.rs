@@ -80,6 +80,7 @@ pub(crate) fn recover(
     });
     let (sync_clock, sync_counts) = log::begin_run(&log, directory.node())?;
     crate::sync_clock::recall_hearsay(&config.dir, directory.node(), &sync_counts);
+    crate::sync_clock::reserve_hearsay(&config.dir, &space);
     let sync_counts = Arc::new(sync_counts);
     let recovered = Recovered {
         sync_clock,

@@ -1,7 +1,7 @@
 //! The files that record an open question about the node's [`SyncCounts`], or a verdict against them,
 //! and those that keep its [`Hearsay`].
 
-use std::{collections::BTreeMap, io, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs, io, path::Path, sync::Arc};
 
 use serde::de::DeserializeOwned;
 use tallyport_model::{
@@ -12,10 +12,12 @@ use tallyport_model::{
 
 use crate::{
     Disk, Shared,
+    config::MIB,
     fs_util::{
-        checksummed, if_found, overwrite_durably, read_if_found, sync_directory, verified,
-        write_durably,
+        CHECKSUM_BYTES, checksummed, if_found, lengthen_durably, overwrite_durably, read_if_found,
+        sync_directory, verified, write_durably,
     },
+    space::Space,
 };
 
 const STAGGERED: &str = "STAGGERED";
@@ -23,11 +25,31 @@ const UNCHECKED: &str = "UNCHECKED";
 const VERIFIED: &str = "VERIFIED";
 /// Each is synced before the other is written, so a power cut tears only one.
 const HEARSAY: [&str; 2] = ["HEARD", "HEARD.copy"];
+/// Each is padded to this length, which holds the counts of 2,000 nodes.
+const HEARSAY_BYTES: u64 = 32 << 10;
+/// They are not padded out of less free space than this, which a start or a delete may need.
+const MIN_FREE_FOR_PADDING: u64 = MIB;
+
+/// Takes the blocks that the hearsay may come to need, since the disk may be full by then. Padding is
+/// no format, and earlier releases never look at these files, so this needs no gate.
+pub(crate) fn reserve_hearsay(dir: &Path, space: &Space) {
+    if space.free() >= MIN_FREE_FOR_PADDING {
+        // The next look tries again.
+        _ = HEARSAY.iter().try_for_each(|name| lengthen_durably(&dir.join(name), HEARSAY_BYTES));
+    }
+}
 
 /// Adds the stored hearsay to a run that is beginning. A file that cannot be read is only proof that is gone.
 pub(crate) fn recall_hearsay(dir: &Path, node: NodeId, counts: &SyncCounts) {
-    let files = HEARSAY.iter().filter_map(|name| std::fs::read(dir.join(name)).ok());
-    files.filter_map(|file| decode_own(node, &file)).for_each(|heard| counts.recall(&heard));
+    let files = HEARSAY.iter().filter_map(|name| fs::read(dir.join(name)).ok());
+    files.filter_map(|file| decode_hearsay(node, &file)).for_each(|heard| counts.recall(&heard));
+}
+
+/// Whatever follows the checksum is padding, or is left from a longer write.
+fn decode_hearsay(own: NodeId, file: &[u8]) -> Option<Hearsay> {
+    let mut rest = file;
+    codec::take::<(NodeId, Hearsay)>(&mut rest).ok()?;
+    decode_own(own, file.get(..file.len() - rest.len() + CHECKSUM_BYTES)?)
 }
 
 /// Stores the hearsay, if that is due. The files are overwritten in place, so that works on a full disk.
@@ -97,9 +119,9 @@ impl Disk {
             let body = codec::encode(&(self.node(), &recovered.verified_counts.by_group));
             let draft = path.with_extension("draft");
             write_durably(&draft, &checksummed(&body))?;
-            std::fs::rename(draft, path)?;
+            fs::rename(draft, path)?;
         } else if file.is_some() {
-            std::fs::remove_file(path)?;
+            fs::remove_file(path)?;
         } else {
             return Ok(());
         }
@@ -115,7 +137,7 @@ impl Disk {
 
     /// Erases [`Recovered::unchecked_counts`] for later starts.
     pub fn end_sync_check(&self) -> io::Result<()> {
-        if_found(std::fs::remove_file(self.shared.config.dir.join(UNCHECKED))).map(drop)
+        if_found(fs::remove_file(self.shared.config.dir.join(UNCHECKED))).map(drop)
     }
 
     /// Erases both the open question and the verdict, on an operator's word.
@@ -129,8 +151,51 @@ impl Disk {
         let dir = &self.shared.config.dir;
         match is_staggered {
             true => write_durably(&dir.join(STAGGERED), &self.node().0.to_le_bytes())?,
-            false => _ = if_found(std::fs::remove_file(dir.join(STAGGERED)))?,
+            false => _ = if_found(fs::remove_file(dir.join(STAGGERED)))?,
         }
         sync_directory(dir)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OWN: NodeId = NodeId(7);
+
+    fn hearsay(nodes: u64) -> Vec<u8> {
+        let counts: Vec<_> = (0..nodes).map(|n| (NodeId((1 << 47) + n), 1_u64 << 62)).collect();
+        checksummed(&codec::encode(&(OWN, counts, [u64::MAX; 2])))
+    }
+
+    #[test]
+    fn hearsay_outlasts_padding_and_then_neither_gains_nor_gives_up_a_block() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join(HEARSAY[0]);
+        let is_read_back = |written: &[u8]| {
+            let file = fs::read(&path).unwrap();
+            assert_eq!(file.len() as u64, HEARSAY_BYTES);
+            let (_, heard) = codec::decode::<(NodeId, _)>(verified(written).unwrap()).unwrap();
+            decode_hearsay(OWN, &file) == Some(heard)
+        };
+        overwrite_durably(&path, &hearsay(3)).unwrap();
+        lengthen_durably(&path, HEARSAY_BYTES).unwrap();
+        assert!(is_read_back(&hearsay(3)));
+        for written in [2000, 2].map(hearsay) {
+            overwrite_durably(&path, &written).unwrap();
+            assert!(is_read_back(&written));
+        }
+    }
+
+    #[test]
+    fn padding_and_torn_writes_are_no_hearsay() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join(HEARSAY[0]);
+        lengthen_durably(&path, HEARSAY_BYTES).unwrap();
+        let whole = hearsay(3);
+        for written in 0..whole.len() {
+            overwrite_durably(&path, &whole[..written]).unwrap();
+            assert_eq!(decode_hearsay(OWN, &fs::read(&path).unwrap()), None);
+        }
     }
 }
