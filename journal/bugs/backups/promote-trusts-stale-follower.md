@@ -14,7 +14,4 @@ A recovery also takes back the first shard's count of cycles, so one count that 
 
 **The tests** are `tools/defects/promote_trusts_stale_follower.py`, `tools/defects/idle_follower_misses_loss.py` and the unit test `one_late_count_proves_nothing_however_far_a_recovery_has_taken_the_shard_back`. Each failed before the fix.
 
-## What is left
-
-This part is open. `promote` does not notice a recovery that takes all shards back to one checkpoint between the end of its wait and its fence. It then says that the standby has all that the backup had, but the time that it prints is still right.
-That is argued from the code. It has not been seen, and has no test.
+This left [a window after the wait](promote-misses-late-recovery.md), which has been closed since.

@@ -54,10 +54,12 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
     }
     let (id, states) = (found[0].id.unwrap_or_default(), states_in(&found)?);
     let latest = || states_in(&reports(&cluster)?);
-    let is_drained = !args.now
-        && watch_users(&cluster)
+    let backup_end = match args.now {
+        true => None,
+        false => watch_users(&cluster)
             .and_then(|has_edited| await_follower(states, args.wait, latest, has_edited))
-            .context("nothing was promoted")?;
+            .context("nothing was promoted")?,
+    };
 
     ensure_common_moment(latest).context("nothing was promoted")?;
 
@@ -74,7 +76,8 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
         sleep(ORDER_INTERVAL);
         standby.apply(mark).context(UNFINISHED)?;
     }
-    announce(mark, is_drained);
+    // A recovery may have taken every shard back since the wait.
+    announce(mark, backup_end.is_some_and(|end| mark >= end));
     Ok(())
 }
 
@@ -180,16 +183,17 @@ fn watch_users(cluster: &Cluster) -> Result<impl FnMut() -> Result<bool>> {
     })
 }
 
-/// Waits for as long as a follower gets on. Returns whether it has brought all that the backup had when
-/// this began.
+/// Waits for as long as a follower gets on. If it has brought all that the backup had when this began,
+/// returns a checkpoint that has all of that.
 fn await_follower(
     mut states: Vec<StandbyState>,
     wait: Duration,
     mut latest_states: impl FnMut() -> Result<Vec<StandbyState>>,
     mut has_edited_users: impl FnMut() -> Result<bool>,
-) -> Result<bool> {
+) -> Result<Option<Mark>> {
     let (mut changed_at, mut progress) = (Instant::now(), Progress::new());
     let (mut highest, mut rises) = ((states[0].epoch, states[0].cycles), 0);
+    let mut counted: Option<StandbyState> = None;
     while states.iter().all(|it| it.epoch != PROMOTION) {
         // A follower gives a checkpoint's users before its data, and that leaves no trace in the shards.
         if changed_at.elapsed() >= wait {
@@ -203,9 +207,12 @@ fn await_follower(
         let count = (states[0].epoch, states[0].cycles);
         if count > highest {
             (highest, rises) = (count, rises + u32::from(states[0].cycles > 0));
-        }
-        if rises == 2 {
-            return Ok(true);
+            // A count may also land after a recovery, beside an earlier checkpoint than it was sent for.
+            // Its follower then stops, so a further count of the same follower shows that this one did not.
+            if let Some(counted) = counted.filter(|it| it.epoch == states[0].epoch) {
+                return Ok(Some(counted.applied));
+            }
+            counted = Some(states[0]).filter(|it| rises >= 2 && it.cycles > 0);
         }
         let time = format_time(states[0].applied.time);
         progress
@@ -216,7 +223,7 @@ fn await_follower(
             (states, changed_at) = (latest, Instant::now());
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 #[cfg(test)]
@@ -225,13 +232,13 @@ mod tests {
 
     #[test]
     fn a_follower_that_changes_no_shard_is_awaited_for_as_long_as_it_edits_users() {
-        for (edits, is_drained) in [(0, false), (2, false), (4, true)] {
+        for (edits, is_drained) in [(0, false), (2, false), (3, false), (4, true)] {
             let states = |cycles| vec![StandbyState { cycles, ..StandbyState::default() }];
-            let (mut cycles, mut edits) = ([0, 1, 2].into_iter(), 0..edits);
+            let (mut cycles, mut edits) = ([1, 2, 3].into_iter(), 0..edits);
             let latest = || Ok(states(cycles.next().unwrap()));
             let has_edited = || Ok(edits.next().is_some());
             let result = await_follower(states(0), Duration::ZERO, latest, has_edited);
-            assert_eq!(result.unwrap(), is_drained);
+            assert_eq!(result.unwrap().is_some(), is_drained);
         }
     }
 
@@ -239,16 +246,38 @@ mod tests {
     fn one_late_count_proves_nothing_however_far_a_recovery_has_taken_the_shard_back() {
         let states = |(epoch, cycles)| vec![StandbyState { epoch, cycles, ..Default::default() }];
         for (seen, is_drained) in [
-            ([(1, 50), (1, 50)], false),
-            ([(2, 0), (2, 50)], false),
-            ([(1, 3), (1, 11)], false),
-            ([(1, 50), (1, 51)], true),
-            ([(2, 1), (2, 2)], true),
+            ([(1, 50), (1, 50), (1, 51)], false),
+            ([(2, 0), (2, 50), (2, 51)], false),
+            ([(1, 3), (1, 11), (1, 12)], false),
+            ([(1, 50), (1, 51), (1, 52)], true),
+            ([(2, 1), (2, 2), (2, 3)], true),
         ] {
             let mut seen = seen.into_iter().chain([(PROMOTION, 0)]);
             let latest = || Ok(states(seen.next().unwrap()));
             let result = await_follower(states((1, 10)), Duration::MAX, latest, || Ok(false));
-            assert_eq!(result.unwrap(), is_drained);
+            assert_eq!(result.unwrap().is_some(), is_drained);
+        }
+    }
+
+    #[test]
+    fn a_count_that_lands_after_a_recovery_does_not_vouch_for_the_checkpoint_beside_it() {
+        let mark = |segments| Mark { segments, ..Mark::default() };
+        let states = |(epoch, cycles, applied)| {
+            vec![StandbyState { epoch, cycles, applied: mark(applied), round: None }]
+        };
+        // The follower brought checkpoint 8, which a recovery took away before its count of 12 arrived.
+        let late = [(1, 11, 7), (1, 12, 7)];
+        for (then, end) in [
+            (&[][..], None),
+            (&[(2, 0, 7), (2, 1, 7)], None),
+            (&[(2, 0, 7), (2, 1, 8), (2, 2, 8)], Some(8)),
+            // The checkpoint beside the last count may be just as stale.
+            (&[(2, 1, 8), (2, 2, 7)], Some(8)),
+        ] {
+            let mut seen = late.iter().chain(then).chain(&[(PROMOTION, 0, 7)]);
+            let latest = || Ok(states(*seen.next().unwrap()));
+            let result = await_follower(states((1, 10, 7)), Duration::MAX, latest, || Ok(false));
+            assert_eq!(result.unwrap(), end.map(mark));
         }
     }
 }
