@@ -20,4 +20,4 @@ It is taken only while 1 MiB is free, and a failure is ignored, so a start on a 
 
 A node still cannot store its hearsay on a full disk if it has never had 1 MiB free under this release, if the files are deleted, or if the file system copies on write. `tools/defects/full_relay_has_no_file.py` deletes them, and is still expected to fail. The other two cases were not tried.
 
-Such a node may be unable to write a single byte, so after the power cut its disk is that of a node which heard nothing, and the old disks are those of a shard which took no more writes. The only remedy is for it to pass on no acknowledgement while it is full. That would refuse writes to healthy shards, and the deletes that free space, so it was not tried.
+Such a node may be unable to write a single byte, so after the power cut its disk is that of a node which heard nothing, and the old disks are those of a shard which took no more writes. It could instead pass on no acknowledgement while it is full. That would refuse writes to healthy shards, so it was not tried.
