@@ -26,21 +26,26 @@ class Containers(ClockCluster):
     def peer(self, node):
         return f"127.0.0.{1 + node}:{self.peer_port(node)}"
 
+    def machine(self, node):
+        return node // self.each
+
+    def container_options(self, node):
+        return self.options(self.machine(node))
+
     def flags(self, node):
-        seeds, zone = ",".join(map(self.peer, range(self.size))), f"machine{node // self.each}"
+        seeds, zone = ",".join(map(self.peer, range(self.size))), f"machine{self.machine(node)}"
         return {**super().flags(node), "--peer-listen": self.peer(node), "--join": seeds, "--zone": zone}
 
     def start(self, *nodes):
         for node in nodes:
-            machine = node // self.each
-            boot = self.root / f"boot{machine}"
+            boot = self.root / f"boot{self.machine(node)}"
             if not boot.exists():
                 boot.write_text(f"{uuid.uuid4()}\n")
             contained = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', boot]
             flags = [str(word) for pair in self.flags(node).items() for word in pair]
             with open(self.root / f"node{node}.log", "ab") as log:
                 self.processes[node] = subprocess.Popen(
-                    [*contained, BINARY, "node", *flags], stdout=log, stderr=log, **self.options(machine)
+                    [*contained, BINARY, "node", *flags], stdout=log, stderr=log, **self.container_options(node)
                 )
 
 

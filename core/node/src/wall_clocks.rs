@@ -173,6 +173,8 @@ impl WallClocks {
         use wall_time::Message::{Ask, Tell, TellOn};
         let (token, askers, theirs, kernel) = match message {
             Ask { token, askers } => return self.answer(from, token, askers, router),
+            // Its sender has no map yet, or an older one, and may be on a machine that already has a vote.
+            Tell { .. } if self.names_kernel => return,
             Tell { token, askers, own } => (token, askers, own, None),
             TellOn { token, askers, own, kernel } => (token, askers, own, Some(kernel)),
         };
