@@ -16,4 +16,4 @@ Containers that were stopped within ten seconds of `init` took their cluster for
 
 **The tests.** The script is unchanged. The simulator never stopped a cluster so young on a shared kernel. It now has `containers_share_a_vote_from_the_moment_that_their_cluster_is_formed` and `containers_remember_a_second_machine_that_has_only_just_come`, each of which fails without its half of the fix.
 
-**What is left.** When a cluster on one machine gains a second, or an upgrade is finalized, the protection begins once the planner has heard two kernels. That takes a second or two in a small cluster.
+**What is left.** When a cluster on one machine gains a second, the protection begins once the planner has heard two kernels. That takes a second or two in a small cluster, and until then the cluster believes its one clock, as it did before. An [upgrade had such a window too](finalized-forgets-machines.md).
