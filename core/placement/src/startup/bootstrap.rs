@@ -255,8 +255,9 @@ impl Bootstrap {
             let mut map =
                 layout::first_map(self.attempt.id, nodes.collect(), self.wanted, &self.tuning);
             map.properties.set(Property::ClusterVersion(self.attempt.version()));
-            if BTreeSet::from_iter(self.attempt.kernels.values()).len() > 1 {
-                map.properties.set(Property::SpansMachines(true));
+            let kernels = BTreeSet::from_iter(self.attempt.kernels.values());
+            if !kernels.is_empty() {
+                map.properties.set(Property::SpansMachines(kernels.len() > 1));
             }
             return Some(Outcome::Formed(map));
         }
