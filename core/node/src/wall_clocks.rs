@@ -112,7 +112,7 @@ impl WallClocks {
     }
 
     /// If the node `surveys` the members, this returns whether they have several machines, when the
-    /// shard map is known to be wrong about that, or does not say.
+    /// shard map is known to be wrong about that.
     pub fn tick(&mut self, surveys: bool, router: &mut Router) -> Option<bool> {
         let (now, own) = (router.now(), router.clock.own_wall());
         let (due, surveys) = (self.next_round.as_mut()?, surveys && self.names_kernel);

@@ -190,7 +190,7 @@ impl Planner {
 
     /// Records whether the cluster has several machines, for nodes that start while the others are down.
     pub fn note_machines(&mut self, are_several: bool) {
-        if self.map_store.draft().spans_machines() != Some(are_several) {
+        if self.map_store.draft().spans_machines() != are_several {
             self.map_store.set_property(Property::SpansMachines(are_several));
         }
     }

@@ -3,7 +3,6 @@
 use tallyport_model::{
     placement::{AdminAnswer, Message, ShardMap},
     version::Version,
-    wall_time::KERNELS,
 };
 
 use crate::{heartbeater::Heartbeater, outbox::Outbox};
@@ -17,12 +16,7 @@ pub(crate) fn serve(
 ) -> AdminAnswer {
     let version = map.cluster_version();
     if to <= version.active {
-        // Until the map says so, containers that start alone give their one clock several votes.
-        let has_several_nodes = map.members.values().filter(|it| !it.role.is_gone()).count() > 1;
-        match version.allows(KERNELS) && has_several_nodes && map.spans_machines().is_none() {
-            true => AdminAnswer::Waiting("waiting for the nodes to name their machines".into()),
-            false => AdminAnswer::Configured,
-        }
+        AdminAnswer::Configured
     } else if to > heartbeater.release.speaks {
         AdminAnswer::Refused(format!("this node's release does not speak version {to}"))
     } else if to <= version.required {

@@ -62,9 +62,8 @@ fn finalize(admin: &mut Admin) -> Result<()> {
     let (mut progress, mut held_up) = (Progress::new(), 0);
     let version = 'raised: loop {
         let status = formed_status(admin)?;
-        let upgrade = Upgrade::of(&status);
-        let to = upgrade.as_ref().map_or(status.version.active, |it| it.to);
-        if let Some(upgrade) = upgrade.filter(|it| !it.is_ready()) {
+        let Some(upgrade) = Upgrade::of(&status) else { break status.version.active };
+        if !upgrade.is_ready() {
             held_up += 1;
             if held_up == MAX_HELD_UP {
                 bail!("{upgrade}");
@@ -74,8 +73,8 @@ fn finalize(admin: &mut Admin) -> Result<()> {
         }
         held_up = 0;
         for _ in 0..POLLS_PER_STATUS {
-            match admin.finalize(to)? {
-                AdminAnswer::Configured => break 'raised to,
+            match admin.finalize(upgrade.to)? {
+                AdminAnswer::Configured => break 'raised upgrade.to,
                 other => progress.show(reason_to_wait(other)?),
             }
             sleep(POLL_INTERVAL);

@@ -26,12 +26,12 @@ pub(super) struct Machines {
     /// What each node last named, this one included.
     kernels: BTreeMap<NodeId, Kernel>,
     /// What the shard map says.
-    are_several: Option<bool>,
+    are_several: bool,
 }
 
 impl Machines {
     pub fn new(own: NodeId, kernel: Kernel) -> Machines {
-        Machines { places: BTreeMap::new(), kernels: [(own, kernel)].into(), are_several: None }
+        Machines { places: BTreeMap::new(), kernels: [(own, kernel)].into(), are_several: false }
     }
 
     pub fn set_map(&mut self, map: &ShardMap) {
@@ -49,14 +49,14 @@ impl Machines {
         (self.places, self.are_several) = (numbered.collect(), map.spans_machines());
     }
 
-    /// Whether there are several kernels, if the shard map is wrong or silent. Two members show that
+    /// Whether there are several kernels, if the shard map is wrong about that. Two members show that
     /// there are, but it takes all of them to show that there are not.
     pub fn correction(&self) -> Option<bool> {
         let mut named = self.places.keys().filter_map(|node| self.kernels.get(node));
         let has_heard_all = named.clone().count() == self.places.len();
         let first = named.next()?;
         let differ = named.any(|it| it != first);
-        (Some(differ) != self.are_several && (differ || has_heard_all)).then_some(differ)
+        (differ != self.are_several && (differ || has_heard_all)).then_some(differ)
     }
 
     /// Whether these have named different kernels.
@@ -80,7 +80,7 @@ impl Machines {
     pub fn share_clock(&self, one: NodeId, other: NodeId) -> bool {
         let shared = self.kernels.get(&one).filter(|&it| self.kernels.get(&other) == Some(it));
         let is_not_everybodys = |kernel| {
-            self.are_several == Some(true)
+            self.are_several
                 || self.kernels.iter().any(|(&node, it)| it != kernel && self.is_member(node))
         };
         self.places.get(&one) == self.places.get(&other) || shared.is_some_and(is_not_everybodys)

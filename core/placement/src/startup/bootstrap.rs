@@ -255,9 +255,8 @@ impl Bootstrap {
             let mut map =
                 layout::first_map(self.attempt.id, nodes.collect(), self.wanted, &self.tuning);
             map.properties.set(Property::ClusterVersion(self.attempt.version()));
-            let kernels = BTreeSet::from_iter(self.attempt.kernels.values());
-            if !kernels.is_empty() {
-                map.properties.set(Property::SpansMachines(kernels.len() > 1));
+            if BTreeSet::from_iter(self.attempt.kernels.values()).len() > 1 {
+                map.properties.set(Property::SpansMachines(true));
             }
             return Some(Outcome::Formed(map));
         }

@@ -66,12 +66,9 @@ impl Properties {
 }
 
 impl super::ShardMap {
-    /// Whether the cluster has several machines, and so several wall clocks, once that is known.
-    pub fn spans_machines(&self) -> Option<bool> {
-        self.properties.find(|it| match it {
-            Property::SpansMachines(are_several) => Some(*are_several),
-            _ => None,
-        })
+    /// Whether the cluster is known to have several machines, and so several wall clocks.
+    pub fn spans_machines(&self) -> bool {
+        self.properties.0.iter().any(|it| **it == Property::SpansMachines(true))
     }
 
     /// Whether the cluster is known to be a standby, or to be in the middle of a restore.

@@ -29,10 +29,10 @@ impl Drill {
 
 #[test]
 fn containers_share_a_vote_from_the_moment_that_their_cluster_is_formed() {
-    let spans_machines = |drill: &Drill| drill.run.cluster.map.as_ref().unwrap().spans_machines();
-    assert_eq!(spans_machines(&Drill::formed_on([0; 3])), Some(false));
+    let is_known = |drill: &Drill| drill.run.cluster.map.as_ref().unwrap().spans_machines();
+    assert!(!is_known(&Drill::formed_on([0; 3])));
     let drill = Drill::formed_on([0, 0, 2]);
-    assert_eq!(spans_machines(&drill), Some(true));
+    assert!(is_known(&drill), "the first map takes two machines for one");
     assert!(drill.keeps_key_through_restart());
 }
 
@@ -44,13 +44,5 @@ fn containers_remember_a_second_machine_that_has_only_just_come() {
     drill.run.cluster.machines[2].kernel = 2;
     drill.run.cluster.start(2);
     drill.pass(seconds(2));
-    assert!(drill.keeps_key_through_restart());
-}
-
-#[test]
-fn containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized() {
-    let mut drill = Drill::at(Version::FIRST).with_two_machines();
-    drill.set_until(drill.now() + i64::from(DAY) * 1000);
-    drill.run.finish_upgrade().unwrap();
     assert!(drill.keeps_key_through_restart());
 }
