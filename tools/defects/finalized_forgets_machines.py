@@ -3,7 +3,7 @@
 
 N8, docs/internals/time.md: "One clock is wrong, by any amount. It is outvoted, and neither deletes nor hides anything."
 
-Cause: `finalize` succeeded once version 2 was active, before the planner had heard two kernels and set `Property::SpansMachines`, and a
+Cause: `finalize` succeeds once version 2 is active, before the planner has heard two kernels and set `Property::SpansMachines`, and a
 map without that means one machine. The control waits three seconds before the kill."""
 
 import os

@@ -1,17 +1,15 @@
-# `finalize` ended before the cluster knew its machines
+# `finalize` ends before the cluster knows its machines
 
-For a second or two after `upgrade finalize` had exited with 0, containers that restarted alone still [gave their one clock several votes](one-zone-outvotes.md).
+This bug is open: for a second or two after `upgrade finalize` has exited with 0, containers that restart alone still [give their one clock several votes](one-zone-outvotes.md).
 
 **Who found it.** An independent model's test of [the fix for new clusters](new-cluster-forgets-machines.md).
 
-**How it showed.** `tools/defects/finalized_forgets_machines.py` kills every node as soon as the command ends, and starts two containers with a fast clock. It lost 60 of 60 keys that had an hour to live.
+**How it shows.** `tools/defects/finalized_forgets_machines.py` kills every node as soon as the command ends, and starts two containers with a fast clock. It loses 60 of 60 keys that had an hour to live, and none if it waits three seconds.
 
-**The cause.** Nodes name their kernels only once version 2 is active, and the command waited for nothing more than that.
+**The cause.** Nodes name their kernels only once version 2 is active, and the command waits for nothing more than that.
 
-**The fix.** The map now also records that there is only one kernel, so silence is not an answer. The command waits until the map says one or the other. Presuming several kernels at that moment was not chosen, since containers on one machine would then refuse lifetimes in the middle of every upgrade.
+**What was tried.** In `f9026779` the map also recorded that there is only one kernel, and the command waited until its own node's map said one or the other. The script still failed in 10 of 16 runs, presumably because the other nodes had yet to fetch that map. The attempt also added a wait for a stopped node, so it was undone.
 
-**The cost.** The command takes about a second longer. On one machine it waits for a node that stops just then.
+**What was not tried.** The command could wait until every node has saved that map, which no report says today. Presuming several kernels at activation would make containers on one machine refuse lifetimes in the middle of every upgrade, and would have the same gap.
 
-**The tests.** The script, and the simulator's `containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized`.
-
-**What is left.** The command does not wait for every node to save that map, just as it does not for the map that makes the version active. A node that is killed before it has saved it starts again as if the upgrade were not finalized, which is [the open bug](one-zone-outvotes.md).
+**The tests.** The script, which needs the last release's binary in `DEFECTS_PREVIOUS`, and the simulator's `containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized` are expected to fail.

@@ -46,3 +46,13 @@ fn containers_remember_a_second_machine_that_has_only_just_come() {
     drill.pass(seconds(2));
     assert!(drill.keeps_key_through_restart());
 }
+
+/// An expected failure: journal/bugs/clocks/finalized-forgets-machines.md says why.
+#[test]
+#[should_panic(expected = "a clock has leapt")]
+fn containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized() {
+    let mut drill = Drill::at(Version::FIRST).with_two_machines();
+    drill.set_until(drill.now() + i64::from(DAY) * 1000);
+    drill.run.finish_upgrade().unwrap();
+    assert!(drill.keeps_key_through_restart());
+}
