@@ -14,4 +14,4 @@ That alone would leave the same mistake one step earlier. The follower checks th
 
 **The cost.** `promote` waits for one more cycle of the follower, which takes 0.2 seconds when that is idle. No format changed.
 
-**The tests** are `tools/defects/promote_misses_late_recovery.py`, which failed before the fix, and the unit test `a_count_that_lands_after_a_recovery_does_not_vouch_for_the_checkpoint_beside_it`. The late count has not been shown on real processes. The two older unit tests of the wait were each given the further count.
+**The tests** are `tools/defects/promote_misses_late_recovery.py`, which failed before the fix, and the unit test `a_count_that_lands_after_a_recovery_does_not_vouch_for_the_checkpoint_beside_it`. An independent model's test has since shown the late count on real processes, before the fix and not after it. The two older unit tests of the wait were each given the further count.

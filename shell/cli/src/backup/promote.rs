@@ -205,14 +205,15 @@ fn await_follower(
         // The cycle that was under way may have looked at the backup and the shards before this began.
         // It alone can raise the count by any amount, if a recovery has taken that back.
         let count = (states[0].epoch, states[0].cycles);
-        if count > highest {
-            (highest, rises) = (count, rises + u32::from(states[0].cycles > 0));
+        if count > highest && states[0].cycles > 0 {
+            (highest, rises) = (count, rises + 1);
             // A count may also land after a recovery, beside an earlier checkpoint than it was sent for.
             // Its follower then stops, so a further count of the same follower shows that this one did not.
-            if let Some(counted) = counted.filter(|it| it.epoch == states[0].epoch) {
-                return Ok(Some(counted.applied));
+            // Another follower's shows nothing, but ends the wait, since followers may take turns for ever.
+            if let Some(counted) = counted {
+                return Ok((counted.epoch == states[0].epoch).then_some(counted.applied));
             }
-            counted = Some(states[0]).filter(|it| rises >= 2 && it.cycles > 0);
+            counted = Some(states[0]).filter(|_| rises >= 2);
         }
         let time = format_time(states[0].applied.time);
         progress
@@ -232,9 +233,9 @@ mod tests {
 
     #[test]
     fn a_follower_that_changes_no_shard_is_awaited_for_as_long_as_it_edits_users() {
-        for (edits, is_drained) in [(0, false), (2, false), (3, false), (4, true)] {
+        for (edits, is_drained) in [(0, false), (2, false), (4, false), (5, true)] {
             let states = |cycles| vec![StandbyState { cycles, ..StandbyState::default() }];
-            let (mut cycles, mut edits) = ([1, 2, 3].into_iter(), 0..edits);
+            let (mut cycles, mut edits) = ([0, 1, 2, 3].into_iter(), 0..edits);
             let latest = || Ok(states(cycles.next().unwrap()));
             let has_edited = || Ok(edits.next().is_some());
             let result = await_follower(states(0), Duration::ZERO, latest, has_edited);
@@ -267,17 +268,25 @@ mod tests {
         };
         // The follower brought checkpoint 8, which a recovery took away before its count of 12 arrived.
         let late = [(1, 11, 7), (1, 12, 7)];
-        for (then, end) in [
-            (&[][..], None),
-            (&[(2, 0, 7), (2, 1, 7)], None),
-            (&[(2, 0, 7), (2, 1, 8), (2, 2, 8)], Some(8)),
+        for (seen, end) in [
+            (late.to_vec(), None),
+            ([late, [(2, 0, 7), (2, 1, 7)]].concat(), None),
+            ([late, [(2, 1, 8), (2, 2, 8)]].concat(), None),
             // The checkpoint beside the last count may be just as stale.
-            (&[(2, 1, 8), (2, 2, 7)], Some(8)),
+            (vec![(1, 11, 8), (1, 12, 8), (1, 13, 7)], Some(8)),
         ] {
-            let mut seen = late.iter().chain(then).chain(&[(PROMOTION, 0, 7)]);
+            let mut seen = seen.iter().chain(&[(PROMOTION, 0, 7)]);
             let latest = || Ok(states(*seen.next().unwrap()));
             let result = await_follower(states((1, 10, 7)), Duration::MAX, latest, || Ok(false));
             assert_eq!(result.unwrap(), end.map(mark));
         }
+    }
+
+    #[test]
+    fn followers_that_take_turns_are_not_awaited_for_ever() {
+        let states = |epoch| vec![StandbyState { epoch, cycles: 1, ..StandbyState::default() }];
+        let mut epochs = 2..=4;
+        let latest = || Ok(states(epochs.next().expect("three counts end the wait")));
+        assert_eq!(await_follower(states(1), Duration::MAX, latest, || Ok(false)).unwrap(), None);
     }
 }
