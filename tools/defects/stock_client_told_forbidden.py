@@ -1,15 +1,15 @@
 """A game server with a stock client runs one TXN, and takes any reply but a transient error for final. Its script pays to the wallet that
 another key names. The node is frozen with the first copy in its socket. At the resend, that key names a wallet that the user may not write,
-and the reply is NOPERM. The key changes, the node wakes, and the first copy pays. The control freezes no node.
+so it fails. The key changes and the node wakes. The first copy must not pay. The control freezes no node.
 
 A program that follows the last release's documents must keep working, and P4. That release made the failure the ID's outcome.
 
-Cause: a script's denial leaves its ID unused (`Error::may_pass` in core/redis/src/error.rs), although it can depend on what the script read."""
+Cause: every denial left its ID unused, although it can depend on what the script read. See `expand` in core/redis/src/commands/scripts/calls.rs."""
 
 import signal
 import time
 
-from rig import CONTROL, Cluster, failed, judge, require, transient
+from rig import CONTROL, Cluster, judge, require, transient
 
 PAY = ("EVAL", "return redis.call('INCRBY', redis.call('GET', 'shop:payee'), 30)", 0, 0)
 
@@ -33,7 +33,7 @@ def check():
         admin.insist("SET", "shop:payee", "shop:ann")
         node.send_signal(signal.SIGCONT)
         time.sleep(5)
-        is_refused = failed(told) and not transient(told)
+        is_refused = not transient(told)
         require(admin.insist("GET", "shop:ann") == b"0" or not is_refused, f"the caller was told '{told!s:.60}', but it has paid")
 
 

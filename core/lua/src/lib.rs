@@ -37,6 +37,7 @@ use tallyport_model::Blob;
 pub use crate::{
     compiler::{COMPILE_ERROR, has_hazard, weight},
     interpreter::{WorkingSet, compile, reset, run},
+    library::random::has_drawn,
     meter::set_cpu_clock,
     overrun::has_time_to_run,
     shebang::forbids_writes,

@@ -15,3 +15,5 @@ A script that lacked a right aborted its ID for good, with a reply that named no
 **Wrong guesses.** None.
 
 **The cost.** One more round trip before such an error. A script in a block may not declare a key on which its user has no right, as in Redis.
+
+A script that has looked at a reply [uses up its ID again](../commands/stock-client-told-forbidden.md), since another copy might commit.

@@ -1,18 +1,29 @@
-# A script is forbidden, and then commits
+# A script was forbidden, and then committed
 
-This bug is open: a resend can get an error that leaves its ID unused, which a stock client takes for final while another copy can still commit.
+A resend got `NOPERM`, which left its ID unused, so a stock client took it for final while another copy could still commit.
 
 **Who found it.** A search for others of the kind of [a similar bug](stock-client-told-no-effect.md).
 
-**How it shows.** A script pays to the wallet that a key names, and a frozen node holds its first copy. The resend gets `NOPERM`. The key changes, the node wakes, and the first copy pays. `f4bd482c` made the failure the ID's outcome.
+**How it showed.** A script pays to the wallet that a key names, and a frozen node held its first copy. The resend got `NOPERM`. The key changed, the node woke, and the first copy paid. `f4bd482c` made the failure the ID's outcome.
 
-**The cause.** These errors leave an ID unused, and two copies need not both meet them. Only the first was tried with a stock client.
+**The cause.** The fix of [an earlier bug](../access/forbidden-script-uses-id.md) left the ID unused after every denial. That is safe only if every copy meets the denial, but a script's path can depend on what it has seen.
 
-- A script's `NOPERM` can depend on what it read.
+**The fix.** A run that has looked at no reply and drawn no random number rests on its request and its rights alone, so every copy with those rights fails. Only such a run leaves its ID unused, as does a declared key on which the user has no right.
+Any other failure is the ID's outcome, as in `f4bd482c`, and the denial has a line in the audit log. The whole run counts, and not only the part before the denial, since a script may catch it and then fail on what it reads.
+The outcome is written like any other, so a user who has no right to the ID can neither use it up nor learn of it. A block without an ID still gets `NOPERM`.
+
+**The test.** `tools/defects/stock_client_told_forbidden.py`, and in the simulator's `scenarios/scripts`, `a_denial_that_another_copy_might_not_meet_is_the_outcome_of_its_id` and `a_user_who_may_not_use_an_id_cannot_give_it_an_outcome`.
+
+**Wrong guesses.** None. To record the outcome and still answer `NOPERM` was weighed, but that error tells programs that they may send the ID again once they have the right.
+
+**The cost.** Such a script needs a new ID once its right has been granted, and a `TXN` answers only `aborted error`. A final refusal must keep every other copy from committing, and nothing tells a late copy from a later resend.
+
+## What is left
+
+These errors still leave an ID unused, and two copies need not both meet them. No fix has been tried, since as outcomes they would let load or the choice of a node use up the ID of a sound script. The packages give up with `Unsettled` on all of them.
+
 - The limits on CPU time depend on timing, as in `f4bd482c`.
-- The refusal to list keys depends on the node.
+- The refusal to list keys depends on the node. `no_copy_commits_after_another_was_refused_a_listing` is the expected failure.
 - During an upgrade, the errors about compiling and about the size of scripts depend on the node's release.
 
-**Why it is open.** No fix has been tried. Recording a denial would bring back [an earlier bug](../access/forbidden-script-uses-id.md), and a transient error would hide a missing right. The packages give up with `Unsettled` on all of these.
-
-**The test.** `tools/defects/stock_client_told_forbidden.py` is expected to fail.
+Two copies can also differ if the user's rights change between them, as for any command.

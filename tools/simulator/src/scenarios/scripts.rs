@@ -14,7 +14,7 @@ use tallyport_model::{
     request::{Answer, Outcome, Request},
     step::{Output, Step},
 };
-use tallyport_redis::{Call, Moment, Response, Session};
+use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 use super::{SHARDS, cluster_with};
 use crate::{rng::wall_time, run::Run, statement::Reply};
@@ -57,15 +57,7 @@ impl Caller {
         let mut started = std::collections::VecDeque::new();
         for count in 0.. {
             assert!(count < 5000, "the commands never end");
-            while let Some((id, call)) = self.session.poll(NOW) {
-                match call {
-                    Call::Request(request) => started.push_back((id, request)),
-                    _ => {
-                        let moment = self.moment(run);
-                        self.session.respond(id, Response::Moment(moment));
-                    }
-                }
-            }
+            started.extend(std::iter::from_fn(|| self.next_request(run)));
             let Some((id, request)) = started.pop_front() else { break };
             before(run, &request);
             let answer = self.answer(run, request);
@@ -75,6 +67,18 @@ impl Caller {
         let replies = std::iter::from_fn(|| Reply::parse(&mut output)).collect();
         self.session.written(self.session.output().len());
         replies
+    }
+
+    /// Tells its session the time until that has a request.
+    fn next_request(&mut self, run: &Run) -> Option<(CallId, Request)> {
+        loop {
+            let (id, call) = self.session.poll(NOW)?;
+            if let Call::Request(request) = call {
+                return Some((id, request));
+            }
+            let moment = self.moment(run);
+            self.session.respond(id, Response::Moment(moment));
+        }
     }
 
     fn moment(&mut self, run: &Run) -> Moment {

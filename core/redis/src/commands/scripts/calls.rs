@@ -73,6 +73,8 @@ pub struct Surroundings<'a> {
     pub checks_blind_calls: bool,
     /// A leader need not know, since it leaves every listing to the session.
     pub other_lister: listing_guard::OtherLister,
+    /// Whether its request has an ID, so that another copy may be under way.
+    pub has_id: bool,
 }
 
 /// What a run has done besides its steps.
@@ -111,6 +113,7 @@ pub fn expand(
         read_ahead: ReadAhead::default(),
         steps,
         end,
+        has_replied: false,
         count: 0,
         work: 0,
     };
@@ -139,15 +142,24 @@ pub fn expand(
             ScriptEnd::Error(text.as_str().into())
         }
         Err(Failure::Halt(Halt::Time)) => ScriptEnd::TooSlow,
-        Err(Failure::Halt(Halt::Call)) => calls.end.expect("a call that ends the run says why"),
+        Err(Failure::Halt(Halt::Call)) => calls.end.take().expect("a call that ends the run says why"),
     };
+    // Another copy may see something else, and commit. Only an outcome can then make the failure final.
+    let must_be_outcome = calls.surroundings.has_id && calls.may_go_otherwise();
     let end = match (end, calls.side_effects.denial.clone()) {
         _ if calls.side_effects.steps_before_guess.is_some() => ScriptEnd::Waiting,
         // With the right it might have succeeded, even if it has caught the denial.
-        (ScriptEnd::Error(_), Some(denial)) if script.is_in_block => forbidden(denial),
+        (ScriptEnd::Error(_), Some(denial)) if script.is_in_block && !must_be_outcome => {
+            forbidden(denial)
+        }
         (end, _) => end,
     };
     (Expansion { steps: calls.steps, end }, calls.side_effects)
+}
+
+/// Whether the script that made these steps has waited for an output, or seen one.
+pub fn has_looked(steps: &[Step]) -> bool {
+    steps.iter().any(|step| step.answered || step.validates())
 }
 
 fn forbidden(denial: Error) -> ScriptEnd {
@@ -165,6 +177,8 @@ struct Calls<'a, 'b> {
     steps: Vec<Step>,
     /// Set by a call that the script cannot go on from.
     end: Option<ScriptEnd>,
+    /// Whether a call that is not blind has had any reply but a denial.
+    has_replied: bool,
     count: u64,
     /// What the latest call has cost.
     work: usize,
@@ -176,7 +190,9 @@ impl Commands for Calls<'_, '_> {
         let mut replies = Replies::default();
         replies.protocol = if call.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         let name = &call.bytes[call.spans[0].clone()];
-        match self.run(&call, &mut replies) {
+        let result = self.run(&call, &mut replies);
+        self.has_replied |= !call.is_blind && !result.as_ref().is_err_and(Error::is_denial);
+        match result {
             Ok(()) => self.read_ahead.note(self.count, name, replies.unsent()),
             Err(Error::Deferred)
                 if self.end == Some(ScriptEnd::Waiting) && !self.surroundings.forbids_guesses =>
@@ -196,6 +212,12 @@ impl Commands for Calls<'_, '_> {
 }
 
 impl Calls<'_, '_> {
+    /// Whether the run that has just ended rests on more than its request and its rights. Even a blind
+    /// call may read before it knows what to write.
+    fn may_go_otherwise(&self) -> bool {
+        self.has_replied || has_looked(&self.steps) || tallyport_lua::has_drawn()
+    }
+
     /// [`Error::Deferred`] means that the run has [ended](Calls::end).
     fn run(&mut self, call: &Call, replies: &mut Replies) -> Result {
         let words = Arguments::new(call.bytes, call.spans);

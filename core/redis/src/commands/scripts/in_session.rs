@@ -58,12 +58,13 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         forbids_guesses: snapshot.forbids_guesses,
         checks_blind_calls: snapshot.suspects_blind_calls,
         other_lister: other_lister.clone(),
+        has_id: scripts.setting.id.is_some(),
     };
     let (Expansion { mut steps, end }, side_effects) =
         calls::expand(script, position, &mut work_left, try_step, surroundings);
     *has_told_time |= side_effects.has_told_time;
     let tried = replay.steps;
-    let has_looked = steps.iter().any(|step| step.answered || step.validates());
+    let has_looked = calls::has_looked(&steps);
     // A run that went on from a guess or from old values may have made a call that no true run makes.
     let is_true = side_effects.steps_before_guess.is_none() && !(snapshot.is_stale && has_looked);
     if let (Some(denial), Some((user, _))) = (side_effects.denial, script.user.as_deref())

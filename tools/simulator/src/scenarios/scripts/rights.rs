@@ -31,15 +31,7 @@ fn a_queued_script_loses_and_gains_rights_with_its_user() {
         }
         caller.say(run, &format!("{SET} 2 {a} {b} {a}"));
         caller.send(&format!("GET {a}; {SET} 2 {a} {b} {secret}"));
-        let (id, first) = loop {
-            match caller.session.poll(NOW).unwrap() {
-                (id, Call::Request(request)) => break (id, request),
-                (id, _) => {
-                    let moment = caller.moment(run);
-                    caller.session.respond(id, Response::Moment(moment));
-                }
-            }
-        };
+        let (id, first) = caller.next_request(run).unwrap();
         caller.allow(&[&a, &b, if is_granted { &secret } else { "" }], &[]);
         let answer = caller.answer(run, first);
         caller.session.respond(id, Response::Answer(answer));
@@ -65,6 +57,67 @@ fn a_forbidden_call_leaves_its_id_unused_and_hides_no_outcome() {
         caller.allow(&[&a, &b, &id], &[]);
         assert_eq!(caller.say(run, &request), success);
     }
+}
+
+#[test]
+fn a_denial_that_another_copy_might_not_meet_is_the_outcome_of_its_id() {
+    let run = &mut cluster(3);
+    let denied = "redis.call('SET', ARGV[1], 1)";
+    for (script, is_outcome) in [
+        (format!("redis.call('SET', KEYS[1], 1) {denied}"), false),
+        (format!("local _, text = pcall(function() {denied} end) error(text)"), false),
+        (format!("if not redis.call('GET', KEYS[1]) then {denied} end"), true),
+        ("redis.pcall('SET', ARGV[1], 1) assert(redis.call('GET', KEYS[1]))".into(), true),
+        (format!("if redis.call('TIME') then {denied} end"), true),
+        (format!("if math.random() then {denied} end"), true),
+    ] {
+        for (shard, is_block) in [(0, false), (1, false), (0, true), (1, true)] {
+            let ([a, b, secret, id], mut caller) = (keys_on(run, [0, shard, 0, 2]), Caller::new());
+            let eval = format!(r#"EVAL "{script}" 2 {a} {b}"#);
+            let (request, failure) = match is_block {
+                true => (format!("MULTI; TXID {id}; {eval} {secret}; EXEC"), "-EXECABORT"),
+                false => (format!("TXN {id} {eval} 1 {secret}"), "[aborted error"),
+            };
+            run.pass(crate::rng::seconds(1)).unwrap();
+            caller.allow(&[&a, &b, &id], &[]);
+            let without_id = caller.say(run, &format!("MULTI; {eval} {secret}; EXEC"));
+            assert!(without_id.starts_with("-NOPERM"), "{script}: {without_id}");
+            caller.session.take_audit_entries();
+            let first = caller.say(run, &request);
+            assert!(
+                first.starts_with(if is_outcome { failure } else { "-NOPERM" }),
+                "{script}: {first}"
+            );
+            assert_eq!(caller.session.take_audit_entries().len(), 1, "{script}");
+            caller.allow(&[&a, &b, &id, &secret], &[]);
+            assert_eq!(caller.say(run, &request) == first, is_outcome, "{script}");
+        }
+    }
+}
+
+#[test]
+fn a_user_who_may_not_use_an_id_cannot_give_it_an_outcome() {
+    let run = &mut cluster(3);
+    let ([a, secret, id], mut caller) = (keys_on(run, [0, 0, 1]), Caller::new());
+    let script = "if not redis.call('GET', KEYS[1]) then redis.call('SET', ARGV[1], 1) end";
+    let request = format!(r#"TXN {id} EVAL "{script}" 1 {a} 1 {secret}"#);
+    caller.allow(&[&a], &[]);
+    assert!(caller.say(run, &request).starts_with("-NOPERM"));
+    assert_eq!(say(run, &request), "[committed [nil]]");
+}
+
+/// An expected failure: journal/bugs/commands/stock-client-told-forbidden.md says why.
+#[test]
+#[should_panic(expected = "it has committed")]
+fn no_copy_commits_after_another_was_refused_a_listing() {
+    let run = &mut cluster(3);
+    let ([id], mut caller) = (keys_on(run, [0]), Caller::new());
+    let request = format!(r#"TXN {id} EVAL "redis.call('SET', 'n', redis.call('DBSIZE'))" 0 0"#);
+    caller.session = caller.session.in_cluster_mode(true);
+    caller.session.set_other_lister(Some(&"elsewhere:1".into()));
+    let refusal = caller.say(run, &request);
+    assert!(!refusal.contains("committed"), "{refusal}");
+    assert!(!say(run, &request).contains("committed"), "it has committed after {refusal}");
 }
 
 #[test]
