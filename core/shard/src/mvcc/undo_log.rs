@@ -50,6 +50,10 @@ pub struct Chain {
     length: u32,
 }
 
+/// A place between two entries. Commits are applied in this order, which need not be that of their timestamps.
+#[derive(Clone, Copy)]
+pub struct Mark(u32);
+
 impl Chain {
     pub fn is_empty(self) -> bool {
         self.length == 0
@@ -69,8 +73,18 @@ impl UndoLog {
         self.entries.len()
     }
 
+    pub fn end(&self) -> Mark {
+        Mark(self.oldest.wrapping_add(self.entries.len() as u32))
+    }
+
+    /// Whether the chain has had an entry after the mark, even one that is forgotten. One that has never
+    /// had any may seem to, though not if the mark is the end.
+    pub fn has_grown(&self, chain: Chain, Mark(since): Mark) -> bool {
+        chain.newest.wrapping_sub(since) < self.end().0.wrapping_sub(since)
+    }
+
     pub fn remember(&mut self, chain: &mut Chain, past: UndoRecord) {
-        let number = self.oldest.wrapping_add(self.entries.len() as u32);
+        let Mark(number) = self.end();
         self.bytes += past.bytes();
         self.entries.push_back((past, chain.newest));
         *chain = Chain { newest: number, length: chain.length + 1 };
