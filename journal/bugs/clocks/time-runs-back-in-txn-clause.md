@@ -15,6 +15,7 @@ The simulator then showed a second cause. A script at the field's own leader kep
 **The test.** `tools/defects/time_runs_back_in_txn_clause.py`, and in the simulator's `scenarios/scripts`, `the_last_to_write_a_field_has_the_latest_time_even_if_it_is_a_clause` and `a_timed_script_stays_at_its_leader_beside_a_field_on_another_shard`.
 
 **Wrong guesses.** The first plan was to run such a script in its session. That was built and measured. It is slow if the script's own key is busy, and it would refuse for ever a script of over about 150 dependent reads, which a leader serves. To use the session only while the other key is busy would refuse that script for as long as the key stayed busy.
+The rule was first applied to the separate commands of a pipeline's batch too, which have no such order to keep. That cut a pipeline of timed scripts and `HMSET`s to a fifth of its rate.
 
 **The cost.** These are the commits of 300 callers in four seconds, with refusals in brackets. Each is one run on three real nodes of a shared machine, where runs of the same build differ by a third.
 

@@ -37,7 +37,13 @@ impl Write {
         let is_allowed = context.routes.directory.as_ref().is_some_and(|it| it.allows(UNTOLD_TIME));
         let is_spread = is_elsewhere(|step| step.script().is_some());
         if !is_spread && !is_elsewhere(Step::has_order) {
-            self.timed_as_anchor = (is_allowed && is_elsewhere(Step::is_stamp)).then_some(first);
+            // A script has no order to keep with the other commands of a batch.
+            let is_stamping = is_elsewhere(Step::is_stamp)
+                && self
+                    .batch
+                    .as_ref()
+                    .is_none_or(|it| it.has_spread_command(&context.routes.slots));
+            self.timed_as_anchor = (is_allowed && is_stamping).then_some(first);
         } else if is_allowed {
             batches.iter_mut().for_each(|batch| withhold_time(&mut batch.steps));
         } else if is_spread && self.batch.is_none() {
