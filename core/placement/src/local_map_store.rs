@@ -14,7 +14,8 @@
 //! Other changes are published at once, and saved within `save_delay`. They are saved at once if
 //! they change which nodes share this node's groups, since after a restart it could not reach a
 //! node that its record does not name. So is a change to whether the cluster has several machines,
-//! which the node must know if it starts while the others are down.
+//! which the node must know if it starts while the others are down. So is the forgetting of a replaced
+//! disk, since a recovery would otherwise ask for that to be named as lost.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -301,7 +302,10 @@ impl LocalMapStore {
     }
 
     fn changed(&mut self, now: Instant, out: &mut Outbox) {
-        let needed_at_start = |view: &PlacementView| (peers(view), view.map.spans_machines());
+        let needed_at_start = |view: &PlacementView| {
+            let replaced = Vec::from_iter(view.map.with_role(Role::Replaced));
+            (peers(view), view.map.spans_machines(), replaced)
+        };
         let old = self.published.as_ref().map(needed_at_start);
         let may_wait =
             self.publish_if_harmless(out) && self.published.as_ref().map(needed_at_start) == old;

@@ -8,6 +8,7 @@
 | [crash-after-refounding](crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
 | [founder-of-map-is-lost](founder-of-map-is-lost.md) | This bug is open: if the founder's disk is lost while it is the only voter of a new group for the shard map, that group has no majority. |
 | [late-generation](late-generation.md) | From generation 4,096 on, a rebuilt group had a term that its peers took for nonsense, so it never got a second replica, and the limit on terms now covers every generation. |
+| [listing-applies-lost-part](listing-applies-lost-part.md) | The listing said that the recovery applies an intent whose commit was kept only for another shard. |
 | [listing-drops-voters](listing-drops-voters.md) | A recovery imposes its map on the holders of a lost one, even for a listing, and they deleted every replica that it did not know, so they now keep those as diverged. |
 | [listing-hides-deletes](listing-hides-deletes.md) | A half-applied block that only deleted keys on its anchor was listed with no ID, no key and no write. |
 | [lost-anchor](lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
@@ -33,7 +34,7 @@
 | [recover-hides-retry](recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
 | [recover-known-retry](recover-known-retry.md) | A second `tallyport recover` could list a write only as not applied, although a retry had made it, so an operator would have made it twice. |
 | [recover-loses-running-node](recover-loses-running-node.md) | The one node with a current disk held back and ignored the poll, so `recover` advised naming it as lost, and then rebuilt every shard without it. |
-| [recover-names-survivor](recover-names-survivor.md) | This bug is open: just after a disk was replaced, `recover` on that node can ask for the node's own address to be named as lost. |
+| [recover-names-survivor](recover-names-survivor.md) | Just after a disk was replaced, `recover` on that node asked for the node's own address to be named as lost. |
 | [recover-open-beside-retry](recover-open-beside-retry.md) | `tallyport recover` could list a write only as not applied although a retry had applied it, if the intent of the first attempt was still open. |
 | [recover-plans-for-serving-shard](recover-plans-for-serving-shard.md) | It listed a shard that served as lost, and refused only once that listing had been accepted. |
 | [recover-record-copies](recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
@@ -69,6 +70,6 @@
 | [since-after-recovery](since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [child-drops-its-copy](child-drops-its-copy.md) | A recovery just after a split could drop all of the new shard's keys, if its survivor's log ended at the wrong chunk. |
 | [trimmed-commit](trimmed-commit.md) | A survivor's intent was aborted once its anchor's log had lost the commit, which the anchor now keeps for a lagging voter. One that is lost while it catches up is still open. |
-| [unfinished-copy-survives](unfinished-copy-survives.md) | This bug is open: a new shard that has served restarts empty if its only survivor stopped in the middle of the copy. |
+| [unfinished-copy-survives](unfinished-copy-survives.md) | A new shard restarted empty if its only survivor had stopped in the middle of the copy. The parent now keeps its rows for that case. It is still open before the upgrade is finalized, and with a stale map. |
 | [resend-after-lost-id](resend-after-lost-id.md) | This bug is open: only the ID's shard keeps a receipt, so the other shards take a resend for a new transaction. |
 | [carried-intents-forgotten](carried-intents-forgotten.md) | After a failover just behind a split's cut, the parent passed on no `Release`, so an intent on the new shard held its keys until it asked. |
