@@ -48,7 +48,7 @@ impl Batch {
 
     /// Whether one of its commands has keys on several shards.
     pub fn has_spread_command(&self, slots: &SlotMap) -> bool {
-        !self.ties.tied_keys(|key| slots.owner_of_key(key)).is_empty()
+        !self.ties.tied_keys(|it| slots.owner_of_key(it)).is_empty()
     }
 
     /// A new attempt begins, whose steps are divided by these slots.
