@@ -377,7 +377,9 @@ impl Leader {
         let is_busy = batch_is_full || self.restoration.is_under_way();
         self.expirer.poll_index(parked_jobs, is_busy, &self.pins, clock, context!(self));
         if self.restoration.deadline().is_some_and(|due| due <= now) {
-            let target = RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };
+            let owned = self.owned_range();
+            let target =
+                RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full, owned };
             self.restoration.tick(target, context!(self));
         }
         self.receipt_gc.tick(self.restoration.follows(), clock, &mut self.outbox);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, Clock, Instant, Timestamp,
+    Blob, Clock, Instant, SlotRange, Timestamp,
     backup::standby::{
         Origin, PROMOTION, Provenance, RestoreNotes, RestoreReport, Restoring, SettingsOrder,
         StandbyOrder, StandbyState,
@@ -91,6 +91,8 @@ pub struct RestoreTarget<'a> {
     pub receipt_gc: &'a mut ReceiptGc,
     pub clock: &'a mut Clock,
     pub batch_is_full: bool,
+    /// The slots that are the shard's own just now.
+    pub owned: SlotRange,
 }
 
 /// A search of the engine for receipts, which an empty shard does not have.
@@ -124,6 +126,11 @@ impl Restoration {
     /// Whether the shard stands by, or is being filled to do so.
     pub fn follows(&self) -> bool {
         self.is_under_way() && self.notes.origin.is_some_and(|origin| origin.follows)
+    }
+
+    /// Whether any chunk of a round may be among the shard's rows.
+    pub fn has_round(&self) -> bool {
+        self.notes.standby.is_some_and(|it| it.round.is_some())
     }
 
     pub fn summary(&self) -> Option<Restoring> {

@@ -2,11 +2,14 @@
 //!
 //! Each staged chunk is one row. Patches go through the cache, as commits do. The log entry that holds
 //! their rows also says how far the round has come, so each add is made once, whoever leads.
+//!
+//! A round can outlast a split, if a recovery has taken the shard back to before both its promotion and its cut.
+//! So a shard applies only the items of the slots that it owns.
 
 use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Blob, Instant, Threshold,
+    Blob, Instant, Slot, SlotRange, Threshold,
     backup::{
         Delta, Patch,
         standby::{Chunk, Item, Round, StandbyState},
@@ -115,8 +118,9 @@ impl Replayer {
                 let query = Query::Row(Blob::new(&row_keys::staged(*chunk)));
                 ctx.outbox.send(Effect::Load { load: LoadId(LoadFor::StagedChunk), query });
                 self.loads += 1;
-            } else if self.load_keys(ctx) {
-                *item += self.apply_loaded(Stamp::issue(target.clock, ctx.outbox), ctx);
+            } else if self.load_keys(target.owned, ctx) {
+                *item +=
+                    self.apply_loaded(Stamp::issue(target.clock, ctx.outbox), target.owned, ctx);
                 if self.items.is_empty() {
                     ctx.outbox.log(Change::Delete { row: &row_keys::staged(*chunk) });
                     (*chunk, *item) = (*chunk + 1, 0);
@@ -141,7 +145,7 @@ impl Replayer {
     }
 
     /// Asks for what the next items need, and returns whether there is nothing to wait for.
-    fn load_keys(&mut self, Context { cache, outbox, .. }: &mut Context) -> bool {
+    fn load_keys(&mut self, owned: SlotRange, Context { cache, outbox, .. }: &mut Context) -> bool {
         for item in self.items.iter().take(STEP_ITEMS.get()).skip(self.held.len()) {
             let id = matches!(item, Item::Patch(_)).then(|| cache.find(Space::Data, item.name()));
             id.into_iter().for_each(|id| cache[id].loads += 1);
@@ -149,7 +153,8 @@ impl Replayer {
         }
         let mut bytes = 0;
         for (item, id) in self.items.iter().zip(&self.held) {
-            let (Item::Patch(patch), &Some(id)) = (item, id) else { continue };
+            let id = id.filter(|_| owned.contains(Slot::of(item.name())));
+            let (Item::Patch(patch), Some(id)) = (item, id) else { continue };
             for part in lacking(patch, id, cache) {
                 self.loads += usize::from(cache.load(id, part, BlockedRequest::Standby, outbox));
             }
@@ -162,13 +167,14 @@ impl Replayer {
     }
 
     /// Applies items for as long as their keys are in memory and the batch has room. Returns how many.
-    fn apply_loaded(&mut self, stamp: Stamp, ctx: &mut Context) -> u32 {
+    fn apply_loaded(&mut self, stamp: Stamp, owned: SlotRange, ctx: &mut Context) -> u32 {
         let (max_batch_bytes, mut applied) = (ctx.tuning.max_batch_bytes, 0);
         for &id in &self.held {
             if (EntrySize { bytes: ctx.outbox.size(), max_batch_bytes }).is_full() {
                 break;
             }
-            if let (Item::Patch(patch), Some(id)) = (&self.items[0], id) {
+            let is_own = owned.contains(Slot::of(self.items[0].name()));
+            if let (Item::Patch(patch), Some(id)) = (&self.items[0], id.filter(|_| is_own)) {
                 if !lacking(patch, id, ctx.cache).is_empty() {
                     break;
                 }
@@ -178,7 +184,7 @@ impl Replayer {
                 };
                 ctx.cache.commit(id, overlay, stamp, |_| false, ctx.outbox);
             }
-            if let Some(Item::Outcome(entry)) = self.items.pop_front() {
+            if let Some(Item::Outcome(entry)) = self.items.pop_front().filter(|_| is_own) {
                 write_entry(entry, stamp.at, ctx.outbox);
             }
             applied += 1;

@@ -35,7 +35,7 @@ impl Leader {
         control: ControlRequest,
         clock: &mut Clock,
     ) {
-        let batch_is_full = self.batch_is_full();
+        let (batch_is_full, owned) = (self.batch_is_full(), self.owned_range());
         let ctx = context!(self);
         match control {
             ControlRequest::OpenPin(_)
@@ -93,7 +93,7 @@ impl Leader {
                 let batch_is_full = batch_is_full || repeated_names::is_spent(&self.tuning);
                 let (sent, before) = (codec::encoded_size(&phase), ctx.outbox.size());
                 let target =
-                    RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };
+                    RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full, owned };
                 let is_question = matches!(phase, RestorePhase::Report);
                 let was_under_way = self.restoration.is_under_way();
                 let may_open = matches!(phase, RestorePhase::Standby(StandbyOrder::Open(_)));
