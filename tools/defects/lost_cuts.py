@@ -9,7 +9,7 @@ from collections.abc import Callable
 from backups import Backup
 from rig import CONTROL, PORT, Cluster, SetUpFailed, brief, eventually, failed, require
 from salvaging import salvage
-from standbys import Follower, switch_over
+from standbys import Follower, set_up, switch_over
 
 # The halves of the first of two shards, and the second.
 KEPT, GIVEN, OTHER = range(4096), range(4096, 8192), range(8192, 16384)
@@ -31,6 +31,7 @@ def run(cluster: Cluster, *words: str) -> str:
 def split(cluster: Cluster, key: str) -> None:
     run(cluster, "split", "--key", key)
     time.sleep(3)
+    cluster.client().insist("ACL", "SETUSER", "later", "off")  # A recovery may undo the last change of the map.
 
 
 def recover_from_damage(cluster: Cluster, places: Callable[[bytes], list[int]]) -> None:
@@ -99,7 +100,9 @@ def check_round_across_cut(child_loses_copy: bool) -> None:
             split(cluster, "any")
         recover_from_damage(cluster, after_staging)
         time.sleep(3)
-        promoted = cluster.command("promote", timeout=40)
+        if not CONTROL:
+            set_up(20, lambda: cluster.status()["shards"]["total"] != 2 and "there is one shard", "after `recover`")
+        promoted = cluster.command("promote", timeout=30)
         require(promoted.returncode == 0, f"promote said {promoted.stdout.strip()[-200:]!r}")
         if "warning" in promoted.stdout or "already" in promoted.stdout:
             raise SetUpFailed(f"the damage was not between the staging and the promotion: {promoted.stdout!r}")

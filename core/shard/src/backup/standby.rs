@@ -4,7 +4,7 @@
 //! their rows also says how far the round has come, so each add is made once, whoever leads.
 //!
 //! A round can outlast a split, if a recovery has taken the shard back to before both its promotion and its cut.
-//! So a shard applies only the items of the slots that it owns.
+//! So a shard applies only the items of the slots that it owns, and a child that is filled again is given the chunks.
 
 use std::{collections::VecDeque, time::Duration};
 

@@ -81,6 +81,7 @@ impl Transfer {
     pub fn begin(
         session: Session,
         slots: Range<Slot>,
+        has_round: bool,
         child: Address,
         now: Instant,
         ctx: &mut Context,
@@ -89,7 +90,7 @@ impl Transfer {
             session,
             child,
             count: Count::begin(session.count, slots.start, ctx),
-            pages: Walk::of_copy(slots.start, PAGE_ROWS.get()),
+            pages: Walk::of_copy(slots.start, has_round, PAGE_ROWS.get()),
             slots,
             is_loading: false,
             next_page: now,

@@ -159,7 +159,9 @@ impl Leader {
             splitter.sessions += 1;
             let mark = if splitter.has_frozen_rows() { Session::AFTER_CUT } else { 0 };
             let session = Session { term: splitter.term, count: splitter.sessions + mark };
-            splitter.transfer = Some(Transfer::begin(session, slots, child, now, context!(self)));
+            let has_round = self.restoration.has_round();
+            splitter.transfer =
+                Some(Transfer::begin(session, slots, has_round, child, now, context!(self)));
         }
     }
 

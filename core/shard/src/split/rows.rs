@@ -36,6 +36,10 @@ pub fn name_in(change: Change<'_>) -> &[u8] {
 
 /// Whether a child that takes these slots is to have the row as it is.
 pub fn is_copied(row: &[u8], slots: &Range<Slot>) -> bool {
+    // The child is told of a standby's round, so it needs the chunks. It applies only its own items.
+    if row.starts_with(row_keys::STAGED) {
+        return true;
+    }
     if !row.starts_with(row_keys::TXN_RECORDS) {
         return slot_of(row).is_some_and(|slot| slots.contains(&slot));
     }
@@ -70,9 +74,11 @@ pub struct Walk {
 }
 
 impl Walk {
-    /// Every row that may be copied to a child that begins at this slot.
-    pub fn of_copy(at: Slot, limit: usize) -> Walk {
+    /// Every row that may be copied to a child that begins at this slot. Only a standby that `has_round`
+    /// has staged rows.
+    pub fn of_copy(at: Slot, has_round: bool, limit: usize) -> Walk {
         let mut walk = Walk::of_timed_rows(&Blob::default(), limit);
+        walk.parts.extend(has_round.then(|| (row_keys::STAGED, Blob::new(row_keys::STAGED))));
         walk.parts.extend([UNTIMED_RECEIPTS, DATA].map(|it| (it, from_slot(it, at))));
         walk.parts.push((row_keys::TXN_RECORDS, Blob::new(row_keys::RETENTION)));
         walk
