@@ -6,4 +6,4 @@ The control writes the keys of the two halves in the other order."""
 from lost_cuts import check_trade_on_both_halves
 from rig import judge
 
-judge(lambda: check_trade_on_both_halves(commits=True))
+judge(lambda: check_trade_on_both_halves(commits=True, cuts=1))

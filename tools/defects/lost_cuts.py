@@ -11,8 +11,8 @@ from rig import CONTROL, PORT, Cluster, SetUpFailed, brief, eventually, failed, 
 from salvaging import salvage
 from standbys import Follower, set_up, switch_over
 
-# The halves of the first of two shards, and the second.
-KEPT, GIVEN, OTHER = range(4096), range(4096, 8192), range(8192, 16384)
+# What the first of two shards always keeps, what its second and its first cut give away, and the other shard.
+KEPT, GIVEN_LATER, GIVEN, OTHER = range(2048), range(2048, 4096), range(4096, 8192), range(8192, 16384)
 INTENT_ROW = re.compile(rb"(?=(\0\x01[^\0].{15}))", re.DOTALL)
 
 
@@ -49,17 +49,18 @@ def recover_from_damage(cluster: Cluster, places: Callable[[bytes], list[int]]) 
     run(cluster, "recover", "--accept-data-loss")
 
 
-def check_trade_on_both_halves(commits: bool) -> None:
+def check_trade_on_both_halves(commits: bool, cuts: int) -> None:
     """The log loses the end of a trade's intent, whose first key is in the half that is given away. In a control it is not."""
     with Cluster(size=1, shards=2, memory_mib=512) as cluster:
         client, keys, value = cluster.client(), names("key", KEPT)[:200], os.urandom(32)
         client.insist("MSET", *[word for key in keys for word in (key, 1)])
-        till, sword, wallet = names("till", OTHER)[0], names("sword", GIVEN)[0], names("wallet", KEPT)[0]
+        till, sword, wallet = names("till", OTHER)[0], names("sword", GIVEN)[0], names("wallet", GIVEN_LATER)[0]
         writes = [("SET", sword, value[:8]), ("SET", wallet, value)]
         clauses = [("IF", till, "ABSENT" if commits else "EXISTS"), ("SET", till, "x" * 200), *(reversed(writes) if CONTROL else writes)]
         client.insist("TXN", names("order", OTHER)[0], *[word for clause in clauses for word in clause])
         time.sleep(1)
-        split(cluster, keys[0])
+        for _ in range(cuts):
+            split(cluster, keys[0])
         for _ in range(120 if commits else 0):  # The anchor forgets the commit.
             client.insist("INCR", names("later", OTHER)[0])
             time.sleep(0.1)
