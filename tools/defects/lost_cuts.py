@@ -54,9 +54,9 @@ def check_trade_on_both_halves(commits: bool, cuts: int) -> None:
     with Cluster(size=1, shards=2, memory_mib=512) as cluster:
         client, keys, value = cluster.client(), names("key", KEPT)[:200], os.urandom(32)
         client.insist("MSET", *[word for key in keys for word in (key, 1)])
-        till, sword, wallet = names("till", OTHER)[0], names("sword", GIVEN)[0], names("wallet", GIVEN_LATER)[0]
+        till, sword, wallet = names("till", OTHER)[0], names("sword", KEPT if CONTROL else GIVEN)[0], names("wallet", GIVEN_LATER)[0]
         writes = [("SET", sword, value[:8]), ("SET", wallet, value)]
-        clauses = [("IF", till, "ABSENT" if commits else "EXISTS"), ("SET", till, "x" * 200), *(reversed(writes) if CONTROL else writes)]
+        clauses = [("IF", till, "ABSENT" if commits else "EXISTS"), ("SET", till, "x" * 200), *writes]
         client.insist("TXN", names("order", OTHER)[0], *[word for clause in clauses for word in clause])
         time.sleep(1)
         for _ in range(cuts):
