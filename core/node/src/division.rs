@@ -60,7 +60,6 @@ impl Division {
                 at: split.at,
                 may_cut: child.0 <= map.shards,
                 is_done: pending.is_none(),
-                lists_leaving_replica: pending.is_some() && !map.groups[&child].leaving.is_empty(),
                 was_rebuilt: pending.is_some_and(|it| rebuilt_in > Some(it.generation.into())),
                 may_freeze: map.cluster_version().allows(FROZEN_ROWS),
             });

@@ -50,9 +50,6 @@ pub struct SplitOrder {
     pub may_cut: bool,
     /// Whether the child is known to have served.
     pub is_done: bool,
-    /// Whether, until then, the map lists a replica that the child is giving up. That one may have stopped
-    /// in the middle of the copy, and a recovery could still go on from it.
-    pub lists_leaving_replica: bool,
     /// Whether a recovery has rebuilt the parent since the split began.
     pub was_rebuilt: bool,
     /// Whether the cluster's version allows [`FROZEN_ROWS`](tallyport_model::split::FROZEN_ROWS).
@@ -144,8 +141,6 @@ pub struct Splitter {
     owed: Option<Owed>,
     /// The slots whose rows it has given away, and keeps for as long as it owes their handover.
     frozen: Option<Range<Slot>>,
-    /// See [`SplitOrder::lists_leaving_replica`].
-    lists_leaving_replica: bool,
     /// See [`SplitOrder::may_freeze`].
     may_freeze: bool,
     /// See [`Splitter::latest_lossy_cut`]. It is stored by the first cut that the cluster's version allows to.

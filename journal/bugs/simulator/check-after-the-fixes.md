@@ -7,7 +7,7 @@ The product's code last changed in `4a96ab60`. Seeds change course with the code
 | commit | run | failures |
 |---|---|---|
 | `8e008b2f` | 6,000 seeds from 410000000 | Two [waited for pins in turn](moves-wait-for-pins-in-turn.md). |
-| `8e008b2f` | 6,000 disasters from 420000000 | Two found bugs of `recover`. The false listing of 420000196 is fixed, and the emptied new shard of 420000477 was [fixed later](../recovery/unfinished-copy-survives.md). |
+| `8e008b2f` | 6,000 disasters from 420000000 | Two found bugs of `recover`. The false listing of 420000196 is fixed, and the emptied new shard of 420000477 is open. |
 | `dea6a004` | 4,000 seeds from 0, and 8,000 from 450000000 | Two [were traced](campaign-on-dea6a004.md). Seeds 143, 1873, 450001575 and 450006636 failed with one shard moving after a minute. That is the pattern of the waits for pins, but they were not replayed with the new check. |
 | `dea6a004` | 4,000 disasters from 430000000 | One [found a lost part](campaign-on-dea6a004.md), which is fixed. |
 | `dea6a004` | 100 overload seeds from 440000000 | Eighteen failed, all on hot keys. `f4bd482c` fails 22, including all of those but 440000092. They were not traced one by one. |

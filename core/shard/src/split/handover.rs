@@ -140,11 +140,9 @@ impl Leader {
         self.owe(handover, child, now);
     }
 
-    /// The child has committed a handover, so the parent's copy can go. While a recovery could still choose a
-    /// replica that lacks the rows, this is as if the message were lost, and the child is asked again.
+    /// The child has committed a handover, so the parent's copy can go.
     pub(super) fn note_serving(&mut self) {
-        let is_early = self.splitter.has_frozen_rows() && self.splitter.lists_leaving_replica;
-        if is_early || self.splitter.owed.take().is_none() {
+        if self.splitter.owed.take().is_none() {
             return;
         }
         self.give_up_transfer();

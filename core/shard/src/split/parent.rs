@@ -63,7 +63,6 @@ impl Leader {
     pub fn order_splits(&mut self, orders: &[SplitOrder]) {
         let splitter = &mut self.splitter;
         splitter.may_freeze = orders.iter().any(|it| it.may_freeze);
-        splitter.lists_leaving_replica = orders.iter().any(|it| it.lists_leaving_replica);
         let is_uncut = |it: &&SplitOrder| !splitter.ownership.has_given_away(it.at);
         splitter.orders = orders.iter().filter(is_uncut).copied().collect();
     }

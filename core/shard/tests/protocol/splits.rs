@@ -35,15 +35,7 @@ fn address(group: GroupId) -> Address {
 
 fn order_for(parent: char, was_rebuilt: bool) -> SplitOrder {
     let at = Slot(SlotMap::even(SHARDS).range(group(parent)).unwrap().first.0 + 1);
-    SplitOrder {
-        child: CHILD,
-        at,
-        may_cut: false,
-        is_done: false,
-        lists_leaving_replica: false,
-        was_rebuilt,
-        may_freeze: true,
-    }
+    SplitOrder { child: CHILD, at, may_cut: false, is_done: false, was_rebuilt, may_freeze: true }
 }
 
 /// Asks for a split that never gets its turn to be cut. A successor has no such order.

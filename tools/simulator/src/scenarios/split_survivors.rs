@@ -5,7 +5,6 @@ use tallyport_model::{
     placement::AdminRequest,
     quorum_recovery::{RecoveryReport, TxnOutcome},
     request::Request,
-    version::Version,
 };
 
 use super::{
@@ -81,36 +80,11 @@ fn a_second_recovery_does_not_accuse_a_trade_that_a_child_kept_and_its_parent_lo
     }
 }
 
-#[test]
-fn a_child_keeps_the_keys_of_its_survivors_unfinished_copy() {
-    recover_from_unfinished_copy(Version::NEWEST);
-}
-
 /// An expected failure: journal/bugs/recovery/unfinished-copy-survives.md says why.
 #[test]
 #[should_panic(expected = "a key that the child's survivor had is lost")]
-fn a_child_keeps_the_keys_of_an_unfinished_copy_before_the_upgrade_is_finalized() {
-    recover_from_unfinished_copy(Version::FIRST);
-}
-
-#[test]
-fn a_parent_deletes_its_frozen_rows_once_the_map_has_recorded_the_split() {
-    let (mut run, key, [first, ..]) = split_without_one_replica(Version::NEWEST);
-    let has_row = |run: &Run| {
-        let rows = &run.cluster.machines[first].disk.rows(PARENT).unwrap().rows;
-        rows.keys().any(|name| name.ends_with(&key))
-    };
-    assert!(has_row(&run) && is_present(&mut run, &key));
-    run.cluster.network.isolated_replicas.clear();
-    wait_until(&mut run, "the rows are deleted", |run| !has_row(run));
-    assert!(is_present(&mut run, &key));
-}
-
-/// Returns a key that the stopped replica has, and the machines of the two that go on, of that one and
-/// of its replacement.
-fn split_without_one_replica(version: Version) -> (Run, Blob, [usize; 4]) {
+fn a_child_keeps_the_keys_of_its_survivors_unfinished_copy() {
     let mut run = cluster_with(4, |setup| {
-        setup.version = version;
         setup.tuning.placement.dead_timeout = seconds(3);
         setup.tuning.shard.split_rate = 64 << 10;
     });
@@ -143,18 +117,9 @@ fn split_without_one_replica(version: Version) -> (Run, Blob, [usize; 4]) {
     run.cluster.network.isolated_replicas.push((spare, CHILD));
     wait_until(&mut run, "it is replaced", is_replaced);
     run.pass(millis(500)).unwrap();
-    run.cluster.network.isolated_replicas.extend((0..4).map(|machine| (machine, GroupId::MAP)));
-    wait_until(&mut run, "the planner stops", |run| {
-        !run.cluster.leaders().contains_key(&GroupId::MAP)
-    });
-    run.cluster.network.isolated_replicas.retain(|&(_, group)| group != CHILD);
+    run.cluster.network.isolated_replicas = (0..4).map(|machine| (machine, GroupId::MAP)).collect();
     wait_until(&mut run, "the child serves", |run| has_split(run, CHILD));
     run.pass(seconds(2)).unwrap();
-    (run, key, [first, second, behind, spare])
-}
-
-fn recover_from_unfinished_copy(version: Version) {
-    let (mut run, key, [first, second, behind, spare]) = split_without_one_replica(version);
 
     // Of the replicas that saw the end, only one of the parent's is left.
     lose(&mut run, &[first, second, spare]);
