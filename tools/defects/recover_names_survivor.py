@@ -19,7 +19,6 @@ def check():
         cluster.start(1)
         time.sleep(3)
         cluster.settle()
-        time.sleep(3)
         cluster.stop(0, 2)
         if not CONTROL:
             cluster.stop(1)

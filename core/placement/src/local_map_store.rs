@@ -302,13 +302,14 @@ impl LocalMapStore {
     }
 
     fn changed(&mut self, now: Instant, out: &mut Outbox) {
-        let needed_at_start = |view: &PlacementView| {
-            let replaced = Vec::from_iter(view.map.with_role(Role::Replaced));
-            (peers(view), view.map.spans_machines(), replaced)
-        };
+        let needed_at_start = |view: &PlacementView| (peers(view), view.map.spans_machines());
         let old = self.published.as_ref().map(needed_at_start);
-        let may_wait =
-            self.publish_if_harmless(out) && self.published.as_ref().map(needed_at_start) == old;
+        let maps = self.published().zip(self.record.map.as_ref());
+        let forgets_member = maps
+            .is_some_and(|(old, new)| old.members.keys().any(|it| !new.members.contains_key(it)));
+        let may_wait = self.publish_if_harmless(out)
+            && self.published.as_ref().map(needed_at_start) == old
+            && !forgets_member;
         let due = if may_wait { now + self.save_delay } else { now };
         self.save_at = Some(self.save_at.map_or(due, |at| at.min(due)));
         self.tick(now, out);

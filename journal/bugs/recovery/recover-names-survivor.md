@@ -10,10 +10,11 @@
 
 The map that forgets the predecessor changes nothing of the survivor's own part, so it could wait ten seconds to be saved.
 
-**The fix.** A node saves its map at once when the set of replaced members changes. That costs each node up to two early saves for each disk that is replaced.
+**The fix.** A node saves its map at once when that forgets a member. That costs each node one early save for each disk that is replaced.
+At first it did so only when the set of replaced members changed. An independent model's test showed that this missed a node with no replicas, which the planner marks and forgets in one round.
 
 While the replacement is under way, and until the node has saved the map that ends it, `recover` still asks for the address, and the runbook says why. The former disk may then have the only copy of a shard, so it should not be declared lost without the operator's word.
 
 **What was tried first.** `lost_nodes` took a replaced member that held no replica for lost. The script still failed, since the saved map listed all of the predecessor's replicas as leaving.
 
-**The tests.** `a_survivor_whose_disk_was_just_replaced_need_not_be_named_as_lost`, with the mutant `replaced_disk_is_saved`, and `tools/defects/recover_names_survivor.py`. The script now leaves the survivor three more seconds to get the map, so that a busy machine cannot fail it. It still fails without the fix.
+**The tests.** `a_survivor_whose_disk_was_just_replaced_need_not_be_named_as_lost`, with the mutant `replaced_disk_is_saved`, `tools/defects/recover_names_survivor.py` and `tools/defects/recover_names_idle_survivor.py`.
