@@ -66,6 +66,7 @@
 | [standby-shard-falls-behind](standby-shard-falls-behind.md) | If a recovery cost a standby's shard changes that the others had applied, `restore --follow` and `promote` both refused for good. |
 | [moved-standby-cannot-catch-up](moved-standby-cannot-catch-up.md) | A follower brought a shard forward only as far as the others or further, and it now brings it as far as its backup goes. |
 | [promoted-shard-stands-by](promoted-shard-stands-by.md) | `promote` wanted one checkpoint on all shards even when some were open, and it now opens the rest where they are. |
+| [standby-takes-strangers-users](standby-takes-strangers-users.md) | A follower gave the users of another cluster's backup before it refused that backup. |
 | [stop-among-frozen](stop-among-frozen.md) | With all five nodes of a cluster frozen, `backup --follow` took 34 seconds to stop, where the manual says 5. |
 | [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | It dropped a narrowing whose patterns it could not compare, and kept one that the first cluster had undone. Strangers now get what both operators allow. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |

@@ -145,6 +145,8 @@ impl Follower<'_> {
                 }
             }
             self.reader.refresh()?;
+            // Another backup may have been put in this one's place, and its users must not be given.
+            first_segment(&self.reader, applied)?;
             let (to, settings) = (self.reader.mark(), &self.reader.manifest.settings);
             // Whoever takes over applies a round that has been staged, so its settings come first.
             if self.copies_settings && to >= applied && *settings != given_settings {
