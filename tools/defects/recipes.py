@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from rig import BINARY, Skipped, require
+from rig import BINARY, Cluster, Skipped, require
 
 PROJECT = Path(os.environ.get("PROJECT", Path(__file__).resolve().parents[2])).resolve()
 FUNCTION = re.compile(r"^\$ (\w+\(\) \{\n(?:> .*\n)+)", re.MULTILINE)
@@ -60,9 +60,13 @@ def enable_history(cluster):
 def undo(cluster, *ids):
     """Reverses these transactions as docs/learn/history.md does. Returns what undo.py printed last."""
     needs("jq")
-    program, environment = python()
     pick = "select(" + " or ".join(f'.id == "{id}"' for id in ids) + ")"
-    host, example = cluster.address(0), PROJECT / "clients/python/examples/undo.py"
-    line = f"{BINARY} changes --host {host} | jq -c {shlex.quote(pick)} | {program} {example} {host} 2>&1"
+    return undo_from(cluster, f"{BINARY} changes --host {cluster.address(0)} | jq -c {shlex.quote(pick)}")
+
+
+def undo_from(cluster: Cluster, source: str) -> str:
+    """Reverses the transactions that a shell command prints. Returns what undo.py printed last."""
+    program, environment = python()
+    line = f"{source} | {program} {PROJECT / 'clients/python/examples/undo.py'} {cluster.address(0)} 2>&1"
     done = subprocess.run(["bash", "-c", line], env=environment, capture_output=True, text=True)
     return (done.stdout.strip().splitlines() or ["nothing"])[-1]

@@ -14,6 +14,7 @@ import json
 import re
 import sys
 from fnmatch import fnmatchcase
+from itertools import chain
 
 import redis
 from tallyport import Client, Transaction
@@ -100,6 +101,21 @@ def changes_since(client, key, original):
     raise Irreversible("the history of one of its keys no longer reaches back to it")
 
 
+def check_present(client, original):
+    """A cluster that was restored or promoted may lack the original, or may have run its ID anew."""
+    keys = {decode(change["key"]): change["key"] for change in original["changes"]}.values()
+    # Any one key's history will do, so they take turns, and the shortest ends the search.
+    for transaction in chain.from_iterable(zip(*(history(client, key) for key in keys))):
+        if marker_of(transaction) == marker_of(original):
+            return
+        if original["id"] is not None and transaction["id"] == original["id"]:
+            raise Irreversible("its ID has run anew in this cluster, so take its line from this cluster's feed")
+    # A restore brings back outcomes, but no history.
+    outcome = None if original["id"] is None else client.insist("PEEK", decode(original["id"]))
+    if not outcome or outcome[0] not in ("committed", b"committed"):
+        raise Irreversible("nothing shows that this cluster has it")
+
+
 def check_expiries(client, original):
     """A reversal sets no expiry time, so a key that it overwrote or made anew would last for ever."""
     for change in {json.dumps(change["key"]): change for change in original["changes"]}.values():
@@ -170,6 +186,7 @@ def undo(client, original):
         transaction = reversal(client, original)
         check_expiries(client, original)
         check_serials(original)
+        check_present(client, original)
         outcome = client.run(transaction)
     except (Irreversible, redis.ResponseError) as reason:
         return False, str(reason)

@@ -23,3 +23,4 @@
 | [undo-rounded](undo-rounded.md) | The feed printed amounts beyond 2^53 as JSON numbers, which jq and JavaScript round. |
 | [undo-stops-at-large-reversal](undo-stops-at-large-reversal.md) | A reversal that was too large for one request ended the script, so it never reached the older transactions. |
 | [undo-strands-auction](undo-strands-auction.md) | A reversed transaction keeps its outcome, so a recipe with a fixed ID answered `committed` and did nothing. |
+| [undo-takes-what-was-never-given](undo-takes-what-was-never-given.md) | `undo.py` reversed a transaction in a restored cluster that lacked it. |
