@@ -14,4 +14,4 @@
 
 **Wrong guesses.** None.
 
-**The cost.** A `trust-disk` that loses nothing can fail an import too. A node of 0.2.0 has no such field, so there nothing is checked.
+**The cost.** A `trust-disk` that loses nothing can fail an import too. A node of 0.2.0 has no such field, so there the import [exits with 3](import-into-last-release.md).

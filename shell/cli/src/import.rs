@@ -4,6 +4,7 @@
 //! every key, and each later one takes those that Redis has reported as changed meanwhile.
 //! journal/decisions/import.md has the reasons.
 
+mod bookmark;
 mod changes;
 mod contents;
 mod imported;
@@ -102,20 +103,33 @@ fn import(args: Args) -> Result<()> {
     }
     passes.find_extra_keys(args.delete)?;
     let unasked = run_rounds(&args, &tracker, &replicas, &mut passes)?;
-    // A node of the last release has none.
-    ensure!(
-        rebuild_id.zip(target(timeout).rebuild_id()?).is_none_or(|(before, now)| before == now),
-        "a shard has been rebuilt by `recover` or `trust-disk`, and may have lost keys that had been copied; {AGAIN}"
-    );
+    passes.bookmark.check()?;
+    let doubt = check_rebuilds(rebuild_id, target(timeout).rebuild_id()?)?;
 
     let mut omissions = source.omissions()?;
     omissions.extend(unasked.iter().map(|at| {
         format!("any writes to a promoted replica of the replica at {at}, which cannot be asked with the login of --from; if it has had no replicas, nothing is missing")
     }));
+    omissions.extend(doubt.map(String::from));
     omissions.iter().for_each(|what| passes.warn(&format!("not copied: {what}")));
     ensure!(omissions.is_empty() && !passes.has_left_keys_out(), Partial);
     passes.say("the cluster now has every key that Redis has");
     Ok(())
+}
+
+/// Fails if a shard was rebuilt between two answers, and says what may be missing if a node gave none.
+fn check_rebuilds(before: Option<String>, now: Option<String>) -> Result<Option<&'static str>> {
+    let Some((before, now)) = before.zip(now) else {
+        return Ok(Some(
+            "any keys that a rebuilt shard has lost, which a node of 0.2.0 cannot tell; if nobody \
+             has run `recover` or `trust-disk` during the import, nothing is missing",
+        ));
+    };
+    ensure!(
+        before == now,
+        "a shard has been rebuilt by `recover` or `trust-disk`, and may have lost keys that had been copied; {AGAIN}"
+    );
+    Ok(None)
 }
 
 /// Returns the addresses of the replicas that could not be asked about their own.
@@ -186,4 +200,19 @@ fn round(keys: Keys, tracker: &Tracker, passes: &mut Passes) -> Result<(usize, C
         some_names(&comparison.differing)
     );
     Ok((comparison.equal, changes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_two_equal_answers_show_that_no_shard_was_rebuilt() {
+        let id = |it: &str| Some(it.to_owned());
+        assert_eq!(check_rebuilds(id("1"), id("1")).unwrap(), None);
+        assert!(check_rebuilds(id("1"), id("2")).is_err());
+        for (before, now) in [(None, None), (None, id("0")), (id("0"), None)] {
+            assert!(check_rebuilds(before, now).unwrap().is_some());
+        }
+    }
 }

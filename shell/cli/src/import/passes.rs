@@ -17,6 +17,7 @@ use tallyport_model::Slot;
 use tallyport_redis::limits::MAX_KEY_BYTES;
 
 use super::{
+    bookmark::Bookmark,
     changes::Tracker,
     contents::{Key, Kind, Obstacle, Side, command, count_of, parse, quoted},
     large::Large,
@@ -66,6 +67,7 @@ pub struct Passes<'a> {
     workers: Vec<Worker<'a>>,
     /// For listing the cluster's keys.
     lister: Target,
+    pub bookmark: Bookmark,
     /// The keys that Redis has now, and that the cluster cannot hold.
     left_out: HashSet<Key>,
     progress: Progress,
@@ -79,6 +81,7 @@ impl<'a> Passes<'a> {
             source,
             workers,
             lister: target(),
+            bookmark: Bookmark::new(target()),
             left_out: HashSet::new(),
             progress: Progress::new(),
         }
@@ -110,7 +113,11 @@ impl<'a> Passes<'a> {
                 self.lister.commit_if_full()?;
             }
         }
-        self.lister.commit()
+        self.lister.commit()?;
+        match keys {
+            Keys::These(keys) if keys.is_empty() => Ok(()),
+            _ => self.bookmark.advance(),
+        }
     }
 
     pub fn compare(&mut self, keys: Keys) -> Result<Comparison> {
@@ -124,6 +131,21 @@ impl<'a> Passes<'a> {
 
     /// Counts the keys that only the cluster has, and deletes them if told to.
     pub fn find_extra_keys(&mut self, deletes: bool) -> Result<()> {
+        let count = self.pass_over_extra_keys(deletes)?;
+        if count == 0 {
+            return Ok(());
+        }
+        if deletes {
+            // No round verifies these deletions, so a second pass does.
+            self.bookmark.advance()?;
+            self.pass_over_extra_keys(deletes)?;
+        }
+        let verb = if deletes { "deleted" } else { "kept" };
+        self.say(&format!("{verb} {} of the cluster that Redis does not have", count_of(count)));
+        Ok(())
+    }
+
+    fn pass_over_extra_keys(&mut self, deletes: bool) -> Result<usize> {
         let job = |Worker { readers, target }: &mut Worker, Batch { master, keys }| {
             let (_, mut extra) = divide(&mut readers[master], target, keys)?;
             extra.retain(|key| deletes || !target.imported.contains(key));
@@ -143,14 +165,7 @@ impl<'a> Passes<'a> {
                 self.progress.show(format!("found {} that Redis lacks", count_of(count)));
             },
         )?;
-        if count > 0 {
-            let verb = if deletes { "deleted" } else { "kept" };
-            self.say(&format!(
-                "{verb} {} of the cluster that Redis does not have",
-                count_of(count)
-            ));
-        }
-        Ok(())
+        Ok(count)
     }
 
     fn run(
@@ -159,7 +174,7 @@ impl<'a> Passes<'a> {
         mends: bool,
         wants_large: impl Fn(&[u8]) -> bool,
     ) -> Result<Comparison> {
-        let Passes { source, workers, lister, left_out, progress } = self;
+        let Passes { source, workers, lister, left_out, progress, .. } = self;
         let mut readers = source.readers();
         let (pages, scope): (Box<dyn Iterator<Item = _> + Send>, _) = match keys {
             Keys::All => (

@@ -63,6 +63,15 @@ impl Target {
         Ok(parse::<InfoDict>(info)?.get("rebuild_id"))
     }
 
+    /// Gives an outcome to an ID that has none.
+    pub fn fence(&mut self, id: &str) -> Result<()> {
+        self.client.outcome(id).map(drop).map_err(explain)
+    }
+
+    pub fn has_outcome(&mut self, id: &str) -> Result<bool> {
+        Ok(self.client.peek(id).map_err(explain)?.is_some())
+    }
+
     pub fn write(&mut self, key: &[u8], write: Cmd) {
         self.slot.get_or_insert_with(|| Slot::of(key));
         self.weight += STEP_WEIGHT + key.len();
