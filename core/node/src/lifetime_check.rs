@@ -160,8 +160,13 @@ impl LifetimeCheck {
         message: wall_time::Message,
         router: &mut Router,
     ) -> Vec<(Ticket, Request)> {
-        let wall_time::Message::Tell { token, own, .. } = message else {
-            return Vec::new();
+        use wall_time::Message::{Tell, TellOn};
+        let own_kernel = router.clock.witnesses().own_kernel;
+        // A node on this machine would have been suspended with it.
+        let (token, own) = match message {
+            Tell { token, own, .. } if own_kernel.is_none() => (token, own),
+            TellOn { token, own, kernel, .. } if own_kernel != Some(kernel) => (token, own),
+            _ => return Vec::new(),
         };
         if token > self.last_token {
             return Vec::new();

@@ -174,7 +174,7 @@ impl WallClocks {
         let (token, askers, theirs, kernel) = match message {
             Ask { token, askers } => return self.answer(from, token, askers, router),
             // Its sender has no map yet, or an older one, and may be on a machine that already has a vote.
-            Tell { .. } if self.names_kernel => return,
+            Tell { .. } if self.machines.has_several_kernels() => return,
             Tell { token, askers, own } => (token, askers, own, None),
             TellOn { token, askers, own, kernel } => (token, askers, own, Some(kernel)),
         };
@@ -193,12 +193,12 @@ impl WallClocks {
     fn answer(&self, asker: Address, token: u64, askers: u64, router: &mut Router) {
         let own = router.clock.own_wall().0;
         let answer = match asker.endpoint {
-            Endpoint::Agent if self.names_kernel => {
-                wall_time::Message::TellOn { token, askers, own, kernel: self.kernel }
-            }
             // A coordinator asks whether its machine has slept, which this node would not know either.
             Endpoint::Coordinator(_) if self.machines.share_clock(asker.node, router.node) => {
                 return;
+            }
+            _ if self.names_kernel => {
+                wall_time::Message::TellOn { token, askers, own, kernel: self.kernel }
             }
             _ => wall_time::Message::Tell { token, askers, own },
         };
@@ -224,6 +224,7 @@ impl WallClocks {
     }
 
     fn publish(&mut self, router: &mut Router) {
+        self.witnesses.own_kernel = self.machines.has_several_kernels().then_some(self.kernel);
         let mut start = None;
         if !self.has_started {
             router.clock.set_witnesses(self.witnesses.clone());

@@ -6,10 +6,10 @@ This bug is open: for a second or two after `upgrade finalize` has exited with 0
 
 **How it shows.** `tools/defects/finalized_forgets_machines.py` kills every node as soon as the command ends, and starts two containers with a fast clock. It loses 60 of 60 keys that had an hour to live, and none if it waits three seconds.
 
-**The cause.** Nodes name their kernels only once version 2 is active, and the command waits for nothing more than that.
+**The cause.** Nodes name their kernels only once version 2 is active, and the command waits for nothing more than that. If every other machine dies or hangs just then, the window lasts until one is back, which `tools/defects/finalized_without_other_machine.py` shows.
 
 **What was tried.** In `f9026779` the map also recorded that there is only one kernel, and the command waited until its own node's map said one or the other. The script still failed in 10 of 16 runs, presumably because the other nodes had yet to fetch that map. The attempt also added a wait for a stopped node, so it was undone.
 
 **What was not tried.** The command could wait until every node has saved that map, which no report says today. Presuming several kernels at activation would make containers on one machine refuse lifetimes in the middle of every upgrade, and would have the same gap.
 
-**The tests.** The script, which needs the last release's binary in `DEFECTS_PREVIOUS`, and the simulator's `containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized` are expected to fail.
+**The tests.** Both scripts, which need the last release's binary in `DEFECTS_PREVIOUS`, and the simulator's `containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized` are expected to fail.

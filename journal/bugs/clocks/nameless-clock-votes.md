@@ -8,7 +8,7 @@ A container that had just rebooted or joined told the time without its kernel, a
 
 **The cause.** A node names its kernel only once it has a view of the shard map that allows that. A reboot holds the view back for half a second, and a newcomer is a member before it has saved its first map. A member with no known kernel, or with the one from before its reboot, was judged by its address alone.
 
-**The fix.** A node whose map allows kernels counts no answer that lacks one. Ignoring only members with no known kernel would not do, since peers remember the kernel from before a reboot.
+**The fix.** A node that knows of several kernels counts no answer that lacks one. At first that held in any cluster, which [cost a lone node its dates](slow-newcomer-ends-since.md). Ignoring only members with no known kernel would not do, since peers remember the kernel from before a reboot.
 
 **The cost.** A node has no vote for that half second. When an upgrade is finalized, a node has none for peers that have the new map before it does.
 

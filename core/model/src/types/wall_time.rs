@@ -178,6 +178,8 @@ impl Reading {
 pub struct Witnesses {
     /// The node is its cluster's only member.
     pub is_alone: bool,
+    /// The node's kernel, if the cluster has others. Only an answer that names one of those is another clock's.
+    pub own_kernel: Option<Kernel>,
     readings: Vec<Reading>,
     /// The latest answer of a node on this machine, while no other machine answers. It has no vote.
     companion: Option<Reading>,

@@ -78,11 +78,15 @@ impl Machines {
     }
 
     pub fn share_clock(&self, one: NodeId, other: NodeId) -> bool {
-        let shared = self.kernels.get(&one).filter(|&it| self.kernels.get(&other) == Some(it));
-        let is_not_everybodys = |kernel| {
-            self.are_several
-                || self.kernels.iter().any(|(&node, it)| it != kernel && self.is_member(node))
-        };
-        self.places.get(&one) == self.places.get(&other) || shared.is_some_and(is_not_everybodys)
+        let share_kernel =
+            self.kernels.get(&one).is_some_and(|it| self.kernels.get(&other) == Some(it));
+        self.places.get(&one) == self.places.get(&other)
+            || share_kernel && self.has_several_kernels()
+    }
+
+    /// Whether the shard map says so, or two members have shown it.
+    pub fn has_several_kernels(&self) -> bool {
+        let mut named = self.kernels.iter().filter(|&(&node, _)| self.is_member(node));
+        self.are_several || named.next().is_some_and(|(_, first)| named.any(|(_, it)| it != first))
     }
 }

@@ -117,7 +117,11 @@ fn a_child_keeps_the_keys_of_its_survivors_unfinished_copy() {
     run.cluster.network.isolated_replicas.push((spare, CHILD));
     wait_until(&mut run, "it is replaced", is_replaced);
     run.pass(millis(500)).unwrap();
-    run.cluster.network.isolated_replicas = (0..4).map(|machine| (machine, GroupId::MAP)).collect();
+    run.cluster.network.isolated_replicas.extend((0..4).map(|machine| (machine, GroupId::MAP)));
+    wait_until(&mut run, "the planner stops", |run| {
+        !run.cluster.leaders().contains_key(&GroupId::MAP)
+    });
+    run.cluster.network.isolated_replicas.retain(|&(_, group)| group != CHILD);
     wait_until(&mut run, "the child serves", |run| has_split(run, CHILD));
     run.pass(seconds(2)).unwrap();
 
