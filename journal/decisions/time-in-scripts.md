@@ -63,7 +63,7 @@ Two clocks can differ by less than the agreed time shows, and a node whose own c
 ## What is left
 
 - In a session, an add or a lifetime is not ordered if its reply is dropped, so that [many scripts can share a key](../bugs/clocks/timed-scripts-conflict.md). Nor is a write that changes nothing.
-- Beside a clause that writes a field or member on another shard, a leader tells the time [only as the anchor](../bugs/clocks/time-runs-back-in-txn-clause.md), so writers of a busy set take turns.
+- A field or member that a clause writes unseen on another shard is [not ordered](../bugs/clocks/time-runs-back-in-txn-clause.md) if the script stays at its leader.
 - An add [takes turns](../bugs/clocks/timed-adds-take-turns.md) beside a trim or a claim of its field.
 - The time is [refused](../bugs/clocks/time-runs-back-beside-slow-clock.md) while the only two clocks that a node hears are over half a second apart.
 - Before version 2 is active, no told time is passed on, neither a clause on another shard nor a field that is written unseen is ordered, and two scripts that a node of the previous release sends to two leaders may be told two times.

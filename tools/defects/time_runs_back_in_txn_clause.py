@@ -1,13 +1,13 @@
 """Three servers race to take a door. Each sends a `TXN` whose script notes `TIME` in the server's own key, and whose `HSET` clause makes
-it the holder, on another shard. Whoever holds the door in the end committed last, so it must have the latest time. It often had not.
+it the holder, on another shard. Whoever holds the door in the end committed last, so it must have the latest time. It often has not.
 One server's script has more work to do. All clocks are right, and nothing fails. In the control the script makes the `HSET` itself.
 
 docs/reference/scripts.md: the script runs again if its transaction "would change a field or a member that has been written meanwhile,
 unless by such a script with an earlier time". journal/decisions/time-in-scripts.md leaves "a clause on another shard" unordered only
 before version 2. A `SET` clause is ordered.
 
-The cause: the script's leader told the time as it prepared, and the field was written later, by the anchor. Now it tells the time
-only as the anchor itself (core/coordinator/src/tasks/write/script_time.rs)."""
+The cause: `withhold_unordered_time` (core/coordinator/src/tasks/write/script_time.rs) leaves the script at its leader unless another
+shard has a step that `has_order`. An unanswered write of a field has none, and only a session adds the `Timed` check for it."""
 
 import random
 import threading

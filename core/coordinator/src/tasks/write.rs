@@ -50,10 +50,6 @@ pub struct Write {
     receipt: Option<usize>,
     /// The index of the anchor's batch in the current attempt.
     anchor: usize,
-    /// The index of the batch whose scripts may be [told the time](script_time) only if it is the anchor's.
-    timed_as_anchor: Option<usize>,
-    /// Whether that batch is to be the anchor's from now on.
-    anchors_scripts: bool,
     cost: Cost,
     /// The size of the outputs that this attempt's participants have returned so far.
     reply_bytes: usize,
@@ -147,8 +143,6 @@ impl Write {
             idempotency_key,
             receipt,
             anchor: 0,
-            timed_as_anchor: None,
-            anchors_scripts: false,
             cost,
             reply_bytes: 0,
             edited_bytes: 0,

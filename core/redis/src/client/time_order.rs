@@ -11,7 +11,7 @@
 use tallyport_model::{
     Blob, Timestamp,
     request::Request,
-    step::{Op, ScriptOp, Step, Timed},
+    step::{Op, Reach, ScriptOp, Step, Timed},
 };
 
 use crate::plan::scripts::Place;
@@ -53,8 +53,10 @@ impl TimeOrder {
         self.keys = ordered.map(|step| step.key.clone()).collect();
         self.keys.sort_unstable();
         self.keys.dedup();
-        let is_stamp =
-            |step: &&Step| self.keys.binary_search(&step.key).is_err() && step.is_stamp();
+        let is_stamp = |step: &&Step| {
+            self.keys.binary_search(&step.key).is_err()
+                && !matches!(step.reach(), Reach::Nothing | Reach::Adds(_))
+        };
         let stamps = steps.iter().filter(is_stamp);
         self.stamps = stamps.map(|step| (step.key.clone(), step.op.field().cloned())).collect();
         self.stamps.sort_unstable();

@@ -40,7 +40,7 @@ use crate::{
         header::{self, KeyMeta, Value},
         key::{Key, Part},
         overlay::Overlay,
-        undo_log::{Mark, Undo, UndoLog},
+        undo_log::{Undo, UndoLog},
     },
     outbox::Outbox,
     row_keys::{self, FieldKey, KeyRow, Space},
@@ -383,16 +383,6 @@ impl Cache {
         let told = Undo::Told { time, entries: *entries };
         self.keys[id.0 as usize].remember(at, told, &mut self.undo_log);
         *entries += 1;
-    }
-
-    /// The place after every commit that has been applied so far.
-    pub fn mark(&self) -> Mark {
-        self.undo_log.end()
-    }
-
-    /// See [`Key::is_written_after`].
-    pub fn is_written_after(&self, id: KeyId, mark: Mark) -> bool {
-        self[id].is_written_after(mark, &self.undo_log)
     }
 
     /// See [`Key::may_have_later_write`].

@@ -50,10 +50,6 @@ pub struct Chain {
     length: u32,
 }
 
-/// A place between two entries. Commits are applied in this order, which need not be that of their timestamps.
-#[derive(Clone, Copy)]
-pub struct Mark(u32);
-
 impl Chain {
     pub fn is_empty(self) -> bool {
         self.length == 0
@@ -73,18 +69,8 @@ impl UndoLog {
         self.entries.len()
     }
 
-    pub fn end(&self) -> Mark {
-        Mark(self.oldest.wrapping_add(self.entries.len() as u32))
-    }
-
-    /// Whether the chain has had an entry after the mark, even one that is forgotten. One that has never
-    /// had any may seem to, though not if the mark is the end.
-    pub fn has_grown(&self, chain: Chain, Mark(since): Mark) -> bool {
-        chain.newest.wrapping_sub(since) < self.end().0.wrapping_sub(since)
-    }
-
     pub fn remember(&mut self, chain: &mut Chain, past: UndoRecord) {
-        let Mark(number) = self.end();
+        let number = self.oldest.wrapping_add(self.entries.len() as u32);
         self.bytes += past.bytes();
         self.entries.push_back((past, chain.newest));
         *chain = Chain { newest: number, length: chain.length + 1 };

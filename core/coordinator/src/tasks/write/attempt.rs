@@ -6,7 +6,7 @@ use tallyport_model::{
     step::{Claimant, Lifetimes},
 };
 
-use super::{Phase, Write, earlier, lock_order, script_time};
+use super::{Phase, Write, earlier, lock_order};
 use crate::{context::TaskContext, deadline::Deadline};
 
 impl Write {
@@ -73,10 +73,7 @@ impl Write {
             let is_due = !batch.is_ordered && !is_claiming || next == Some(batch.shard);
             if index != self.anchor && batch.sent.is_none() && is_due {
                 let key = self.idempotency_key.as_ref();
-                let (mut steps, id) = (batch.steps.clone(), key.map(|key| key.id.clone()));
-                if self.timed_as_anchor == Some(index) {
-                    script_time::withhold_time(&mut steps);
-                }
+                let (steps, id) = (batch.steps.clone(), key.map(|key| key.id.clone()));
                 let (id, far_id) =
                     if self.receipt == Some(index) { (id, None) } else { (None, id) };
                 let (participant, time_left) = (batch.slot, deadline.time_left(now));

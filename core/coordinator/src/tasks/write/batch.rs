@@ -46,11 +46,6 @@ impl Batch {
         !self.awaited.is_empty() && deadline.is_overdue(now + round * 5 / 2)
     }
 
-    /// Whether one of its commands has keys on several shards.
-    pub fn has_spread_command(&self, slots: &SlotMap) -> bool {
-        !self.ties.tied_keys(|it| slots.owner_of_key(it)).is_empty()
-    }
-
     /// A new attempt begins, whose steps are divided by these slots.
     pub fn begin_attempt(&mut self, slots: &SlotMap) {
         self.tied = self.ties.tied_keys(|key| slots.owner_of_key(key));

@@ -71,9 +71,6 @@ impl Write {
                 Progress::Done(finalize_outcome::answer(*receipt, fingerprint))
             }
             Refusal::Failed(StepError { reason: Reason::Outdated, .. }) => {
-                if self.move_anchor_to_scripts() {
-                    return None;
-                }
                 self.give_up(Answer::Outdated, context)
             }
             Refusal::Failed(error) => return self.handle_step_error(Failure::Step(error), context),

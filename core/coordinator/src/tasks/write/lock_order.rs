@@ -1,8 +1,7 @@
 //! The order in which an attempt locks its shards, and which shard is its anchor.
 //!
 //! Neither choice bears on safety. Wound-wait breaks any deadlock, and any shard can hold the
-//! transaction record. The choices keep hot keys locked for as short a time as possible. A script that
-//! needs its shard to be the anchor, to be [told the time](super::script_time), comes before that.
+//! transaction record. The choices keep hot keys locked for as short a time as possible.
 
 use std::time::Duration;
 
@@ -168,9 +167,6 @@ impl Write {
     /// The anchor takes its locks last and holds none. So it is the last of the ordered batches, or
     /// else the one with a hot key, or else the one whose intents would cost most to log.
     pub(super) fn choose_anchor(&self, context: &TaskContext, now: Instant) -> usize {
-        if let Some(scripts) = self.timed_as_anchor.filter(|_| self.anchors_scripts) {
-            return scripts;
-        }
         let (batches, indexes) = (&self.shard_batches.batches, 0..self.shard_batches.batches.len());
         let cost = |&index: &usize| {
             let receipt = if self.receipt == Some(index) { RECEIPT_WEIGHT } else { 0 };

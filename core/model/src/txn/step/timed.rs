@@ -55,11 +55,6 @@ impl Step {
         if let ScriptOp::Timed(timed) = self.script_op()? { Some(timed) } else { None }
     }
 
-    /// Whether it may write a field or member other than by adding to it, so that `TIME` must keep its order there.
-    pub fn is_stamp(&self) -> bool {
-        !matches!(self.reach(), Reach::Nothing | Reach::Adds(_))
-    }
-
     /// What it may write within its key.
     pub fn reach(&self) -> Reach {
         let edit = if let Op::WriteOp { edit, .. } = &self.op { Some(&**edit) } else { None };

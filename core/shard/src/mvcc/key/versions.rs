@@ -8,7 +8,7 @@ use crate::{
     mvcc::{
         header::{Growth, KeyMeta, Value},
         overlay::Overlay,
-        undo_log::{Chain, Mark, Undo, UndoLog, UndoRecord},
+        undo_log::{Chain, Undo, UndoLog, UndoRecord},
     },
     outbox::Outbox,
     row_keys::{self, FieldKey},
@@ -26,11 +26,6 @@ impl Key {
             }
         }
         Some(overlay)
-    }
-
-    /// Whether a commit has been applied to it after this mark, whatever that commit's timestamp.
-    pub fn is_written_after(&self, mark: Mark, undo_log: &UndoLog) -> bool {
-        undo_log.has_grown(self.past, mark)
     }
 
     /// Whether a commit that may have had a later time than this check's has written a chosen row.

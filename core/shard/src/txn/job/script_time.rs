@@ -2,23 +2,17 @@
 //!
 //! A script keeps its time over its runs until one of its keys is written. If each run had a new time, a
 //! script that names a key or a member by the time would always have another to load.
-//!
-//! A version alone does not show such a write. An intent's anchor may tell a later time than ours, and
-//! yet choose a timestamp that this leader's hybrid clock had passed already.
 
 use tallyport_model::{
     Clock, Timestamp,
     step::{Op, ScriptOp, Step},
 };
 
-use crate::{
-    eval::plan::Plan,
-    mvcc::{cache::Cache, undo_log::Mark},
-};
+use crate::{eval::plan::Plan, mvcc::cache::Cache};
 
-/// What the hybrid clock read when a job's scripts were last told the time, and how far the commits had come.
+/// What the hybrid clock read when a job's scripts were last told the time.
 #[derive(Default)]
-pub struct ScriptTime(Option<(Timestamp, Mark)>);
+pub struct ScriptTime(Option<Timestamp>);
 
 impl ScriptTime {
     /// Gives the scripts among these steps the present time, unless the time that they have is later
@@ -31,13 +25,10 @@ impl ScriptTime {
         clock: &Clock,
     ) -> bool {
         let newest = plan.keys().map(|key| cache[key].version).max().unwrap_or_default();
-        if let Some((reading, mark)) = self.0
-            && reading >= newest
-            && !plan.keys().any(|key| cache.is_written_after(key, mark))
-        {
+        if self.0 >= Some(newest) {
             return false;
         }
-        self.0 = Some((clock.reading().max(newest), cache.mark()));
+        self.0 = Some(clock.reading().max(newest));
         // Zero leaves `TIME` to the session, which alone can order one time on several shards.
         let time = clock.script_time().unwrap_or_default();
         for step in steps {

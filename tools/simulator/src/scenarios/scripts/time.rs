@@ -162,65 +162,6 @@ fn is_stamped_in_session(run: &mut Run, list: &str, clause: &str) -> bool {
     has_read
 }
 
-/// A clause that weighs so much that its shard would be the anchor.
-fn heavy_stamp(hash: &str) -> String {
-    format!("HSET {hash} holder {}", "c".repeat(2000))
-}
-
-/// A session could not make so many reads in time.
-#[test]
-fn a_timed_script_stays_at_its_leader_beside_a_field_on_another_shard() {
-    let run = &mut cluster(3);
-    let [list, hash] = keys_on(run, [0, 1]);
-    assert!(!is_stamped_in_session(run, &list, &heavy_stamp(&hash)));
-}
-
-/// The field's own leader runs a rival, at each moment of the transaction, while one clock is fast.
-#[test]
-fn the_last_to_write_a_field_has_the_latest_time_even_if_it_is_a_clause() {
-    for (machine, error) in [(0, 0), (0, 80), (1, 80), (2, 80)] {
-        let run = &mut cluster(3);
-        run.cluster.setup.skew = crate::rng::seconds(100);
-        let process = run.cluster.machines[machine].process.as_mut().unwrap();
-        process.wall_error = crate::rng::millis(error);
-        run.pass(crate::rng::seconds(3)).unwrap();
-        for (shard, delay) in (0..3).flat_map(|shard| (0..60).map(move |delay| (shard, delay))) {
-            let [own, id, hash, note] = keys_on(run, [shard, shard + 1, shard + 1, shard + 1]);
-            let noting = format!("{NOW_IN_MICROS} redis.call('SET', KEYS[1], now)");
-            let calls = [
-                format!(r#"TXN {id} EVAL "{noting}" 1 {own} 0 {}"#, heavy_stamp(&hash)),
-                format!(
-                    r#"EVAL "{noting} redis.call('HSET', KEYS[2], 'holder', 's')" 2 {note} {hash}"#
-                ),
-            ]
-            .map(|command| {
-                let call = start(run, &command);
-                run.pass(std::time::Duration::from_micros(200 * delay)).unwrap();
-                call
-            });
-            calls.into_iter().for_each(|call| _ = run.await_answer(call).unwrap());
-            let times = numbers(&say(run, &format!("MGET {own} {note}")));
-            let is_rival_last = say(run, &format!("HGET {hash} holder")) == "s";
-            assert_eq!(times[0] < times[1], is_rival_last, "m{machine} {error} {delay}: {times:?}");
-            run.pass(crate::rng::millis(error)).unwrap();
-        }
-    }
-}
-
-/// Submits a command's write, and leaves it under way.
-fn start(run: &mut Run, command: &str) -> usize {
-    let mut caller = Caller::new();
-    caller.send(command);
-    loop {
-        let (id, request) = caller.next_request(run).unwrap();
-        if steps_of(&request).iter().any(|step| step.script().is_some()) {
-            return run.cluster.request_for(0, 0, request, Vec::new());
-        }
-        let answer = caller.answer(run, request);
-        caller.session.respond(id, Response::Answer(answer));
-    }
-}
-
 /// An expected failure: journal/bugs/clocks/timed-script-leaves-its-leader.md says why.
 #[test]
 #[should_panic(expected = "it runs in its session")]
