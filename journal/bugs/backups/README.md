@@ -30,6 +30,8 @@
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
 | [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
 | [promote-waits-for-rivals](promote-waits-for-rivals.md) | `promote` waited for two counts from one follower, which followers that take turns never give. |
+| [promote-waits-for-lower-epoch](promote-waits-for-lower-epoch.md) | `promote` heeded only counts above the highest that it had seen, and a recovery can take the epoch back. |
+| [promote-waits-for-stuck-followers](promote-waits-for-stuck-followers.md) | This bug is open: `promote` waits for ever for a supervised follower that ends before each cycle does. |
 | [promote-misses-late-recovery](promote-misses-late-recovery.md) | `promote` remembered only that the follower had finished, and it now compares the checkpoint that it opens with the one at which the follower finished. |
 | [promote-trusts-stale-follower](promote-trusts-stale-follower.md) | An idle follower did not notice that a recovery had taken shards back, and it now asks every shard in each cycle. |
 | [promote-waits-for-other-edits](promote-waits-for-other-edits.md) | `promote` took any change to the users for a follower's progress, and it now counts only the users that came from a backup. |

@@ -26,4 +26,6 @@ These errors still leave an ID unused, and two copies need not both meet them. N
 - The refusal to list keys depends on the node. `no_copy_commits_after_another_was_refused_a_listing` is the expected failure.
 - During an upgrade, the errors about compiling and about the size of scripts depend on the node's release.
 
+An independent model's test of the fix found one more way. The order of a table's keys that are themselves tables, and `tostring` of a table, depend on addresses. A script that chooses a key by those can still get `NOPERM` in one copy and commit in another. No fix has been tried, and `tools/defects/forbidden_by_order_of_pairs.py` is expected to fail.
+
 Two copies can also differ if the user's rights change between them, as for any command.

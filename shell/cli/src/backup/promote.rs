@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeSet,
+    mem,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -192,7 +193,7 @@ fn await_follower(
     mut has_edited_users: impl FnMut() -> Result<bool>,
 ) -> Result<Option<Mark>> {
     let (mut changed_at, mut progress) = (Instant::now(), Progress::new());
-    let (mut highest, mut rises) = ((states[0].epoch, states[0].cycles), 0);
+    let (mut previous, mut rises) = ((states[0].epoch, states[0].cycles), 0);
     let mut counted: Option<StandbyState> = None;
     while states.iter().all(|it| it.epoch != PROMOTION) {
         // A follower gives a checkpoint's users before its data, and that leaves no trace in the shards.
@@ -205,8 +206,12 @@ fn await_follower(
         // The cycle that was under way may have looked at the backup and the shards before this began.
         // It alone can raise the count by any amount, if a recovery has taken that back.
         let count = (states[0].epoch, states[0].cycles);
-        if count > highest && states[0].cycles > 0 {
-            (highest, rises) = (count, rises + 1);
+        let before = mem::replace(&mut previous, count);
+        if count < before {
+            // A recovery has taken the shard back, so a count that was seen already may come again.
+            (rises, counted) = (0, None);
+        } else if count > before && states[0].cycles > 0 {
+            rises += 1;
             // A count may also land after a recovery, beside an earlier checkpoint than it was sent for.
             // Its follower then stops, so a further count of the same follower shows that this one did not.
             // Another follower's shows nothing, but ends the wait, since followers may take turns for ever.
@@ -273,7 +278,9 @@ mod tests {
             ([late, [(2, 0, 7), (2, 1, 7)]].concat(), None),
             ([late, [(2, 1, 8), (2, 2, 8)]].concat(), None),
             // The checkpoint beside the last count may be just as stale.
-            (vec![(1, 11, 8), (1, 12, 8), (1, 13, 7)], Some(8)),
+            (vec![(1, 11, 7), (1, 12, 8), (1, 13, 7)], Some(8)),
+            // After a recovery that took the count itself back, the counting begins again.
+            ([&late[..], &[(0, 5, 7), (1, 1, 8), (1, 2, 8), (1, 3, 8)]].concat(), Some(8)),
         ] {
             let mut seen = seen.iter().chain(&[(PROMOTION, 0, 7)]);
             let latest = || Ok(states(*seen.next().unwrap()));
@@ -284,9 +291,15 @@ mod tests {
 
     #[test]
     fn followers_that_take_turns_are_not_awaited_for_ever() {
-        let states = |epoch| vec![StandbyState { epoch, cycles: 1, ..StandbyState::default() }];
-        let mut epochs = 2..=4;
-        let latest = || Ok(states(epochs.next().expect("three counts end the wait")));
-        assert_eq!(await_follower(states(1), Duration::MAX, latest, || Ok(false)).unwrap(), None);
+        let states = |(epoch, cycles)| vec![StandbyState { epoch, cycles, ..Default::default() }];
+        let mut seen = (2..=4).flat_map(|epoch| [(epoch, 0), (epoch, 1)]);
+        let latest = || Ok(states(seen.next().expect("three counts end the wait")));
+        let result = await_follower(states((1, 1)), Duration::MAX, latest, || Ok(false));
+        assert_eq!(result.unwrap(), None);
+        assert_eq!(
+            seen.next(),
+            None,
+            "a follower that has only taken over has yet to bring anything"
+        );
     }
 }
