@@ -30,7 +30,7 @@ def check():
         payees = [(f"shop:ann{n}", "bank:bob")[:: 1 if n % 2 else -1] for n in range(COPIES)]
         orders = [("TXN", f"shop:order{n}", "EVAL", PAY, 0, 2, *payees[n]) for n in range(COPIES)]
         node.send_signal(signal.SIGSTOP)
-        for client, order in zip(firsts, orders):
+        for client, order in zip(firsts, orders, strict=True):
             client.send([order])
         told, deadline = [], time.monotonic() + 30
         for order in orders:
