@@ -25,7 +25,7 @@ At first a node closed its subscribers only when a publisher told it of a round 
 | A node with subscribers polls every worker of every node. | It needs new messages, and links to nodes that never publish. Not built. |
 | **A worker that has sent one round keeps sending them, and each names its last message.** | Chosen. It needs no new message. A node closes its subscribers if it lacks that round, or after four checks in a row without any. |
 
-Such a worker sends up to 32 empty rounds a second for the rest of its life, so the interval is a second for every 32 nodes. Stopping its node closes all subscribers, even if nothing was lost, and so does each `UNKNOWN` for a transaction that publishes, whatever their channels.
+Such a worker sends up to 32 empty rounds a second for the rest of its life, so the interval is a second for every 32 nodes. The death of its node closes all subscribers, even if nothing was lost, and so does each `UNKNOWN` for a transaction that publishes, whatever their channels. A planned stop did too, which [froze locks](../bugs/connections/planned-stop-closes-subscribers.md), so it now ends with a last round.
 The last release falls silent when it is idle, so silence closes nobody until the upgrade is finalized.
 
 ## Measurements

@@ -158,17 +158,23 @@ impl CoordinatorHost {
     }
 
     pub fn receive_pubsub(&mut self, from: Address, message: pubsub::Message, router: &mut Router) {
-        match message {
+        self.receiver.note_clocks(router.clock.reading(), router.now());
+        let reply = match message {
             pubsub::Message::Round { id, ops, unconfirmed } => {
-                self.receiver.note_clocks(router.clock.reading(), router.now());
-                if let Some(reply) = self.receiver.serve(id, &ops, unconfirmed, router.now()) {
-                    router.send(self.endpoint, from, Message::PubSub(Box::new(reply)));
-                }
+                self.receiver.serve(id, &ops, unconfirmed, router.now())
+            }
+            pubsub::Message::LastRound { id, unconfirmed } => {
+                self.receiver.serve_last(id, unconfirmed, router.now())
             }
             pubsub::Message::Served(id, outputs) => {
-                self.publisher.receive(from.node, id, Some(outputs), router)
+                return self.publisher.receive(from.node, id, Some(outputs), router);
             }
-            pubsub::Message::Busy(id) => self.publisher.receive(from.node, id, None, router),
+            pubsub::Message::Busy(id) => {
+                return self.publisher.receive(from.node, id, None, router);
+            }
+        };
+        if let Some(reply) = reply {
+            router.send(self.endpoint, from, Message::PubSub(Box::new(reply)));
         }
     }
 

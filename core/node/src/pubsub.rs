@@ -4,7 +4,7 @@
 //!
 //! A receiver trusts no silence. A worker that has sent one round sends more for as long as it lives, and each
 //! names the last that published anything. A node that has not served that one closes its subscribers, and
-//! so does a node for which the rounds stop.
+//! so does a node for which the rounds stop, unless the worker has said that one was its last.
 
 mod doubts;
 mod publisher;

@@ -298,6 +298,14 @@ impl Worker {
         Publisher::has_part_in(request)
     }
 
+    /// Tells other nodes that no message is lost by this worker's stop, as soon as that is true. Says
+    /// whether that is done. It is for a node whose clients have gone, since it may refuse to publish.
+    pub fn stop_publishing(&mut self) -> bool {
+        let publisher = &mut self.ctx.coordinator_host.publisher;
+        publisher.stop();
+        !publisher.is_stopping()
+    }
+
     /// Tells how many clients are connected to this worker. Calling it is optional, and lets a fixed
     /// number of callers wait where they might otherwise be refused.
     pub fn set_connections(&mut self, connections: usize) {

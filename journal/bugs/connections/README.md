@@ -7,6 +7,7 @@
 | [block-behind-moved](block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
 | [callers-stay-on-cut-off-node](callers-stay-on-cut-off-node.md) | The new rule for hanging up kept most shared connections on a closed cluster-mode port, and the bug is still open for libraries that the node does not know. |
 | [channel-listing-is-partial](channel-listing-is-partial.md) | Merging the nodes' names took so long that healthy nodes counted as silent, and their channels were left out with no error. |
+| [closed-subscriber-pays-twice](closed-subscriber-pays-twice.md) | A subscriber was closed before it had the replies to its writes, so Lettuce made them twice. |
 | [crowded-backlog](crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
 | [cut-off-node-calls-back](cut-off-node-calls-back.md) | A node that was cut off named itself in its map again ten seconds after its clients had left, and now leaves itself out for as long as its replica has no leader. |
 | [deep-pipelines](deep-pipelines.md) | A connection that got fewer than 256 commits in two seconds had its whole pipeline refused, although its commands were succeeding. |
@@ -46,6 +47,7 @@
 | [lone-pipeline-refused](lone-pipeline-refused.md) | An idle cluster took its only client for many callers, and refused much of its pipeline. |
 | [lost-node-stays-named](lost-node-stays-named.md) | This bug is partly open: while the shard map has no majority, a node with no replica of a healthy shard sends cluster-mode clients to that shard's old leader that has frozen or lost power. |
 | [messages-lost-in-silence](messages-lost-in-silence.md) | A subscriber missed messages and was not closed if their publisher's node died, or if their transaction got `UNKNOWN` and then committed. |
+| [messages-out-of-commit-order](messages-out-of-commit-order.md) | This bug is open: the messages of different connections can come in another order than their commits. |
 | [moved-after-failure](moved-after-failure.md) | A `MOVED` could follow a write that had taken effect behind a failed command, so a client that resent its whole pipeline ran the two out of order. |
 | [moved-after-setting](moved-after-setting.md) | A command was answered `MOVED` although its connection had changed a setting or a user, so a client that resends whole pipelines could make that change again, over a newer one. |
 | [moved-pipeline](moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
@@ -60,6 +62,8 @@
 | [pipeline-gap-in-outage](pipeline-gap-in-outage.md) | This bug is open, after three attempts: a shard drops its part of a batch, and the rest takes effect. |
 | [pipelined-locate](pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [pipelines-paid-twice](pipelines-paid-twice.md) | A healthy node hung up on long pipelines, or stopped reading them, and stock clients sent their committed writes again. |
+| [planned-stop-closes-subscribers](planned-stop-closes-subscribers.md) | A planned stop of a node that had published closed every subscriber of the cluster, although nothing was lost. |
+| [planned-stop-refuses-listing](planned-stop-refuses-listing.md) | This bug is open: a listing of channels can be refused after a planned stop of another node. |
 | [pop-after-hang-up](pop-after-hang-up.md) | A blocking pop with over 64 KiB of input behind it never noticed that its client had gone, and took an element that then reached nobody. |
 | [pop-fills-spool](pop-fills-spool.md) | A client that reads its replies, but sends more behind a waiting pop than the node can keep on its disk, has commands refused. This bug is open. |
 | [pop-skips-first-key](pop-skips-first-key.md) | A pop that was second in line for its first key took from its second key, although the first had enough for both waiters. |

@@ -2,9 +2,11 @@
 //!
 //! A process may hold several runs, because a node whose files prove old or damaged starts again
 //! without exiting. A graceful shutdown first transfers the node's leaderships, then redirects
-//! other nodes for a moment, and last answers the requests that it has already read.
+//! other nodes for a moment, answers the requests that it has already read, and last tells other
+//! nodes that it will publish no more.
 
 use std::{
+    mem::discriminant,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
@@ -54,6 +56,8 @@ use crate::{
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(400);
 /// Every request is answered within 3 seconds. The rest is for clients that are still taking their replies.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+/// If the last rounds of messages take longer, other nodes close their subscribers, as after a crash.
+const LAST_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Opens the disk, starts every thread, and waits until the node stops. Returns why it stopped, or
 /// `None` if the process must exit at once.
@@ -295,7 +299,12 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 data_files::delete_quarantined(&shared.config.dir, cluster, cuts);
             }
             Some(Notice::Event(event)) => shared.events.record(event),
-            Some(Notice::Terminate | Notice::ShutDown | Notice::ClientsClosed) => {}
+            Some(
+                Notice::Terminate
+                | Notice::ShutDown
+                | Notice::ClientsClosed
+                | Notice::PublishingStopped,
+            ) => {}
             None if let Some(required) = shared.address_book.unspoken_version() => {
                 return Some(Stop::OldRelease(required));
             }
@@ -330,12 +339,27 @@ fn shut_down_gracefully(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> bool {
     }
 
     shared.broadcast(|| Mail::CloseClients);
-    let deadline = Instant::now() + CLOSE_TIMEOUT;
+    if await_workers(shared, acceptor, &Notice::ClientsClosed, CLOSE_TIMEOUT) {
+        shared.broadcast(|| Mail::StopPublishing);
+        await_workers(shared, acceptor, &Notice::PublishingStopped, LAST_ROUND_TIMEOUT);
+    }
+    true
+}
+
+/// Waits until every worker has sent this notice, or the time is up. Returns `false` after an interrupt.
+fn await_workers(
+    shared: &Arc<Shared>,
+    acceptor: &mut Acceptor,
+    awaited: &Notice,
+    timeout: Duration,
+) -> bool {
+    let deadline = Instant::now() + timeout;
     let mut busy = shared.config.threads;
     while busy > 0 {
         match acceptor.serve(shared, deadline) {
-            Some(Notice::ClientsClosed) => busy -= 1,
-            Some(Notice::Interrupt) | None => break,
+            Some(notice) if discriminant(&notice) == discriminant(awaited) => busy -= 1,
+            Some(Notice::Interrupt) => return false,
+            None => break,
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(_) => {}
         }

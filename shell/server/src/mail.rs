@@ -54,6 +54,8 @@ pub enum Mail {
     DialFailed(NodeId),
     /// Read no more from clients, and tell the acceptor once the last of them is answered and closed.
     CloseClients,
+    /// Tell other nodes that this worker will publish no more, and then tell the acceptor.
+    StopPublishing,
     /// Close so many idle connections, since the node is short of file descriptors.
     CloseIdleClients(usize),
     /// End the thread after this turn.
@@ -111,6 +113,8 @@ pub enum Notice {
     Stop(Stop),
     /// A worker has closed all of its connections after [`Mail::CloseClients`].
     ClientsClosed,
+    /// A worker has done what [`Mail::StopPublishing`] asks.
+    PublishingStopped,
     /// An event for the log. Writing the log may block, which no worker may do.
     Event(Event),
 }

@@ -63,9 +63,13 @@ impl<S: Stream> Clients<S> {
         }
     }
 
+    /// It gets no further message. In RESP3 it may have any command under way, so it [lingers](super::linger).
     fn close_subscriber(&mut self, key: usize) {
-        self.load.subscribers_closed.fetch_add(1, Relaxed);
-        self.close(key);
+        let session = &mut self.connections[key].session;
+        self.load.subscribers_closed.fetch_add(u64::from(!session.is_dismissed()), Relaxed);
+        session.kill();
+        self.drop_subscriptions(key);
+        self.schedule_flush(key);
     }
 
     pub(super) fn deliver_messages(&mut self) {
@@ -102,8 +106,7 @@ impl<S: Stream> Clients<S> {
             || connection.wire.has_spooled_output()
             || unsent > BUFFER_BYTES && connection.is_backed_up && is_memory_short()
         {
-            self.close_subscriber(key);
-            return self.report_buffered();
+            return self.close_subscriber(key);
         }
         self.schedule_flush(key);
     }

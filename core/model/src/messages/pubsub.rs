@@ -13,8 +13,9 @@ use crate::{
     version::{Gate, Version},
 };
 
-/// A worker that has sent one round goes on sending them, so its silence means that messages may be lost.
-pub const STEADY_ROUNDS: Gate = Gate { version: Version(2), forms: &[] };
+/// A worker that has sent one round goes on sending them until its last, so its silence means that messages may be lost.
+pub const STEADY_ROUNDS: Gate =
+    Gate { version: Version(2), forms: &["model::messages::pubsub::Message::LastRound"] };
 
 /// The three kinds of name that a client can subscribe to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,6 +94,13 @@ pub enum Message {
     Served(RoundId, Vec<Output>),
     /// The receiver has yet to deliver earlier messages, and wants the round again later.
     Busy(RoundId),
+    /// An empty round from a worker that is stopping, and will publish nothing more. It needs [`STEADY_ROUNDS`].
+    LastRound {
+        /// Its name.
+        id: RoundId,
+        /// As in any other round.
+        unconfirmed: Option<(u64, u32)>,
+    },
 }
 
 /// No memo begins so, since it is a zero that is encoded with a needless byte.

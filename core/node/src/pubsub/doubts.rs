@@ -51,6 +51,10 @@ impl Doubts {
         self.waiting.push((now + self.max_attempt_age, key));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.reading.is_empty()
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.waiting.iter().map(|(due, _)| self.next_reads.max(*due)).min()
     }

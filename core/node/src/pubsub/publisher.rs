@@ -12,7 +12,7 @@ use std::{
 use tallyport_model::{
     Address, Blob, Endpoint, HashMap, Instant, NodeId, Threshold, Timestamp, coverage,
     placement::ShardMap,
-    pubsub::{Message, PubSubOp, RoundId},
+    pubsub::{Message, PubSubOp, RoundId, STEADY_ROUNDS},
     request::{Answer, Outcome, Request, Ticket},
     step::Output,
 };
@@ -62,6 +62,17 @@ pub(crate) struct Publisher {
     pub doubts: Doubts,
     /// The latest map to have changed the members, which the disk may never save.
     newest_map: Option<Arc<ShardMap>>,
+    has_steady_rounds: bool,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Running,
+    /// It takes no further request, and sends what it still has.
+    Stopping,
+    /// Its last round has begun.
+    Stopped,
 }
 
 #[derive(Default)]
@@ -100,6 +111,7 @@ struct Round {
     unanswered: BTreeMap<NodeId, Instant>,
     began: Instant,
     resend_at: Instant,
+    is_last: bool,
 }
 
 impl Publisher {
@@ -122,10 +134,13 @@ impl Publisher {
             has_lost_messages: false,
             doubts,
             newest_map: None,
+            has_steady_rounds: false,
+            phase: Phase::Running,
         }
     }
 
     pub fn set_map(&mut self, map: &ShardMap) {
+        self.has_steady_rounds |= map.cluster_version().allows(STEADY_ROUNDS);
         let members = &self.newest_map.as_deref().unwrap_or(map).members;
         self.peers.retain(|node, _| members.contains_key(node));
         for &node in members.keys() {
@@ -143,6 +158,26 @@ impl Publisher {
         if !self.peers.is_empty() {
             self.set_map(&map);
         }
+    }
+
+    /// If other nodes expect its rounds, it takes no further request. Once nothing is left that could
+    /// publish, a last round tells them so.
+    pub fn stop(&mut self) {
+        if self.phase == Phase::Running && self.has_steady_rounds && self.id.number > 0 {
+            self.phase = Phase::Stopping;
+        }
+    }
+
+    /// Whether its last round has yet to end.
+    pub fn is_stopping(&self) -> bool {
+        self.phase == Phase::Stopping || self.round.as_ref().is_some_and(|round| round.is_last)
+    }
+
+    fn is_last_round_due(&self) -> bool {
+        self.phase == Phase::Stopping
+            && self.queue.is_empty()
+            && self.uncommitted.is_empty()
+            && self.doubts.is_empty()
     }
 
     #[inline]
@@ -169,7 +204,9 @@ impl Publisher {
                 let request = Box::new(self.submit(ticket, *request, begun, router)?);
                 return Some(Request::Continuation { begun, is_pipelined, request });
             }
-            _ if self.peers.is_empty() => router.emit(Effect::Answer(ticket, Answer::Unavailable)),
+            _ if self.peers.is_empty() || self.phase != Phase::Running => {
+                router.emit(Effect::Answer(ticket, Answer::Unavailable))
+            }
             _ if is_behind => router.emit(Effect::Answer(ticket, Answer::Overloaded)),
             Request::PubSub(ops) => self.enqueue(ticket, ops, None, begun, router),
             Request::Publishing(ops, request) if matches!(*request, Request::PubSub(_)) => {
@@ -260,7 +297,11 @@ impl Publisher {
     pub fn deadline(&self) -> Option<Instant> {
         let next = match &self.round {
             Some(round) => Some(round.resend_at),
-            None if self.queue.is_empty() && !self.has_lost_messages => {
+            None if self.phase == Phase::Stopped => None,
+            None if self.queue.is_empty()
+                && !self.has_lost_messages
+                && !self.is_last_round_due() =>
+            {
                 self.probe_at.into_iter().chain(self.heartbeat_at).min()
             }
             None => Some(Instant(0)),
@@ -295,8 +336,10 @@ impl Publisher {
             if !peer.takes(bytes) {
                 continue;
             }
-            let message =
-                Box::new(Message::Round { id: self.id, ops: round.ops.clone(), unconfirmed });
+            let message = Box::new(match round.is_last {
+                true => Message::LastRound { id: self.id, unconfirmed },
+                false => Message::Round { id: self.id, ops: round.ops.clone(), unconfirmed },
+            });
             router.send(
                 self.endpoint,
                 Address { node, endpoint: self.endpoint },
@@ -321,6 +364,10 @@ impl Publisher {
             self.id.number += 1;
             self.last_published = Some((self.id.number, now));
         }
+        let is_last = self.is_last_round_due();
+        if is_last {
+            self.phase = Phase::Stopped;
+        }
         let (mut ops, mut outputs, mut bytes) = (Vec::new(), Vec::new(), 0);
         let is_probe = self.probe_at.is_some_and(|at| at <= now) && self.leaves_any_out();
         while !is_probe && ops.len() < ROUND_OPS.get()
@@ -334,7 +381,7 @@ impl Publisher {
             ops.push(op);
         }
         self.waiting_bytes -= bytes;
-        let is_for_all = !ops.is_empty() || self.heartbeat_at.is_none_or(|at| at <= now);
+        let is_for_all = is_last || !ops.is_empty() || self.heartbeat_at.is_none_or(|at| at <= now);
         if is_for_all {
             self.heartbeat_at = Some(now + heartbeat_interval(self.peers.len()));
         }
@@ -343,8 +390,14 @@ impl Publisher {
             .map(|(&node, peer)| (node, if peer.is_silent { now } else { now + SILENCE }))
             .collect();
         self.id.number += 1;
-        self.round =
-            Some(Round { ops: Arc::new(ops), outputs, unanswered, began: now, resend_at: now });
+        self.round = Some(Round {
+            ops: Arc::new(ops),
+            outputs,
+            unanswered,
+            began: now,
+            resend_at: now,
+            is_last,
+        });
     }
 
     fn end_round(&mut self, round: Round, router: &mut Router) {

@@ -38,6 +38,8 @@ struct Served {
     at: Instant,
     /// How many more checks may find its sender silent. Zero once it has been given up.
     checks_left: u8,
+    /// Whether it was its sender's last, after which silence hides nothing.
+    is_last: bool,
 }
 
 #[derive(Default)]
@@ -83,7 +85,7 @@ impl Receiver {
 
     fn check_senders(&mut self, now: Instant) {
         let mut has_lost_one = false;
-        for sender in self.served.values_mut().filter(|it| it.checks_left > 0) {
+        for sender in self.served.values_mut().filter(|it| it.checks_left > 0 && !it.is_last) {
             sender.checks_left -= 1;
             match sender.checks_left {
                 0 => has_lost_one = true,
@@ -128,9 +130,21 @@ impl Receiver {
                 subscribers.note_gap(missed_at.max(self.woke_at));
             }
             let Some(outputs) = subscribers.serve(ops) else { return Some(Message::Busy(id)) };
-            *latest = Served { number: id.number, outputs, at: now, checks_left: SILENT_CHECKS };
+            *latest = Served { number: id.number, outputs, at: now, ..*latest };
         }
         (id.number == latest.number).then(|| Message::Served(id, latest.outputs.clone()))
+    }
+
+    /// Serves a sender's last round, which shows like any other whether an earlier one was missed.
+    pub fn serve_last(
+        &mut self,
+        id: RoundId,
+        unconfirmed: Option<(u64, u32)>,
+        now: Instant,
+    ) -> Option<Message> {
+        let reply = self.serve(id, &[], unconfirmed, now);
+        self.served.entry(id.sender).and_modify(|latest| latest.is_last = true);
+        reply
     }
 }
 
@@ -181,6 +195,25 @@ mod tests {
             }
             assert_eq!(log.0.lock().unwrap()[9..], *expected);
             assert_eq!(receiver.deadline(), None);
+        }
+    }
+
+    #[test]
+    fn silence_after_a_last_round_is_no_gap_but_a_round_missed_before_it_is() {
+        for (published, gaps) in [(1, 0), (2, 1)] {
+            let log = Arc::new(Log::default());
+            let mut receiver = Receiver { has_steady_rounds: true, ..Receiver::default() };
+            receiver.subscribers = Some(log.clone());
+            let id = |number| RoundId { sender: 7, number };
+            receiver.serve(id(1), &[], None, Instant(0));
+            receiver.serve_last(id(3), Some((published, 0)), Instant(0));
+            // A copy of an earlier round may come late.
+            receiver.serve(id(1), &[], None, Instant(0));
+            (1..30).for_each(|seconds| receiver.tick(Instant(0) + Duration::from_secs(seconds)));
+            assert_eq!(
+                log.0.lock().unwrap().iter().filter(|it| it.starts_with("gap")).count(),
+                gaps
+            );
         }
     }
 

@@ -58,6 +58,7 @@ pub struct Driver {
     pacer: Pacer,
     intake: IntakeBudget,
     closing_clients: bool,
+    stopping_publisher: bool,
     exiting: bool,
     metrics: MetricsPublisher,
 }
@@ -116,6 +117,7 @@ impl Driver {
             arrived: Vec::new(),
             intake: IntakeBudget::default(),
             closing_clients: false,
+            stopping_publisher: false,
             exiting: false,
             metrics: MetricsPublisher::default(),
         })
@@ -246,6 +248,10 @@ impl Driver {
         if self.closing_clients && self.clients.close_gracefully() {
             self.closing_clients = false;
             self.dispatcher.node.acceptor.send(Notice::ClientsClosed);
+        }
+        if self.stopping_publisher && self.worker.stop_publishing() {
+            self.stopping_publisher = false;
+            self.dispatcher.node.acceptor.send(Notice::PublishingStopped);
         }
         let published = &self.dispatcher.node.worker_metrics[usize::from(self.dispatcher.index)];
         self.metrics.publish_if_due(&self.worker, published, now);
@@ -382,6 +388,7 @@ impl Driver {
                     self.worker.handle(now, Input::Unreachable(peer));
                 }
                 Mail::CloseClients => self.closing_clients = true,
+                Mail::StopPublishing => self.stopping_publisher = true,
                 Mail::CloseIdleClients(count) => self.clients.close_idle(count, now),
                 Mail::Exit => self.exiting = true,
             }

@@ -122,3 +122,20 @@ fn an_idle_publisher_closes_no_subscriber_and_nor_does_the_death_of_another_node
     run.pass(seconds(10)).unwrap();
     assert_eq!(heard.0.load(Relaxed), 0);
 }
+
+#[test]
+fn a_publisher_that_stops_in_good_order_closes_only_a_subscriber_that_has_missed_a_message() {
+    for is_closed in [true, false] {
+        let (mut run, heard) = subscribed(1);
+        if is_closed {
+            run.cut(seconds(3), |_, to| to == 2);
+            publish(&mut run);
+        }
+        let threads = &mut run.cluster.machines[0].process.as_mut().unwrap().threads;
+        threads.iter_mut().for_each(|it| _ = it.worker.stop_publishing());
+        run.pass(millis(1500)).unwrap();
+        run.cluster.crash(0);
+        run.pass(seconds(10)).unwrap();
+        assert_eq!(heard.0.load(Relaxed) > 0, is_closed);
+    }
+}

@@ -1,6 +1,9 @@
 //! Messages that take many turns to deliver.
 
-use tallyport_model::pubsub::{Namespace, PubSubOp, Topic};
+use tallyport_model::{
+    pubsub::{Namespace, PubSubOp, Topic},
+    request::Outcome,
+};
 use tallyport_node::Subscribers;
 
 use super::*;
@@ -37,4 +40,25 @@ fn a_subscriber_that_leaves_first_gets_every_message_that_has_counted_it() {
         assert_eq!(replies.matches("message\r\n").count(), 100, "{leave}");
         assert!(replies.ends_with(last), "{leave}");
     }
+}
+
+#[test]
+fn a_subscriber_that_is_closed_first_gets_the_replies_to_its_writes_and_no_further_message() {
+    let (mut node, now) = (Node::new(usize::MAX), Instant(0));
+    let client = node.connect();
+    client.peer.send("HELLO 3\r\nSUBSCRIBE news\r\n");
+    serve(&mut node);
+    client.peer.send("INCR coins\r\n");
+    let ticket = node.await_call(now);
+    node.clients.load.note_gap(now);
+    node.clients.take_notices(now);
+    node.turn(now);
+    let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
+    let late = [PubSubOp::Publish(topic, "late".into())];
+    assert_eq!(node.clients.load.serve(&late), Some(vec![Output::Integer(0)]));
+    let outcome =
+        Outcome::Committed { outputs: vec![Output::Integer(77)], memo: Default::default() };
+    node.clients.respond(ticket, Response::Answer(Answer::Final(outcome)));
+    node.turn(now);
+    assert!(client.replies().ends_with(":77\r\n") && client.is_finished(), "{}", client.replies());
 }
