@@ -18,7 +18,7 @@ def check():
         subscriber("SUBSCRIBE", "price")
         for turn in range(ROUNDS):
 
-            def change(server):
+            def change(server, turn=turn):
                 price = turn * SERVERS + server
                 return clients[server].block([("SET", "price", price), ("PUBLISH", "price", price)])
 
