@@ -66,8 +66,15 @@ pub(super) fn repair(
         if assignment.rebuild.as_ref().is_some_and(|rebuild| state.leading.term < rebuild.term) {
             continue;
         }
-        let must_be_replaced =
-            |replica: &ReplicaId| must_be_replaced(cluster_load, group, state, *replica, tuning);
+        // A split waits for every replica of its new shard, and every later split waits for that one.
+        let holds_up_split = |replica: &ReplicaId| {
+            cluster_load.liveness.node(replica.node()).disk_hangs
+                && map_store.draft().pending_splits().any(|(child, _)| child == group)
+        };
+        let must_be_replaced = |replica: &ReplicaId| {
+            must_be_replaced(cluster_load, group, state, *replica, tuning)
+                || holds_up_split(replica)
+        };
         let (voters, wanted) =
             (&state.leading.membership.voters, layout::replicas_wanted(group, nodes, factor));
         let is_gone = |voter: &ReplicaId| is_gone(cluster_load, group, *voter, tuning);

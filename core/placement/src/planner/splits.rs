@@ -171,6 +171,7 @@ impl Planner {
                 && self.liveness.is_sound(shard, *replica)
                 && map.members[&id].role == Role::Active
                 && !node.draining
+                && !node.disk_hangs
                 && node.full_since.is_none()
                 && node.disk_usage.as_ref().is_none_or(|usage| bytes <= usage.room)
                 && (sizes.is_empty()

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyport_model::{
-    GroupId, ReplicaId,
+    GroupId, ReplicaId, Slot,
     disk::DiskCondition,
     placement::{AdminRequest, Message, Participation, ReplicaReport, Role, ShardMap},
 };
@@ -515,6 +515,19 @@ fn a_newcomer_whose_disk_hangs_is_given_up_so_that_a_dead_node_can_be_replaced()
     harness.stalled_disk = None;
     harness.run(seconds(60));
     assert!(harness.shards().into_iter().any(|shard| harness.voters_of(shard).contains(&6)));
+}
+
+#[test]
+fn no_split_begins_on_a_disk_that_is_known_to_hang() {
+    let mut harness = Harness::formed(3);
+    let shards = harness.map().shards;
+    for hang in [true, false] {
+        harness.with_agent(2, |agent, _| agent.set_reads_hang(hang));
+        harness.run(seconds(60));
+        harness.submit(0, AdminRequest::Split(Slot(100)));
+        harness.run(seconds(1));
+        assert_eq!(harness.map().planned_shards(), shards + u16::from(!hang));
+    }
 }
 
 #[test]

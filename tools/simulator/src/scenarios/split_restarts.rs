@@ -1,4 +1,4 @@
-//! Nodes restart or die as a split begins.
+//! Nodes restart, die or hang as a split begins.
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use super::{
     trusted_disks::{creep_until, reboot},
 };
 use crate::{
+    disk::Lane,
     network::Kind,
     rng::{millis, seconds},
     run::Run,
@@ -74,6 +75,22 @@ fn the_new_shard_elects_a_leader_although_the_third_dies() {
     run.cluster.crash(third);
     run.pass(seconds(10)).unwrap();
     assert!(run.cluster.leaders().contains_key(&CHILD));
+}
+
+#[test]
+fn a_split_ends_although_a_disk_has_hung_unnoticed_as_it_begins() {
+    let mut run = cluster(9);
+    run.pass(seconds(5)).unwrap();
+    let leaders = [GroupId(0), GroupId::MAP].map(|it| run.cluster.leaders()[&it].0);
+    let sick = run.machines_of(GroupId(0)).into_iter().find(|it| !leaders.contains(it)).unwrap();
+    let until = run.cluster.now + seconds(1000);
+    for lane in [Lane::Log, Lane::Engine, Lane::Reads] {
+        run.cluster.machines[sick].disk.slow_down(lane, seconds(1000), until);
+    }
+    begin_split(&mut run, Slot(2048));
+    run.pass(seconds(30)).unwrap();
+    assert_eq!(run.cluster.map.as_ref().unwrap().shards, SHARDS + 1);
+    assert!(!run.machines_of(CHILD).contains(&sick));
 }
 
 /// An expected failure: journal/bugs/cluster/split-holds-up-splits.md says why.
