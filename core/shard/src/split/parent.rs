@@ -288,7 +288,10 @@ impl Leader {
             }
         }
         let closing = &mut self.splitter.closing;
-        if closing.next_try <= now {
+        // Refusing new intents cannot end one whose anchor does not answer.
+        if closing.next_try <= now
+            && !self.intents.is_stuck_across(slots.start, &self.cache, now, &self.tuning)
+        {
             coverage::reached("split: a cut waits for an intent on both halves");
             let length = FIRST_CLOSING * (1 << closing.tries.min(MAX_DOUBLINGS));
             (closing.until, closing.next_try) = (now + length, now + 5 * length);

@@ -21,9 +21,15 @@ pub fn shard_number(name: char) -> usize {
 }
 
 /// Shard `a`'s keys are long, because the shard with most to log is made the anchor.
+/// A shard's keys share one slot, except that those whose names end in `low` are in its first.
 pub fn key(name: &str) -> Blob {
     let shard = shard_number(name.chars().next().expect("keys have names"));
-    let lands = |tag: &String| usize::from(Slot::of(tag.as_bytes()).shard(SHARDS).0) == shard;
+    let is_ours = |slot: Slot| usize::from(slot.shard(SHARDS).0) == shard;
+    let is_first = |slot: Slot| slot.0.checked_sub(1).is_none_or(|it| !is_ours(Slot(it)));
+    let lands = |tag: &String| {
+        let slot = Slot::of(tag.as_bytes());
+        is_ours(slot) && (!name.ends_with("low") || is_first(slot))
+    };
     let tag = (0..).map(|number| format!("{{{number}}}")).find(lands).expect("some tag does");
     format!("{tag}{name}{}", "_".repeat(if shard == 0 { 400 } else { 0 })).as_str().into()
 }

@@ -167,6 +167,30 @@ fn a_childs_survivor_keeps_its_copy_though_its_parent_had_a_write_that_it_could_
 }
 
 #[test]
+fn a_cut_that_waits_for_a_lost_anchor_holds_up_no_other_transaction() {
+    // The split never ends, so the harness must not check that its shards fall idle.
+    let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+    let mut copy = Copy::make_whole(&mut harness);
+    harness.prepare("SET a 1, SET d 1, SET dlow 1");
+    harness.kill_coordinator();
+    harness.delay(Push);
+    let order = SplitOrder { may_cut: true, ..order_for('d', false) };
+    harness.shard('d').leader.order_splits(&[order]);
+    copy.pass(&mut harness, 3000);
+    for _ in 0..40 {
+        let trade = harness.send("SET a2 1, SET d2 1, SET d2low 1");
+        copy.pass(&mut harness, 200);
+        assert!(harness.is_answered(trade), "a trade is held up");
+        assert_eq!(harness.answer(trade), "ok");
+    }
+    assert!(harness.shard('d').leader.shards() <= SHARDS);
+
+    harness.allow(Push);
+    copy.pass(&mut harness, 100);
+    assert_eq!(harness.shard('d').leader.shards(), SHARDS + 1);
+}
+
+#[test]
 fn chunks_that_do_not_fit_one_entry_are_logged_in_several() {
     let mut harness = Harness::new();
     let mut child = Child::new(CHILD, Slot(0), &[]).unwrap();

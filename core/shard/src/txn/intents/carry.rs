@@ -1,9 +1,9 @@
 //! The intents that a [split](crate::split) gives to the child, which inherits them as a new leader does.
 
-use tallyport_model::{Slot, coverage, protocol::Attempt, rows::Change};
+use tallyport_model::{Instant, Slot, coverage, protocol::Attempt, rows::Change};
 
 use super::{Intent, Intents};
-use crate::{mvcc::cache::Cache, outbox::Outbox, row_keys, txn::context::TxnContext};
+use crate::{Tuning, mvcc::cache::Cache, outbox::Outbox, row_keys, txn::context::TxnContext};
 
 impl Intent {
     fn allows_cut_at(&self, at: Slot, cache: &Cache) -> bool {
@@ -18,6 +18,11 @@ impl Intents {
     /// Whether each intent lies wholly on one side of this slot, and none that would go is half resolved.
     pub fn can_divide_at(&self, at: Slot, cache: &Cache) -> bool {
         self.values().all(|intent| intent.allows_cut_at(at, cache))
+    }
+
+    /// Whether an intent that is not about to end rules out a cut at this slot.
+    pub fn is_stuck_across(&self, at: Slot, cache: &Cache, now: Instant, tuning: &Tuning) -> bool {
+        self.values().any(|it| it.has_ignored_pushes(now, tuning) && !it.allows_cut_at(at, cache))
     }
 
     /// Whether a cut at this slot would give the attempt's intent to the child.

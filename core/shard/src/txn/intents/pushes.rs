@@ -13,7 +13,7 @@ use tallyport_model::{
 
 use super::{Intent, Intents, PendingLookup};
 use crate::{
-    Effect,
+    Effect, Tuning,
     locks::{HolderStatus, LockHolder},
     txn::{context::TxnContext, records::MAX_BACKOFF},
 };
@@ -28,6 +28,13 @@ pub struct Due {
     awaited: Vec<Attempt>,
     /// Those that an earlier leader logged, that writers wait for, and that it is too soon to push.
     inherited: Vec<Attempt>,
+}
+
+impl Intent {
+    /// Whether it has been pushed in vain for so long that waiting for it is pointless.
+    pub(super) fn has_ignored_pushes(&self, now: Instant, tuning: &Tuning) -> bool {
+        self.pushed.is_some_and(|(first, _)| first + tuning.stuck <= now)
+    }
 }
 
 impl Intents {
@@ -92,7 +99,7 @@ impl Intents {
                 stranded.push(attempt);
                 continue;
             }
-            let is_stuck = intent.pushed.is_some_and(|(first, _)| first + ctx.tuning.stuck <= now);
+            let is_stuck = intent.has_ignored_pushes(now, ctx.tuning);
             if is_stuck && !may_drop && intent.holder.status != HolderStatus::Stuck {
                 let mark = |holder: &mut LockHolder| holder.status = HolderStatus::Stuck;
                 ctx.locks.update(&mut intent.holder, &intent.requests, mark);
