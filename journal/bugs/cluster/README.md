@@ -25,6 +25,7 @@
 | [removed-node-stays](removed-node-stays.md) | This bug is open: a node that is decommissioned while its reads hang never exits, even on SIGTERM. |
 | [search-waits-its-turn](search-waits-its-turn.md) | This bug is open: among more than 128 nodes, a broken link between two that share no shard can take over 5 seconds to relay around. |
 | [split-holds-up-splits](split-holds-up-splits.md) | This bug is open: splits end in order, so one whose nodes are down keeps healthy shards from splitting. |
+| [split-onto-hung-disk](split-onto-hung-disk.md) | The planner founded a new shard on a node whose disk hung and never moved that replica, so no later split ended. |
 | [ready-after-split](ready-after-split.md) | A newcomer took itself for a founder, which does not wait for the cluster to be whole, and only the groups that `init` made now count for that. |
 | [ready-too-soon](ready-too-soon.md) | `/ready` said 200 on a node that was empty or far behind, so an orchestrator that went on to the next machine stopped every shard or erased the cluster. |
 | [ready-while-replaced](ready-while-replaced.md) | A node judged only the replicas that it was to keep, and it now judges every replica of its own that votes. |
@@ -39,6 +40,7 @@
 | [trimmed-under-follower](trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |
 | [two-slow-of-three](two-slow-of-three.md) | Delays that move between nodes within seconds can get two of three called slow, until a hold-down ends. |
 | [unknown-planner](unknown-planner.md) | A node that came back with an old map never got a new one if its links to the planner and to its `--join` peers were broken, so it now asks the map's other replicas too. |
+| [waiting-split-refuses-trades](waiting-split-refuses-trades.md) | A parent kept refusing transactions on both halves to make way for a cut that a stuck intent ruled out. |
 | [names-forgotten](names-forgotten.md) | A blip during an outage of the name service stopped every shard. |
 | [leaderless-transfer](leaderless-transfer.md) | When a log was slow, a planned transfer could leave its shard without a leader for some hundreds of milliseconds. |
 | [transfer-keeps-its-bound](transfer-keeps-its-bound.md) | This is open: a transfer whose warm-up runs out can begin before the leader's last entry, so the successor waits for up to half a second. |

@@ -18,6 +18,7 @@
 | [huge-reads-shut-each-other-out](huge-reads-shut-each-other-out.md) | Each worker took a different huge read, so none was completed, and now each takes the oldest next. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
 | [listing-script-starves](listing-script-starves.md) | No reservation held back a new key, so a script that called `KEYS` and wrote got `OVERLOADED`. |
+| [load-starves-split](load-starves-split.md) | This bug is open: a split does not end while megabytes of writes to its upper half are always in flight. |
 | [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
 | [long-operators-end-nodes](long-operators-end-nodes.md) | A script with no loop and no call ended two nodes by adding a string of a million digits to itself. |
 | [market-large-order-overloaded](market-large-order-overloaded.md) | This bug is open: a script that is too costly for its leader, and too slow in its session, gets `OVERLOADED` for ever, though its words name the limit. |
