@@ -4,7 +4,7 @@ This bug is open: a cut needs a moment at which the new shard lacks at most 1 Mi
 
 **Who found it.** An independent model's test of a record of requests under faults.
 
-**How it shows.** With no fault, 64 callers overwrite values of 100 kB, at about 80 MB/s, in the upper half of a shard of 6 MB. Its split has not ended after 25 seconds, and `status` says that it is copying. It ends 0.1 to 12 seconds after the load stops. Every write succeeds, but [later splits wait too](../cluster/split-holds-up-splits.md). With values of 1 kB the split ends. Release 0.2.0 does the same.
+**How it shows.** With no fault, 64 callers overwrite values of 100 kB, at about 80 MB/s, in the upper half of a shard of 6 MB. Its split has not ended after 25 seconds, and `status` says that it is copying. It ends 0.1 to 12 seconds after the load stops. Every write succeeds, but [later splits wait too](../cluster/split-holds-up-splits.md). In one run `status` listed no split, so the load may also keep one from beginning. With values of 1 kB the split ends. Release 0.2.0 does the same.
 
 **The cause.** The cut's log entry holds all that the child lacks, so `MAX_LAG_AT_CUT` in [`copy.rs`](../../../core/shard/src/split/copy.rs) bounds that. It counts every write that is uncommitted, on its way or not yet in the child's engine, and these callers keep 6 MB in flight.
 
