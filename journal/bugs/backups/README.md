@@ -30,6 +30,8 @@
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
 | [promote-abandons-user-edits](promote-abandons-user-edits.md) | `promote` watched only the shards for progress, and it now watches the users too. |
 | [promote-waits-for-rivals](promote-waits-for-rivals.md) | `promote` waited for two counts from one follower, which followers that take turns never give. |
+| [promote-waits-for-lower-epoch](promote-waits-for-lower-epoch.md) | `promote` heeded only counts above the highest that it had seen, and a recovery can take the epoch back. |
+| [promote-waits-for-stuck-followers](promote-waits-for-stuck-followers.md) | This bug is open: `promote` waits for ever for a supervised follower that ends before each cycle does. |
 | [promote-misses-late-recovery](promote-misses-late-recovery.md) | `promote` remembered only that the follower had finished, and it now compares the checkpoint that it opens with the one at which the follower finished. |
 | [promote-trusts-stale-follower](promote-trusts-stale-follower.md) | An idle follower did not notice that a recovery had taken shards back, and it now asks every shard in each cycle. |
 | [promote-waits-for-other-edits](promote-waits-for-other-edits.md) | `promote` took any change to the users for a follower's progress, and it now counts only the users that came from a backup. |
@@ -67,6 +69,7 @@
 | [moved-standby-cannot-catch-up](moved-standby-cannot-catch-up.md) | A follower brought a shard forward only as far as the others or further, and it now brings it as far as its backup goes. |
 | [promoted-shard-stands-by](promoted-shard-stands-by.md) | `promote` wanted one checkpoint on all shards even when some were open, and it now opens the rest where they are. |
 | [standby-round-outlives-cut](standby-round-outlives-cut.md) | After a recovery, a parent applied a staged round to keys that it had given away, and a child could lack that round. |
+| [standby-takes-strangers-users](standby-takes-strangers-users.md) | A follower gave the users of another cluster's backup before it refused that backup. |
 | [stop-among-frozen](stop-among-frozen.md) | With all five nodes of a cluster frozen, `backup --follow` took 34 seconds to stop, where the manual says 5. |
 | [standby-misjudges-narrowing](standby-misjudges-narrowing.md) | It dropped a narrowing whose patterns it could not compare, and kept one that the first cluster had undone. Strangers now get what both operators allow. |
 | [standby-move-keeps-user](standby-move-keeps-user.md) | A deletion that only the older backup knew was lost in the move, and the standby now remembers which users came from a backup. |

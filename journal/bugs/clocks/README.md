@@ -62,7 +62,7 @@
 | [time-runs-back-after-take](time-runs-back-after-take.md) | A field that was missing, was written, and was missing again passed for unchanged. |
 | [time-runs-back-beside-slow-clock](time-runs-back-beside-slow-clock.md) | Two nodes told the earlier of their clocks, although that was the wrong one. |
 | [time-runs-back-in-txn](time-runs-back-in-txn.md) | Two scripts of one `TXN` were told two times, and the second could be the earlier. |
-| [time-runs-back-in-txn-clause](time-runs-back-in-txn-clause.md) | A script at its leader was not ordered with a field that a clause of its `TXN` wrote on another shard. |
+| [time-runs-back-in-txn-clause](time-runs-back-in-txn-clause.md) | This bug is open: a script at its leader is not ordered with a field that a clause of its `TXN` writes on another shard. |
 | [time-runs-back-on-clause-key](time-runs-back-on-clause-key.md) | A script's time was not ordered with the commits on the other shards of its `TXN`. |
 | [time-runs-back-under-gt](time-runs-back-under-gt.md) | A score that falls with the time was raised by a script that had an earlier time. |
 | [time-runs-back-under-id](time-runs-back-under-id.md) | A leader could tell a script a time up to a millisecond before that of the script before it. |
@@ -79,6 +79,8 @@
 | [new-cluster-forgets-machines](new-cluster-forgets-machines.md) | Containers that were stopped within ten seconds of `init` forgot the other machines, and their one fast clock deleted keys. |
 | [nameless-clock-votes](nameless-clock-votes.md) | A container that had just rebooted or joined named no kernel, and was taken for another machine. |
 | [finalized-forgets-machines](finalized-forgets-machines.md) | This bug is open: `upgrade finalize` ends before the shard map says that there are several machines. |
+| [slow-newcomer-ends-since](slow-newcomer-ends-since.md) | A lone node dropped the answers of a newcomer that named no kernel yet, and so could not date its commits. |
+| [suspended-containers-confirm](suspended-containers-confirm.md) | After a suspension, containers on one machine confirmed each other's stale time. |
 | [read-sees-expired-key](read-sees-expired-key.md) | While an intent held up a key's expiry, reads still found that key, and they now wait for the intent. |
 | [small-errors](small-errors.md) | This bug is open: an error that is within the allowance for reading another clock misdates commits, and shortens or lengthens lifetimes. |
 | [time-runs-back-across-shards](time-runs-back-across-shards.md) | A blind write of a field was not ordered by its time, and nothing ordered the times of two nodes' clocks. |

@@ -63,7 +63,6 @@ impl Leader {
     pub fn order_splits(&mut self, orders: &[SplitOrder]) {
         let splitter = &mut self.splitter;
         splitter.may_freeze = orders.iter().any(|it| it.may_freeze);
-        splitter.lists_leaving_replica = orders.iter().any(|it| it.lists_leaving_replica);
         let is_uncut = |it: &&SplitOrder| !splitter.ownership.has_given_away(it.at);
         splitter.orders = orders.iter().filter(is_uncut).copied().collect();
     }
@@ -290,7 +289,10 @@ impl Leader {
             }
         }
         let closing = &mut self.splitter.closing;
-        if closing.next_try <= now {
+        // Refusing new intents cannot end one whose anchor does not answer.
+        if closing.next_try <= now
+            && !self.intents.is_stuck_across(slots.start, &self.cache, now, &self.tuning)
+        {
             coverage::reached("split: a cut waits for an intent on both halves");
             let length = FIRST_CLOSING * (1 << closing.tries.min(MAX_DOUBLINGS));
             (closing.until, closing.next_try) = (now + length, now + 5 * length);

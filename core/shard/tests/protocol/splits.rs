@@ -35,15 +35,7 @@ fn address(group: GroupId) -> Address {
 
 fn order_for(parent: char, was_rebuilt: bool) -> SplitOrder {
     let at = Slot(SlotMap::even(SHARDS).range(group(parent)).unwrap().first.0 + 1);
-    SplitOrder {
-        child: CHILD,
-        at,
-        may_cut: false,
-        is_done: false,
-        lists_leaving_replica: false,
-        was_rebuilt,
-        may_freeze: true,
-    }
+    SplitOrder { child: CHILD, at, may_cut: false, is_done: false, was_rebuilt, may_freeze: true }
 }
 
 /// Asks for a split that never gets its turn to be cut. A successor has no such order.
@@ -183,6 +175,30 @@ fn a_childs_survivor_keeps_its_copy_though_its_parent_had_a_write_that_it_could_
     copy.pass(&mut harness, 300);
     assert_eq!(copy.kept(&mut harness, whole, &["d", "d1"]), ["d", "d d1"]);
     harness.fail_over('d');
+}
+
+#[test]
+fn a_cut_that_waits_for_a_lost_anchor_holds_up_no_other_transaction() {
+    // The split never ends, so the harness must not check that its shards fall idle.
+    let mut harness = std::mem::ManuallyDrop::new(Harness::new());
+    let mut copy = Copy::make_whole(&mut harness);
+    harness.prepare("SET a 1, SET d 1, SET dlow 1");
+    harness.kill_coordinator();
+    harness.delay(Push);
+    let order = SplitOrder { may_cut: true, ..order_for('d', false) };
+    harness.shard('d').leader.order_splits(&[order]);
+    copy.pass(&mut harness, 3000);
+    for _ in 0..40 {
+        let trade = harness.send("SET a2 1, SET d2 1, SET d2low 1");
+        copy.pass(&mut harness, 200);
+        assert!(harness.is_answered(trade), "a trade is held up");
+        assert_eq!(harness.answer(trade), "ok");
+    }
+    assert!(harness.shard('d').leader.shards() <= SHARDS);
+
+    harness.allow(Push);
+    copy.pass(&mut harness, 100);
+    assert_eq!(harness.shard('d').leader.shards(), SHARDS + 1);
 }
 
 #[test]
