@@ -3,7 +3,8 @@ that script, this one must get NOPERM and leave the ID unused (docs/reference/sc
 line (docs/operate/security.md). With 8,000 items it got "too much work" for ever, and left no line. The control has only 500.
 
 Cause: only a leader gave extra work for a long reply. A denied script went to its session, which never reached the call,
-and committed being out of work."""
+and committed being out of work. That is mended, but a denial that follows a read is now the ID's outcome, so that no other
+copy can commit after it (journal/bugs/commands/stock-client-told-forbidden.md)."""
 
 import time
 
