@@ -14,7 +14,7 @@ import json
 import re
 import sys
 from fnmatch import fnmatchcase
-from itertools import chain
+from itertools import chain, zip_longest
 
 import redis
 from tallyport import Client, Transaction
@@ -104,8 +104,9 @@ def changes_since(client, key, original):
 def check_present(client, original):
     """A cluster that was restored or promoted may lack the original, or may have run its ID anew."""
     keys = {decode(change["key"]): change["key"] for change in original["changes"]}.values()
-    # Any one key's history will do, so they take turns, and the shortest ends the search.
-    for transaction in chain.from_iterable(zip(*(history(client, key) for key in keys))):
+    # Any one key's history will do, so they take turns. A new run may share only one key with the original.
+    turns = zip_longest(*(history(client, key) for key in keys))
+    for transaction in filter(None, chain.from_iterable(turns)):
         if marker_of(transaction) == marker_of(original):
             return
         if original["id"] is not None and transaction["id"] == original["id"]:
