@@ -106,7 +106,14 @@ impl<S: Stream> Clients<S> {
             || connection.wire.has_spooled_output()
             || unsent > BUFFER_BYTES && connection.is_backed_up && is_memory_short()
         {
-            return self.close_subscriber(key);
+            let needs_no_replies = connection.session.repeats_no_write();
+            self.close_subscriber(key);
+            // If it lingered, its unsent messages would keep that memory.
+            if needs_no_replies {
+                self.close(key);
+                self.report_buffered();
+            }
+            return;
         }
         self.schedule_flush(key);
     }

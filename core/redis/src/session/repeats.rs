@@ -36,7 +36,12 @@ impl Written {
 impl Session {
     /// Whether it may be ended in what could be the middle of a pipeline, once all that was read is answered.
     pub fn may_be_cut_short(&self) -> bool {
-        self.written == Written::Nothing || self.resends_only_unanswered()
+        self.repeats_no_write() || self.resends_only_unanswered()
+    }
+
+    /// Whether its client could send everything again, and make no write twice.
+    pub fn repeats_no_write(&self) -> bool {
+        self.written == Written::Nothing
     }
 
     /// Whether it names no library, and would at worst set the same values again.

@@ -62,3 +62,28 @@ fn a_subscriber_that_is_closed_first_gets_the_replies_to_its_writes_and_no_furth
     node.turn(now);
     assert!(client.replies().ends_with(":77\r\n") && client.is_finished(), "{}", client.replies());
 }
+
+#[test]
+fn a_slow_subscriber_lingers_only_if_it_has_written() {
+    for has_written in [false, true] {
+        let (mut node, now) = (Node::new(usize::MAX), Instant(0));
+        let client = node.connect();
+        client.peer.send("HELLO 3\r\nSUBSCRIBE news\r\n");
+        serve(&mut node);
+        if has_written {
+            client.peer.send("INCR coins\r\n");
+            node.await_call(now);
+        }
+        client.reads.set(Reads::Never);
+        let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
+        let message = [PubSubOp::Publish(topic, vec![b'x'; 1 << 20][..].into())];
+        for _ in 0..24 {
+            node.clients.load.serve(&message);
+            node.clients.take_notices(now);
+            node.clients.deliver_messages();
+            node.turn(now);
+        }
+        assert_eq!(node.clients.load.serve(&message), Some(vec![Output::Integer(0)]));
+        assert_eq!(node.clients.connections.len(), usize::from(has_written));
+    }
+}
