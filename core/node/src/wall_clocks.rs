@@ -182,9 +182,7 @@ impl WallClocks {
         let asked = Instant(token.wrapping_sub(self.token_offset));
         let is_prompt = asked <= now && now - asked <= MAX_ROUND_TRIP;
         if is_prompt && node != router.node && self.machines.is_member(node) {
-            if let Some(kernel) = kernel {
-                self.machines.note_kernel(node, kernel);
-            }
+            self.machines.note_kernel(node, kernel);
             let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
             self.count(Reading { node, time, stamp, asked, own_when_asked, answered: now }, router);
         }
@@ -208,12 +206,18 @@ impl WallClocks {
     /// Gives the reading its machine's one vote.
     fn count(&mut self, reading: Reading, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
-        let WallClocks { machines, witnesses, .. } = self;
+        let WallClocks { machines, witnesses, names_kernel, .. } = self;
         let is_companion = |node| machines.share_clock(node, router.node);
-        witnesses.forget(|it| !machines.is_member(it) || is_companion(it));
+        // Those that name no kernel may all be on one machine, or on any other that is known.
+        let is_nameless = |node| *names_kernel && !machines.knows_kernel(node);
+        let lacks_vote = |node| is_nameless(node) && machines.has_several_kernels();
+        witnesses.forget(|it| !machines.is_member(it) || is_companion(it) || lacks_vote(it));
         if !is_companion(reading.node) {
             self.unanswered_rounds = 0;
-            witnesses.add_shared(reading, own, |it| machines.share_clock(it, reading.node));
+            witnesses.add_shared(reading, own, |it| {
+                machines.share_clock(it, reading.node)
+                    || is_nameless(it) && is_nameless(reading.node)
+            });
             self.answered.insert(reading.node);
         } else if self.unanswered_rounds >= ROUNDS_BEFORE_GOING_ON {
             coverage::reached("only nodes on the same machine tell the time");

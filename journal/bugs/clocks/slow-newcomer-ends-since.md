@@ -8,7 +8,7 @@
 
 **The cause.** The first node was no longer alone, and dropped the answers of the newcomer until that had saved its first map.
 
-**The fix.** An answer without a kernel is dropped only once several kernels are known. Until then each node has a vote anyway.
+**The fix.** An answer without a kernel is dropped only once several kernels are known. Until then, [all such answers share one vote](nameless-newcomers-outvote.md).
 
 **The test.** `tools/defects/slow_newcomer_ends_since.py`.
 

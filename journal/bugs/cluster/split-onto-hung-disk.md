@@ -14,3 +14,10 @@ That is the same move as when such a node dies or is decommissioned. It needs a 
 **The cost.** A shard that has a voter on a hung disk does not begin to split until that disk works or its node is replaced. A disk that stalls for 10 seconds during a split costs one more copy of the new shard. If no other node can take the replica, the split waits, as it does for a dead node, and [holds up later ones](split-holds-up-splits.md).
 
 **The tests** are `split_onto_hung_disk.py` and `split_before_hang_is_noticed.py` in `tools/defects`, `no_split_begins_on_a_disk_that_is_known_to_hang`, and the simulator's `a_split_ends_although_a_disk_has_hung_unnoticed_as_it_begins`.
+
+## What is left
+
+An independent model's test of this fix found two bugs, which are open. No fix has been tried.
+
+- A disk whose reads hang counts as hung too, although it could take the copy, and nothing replaces the parent's voter there. So a split that used to end now does not begin. `tools/defects/hung_reads_block_split.py` is expected to fail. The fix was kept, since that wait holds up no other split.
+- A disk that takes 400 ms for a sync is never caught up, and is not replaced, so it holds up its split and every later one. The last release does the same. `tools/defects/split_onto_slow_disk.py` is expected to fail.

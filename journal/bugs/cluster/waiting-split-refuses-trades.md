@@ -16,3 +16,7 @@ The rule looks at the pushes, and not at the mark on the locks, because an inten
 **Not tried.** The same periods begin when the intents that a cut would carry pass 4 MiB. So many stuck intents on the upper half alone might keep them going, but that was only read in the code.
 
 **The tests** are `tools/defects/waiting_split_refuses_trades.py` and `a_cut_that_waits_for_a_lost_anchor_holds_up_no_other_transaction`.
+
+## What the fix costs
+
+In an independent model's test, an anchor's followers took 2.7 to 2.9 seconds for a sync, so its intents looked stuck although they ended. The split ended within 61 seconds in 5 of 11 runs, against 11 of 11 before the fix. With quicker or slower syncs it was no worse. This is open, and has no script.

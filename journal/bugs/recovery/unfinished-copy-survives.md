@@ -25,3 +25,4 @@ These options were argued.
 | List the child as having no survivor | The advice would be right, and the keys would still be lost. |
 
 The test is `a_child_keeps_the_keys_of_its_survivors_unfinished_copy`, which is expected to fail.
+Its set-up waits for the planner to step down, so that the map cannot record the replacement.

@@ -292,14 +292,17 @@ mod tests {
     #[test]
     fn followers_that_take_turns_are_not_awaited_for_ever() {
         let states = |(epoch, cycles)| vec![StandbyState { epoch, cycles, ..Default::default() }];
-        let mut seen = (2..=4).flat_map(|epoch| [(epoch, 0), (epoch, 1)]);
-        let latest = || Ok(states(seen.next().expect("three counts end the wait")));
-        let result = await_follower(states((1, 1)), Duration::MAX, latest, || Ok(false));
-        assert_eq!(result.unwrap(), None);
-        assert_eq!(
-            seen.next(),
-            None,
-            "a follower that has only taken over has yet to bring anything"
-        );
+        // A poll may miss the moment at which a follower has only taken over.
+        for first_seen in [0, 1] {
+            let mut seen = (2..=4).flat_map(|epoch| (first_seen..=1).map(move |it| (epoch, it)));
+            let latest = || Ok(states(seen.next().expect("three counts end the wait")));
+            let result = await_follower(states((1, 1)), Duration::MAX, latest, || Ok(false));
+            assert_eq!(result.unwrap(), None);
+            assert_eq!(
+                seen.next(),
+                None,
+                "a follower that has only taken over has yet to bring anything"
+            );
+        }
     }
 }
