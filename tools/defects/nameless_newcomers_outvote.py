@@ -38,7 +38,7 @@ def check():
         (cluster.root / "clock").write_text(f"+{DAY}")
         for nodes in [[1], [2]] if CONTROL else [[1, 2]]:
             cluster.start(*nodes)
-            eventually(45, lambda: len(cluster.status()["nodes"]) <= nodes[-1] and "no newcomer", "joining")
+            eventually(45, lambda last=nodes[-1]: len(cluster.status()["nodes"]) <= last and "no newcomer", "joining")
             time.sleep(6)
         (cluster.root / "clock").write_text("+0")
         time.sleep(4)
