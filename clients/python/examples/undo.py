@@ -103,6 +103,8 @@ def changes_since(client, key, original):
 
 def check_present(client, original):
     """A cluster that was restored or promoted may lack the original, or may have run its ID anew."""
+    # A restore brings back outcomes, but no history. This comes first, so that the histories show any run that it finds.
+    outcome = None if original["id"] is None else client.insist("PEEK", decode(original["id"]))
     keys = {decode(change["key"]): change["key"] for change in original["changes"]}.values()
     # Any one key's history will do, so they take turns. A new run may share only one key with the original.
     turns = zip_longest(*(history(client, key) for key in keys))
@@ -111,8 +113,6 @@ def check_present(client, original):
             return
         if original["id"] is not None and transaction["id"] == original["id"]:
             raise Irreversible("its ID has run anew in this cluster, so take its line from this cluster's feed")
-    # A restore brings back outcomes, but no history.
-    outcome = None if original["id"] is None else client.insist("PEEK", decode(original["id"]))
     if not outcome or outcome[0] not in ("committed", b"committed"):
         raise Irreversible("nothing shows that this cluster has it")
 

@@ -59,6 +59,8 @@ pub struct Client {
     pub failed_logins: u8,
     pub replies: Replies,
     pub block: Block,
+    /// Whether it has ever sent `MULTI`.
+    pub has_opened_block: bool,
     pub tail: tail::Tail,
     /// The most memory that the block may take, if the node has said.
     pub block_allowance: Option<usize>,

@@ -17,7 +17,7 @@ The outcome is written like any other, so a user who has no right to the ID can 
 **Wrong guesses.** None. To record the outcome and still answer `NOPERM` was weighed, but that error tells programs that they may send the ID again once they have the right.
 
 **The cost.** Such a script needs a new ID once its right has been granted, and a `TXN` answers only `aborted error`. A final refusal must keep every other copy from committing, and nothing tells a late copy from a later resend.
-That brings back a part of the earlier bug, and `tools/defects/late_denial_uses_id.py` caught it. The fix was kept, since a payment after a final refusal is worse than a used ID, and that script is unchanged and expected to fail. An outcome that lapsed when the user's rights change might give both, and has not been tried.
+That brings back a part of the earlier bug, and `tools/defects/late_denial_uses_id.py` caught it. The fix was kept, since a payment after a final refusal is worse than a used ID, and that script is expected to fail. `late_denial_is_named.py` keeps its other checks in CI. An outcome that lapsed when the user's rights change might give both, and has not been tried.
 
 ## What is left
 

@@ -8,10 +8,10 @@
 
 **The cause.** Their buffers doubled together to nearly the whole budget, and were freed only when they were overdue.
 
-**The fix.** A slow subscriber that has never begun a write without an ID is dropped at once, as in 0.2.0, since its client can repeat no such write.
+**The fix.** A slow subscriber that has never begun a block or a write without an ID is dropped at once, as in 0.2.0, since its client can repeat no such write.
 
 **The test.** `tools/defects/closed_subscribers_keep_memory.py`, and the unit test `a_slow_subscriber_lingers_only_if_it_has_written`.
 
-**Wrong guesses.** None.
+**Wrong guesses.** At first a subscriber whose blocks all had IDs was dropped too. An independent model's test showed Lettuce then resending a block's tail without its ID, so that a payment was made twice. That is `tools/defects/dropped_subscriber_pays_twice.py`.
 
-**The cost.** None. But this part is open: many slow subscribers that have also written without IDs still linger, and can cause the same refusals. That has no script.
+**The cost.** None. But this part is open: many slow subscribers that have also sent those still linger, and can cause the same refusals. That has no script.

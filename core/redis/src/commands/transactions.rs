@@ -76,6 +76,7 @@ fn peek(client: &mut Client, arguments: Arguments) -> Result {
 }
 
 fn multi(client: &mut Client, _: Arguments) -> Result {
+    client.has_opened_block = true;
     if mem::replace(&mut client.block.open, true) {
         // Not returned as a failure because, as in Redis, it does not spoil the block.
         client.replies.error("ERR MULTI calls can not be nested");

@@ -36,12 +36,12 @@ impl Written {
 impl Session {
     /// Whether it may be ended in what could be the middle of a pipeline, once all that was read is answered.
     pub fn may_be_cut_short(&self) -> bool {
-        self.repeats_no_write() || self.resends_only_unanswered()
+        self.written == Written::Nothing || self.resends_only_unanswered()
     }
 
-    /// Whether its client could send everything again, and make no write twice.
+    /// Whether its client could send any part again, and make no write twice. A block's tail would lack its ID.
     pub fn repeats_no_write(&self) -> bool {
-        self.written == Written::Nothing
+        self.written == Written::Nothing && !self.client.has_opened_block
     }
 
     /// Whether it names no library, and would at worst set the same values again.

@@ -65,15 +65,13 @@ fn a_subscriber_that_is_closed_first_gets_the_replies_to_its_writes_and_no_furth
 
 #[test]
 fn a_slow_subscriber_lingers_only_if_it_has_written() {
-    for has_written in [false, true] {
+    for command in ["PING", "INCR coins", "MULTI"] {
         let (mut node, now) = (Node::new(usize::MAX), Instant(0));
         let client = node.connect();
         client.peer.send("HELLO 3\r\nSUBSCRIBE news\r\n");
         serve(&mut node);
-        if has_written {
-            client.peer.send("INCR coins\r\n");
-            node.await_call(now);
-        }
+        client.peer.send(format!("{command}\r\n"));
+        node.turn(now);
         client.reads.set(Reads::Never);
         let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
         let message = [PubSubOp::Publish(topic, vec![b'x'; 1 << 20][..].into())];
@@ -84,6 +82,6 @@ fn a_slow_subscriber_lingers_only_if_it_has_written() {
             node.turn(now);
         }
         assert_eq!(node.clients.load.serve(&message), Some(vec![Output::Integer(0)]));
-        assert_eq!(node.clients.connections.len(), usize::from(has_written));
+        assert_eq!(node.clients.connections.len(), usize::from(command != "PING"), "{command}");
     }
 }
