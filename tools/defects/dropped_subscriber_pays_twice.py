@@ -12,7 +12,7 @@ import signal
 import time
 
 from game_programs import GameServer, lettuce
-from rig import CONTROL, Cluster, SetUpFailed, judge, require
+from rig import CONTROL, Cluster, judge, require
 
 PROGRAM = """
 import io.lettuce.core.*;
