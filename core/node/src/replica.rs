@@ -259,17 +259,7 @@ impl Replica {
                 };
                 *confirmation = required.map_or(Confirmation::ReadIndex, Confirmation::AckRequired);
             }
-            let stray_push = match (&message, from.endpoint) {
-                (&ToShard::Push { attempt, asker }, Endpoint::Group(sender)) => {
-                    let owner = ctx.coordinator_host.coordinator.slots().owner(asker);
-                    (owner != sender).then_some((attempt, asker))
-                }
-                _ => None,
-            };
             leader.receive(from, message, &mut ctx.router.clock);
-            if let Some((attempt, asker)) = stray_push {
-                leader.repeat_status(from, attempt, asker);
-            }
         } else if !self.expects_to_lead() {
             redirect(self.group, self.leader(), from, shards, message, &mut ctx.router);
         } else if self.pending.len() < ctx.tuning.max_pending_messages {

@@ -435,10 +435,9 @@ impl LogScan {
                 RecordRow::KeptCommit(attempt, participant) => {
                     let shard = self.slots.owner(participant);
                     let summary = request.rebuilt.get(&shard).and_then(Option::as_ref);
-                    let state = summary.and_then(|it| it.attempts.get(&attempt));
-                    let is_open = matches!(state, Some(AttemptState::Prepared { .. }));
-                    let earlier = self.holder_before_cut(participant, attempt, request);
-                    for shard in is_open.then_some(shard).into_iter().chain(earlier) {
+                    if let Some(AttemptState::Prepared { .. }) =
+                        summary.and_then(|it| it.attempts.get(&attempt))
+                    {
                         self.audit.commits.push((shard, attempt, codec::decode(&value)?));
                     }
                 }

@@ -58,7 +58,7 @@
 | [recover-waits-for-ever](recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
 | [revived-cut](revived-cut.md) | **Fixed at cluster version 2,** where the parent keeps its rows until the child serves. The first fix, which is described first, is still used at every version. |
 | [revived-cut-tears-trades](revived-cut-tears-trades.md) | `recover` discards a cut that is proved stale, and revives the commits of a kept cut's intents, whichever halves it rebuilds. Two cases are open. |
-| [intent-blocks-lost-cut](intent-blocks-lost-cut.md) | A parent that had lost its cut never heard how an intent on both halves had ended, so it never served again. |
+| [intent-blocks-lost-cut](intent-blocks-lost-cut.md) | This bug is open: a parent that has lost its cut does not hear how an intent on both halves has ended, so it does not serve again. |
 | [salvage-lists-sold-swords](salvage-lists-sold-swords.md) | A split's unfinished copy was listed as lost although the old shard had lost nothing, and repairing its keys made second swords. |
 | [salvage-waits-for-room](salvage-waits-for-room.md) | It waited for ever, in silence, for room for its second copy of the log. |
 | [split-hidden-from-status](split-hidden-from-status.md) | **Who found it.** The simulator, with the revived cut. |

@@ -185,8 +185,7 @@ impl LogScan {
                 let shard = self.slots.owner(participant);
                 let holder =
                     self.holder_of_intent(participant, attempt, &record.unresolved, request);
-                let earlier = self.holder_before_cut(participant, attempt, request);
-                for holder in holder.into_iter().chain(earlier) {
+                if let Some(holder) = holder {
                     let commit = record.commit_for(participant).expect("it committed");
                     self.audit.commits.push((holder, attempt, commit));
                 }
@@ -277,9 +276,9 @@ impl LogScan {
                 self.audit.commits.push((shard, attempt, commit));
             }
             for &participant in &unresolved {
-                let holder = self.holder_of_intent(participant, attempt, &unresolved, request);
-                let earlier = self.holder_before_cut(participant, attempt, request);
-                for shard in holder.into_iter().chain(earlier) {
+                if let Some(shard) =
+                    self.holder_of_intent(participant, attempt, &unresolved, request)
+                {
                     let commit = Commit { at: done.at, receipt: None, relay: None };
                     self.audit.commits.push((shard, attempt, commit));
                 }

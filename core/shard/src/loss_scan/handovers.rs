@@ -45,21 +45,6 @@ impl LogScan {
         request.rebuilt.get(&self.slots.origin(shard)?.parent)?.as_ref()
     }
 
-    /// The rebuilt shard that has this participant's intent because its survivor is from before the cut that
-    /// gave the slot away. If the intent lies on both halves, no other shard can resolve it.
-    pub(super) fn holder_before_cut(
-        &self,
-        participant: Slot,
-        attempt: Attempt,
-        request: &AuditRequest,
-    ) -> Option<GroupId> {
-        self.slots.lineage(self.slots.owner(participant)).find_map(|child| {
-            let summary = self.parents_summary(child, request).filter(|it| it.shards <= child.0)?;
-            let is_open = matches!(summary.attempts.get(&attempt)?, AttemptState::Prepared { .. });
-            self.slots.origin(child).filter(|_| is_open).map(|it| it.parent)
-        })
-    }
-
     /// The rebuilt shard that has this participant's intent, or may yet get it or pass it on in a handover.
     /// `participants` are all of the attempt's.
     pub(super) fn holder_of_intent(

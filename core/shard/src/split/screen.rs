@@ -132,28 +132,13 @@ impl Leader {
                 }
                 // To resolve an intent that the child has too would let the anchor forget its record.
                 ToShard::Status { attempt, .. } => {
-                    self.intents.would_go(attempt, orders.iter().map(|it| it.at), &self.cache)
+                    orders.iter().any(|it| self.intents.would_go(attempt, it.at, &self.cache))
                 }
                 ToShard::LeaderPing
                 | ToShard::CheckReceipt { .. }
                 | ToShard::ReceiptWanted { .. } => true,
                 _ => message.needs_rights(),
             }
-    }
-
-    /// Whether the attempt's intent may have gone to a child that has served, by a cut that this shard has lost.
-    pub(crate) fn may_have_carried(&self, attempt: &Attempt) -> bool {
-        let lost = self.splitter.orders.iter().filter(|it| it.is_done);
-        self.intents.would_go(attempt, lost.map(|it| it.at), &self.cache)
-    }
-
-    /// Answers a `Push` once more, at the address of a sender that does not own the slot which it gave.
-    /// That is a parent which has lost its cut, and cannot cut again while an intent lies on both halves.
-    pub fn repeat_status(&mut self, to: Address, attempt: Attempt, asker: Slot) {
-        if let Some((status, batch)) = self.txn_records.final_status(attempt, asker, &self.outbox) {
-            let message = ToShard::Status { attempt, status };
-            self.outbox.send_after(batch, Effect::TellLeader { to, message });
-        }
     }
 
     fn would_delay_cut(&self, steps: &[Step], id: Option<&Blob>, now: Instant) -> bool {

@@ -142,10 +142,6 @@ impl Leader {
     /// Takes a commit that a recovery has found for this rebuilt shard. An anchor that has lost its
     /// record gets a copy, so that it does not contradict the shard that has the receipt.
     pub fn replay_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
-        // To resolve an intent that the child has too would let the anchor forget its record.
-        if self.may_have_carried(&attempt) {
-            return;
-        }
         if self.intents.contains(&attempt) {
             self.finish_commit(attempt, commit, clock);
             self.wake_waiters(clock);

@@ -70,7 +70,7 @@ impl TxnRecords {
     }
 
     /// How the attempt ended, if it has, and the batch that makes that so. A record beats the GC threshold.
-    pub(crate) fn final_status(
+    fn final_status(
         &self,
         attempt: Attempt,
         asker: Slot,

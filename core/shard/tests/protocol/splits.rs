@@ -76,25 +76,6 @@ fn a_parent_that_may_have_lost_its_cut_lets_no_anchor_forget_what_its_child_has_
     assert_eq!(harness.run("GET a, GET b"), "9 11");
 }
 
-#[test]
-fn a_parent_that_has_lost_its_cut_replays_no_commit_of_an_intent_that_its_child_has() {
-    let mut harness = Harness::new();
-    harness.prepare("SET a 1, SET d 1");
-    harness.kill_coordinator();
-    let rows = Leader::txn_records_query().answer(&harness.shard('d').committed_rows());
-    let summary = LogScan::new(group('d'), SlotMap::even(SHARDS), rows).summarize().unwrap();
-    let order = SplitOrder { is_done: true, ..order_for('d', false) };
-    let parent = harness.shard('d');
-    parent.leader.begin_splits(group('d'), &[order]);
-    for &attempt in summary.attempts.keys() {
-        let commit = Commit { at: parent.clock.issue(), receipt: None, relay: None };
-        parent.leader.replay_commit(attempt, commit, &mut parent.clock);
-    }
-    harness.pass(100);
-    assert_eq!((harness.sent(Resolved), harness.report('d').open_intents), (0, 1));
-    harness.fail_over('d');
-}
-
 /// The child of shard `d`, and its rows after each entry of its log.
 struct Copy {
     child: Child,

@@ -25,17 +25,9 @@ impl Intents {
         self.values().any(|it| it.has_ignored_pushes(now, tuning) && !it.allows_cut_at(at, cache))
     }
 
-    /// Whether these cuts, made in order, would give the attempt's intent to a child. None after one that
-    /// it holds up can do so.
-    pub fn would_go(
-        &self,
-        attempt: &Attempt,
-        cuts: impl Iterator<Item = Slot>,
-        cache: &Cache,
-    ) -> bool {
-        self.get(attempt).is_some_and(|it| {
-            cuts.take_while(|&at| it.allows_cut_at(at, cache)).any(|at| it.participant >= at)
-        })
+    /// Whether a cut at this slot would give the attempt's intent to the child.
+    pub fn would_go(&self, attempt: &Attempt, at: Slot, cache: &Cache) -> bool {
+        self.get(attempt).is_some_and(|it| it.participant >= at && it.allows_cut_at(at, cache))
     }
 
     /// Writes the rows of the intents from this slot on, until `ledger` is larger than `max_bytes`.
