@@ -26,7 +26,7 @@ def check() -> None:
     with Cluster(size=1, shards=2, memory_mib=512) as cluster:
         client, keys, values = cluster.client(), [names("key", it)[0] for it in (KEPT, OTHER_KEPT)], [os.urandom(32), os.urandom(32)]
         layouts = [(OTHER_KEPT, GIVEN, KEPT), (KEPT, OTHER_KEPT if CONTROL else OTHER_GIVEN, OTHER_KEPT)]
-        for value, (anchor, first, second) in zip(values, layouts):
+        for value, (anchor, first, second) in zip(values, layouts, strict=True):
             till, sword, wallet = names("till", anchor)[0], names("sword", first)[0], names("wallet", second)[0]
             client.insist("TXN", names("order", anchor)[0], "IF", till, "EXISTS", "SET", till, "x" * 200, "SET", sword, value[:8], "SET", wallet, value)
             time.sleep(1)
