@@ -20,7 +20,7 @@ return redis.call('INCR', '{a}vault')"""
 def check(script, must_leave_id):
     with SecureCluster(memory_mib=512) as cluster:
         admin = cluster.client()
-        for size in [500] if CONTROL else [500, 8000]:
+        for size in [500] if CONTROL else [500, 4000, 8000]:
             call = ("EVAL", script, 1, f"{{a}}shop:list{size}")
             admin.insist("ACL", "SETUSER", "game", "on", ">s3cret", "resetkeys", "~{a}shop:*", "+@read", "+@write")
             admin.insist("RPUSH", call[3], *range(size))

@@ -13,6 +13,7 @@ import base64
 import json
 import re
 import sys
+from contextlib import suppress
 from fnmatch import fnmatchcase
 from itertools import chain, zip_longest
 
@@ -104,7 +105,10 @@ def changes_since(client, key, original):
 def check_present(client, original):
     """A cluster that was restored or promoted may lack the original, or may have run its ID anew."""
     # A restore brings back outcomes, but no history. This comes first, so that the histories show any run that it finds.
-    outcome = None if original["id"] is None else client.insist("PEEK", decode(original["id"]))
+    outcome = None
+    if original["id"] is not None:
+        with suppress(redis.ResponseError):  # A retired ID shows nothing, and the histories may still.
+            outcome = client.insist("PEEK", decode(original["id"]))
     keys = {decode(change["key"]): change["key"] for change in original["changes"]}.values()
     # Any one key's history will do, so they take turns. A new run may share only one key with the original.
     turns = zip_longest(*(history(client, key) for key in keys))

@@ -14,4 +14,4 @@
 
 **Wrong guesses.** At first a subscriber whose blocks all had IDs was dropped too. An independent model's test showed Lettuce then resending a block's tail without its ID, so that a payment was made twice. That is `tools/defects/dropped_subscriber_pays_twice.py`.
 
-**The cost.** None. But this part is open: many slow subscribers that have also sent those still linger, and can cause the same refusals. That has no script.
+**The cost.** This part is open: many slow subscribers that have also sent those still linger, and can cause the same refusals. An independent model's test showed that for 3.2 seconds, with subscribers whose one block had only read. That has no script here. A subscriber that stands still for over three seconds is still dropped, and if that is within a block, [Lettuce can run its rest alone](lettuce-pauses-after-reset.md), as in the last release.

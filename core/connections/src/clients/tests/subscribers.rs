@@ -65,7 +65,7 @@ fn a_subscriber_that_is_closed_first_gets_the_replies_to_its_writes_and_no_furth
 
 #[test]
 fn a_slow_subscriber_lingers_only_if_it_has_written() {
-    for command in ["PING", "INCR coins", "MULTI"] {
+    for command in ["PING", "INCR coins", "MULTI", "MULTI\r\nEXEC"] {
         let (mut node, now) = (Node::new(usize::MAX), Instant(0));
         let client = node.connect();
         client.peer.send("HELLO 3\r\nSUBSCRIBE news\r\n");
