@@ -28,8 +28,6 @@ const LEAST_INTERVAL: Duration = Duration::from_millis(3);
 const WITNESSES_NEEDED: usize = 2;
 /// When no other machine has answered for so many rounds, leaders stop waiting for one.
 const ROUNDS_BEFORE_GOING_ON: u32 = 8;
-/// When an upgrade is finalized, other nodes have this long to get the map that lets them name their kernels.
-const TIME_TO_NAME: Duration = Duration::from_secs(10);
 const NEIGHBOURS_PER_ROUND: usize = 4;
 /// Every question is paid for from this, so that a node which hears nothing cannot fill the network.
 const QUESTIONS: TokenBucket = TokenBucket::new(128, Duration::from_millis(50));
@@ -39,8 +37,6 @@ pub(crate) struct WallClocks {
     machines: Machines,
     kernel: Kernel,
     names_kernel: bool,
-    /// Until then, an answer that names no kernel is judged by its sender's address, as the last release does.
-    names_due: Instant,
     /// The rounds since another machine last answered.
     unanswered_rounds: u32,
     /// The members that share a group with this node, and all the others.
@@ -72,7 +68,6 @@ impl WallClocks {
             machines: Machines::new(node, kernel),
             kernel,
             names_kernel: false,
-            names_due: Instant(0),
             unanswered_rounds: 0,
             neighbours,
             strangers,
@@ -93,10 +88,6 @@ impl WallClocks {
     pub fn set_view(&mut self, view: &PlacementView, router: &mut Router) {
         self.machines.set_map(&view.map);
         self.names_kernel = view.map.cluster_version().allows(KERNELS);
-        self.names_due = match self.names_kernel {
-            true => self.names_due.min(router.now() + TIME_TO_NAME),
-            false => Instant(u64::MAX),
-        };
         let members = view
             .map
             .members
@@ -183,7 +174,7 @@ impl WallClocks {
         let (token, askers, theirs, kernel) = match message {
             Ask { token, askers } => return self.answer(from, token, askers, router),
             // Its sender has no map yet, or an older one, and may be on a machine that already has a vote.
-            Tell { .. } if self.needs_names(router.now()) => return,
+            Tell { .. } if self.machines.has_several_kernels() => return,
             Tell { token, askers, own } => (token, askers, own, None),
             TellOn { token, askers, own, kernel } => (token, askers, own, Some(kernel)),
         };
@@ -195,11 +186,6 @@ impl WallClocks {
             let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
             self.count(Reading { node, time, stamp, asked, own_when_asked, answered: now }, router);
         }
-    }
-
-    /// Whether only an answer that names its kernel counts.
-    fn needs_names(&self, now: Instant) -> bool {
-        now >= self.names_due && self.machines.has_several_kernels()
     }
 
     fn answer(&self, asker: Address, token: u64, askers: u64, router: &mut Router) {
@@ -220,10 +206,10 @@ impl WallClocks {
     /// Gives the reading its machine's one vote.
     fn count(&mut self, reading: Reading, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
-        let WallClocks { machines, witnesses, names_due, .. } = self;
+        let WallClocks { machines, witnesses, names_kernel, .. } = self;
         let is_companion = |node| machines.share_clock(node, router.node);
         // Those that name no kernel may all be on one machine, or on any other that is known.
-        let is_nameless = |node| now >= *names_due && !machines.knows_kernel(node);
+        let is_nameless = |node| *names_kernel && !machines.knows_kernel(node);
         let lacks_vote = |node| is_nameless(node) && machines.has_several_kernels();
         witnesses.forget(|it| !machines.is_member(it) || is_companion(it) || lacks_vote(it));
         if !is_companion(reading.node) {
@@ -242,7 +228,7 @@ impl WallClocks {
     }
 
     fn publish(&mut self, router: &mut Router) {
-        self.witnesses.own_kernel = self.needs_names(router.now()).then_some(self.kernel);
+        self.witnesses.own_kernel = self.machines.has_several_kernels().then_some(self.kernel);
         let mut start = None;
         if !self.has_started {
             router.clock.set_witnesses(self.witnesses.clone());

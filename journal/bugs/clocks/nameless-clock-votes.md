@@ -10,6 +10,6 @@ A container that had just rebooted or joined told the time without its kernel, a
 
 **The fix.** A node that knows of several kernels counts no answer that lacks one. At first that held in any cluster, which [cost a lone node its dates](slow-newcomer-ends-since.md). Ignoring only members with no known kernel would not do, since peers remember the kernel from before a reboot.
 
-**The cost.** A node has no vote for that half second.
+**The cost.** A node has no vote for that half second. When an upgrade is finalized, a node has none for peers that have the new map before it does.
 
 **The tests.** Both scripts failed before the fix. The simulator has no case for this.

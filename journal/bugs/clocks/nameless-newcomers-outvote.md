@@ -14,4 +14,4 @@
 
 **Wrong guesses.** It was argued that each node has a vote anyway until several kernels are known. But the two would have shared one as soon as they had named theirs.
 
-**The cost.** It [broke the finalizing of an upgrade](finalize-doubts-right-clocks.md) at first.
+**The cost.** A wrong clock can [win while an upgrade is finalized](finalize-doubts-right-clocks.md).
