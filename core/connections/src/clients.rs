@@ -221,6 +221,7 @@ impl<S: Stream> Clients<S> {
     pub fn note_time(&mut self, now: Instant) {
         self.load.work[usize::from(self.worker)].note_progress(now);
         let before = self.awake_at.replace(now);
+        // mutant: pause_goes_unnoticed
         if before.is_some_and(|before| has_stood_still(now - before, MAX_SLEEP)) {
             for key in 0..self.connections.capacity() {
                 self.note_standstill(key, before, now);

@@ -390,6 +390,7 @@ impl Admission {
         is_short_of_bytes: bool,
         tuning: &Tuning,
     ) -> bool {
+        // mutant: cap_held
         self.queued < tuning.max_requests && !is_short_of_bytes || !self.is_long(id)
     }
 

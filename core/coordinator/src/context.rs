@@ -102,6 +102,7 @@ impl TaskContext {
         let elsewhere = self.routes.slowest_large_commit(now) * u32::from(is_large);
         let slowest = here.max(elsewhere);
         // The next commit may also wait for room in the log, and for the syncs of a new log file.
+        // mutant: untimed_commits
         let for_log = (3 * slowest).saturating_sub(reply_timeout);
         // However slow the shard is, a large write that has just arrived may start.
         for_log.min(deadline.saturating_sub(reply_timeout + 2 * ping_delay)).max(for_turns)

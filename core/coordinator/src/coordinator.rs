@@ -263,6 +263,7 @@ impl Coordinator {
         let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
         !too_large
+            // mutant: cap_requests
             && self.calls.len() + self.read_batches.len() - self.admission.queued()
                 < tuning.max_requests
     }
@@ -270,6 +271,7 @@ impl Coordinator {
     /// The requests with these tickets were let in under rights that may be gone. They ask no shard
     /// for anything more, and end as they would at their deadline. What they have sent may finish.
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool) {
+        // mutant: batch_revoked
         self.promote_all_reads();
         for (_, call) in &mut self.calls {
             call.is_revoked |= is_revoked(call.ticket);
@@ -442,6 +444,7 @@ impl Coordinator {
             }
             match next {
                 Progress::Done(answer) => {
+                    // mutant: copies_reread
                     if matches!(answer, Answer::Final(_) | Answer::IdReused) {
                         self.reread_for_copies(index, clock);
                     }

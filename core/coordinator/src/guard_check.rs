@@ -137,6 +137,7 @@ pub fn conditions(steps: &[Step]) -> Vec<Step> {
     for step in steps {
         if step.op.writes() {
             written.insert(&step.key);
+            // mutant: guard_check_order
         } else if step.is_condition() && !written.contains(&step.key) {
             conditions.push(Step { answered: true, ..step.clone() });
         }

@@ -128,6 +128,7 @@ impl RecentAttempts {
     pub fn status(&self, attempt: Attempt, participant: Slot) -> Option<Status> {
         let entry = self.latest.entries.get(&attempt).or(self.stranded.entries.get(&attempt))?;
         match entry.state {
+            // mutant: coordinator_tells_only_outcomes
             State::Deciding => None,
             State::Aborted => Some(Status::Aborted),
             State::TooOld => Some(Status::TooOld),

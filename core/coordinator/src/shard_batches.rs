@@ -33,6 +33,7 @@ pub struct ShardBatch {
 impl ShardBatch {
     /// Ordered batches take their locks from the least of these to the greatest.
     pub fn lock_order(&self) -> (LockRank, GroupId) {
+        // mutant: lock_rank
         (self.rank, self.shard)
     }
 }

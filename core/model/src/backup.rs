@@ -184,6 +184,7 @@ impl ShardCopy {
         if status.rebuilt_in != self.rebuilt_in {
             return Err(LogGap::Rebuilt);
         }
+        // mutant: backup_notices_gap
         (after >= Position::end_of(status.kept_after)).then_some(()).ok_or(LogGap::Truncated)
     }
 

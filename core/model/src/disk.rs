@@ -154,13 +154,16 @@ pub struct Site {
 impl Site {
     /// The site of a node of this cluster that has this peer address and this fingerprint.
     pub fn new(cluster: ClusterId, peer: &str, found: Fingerprint) -> Site {
+        // mutant: moved_machine
         let host = xxhash_rust::xxh3::xxh3_64_with_seed(peer.as_bytes(), found.machine.into());
         let cluster = NonZeroU32::new(cluster.0 as u32).unwrap_or(NonZeroU32::MIN);
+        // mutant: moved_files
         Site { cluster, host: host as u32, files: found.files }
     }
 
     /// Whether a disk that comes from `former` may have left an original there, in the same cluster.
     pub fn is_move_from(self, former: Site) -> bool {
+        // mutant: moved_witness
         self.cluster == former.cluster && self != former
     }
 }
@@ -210,6 +213,7 @@ impl Cut {
     /// A replica whose own `term` is the rebuild's or later has been checked before.
     pub fn is_passed_by(&self, term: u64, last: Position) -> bool {
         let ends_in_discarded_tail = self.discards_tail() && last.term == self.last.term;
+        // mutant: cut_is_checked
         last > self.last && term < self.term && !ends_in_discarded_tail
     }
 }
@@ -734,6 +738,7 @@ impl Evidence {
     /// that the disk is unchanged.
     pub fn weigh(last: Option<LastSyncSeq>, sync_seq: u64, new_id: u64) -> Evidence {
         match last {
+            // mutant: evidence_mark
             Some(last) if last.covers(sync_seq) => last.evidence,
             // After one rollback the mark is an old disk's, so a disk beyond it may be old too.
             _ => Evidence {

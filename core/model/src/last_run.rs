@@ -52,6 +52,7 @@ pub struct RebootTicket {
 impl LastRun {
     /// What a disk that opens at `sync_seq` may say. Its seal counts only if nothing came after it.
     pub fn found_at(self, sync_seq: u64) -> LastRun {
+        // mutant: seal_outlives_write
         LastRun { seal: self.seal.filter(|seal| seal.sync_seq == sync_seq), ..self }
     }
 

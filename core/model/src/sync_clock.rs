@@ -74,6 +74,7 @@ impl VerifiedCounts {
         let by_group = disk.replicas.iter().map(|replica| {
             let is_unverified = replica.record.verification.evidence.is_none();
             let earlier = kept.get(&replica.group).filter(|_| is_unverified);
+            // mutant: healed_loss_counts
             (replica.group, earlier.copied().unwrap_or(last))
         });
         VerifiedCounts { by_group: by_group.collect(), last }

@@ -126,6 +126,7 @@ impl ClientRoutes {
 
     /// This node's replica of the shard has stopped, although the map may list it for a long time yet.
     pub fn forget_local_leader(&mut self, shard: GroupId) {
+        // mutant: damaged_replica_names_leader
         self.followed.retain(|&group, (leader, _)| group != shard || leader.is_none());
     }
 
@@ -164,6 +165,7 @@ impl ClientRoutes {
             self.next_round = now + SAMPLE.1;
         } else {
             for shard in (turn as u16..map.shards).step_by(turns as usize) {
+                // mutant: cut_off_without_asking
                 coordinator.leader(GroupId(shard), now);
             }
         }
@@ -204,10 +206,12 @@ impl ClientRoutes {
         // Nothing says so when a replica has left this node, and what it followed then goes stale.
         let is_current = group.replica_on(self.me.id).is_some();
         let is_settled = now - since.max(self.map_changed) >= PLANNER_DELAY;
+        // mutant: lost_leader_named
         let followed = followed.filter(|_| is_current && is_settled);
         let replicas = followed.into_iter().chain(group.replicas().map(|replica| replica.node()));
         let running = replicas.filter(|&node| self.exits.iter().all(|exit| exit.0 != node));
         let will_do = |&node: &NodeId| match node == self.me.id {
+            // mutant: cut_off_calls_back
             true => coordinator.silence(shard, now).max(leaderless) < CUT_OFF_TIMEOUT,
             false => map.cluster_mode_address(node).is_some(),
         };

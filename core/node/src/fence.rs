@@ -38,6 +38,7 @@ impl Fence {
     /// be the word of a lost anchor, and the operator has been told what the rebuilt one will say.
     /// A question to the ID's shard is dropped too, since a rebuilt one may have lost a commit.
     pub fn overrules(&self, from: Endpoint, message: &ToShard) -> bool {
+        // mutant: rebuild_overrules_coordinator
         self.is_rebuilding
             && matches!(
                 (from, message),
@@ -60,6 +61,7 @@ impl Fence {
     #[inline]
     pub fn rejects(&mut self, envelope: &Envelope, router: &mut Router) -> bool {
         let is_lost = self.lost.binary_search(&envelope.from.node).is_ok();
+        // mutant: other_history_unheeded
         (is_lost || router.history.is_apart_from(envelope.history))
             && self.turn_away(envelope, is_lost, router)
     }

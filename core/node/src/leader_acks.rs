@@ -55,6 +55,7 @@ impl LocalAcks {
             acks.remove(&group);
         }
         acks.extend(self.published.iter().copied());
+        // mutant: acks_published
         self.table.0.version.fetch_add(1, SeqCst);
     }
 

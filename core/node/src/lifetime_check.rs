@@ -173,6 +173,7 @@ impl LifetimeCheck {
         }
         let (theirs, now) = (Timestamp(own), router.now());
         let is_behind = |it: &Held, time| it.dated + (now - it.since) + TOLERANCE < time;
+        // mutant: past_time_confirmed
         let is_confirmed = |it: &Held| !is_behind(it, theirs) && it.passed <= theirs;
         let confirmed = self.held.extract_if(.., |it| it.token <= token && is_confirmed(it));
         let confirmed = confirmed.map(|Held { ticket, request, begun, .. }| {

@@ -199,6 +199,7 @@ impl Replica {
                 let led_shard = self.leader_state.leader_mut().is_some();
                 self.leader_state.loaded(load, rows, ctx);
                 // A push that came later in this turn would abort an attempt whose record is to be replayed.
+                // mutant: recover_copy_before_push
                 if !led_shard {
                     self.replay_recovered_commits(ctx);
                 }
@@ -229,6 +230,7 @@ impl Replica {
             let warning = Message::Coordinator(ToCoordinator::DiskFull);
             ctx.router.send(Endpoint::Group(self.group), from, warning);
         }
+        // mutant: rebuild_awaits_survivors
         if self.awaits_survivors() {
             return redirect(self.group, None, from, shards, message, &mut ctx.router);
         }
@@ -302,6 +304,7 @@ impl Replica {
         let is_replicated = |child: &mut tallyport_shard::Child| {
             let RaftReport { membership, caught_up, stored, .. } = self.raft.report();
             // A voter that counts as caught up can lack the last two heartbeats' entries.
+            // mutant: split_awaits_every_copy
             child.whole_from(stored).is_none_or(|index| index <= self.raft.held_by_all_voters())
                 && membership.voters.iter().all(|voter| caught_up.contains(voter))
         };
@@ -353,6 +356,7 @@ impl Replica {
         {
             let is_last = self.is_ready_to_transfer();
             if let Some(leader) = self.leader_state.leader_mut().filter(|_| is_last) {
+                // mutant: transfer_leaps
                 leader.lower_max_read_ts(&ctx.router.clock);
             }
             if let Some(batch) = self.leader_state.take_batch(ctx) {
@@ -374,6 +378,7 @@ impl Replica {
             self.raft.confirm(now);
             // A shard's only voter hears from nobody, so its round cannot show that it has slept.
             if self.raft.rounds_in_flight() == 0 {
+                // mutant: sole_voter_sleep_unseen
                 ctx.router.clock.doubt();
             }
         }

@@ -282,6 +282,7 @@ impl ReplicaSet {
             let listed = assignment.rebuild.as_ref().filter(|it| !it.is_vouched_for());
             let mut cuts = assignment.cuts.iter();
             cuts.any(|cut| {
+                // mutant: damaged_rows_kept
                 cut.leaves_out(damaged.committed) && listed.is_none_or(|it| it.term != cut.term)
             })
         })
@@ -361,6 +362,7 @@ impl ReplicaSet {
     /// Stops a replica whose data is damaged, and asks for another in its place. One that has diverged
     /// has stopped already, and must not be replaced.
     pub fn stop_damaged(&mut self, group: GroupId, ctx: &mut WorkerContext) {
+        // mutant: diverged_then_damaged
         let Some(running) = self.get(group).filter(|it| !it.is_diverged()) else { return };
         let committed = running.raft.last_committed();
         if let Some(replica) = self.stop(group, ctx) {

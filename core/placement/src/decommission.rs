@@ -41,6 +41,7 @@ impl Decommissions {
     ) -> AdminAnswer {
         let named = map.members.values().filter(|member| member.profile.client == name);
         // An address may have had earlier occupants.
+        // mutant: earlier_occupant
         let departure_order = |role: Role| (role.is_gone(), role != Role::Active);
         let Some(member) = named.min_by_key(|member| departure_order(member.role)) else {
             return AdminAnswer::Refused(format!(
@@ -53,6 +54,7 @@ impl Decommissions {
         }
         match member.role {
             // A map that is out of date may lack the present occupant.
+            // mutant: done_in_touch
             Role::Left | Role::Lost | Role::Fenced if !heartbeater.is_map_current() => {
                 AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
@@ -83,6 +85,7 @@ impl Decommissions {
     fn await_vacancy(&mut self, former: &Profile, now: Instant, out: &mut Outbox) -> AdminAnswer {
         let since = *self.vacant_since.entry(former.id).or_insert(now);
         let is_own_address = former.client == out.me.client;
+        // mutant: address_vacant
         if is_own_address || now - since >= self.vacancy_timeout {
             self.vacant_since.remove(&former.id);
             return AdminAnswer::Decommissioned;

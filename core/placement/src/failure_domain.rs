@@ -24,6 +24,7 @@ impl FailureDomain {
         };
         let leading: Vec<_> = leader_zones.iter().map(|zone| number(zone_key(zone))).collect();
         let of = |node: &Profile| {
+            // mutant: zones_by_spelling
             let zone = number(zone_key(&node.zone));
             FailureDomain {
                 address: number(node.peer.to_ascii_lowercase()),

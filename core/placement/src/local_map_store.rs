@@ -143,6 +143,7 @@ impl Record {
 
     /// Whether this is the record of a member that last ran at another peer address.
     pub fn has_moved(&self, peer: &str) -> bool {
+        // mutant: moved_waits
         self.map.is_some() && self.owner.as_ref().is_some_and(|(_, address)| address != peer)
     }
 
@@ -272,6 +273,7 @@ impl LocalMapStore {
         let Some(map) = &mut self.record.map else { return false };
         let fenced: Vec<_> = nodes.iter().filter(|&&node| fence(map, node)).collect();
         out.effects.extend(fenced.iter().map(|&&node| Effect::Event(Event::NodeFenced { node })));
+        // mutant: fence_is_durable
         if !fenced.is_empty() {
             self.changed(now, out);
         }
@@ -309,6 +311,7 @@ impl LocalMapStore {
             .is_some_and(|(old, new)| old.members.keys().any(|it| !new.members.contains_key(it)));
         let may_wait = self.publish_if_harmless(out)
             && self.published.as_ref().map(needed_at_start) == old
+            // mutant: replaced_disk_is_saved
             && !forgets_member;
         let due = if may_wait { now + self.save_delay } else { now };
         self.save_at = Some(self.save_at.map_or(due, |at| at.min(due)));
@@ -326,6 +329,7 @@ impl LocalMapStore {
             && old.map.users.edition == new.map.users.edition
             && gone(&old.map).eq(gone(&new.map))
             && old.map.lineage == new.map.lineage
+            // mutant: version_reported_before_saved
             && old.map.cluster_version().required == new.map.cluster_version().required
             && !has_left(&new.map, self.node);
         if harmless && new.map.version > old.map.version {

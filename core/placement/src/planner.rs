@@ -246,6 +246,7 @@ impl Planner {
         let map = self.map_store.draft();
         for (&group, _) in map.groups.iter().filter(|(_, it)| it.rebuild.is_some()) {
             let state = self.liveness.group(group, now);
+            // mutant: rebuild_outlasts_handover
             if state.is_none_or(|it| it.leading.split.shards == 0)
                 && map.slots_with(u16::MAX).origin(group).is_some()
             {
@@ -463,6 +464,7 @@ impl Planner {
             self.quiescence.note_change(now);
         }
 
+        // mutant: run_answered_early
         // Bring the membership and the estimates up to date.
         self.end_maintenance_if_due(now);
         self.update_quiescence(now, out);
@@ -485,6 +487,7 @@ impl Planner {
         repair::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
         repair::drop_surplus_replicas(&mut cluster_load, &mut self.map_store);
         let may_copy =
+            // mutant: balance_during_maintenance
             !in_maintenance && (!repairs.is_restoring_voters || self.tuning.balances_during_repair);
         if may_copy {
             self.cursor = rebalance::balance(

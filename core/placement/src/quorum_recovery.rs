@@ -266,6 +266,7 @@ impl Run {
         match &self.phase {
             Phase::Summarizing => self.plan(lost, &request.user, map, out),
             Phase::Auditing(_, audit) => self.audit(audit.clone(), map, out),
+            // mutant: recover_accept
             Phase::Planned(plan, _) if request.accept_data_loss => self.accept(plan.clone(), map),
             Phase::Planned(_, report) => AdminAnswer::RecoveryReport(report.clone()),
             Phase::Applying { plan, since_round } => {
@@ -545,6 +546,7 @@ fn unanswered(
 ) -> Vec<(Address, Vec<(GroupId, RevivedIntent)>)> {
     let mut unanswered: Vec<(Address, Vec<_>)> = Vec::new();
     for (&shard, audit) in audits {
+        // mutant: recover_remembered_commit
         for &(intent, coordinator) in &audit.revived {
             if !poll.has_answered(coordinator.node) || answered.contains(&(shard, intent.attempt)) {
                 continue;

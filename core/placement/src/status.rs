@@ -64,6 +64,7 @@ pub(crate) fn redundancy(map: &ShardMap, responses: &Responses, status: &Status)
         summary.leader(group).is_some_and(|(_, led)| !assignment.knows_term(led.term))
     });
     if has_diverged
+        // mutant: quarantine_late_cut
         || lacks_cut
         || !map.groups.keys().all(|&group| summary.has_sound_majority(group))
     {
@@ -146,6 +147,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     // reach are short too, or an operator would think that a node can be spared.
     let possible = status.nodes.iter().filter(|node| can_take_replicas(node)).count().min(REPLICAS);
     let possible = possible.max(replicas_promised(map));
+    // mutant: unwidened_group_is_short
     let replicas_needed = |assignment: &Assignment| assignment.replicas_needed().max(possible);
 
     // The shards, and how many more failures the weakest of them tolerates.
@@ -167,6 +169,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
         let is_whole = summary.leader(child).is_some_and(|(_, it)| {
             assignment.is_met_by(&it.membership)
                 && assignment.leaving.is_empty()
+                // mutant: split_short_child_is_moving
                 && assignment.target.len() >= replicas_needed(assignment)
                 && assignment.target.iter().all(|replica| {
                     it.caught_up.contains(replica)

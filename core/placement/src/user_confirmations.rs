@@ -159,6 +159,7 @@ fn stays_a_majority(
     let mut interim = assignment.target.clone();
     interim.retain(|new| voters.iter().all(|old| old == new || old.node() != new.node()));
     *generation == assignment.generation
+        // mutant: users_confirmed_by_target
         && [voters, outgoing, &interim, &assignment.target].iter().all(|set| is_majority(set))
 }
 

@@ -95,6 +95,7 @@ impl UsersChecks {
                 return false;
             }
             if silent.clone().next().is_none() || is_due && held.questions == QUESTIONS {
+                // mutant: recovery_needs_key
                 if held.needs_majority
                     && !map.has_witness_of_users(|node| held.witnesses.contains(&node))
                     && !is_harmless(&held.request)

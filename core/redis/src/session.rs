@@ -242,6 +242,7 @@ impl Session {
         let Client { block, pin, closing, .. } = &self.client;
         self.is_logged_in()
             && !(*closing || block.is_in_use() || pin.is_some() || self.blocked.is_some())
+            // mutant: move_subscriber
             && self.subscriptions().next().is_none()
     }
 

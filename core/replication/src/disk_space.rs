@@ -64,6 +64,7 @@ impl DiskSpace {
         let worthwhile = self.stored_bytes - self.stored_bytes / WORTHWHILE_DIVISOR;
         let is_measured = self.has_spare_reserve || self.shortfall > 0;
         let limit = worthwhile.saturating_sub(self.shortfall.saturating_mul(SHORTFALL_MARGIN));
+        // mutant: wipe_only_for_smaller
         self.is_full && is_measured && snapshot_bytes.is_some_and(|bytes| bytes < limit)
     }
 }
@@ -82,6 +83,7 @@ fn needs_follower(ctx: &Context, leadership: &Leadership, is_full: impl Fn(&Peer
     // One without rows answers, but takes no entries.
     let is_useless = |peer: &Peer| {
         is_full(peer)
+            // mutant: empty_is_no_help
             || peer.health == Health::Empty
             || ctx.age - peer.heard_at > ctx.min_election_timeout()
     };

@@ -44,6 +44,7 @@ const MAX_WITNESSES: usize = 64;
 const AWAIT_RECORD_FOR: u32 = 2;
 /// Among this many voters, any majority that counts a replica has two others. So one may be missing
 /// from the witnesses of that replica's claim.
+// mutant: spared_among_three
 const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
@@ -168,12 +169,15 @@ impl DiskStatus {
         // Only a rebuild begins a generation of terms, and it commits an entry as it does. A log
         // without that entry would be elected by the voters that the rebuild has replaced.
         let lacks_rebuild = last.term / TERMS_PER_GENERATION < ctx.raft.term / TERMS_PER_GENERATION;
+        // mutant: forced_term_needs_its_entry
+        // mutant: witnessed_log
         !lacks_rebuild && self.votes_from(ctx).is_some_and(|least| last >= least)
     }
 
     /// The end of the worst log that we may help to elect, if there is any.
     pub fn votes_from(&self, ctx: &Context) -> Option<Position> {
         let best_witnessed = self.recovery().and_then(|recovery| recovery.best_witnessed(ctx));
+        // mutant: blank_replica
         (!self.is_silent() && !ctx.is_blank()).then(|| best_witnessed.unwrap_or_default())
     }
 
@@ -214,6 +218,7 @@ impl Recovery {
             has_moved: false,
             claim: None,
             is_fenced: false,
+            // mutant: silent_at_first
             silent: true,
             has_reported_wait: false,
             witnesses: BTreeMap::new(),
@@ -243,6 +248,8 @@ impl Recovery {
     }
 
     pub fn is_held(&self, ctx: &Context) -> bool {
+        // mutant: hold_has_no_timeout
+        // mutant: held_for_rebuild
         ctx.raft.vote == VOTE_FOR_REBUILD && !self.responses().any(|witness| witness.leads)
     }
 
@@ -345,9 +352,12 @@ impl Recovery {
         // An answer that does not count may be from an older disk than one that does, whichever came first.
         let counts = credibility >= self.required;
         let earlier = slot.as_ref().filter(|earlier| earlier.credibility >= self.required);
+        // mutant: leftover_answers_later
         if earlier.is_some() && !counts {
             return Vec::new();
         }
+        // mutant: shortest_witness_log
+        // mutant: leftover_answers_first
         let last = earlier.map_or(last, |earlier| earlier.last.min(last));
         let membership = membership.filter(|membership| quorum::is_well_formed(membership));
         let voters = membership.iter().flat_map(|named| quorum::voters(named)).collect();
@@ -380,17 +390,23 @@ impl Recovery {
         let is_unrecorded = ctx.tuning.is_run_unrecorded;
         if is_unrecorded && ctx.age < Instant(0) + ctx.tuning.restart_timeout * AWAIT_RECORD_FOR {
             NextStep::Wait
+            // mutant: ordinary_restart
+            // mutant: unrecorded_evidence
         } else if self.has_evidence && !is_unrecorded {
             match has_timed_out || ctx.is_quorum_with(|id| self.has_answered(id)) {
                 true => NextStep::FinishOnEvidence,
                 false => NextStep::Wait,
             }
+            // mutant: cleared_by_leader
+            // mutant: cleared_by_all
         } else if all_answered || leader_answered {
             match self.claim.filter(|&claim| claim >= incarnations.known(ctx.replica)) {
                 None => NextStep::Claim,
+                // mutant: single_claim
                 Some(claim) if self.is_fenced => NextStep::ResumeAs(claim),
                 Some(_) => NextStep::ClaimAgain,
             }
+            // mutant: restored_waits
         } else if self.may_do_without_witnesses(ctx) {
             NextStep::FinishOnSeal(self.claim.unwrap_or(incarnations.own()))
         } else {
@@ -439,14 +455,17 @@ impl Recovery {
         // replicas that we cannot reach, or that answered before they had its log. Those who made that
         // change need no vote of ours, so it does no harm if nobody can match this log.
         let has_moved_on = |response: &Response| {
+            // mutant: voters_of_the_log
             let ours = ctx.logged_voters();
             // It may be in the middle of a still later change.
             let is_apart = |theirs: &Membership| {
                 !ours.contains(&theirs.voters)
+                    // mutant: witness_in_later_change
                     && (theirs.outgoing.is_empty() || !ours.contains(&theirs.outgoing))
             };
             response.membership.as_deref().is_some_and(is_apart)
         };
+        // mutant: demoted_witness
         let counts = |response: &&Response| response.electable || has_moved_on(response);
         self.responses().filter(counts).map(|response| response.last).max()
     }
@@ -457,9 +476,11 @@ impl Recovery {
     /// Nor may a disk in doubt, since copies of two nodes could each claim from the other's original.
     fn have_all_answered(&self, ctx: &Context, knows_voters: bool, has_timed_out: bool) -> bool {
         let may_spare =
+            // mutant: spared_in_doubt
             ctx.group == GroupId::MAP && has_timed_out && self.required == Credibility::Unverified;
         let are_enough = |voters: &Vec<ReplicaId>| {
             let missing = voters.iter().filter(|&&id| id != ctx.replica && !self.has_answered(id));
+            // mutant: two_spared_voters
             missing.count() <= usize::from(may_spare && voters.len() >= VOTERS_WITH_ONE_TO_SPARE)
         };
         let have_answered = |it: &Membership| are_enough(&it.voters) && are_enough(&it.outgoing);
@@ -467,12 +488,15 @@ impl Recovery {
         let better = self.responses().filter(|witness| witness.last > ctx.last());
         let best_informed =
             better.max_by_key(|witness| (witness.last, witness.membership.is_some()));
+        // mutant: newcomer_awaited
         let latest = best_informed.map_or(Some(&ctx.membership), |it| it.membership.as_deref());
         // A sole voter may be from before its group grew. Nor can anyone refuse its original, which
         // is a majority by itself. So only an operator can speak for it. That includes one whose group
         // may have finished shrinking, or whose disk is from before its group began to grow.
         let may_commit_alone = |latest: &Membership| {
+            // mutant: shrinking_to_one
             latest.voters.iter().all(|&id| id == ctx.replica)
+                // mutant: growing_from_one
                 || latest.outgoing == [ctx.replica] && *latest != ctx.membership
         };
         // Our only fellow voter may be a leftover too. Our successor alone could have told it so. Or it
@@ -481,9 +505,13 @@ impl Recovery {
             quorum::voters(latest).count() == 2
                 && quorum::voters(latest).any(|id| id == ctx.replica)
         };
+        // mutant: inquirer_replaying
         knows_voters
             && have_answered(&ctx.membership)
+            // mutant: leftover_pair
+            // mutant: moved_pair
             && !((self.is_superseded || self.has_moved) && latest.is_some_and(is_pair))
+            // mutant: lone_voter_waits
             && latest.is_some_and(|latest| have_answered(latest) && !may_commit_alone(latest))
     }
 
@@ -496,9 +524,12 @@ impl Recovery {
         let leaders = self.responses().filter(|witness| witness.term == term && witness.leads);
         let mut memberships = leaders.flat_map(|witness| &witness.membership);
         let shut_out_original = |voters: &Vec<ReplicaId>| {
+            // mutant: unasked_voter
             !voters.contains(&ctx.replica)
+                // mutant: doubted_grant
                 || voters.iter().all(|&id| id == ctx.replica || self.has_granted(id))
         };
+        // mutant: leader_names_voters
         memberships.any(|membership| {
             quorum::is_quorum(membership, |id| self.has_answered(id))
                 && [&membership.voters, &membership.outgoing].into_iter().all(shut_out_original)
@@ -520,6 +551,7 @@ impl Recovery {
 
     fn has_answered(&self, replica: ReplicaId) -> bool {
         let response = self.witnesses.get(&replica).and_then(Option::as_ref);
+        // mutant: rolled_back_witness
         response.is_some_and(|response| response.credibility >= self.required)
     }
 }

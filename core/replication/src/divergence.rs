@@ -51,6 +51,7 @@ pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
 /// Whether we have committed another entry in place of one of that leader's entries. Its term is
 /// zero if the leader has forgotten it.
 pub(crate) fn is_contradicted_by(ctx: &Context, term: u64, theirs: Position) -> bool {
+    // mutant: diverged_stops
     if theirs.index > ctx.committed() || theirs.term == 0 || term < ctx.raft.term {
         return false;
     }

@@ -102,6 +102,7 @@ impl ElectionTimer {
             _ => self.timeout,
         };
         // A slow node campaigns last, but it must in the end, since it may have the only full log.
+        // mutant: slow_campaigns_last
         let delay = if is_slow { ctx.tuning.election_ticks.end } else { 0 };
         self.at_once || ctx.raft.election_elapsed >= timeout + delay
     }

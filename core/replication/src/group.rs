@@ -197,6 +197,7 @@ impl Group {
         }
         self.applier.tick();
         self.tick_recovery();
+        // mutant: incarnation_announced
         self.announce_incarnations();
         self.tick_election();
         self.fetch_chunk_if_due();
@@ -252,6 +253,7 @@ impl Group {
         // Under a steady load a follower answers each append before it has read back what that commits.
         let usual_lag = self.ctx.tuning.proposals_in_flight as u64;
         let replaying =
+            // mutant: usual_lag
             applied.index + usual_lag < self.committed().min(self.ctx.log().tail_start() - 1);
         if self.is_full() {
             Health::Full
@@ -290,6 +292,7 @@ impl Group {
             term: ctx.raft.term,
             leader: ctx.leader(),
             elected: leadership.is_some_and(Leadership::is_ready),
+            // mutant: joint_end_reported_late
             membership: left_joint.unwrap_or(&ctx.membership).clone(),
             caught_up: quorum::sorted(caught_up),
             health: self.health(),
@@ -331,6 +334,7 @@ impl Group {
 
     fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {
         let health = match self.health() {
+            // mutant: reserve_only_if_needed
             Health::Full if self.can_leave_behind(to) => Health::Busy,
             Health::Full if self.leadership.is_none() => self.disk_space.health_if_full(),
             health => health,

@@ -88,6 +88,7 @@ impl Incarnations {
         body: &Body,
     ) -> Option<Box<KnownIncarnations>> {
         let is_needed = match body {
+            // mutant: incarnation_newcomer
             _ if self.highest.0.is_empty() => false,
             Body::Append { entries, .. } => {
                 entries.iter().any(|entry| entry.kind == EntryKind::Membership)
@@ -95,11 +96,15 @@ impl Incarnations {
             // A witness must know that it has been superseded before it says how credible it is.
             Body::RecoveryRequest { .. } => {
                 let number = *self.highest.0.get(&receiver)?;
+                // mutant: unaware_original
                 return Some(Box::new(KnownIncarnations([(receiver, number)].into())));
             }
             // A voter that was no witness must learn of a claim before it leads.
+            // mutant: vote_without_numbers
             Body::VoteResponse { pre_vote: false, granted: true, .. } => true,
             // One may lead already, unknown to the claimant. Our membership may be too old to tell.
+            // mutant: acceptance_without_numbers
+            // mutant: lagging_witness
             Body::AppendAccepted { .. } => true,
             Body::SnapshotOffer { .. }
             | Body::RecoveryResponse { .. }
@@ -108,6 +113,7 @@ impl Incarnations {
             _ => false,
         };
         // These have a commit index, which may tell a voter that was no witness that a joint change has ended.
+        // mutant: commit_without_numbers
         let is_commit_only = !is_needed
             && !self.highest.0.is_empty()
             && matches!(
@@ -127,10 +133,12 @@ impl Incarnations {
         if is_commit_only
             || matches!(
                 body,
+                // mutant: accepted_claim
                 Body::Announce { .. } | Body::Superseded | Body::AppendAccepted { .. }
             )
         {
             for claimant in self.granted_to.keys().filter(|&&claimant| claimant != receiver) {
+                // mutant: announced_claim
                 known.0.entry(*claimant).and_modify(|number| *number -= 1);
             }
         }

@@ -200,6 +200,7 @@ impl LeaderTransfer {
             TransferReason::ShuttingDown
         } else if self.declines_to_lead(ctx) {
             TransferReason::DiskStalled
+            // mutant: slow_leader_hands_over
         } else if node.slow_nodes.hosts(ctx.replica) {
             TransferReason::NodeSlow
         } else {

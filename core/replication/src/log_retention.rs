@@ -59,6 +59,7 @@ impl LogRetention {
         let needed_after = match (leadership, self.pressure) {
             _ if is_disk_full => u64::MAX,
             (_, LogPressure::Critical) | (None, LogPressure::High) => u64::MAX,
+            // mutant: follower_retains_log
             (None, LogPressure::Low) => self.needed_after,
             (Some(leadership), pressure) => needed_for_catch_up(ctx, leadership, pressure),
         };
@@ -72,6 +73,7 @@ fn needed_for_catch_up(ctx: &Context, leadership: &Leadership, pressure: LogPres
     let need = |(peer, log): (&Peer, &Progress)| match peer.snapshot.index() {
         Some(index) => index,
         // A new leader has yet to learn where this follower's log ends, so it may need any entry.
+        // mutant: new_leader_retains_log
         None if log.matched == 0 && log.next_idx > start => start,
         None => log.matched,
     };

@@ -161,6 +161,7 @@ impl MembershipTarget {
         }
 
         // Work only towards the target that the group has adopted last.
+        // mutant: target_adopted
         if self.voters.is_empty() || self.generation < *generation {
             return None;
         }

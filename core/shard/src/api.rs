@@ -148,6 +148,7 @@ pub struct Tuning {
 impl Tuning {
     /// No anchor commits the attempt once its clock has passed this.
     pub(crate) fn last_moment_of(&self, attempt: Attempt) -> Timestamp {
+        // mutant: late_decide
         attempt.start_ts + self.max_attempt_age
     }
 }

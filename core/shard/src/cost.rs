@@ -40,6 +40,7 @@ impl Cost {
 
     #[inline]
     pub fn is_over_budget(&self) -> bool {
+        // mutant: turn_budget
         self.0.get() >= BUDGET.get()
     }
 }

@@ -80,6 +80,7 @@ struct Settings {
     rebuilt_at: Timestamp,
     /// No page is in an earlier bucket. With `None`, there are no pages at all.
     first_bucket: Option<TimeBucket>,
+    // mutant: backup_lease_logged
     leases: Leases,
     /// Only pages from before this wall time are past the retention period. See [`gc`].
     retention_cutoff: UnixMillis,
@@ -217,6 +218,7 @@ impl History {
             }
             // A shard's only voter may have nothing but its own clock, which may be slow or have stopped.
             // No start by time may then be before clocks agree, or it could miss this commit.
+            // mutant: sleeping_voter_dates_believed
             let may_have_slept = clock.is_doubt_unanswered();
             if prepared_at.is_none() && (may_have_slept || !clock.witnesses().have_told_time()) {
                 if std::mem::replace(&mut settings.complete_since, UNDATED) < UNDATED {
@@ -224,6 +226,7 @@ impl History {
                 }
                 // Readings from before a sleep would agree on too early a time.
                 if may_have_slept {
+                    // mutant: redated_by_old_readings
                     self.next_redate = clock.now() + MAX_AGE;
                 }
             }
@@ -295,6 +298,7 @@ impl History {
     /// Logs a change to the settings, which may start or stop the recording.
     fn log_settings(&mut self, was_recording: bool, clock: &mut Clock, ctx: &mut Context) {
         let (is_recording, settings) = (self.is_recording(), &mut self.settings);
+        // mutant: feed_starts_at_enable
         if was_recording != is_recording {
             // Every commit that has been applied here is below this.
             settings.kept_after = clock.issue();
@@ -313,6 +317,7 @@ impl History {
     pub fn note_rebuilt(&mut self, term: u64, clock: &Clock, outbox: &mut Outbox) {
         let (is_on, settings) = (self.is_on(), &mut self.settings);
         if settings.rebuilt_in < term {
+            // mutant: feed_interrupted
             (settings.rebuilt_in, settings.is_interrupted) = (term, is_on);
             settings.rebuilt_at = clock.reading();
             outbox.put(row_keys::HISTORY, settings);

@@ -226,6 +226,7 @@ impl Leader {
             };
             recovered.map_err(|error| error.in_row(name))?;
         }
+        // mutant: gate_is_inherited
         for intent in leader.intents.values().filter(|intent| intent.spans_shard()) {
             leader.gate.close(intent.holder.owner, None);
         }
@@ -429,6 +430,7 @@ impl Leader {
             && self.pins.is_empty()
             && self.txn_records.is_idle()
             && !self.cache.has_history()
+            // mutant: idle_trim
             && self.cache.bytes() <= self.cache.budget;
         let sweep = (!idle).then_some(self.next_sweep);
         let at_once = (self.is_room_awaited() && !self.batch_is_full()).then_some(Instant(0));

@@ -79,6 +79,7 @@ impl LockRequest {
     /// Whether its steps could share their counter if they did not return its value. The anchor
     /// learns a member's amount from such an output, so steps that have none cannot be a member.
     pub fn can_be_delegated(&self) -> bool {
+        // mutant: delegation_needs_output
         self.mode == Mode::Exclusive && self.escrow.is_some_and(|escrow| escrow.returns_value)
     }
 
@@ -221,6 +222,7 @@ impl LockTable {
 
     pub fn grant(&mut self, holder: &LockHolder, requests: &[LockRequest], now: Instant) {
         for request in requests {
+            // mutant: wound_joiner
             self.add_to(&request.lock, now, |lock| lock.add_holder(holder, request, now));
         }
     }
@@ -254,6 +256,7 @@ impl LockTable {
 
     pub fn dequeue(&mut self, waiter: LockWaiter, requests: &[LockRequest]) {
         for request in requests {
+            // mutant: wake_behind
             self.change(&request.lock, |lock| lock.dequeue(waiter, request));
         }
     }

@@ -220,6 +220,7 @@ impl LogScan {
                 RecordRow::Page(_) => {
                     for (attempt, record) in decode_page(value)? {
                         let is_refusal = record.as_ref().is_some_and(|it| it.result.is_err());
+                        // mutant: recover_unsure_refusal
                         if is_refusal && self.written_rows.contains(name) {
                             continue;
                         }
@@ -243,6 +244,7 @@ impl LogScan {
                 _ => {}
             }
         }
+        // mutant: recover_misses_carried_intent
         attempts.extend(self.carried_intents()?);
         // A handover comes from a committed entry of the parent, whether or not this one is known to be.
         let born_at = self.ownership()?.born.map(|(_, at)| at).unwrap_or_default();
@@ -331,10 +333,12 @@ impl LogScan {
                     }
                     let marked = began.take().map(|began| written.split_off(began));
                     // An older build left no mark, so only these rows may be its own.
+                    // mutant: recover_borrowed_write
                     let unmarked = stood.get(&attempt).map_or(ended, |&it| ended.max(it));
                     if marked.is_none() {
                         let intent = self.logged_intents.get(&attempt);
                         for row in &mut written[unmarked..] {
+                            // mutant: recover_disputed_row
                             row.is_disputed = intent.is_none_or(|it| it.writes(row));
                             row.is_intents =
                                 row.is_disputed && intent.is_some_and(|it| !it.shares(row));
@@ -442,6 +446,7 @@ impl LogScan {
                     }
                 }
                 RecordRow::Page(number) => {
+                    // mutant: copy_for_rebuilt_anchor
                     self.examine_copies(&value, request)?;
                     if !self.examined_pages.contains(&number) {
                         self.examine_records(&value, &mut [], request)?;
@@ -473,6 +478,7 @@ impl LogScan {
             }
             self.keep_if_denied(attempt, intent);
         }
+        // mutant: recover_unproved_denial
         self.doubt_denials(&writers);
         self.find_forgotten(marks.gc_threshold, request);
         // A child may have the part that its parent's survivor lacks, along with the cut.
@@ -486,6 +492,7 @@ impl LogScan {
         };
         // An earlier rebuild may have lost that cut, so that the survivor's is a second one.
         let may_have_cut_twice =
+            // mutant: recover_trusts_second_cut
             |shard: &GroupId| self.rebuilt_before.contains(shard) && has_child_from(*shard, 0);
         let accused = self.findings.values_mut();
         for finding in accused.filter(|it| it.fate == Some(TxnOutcome::HalfApplied)) {
@@ -498,6 +505,7 @@ impl LogScan {
                 finding.fate = Some(TxnOutcome::InDoubt);
             }
         }
+        // mutant: recover_vouches_for_child
         self.doubt_given_away();
         self.audit.findings = self.findings.into_values().collect();
         Ok(self.audit)
@@ -516,6 +524,7 @@ impl LogScan {
             let owners = successors(Some(heir), |&it| Some(self.slots.origin(it)?.parent));
             let was_rebuilt = owners
                 .take_while(|&it| it > self.shard)
+                // mutant: recover_forgets_emptied_child
                 .any(|it| self.rebuilt_before.contains(&it));
             heir != self.shard
                 && (has_no_survivor || was_rebuilt || self.lacks_handover(heir, request))
@@ -593,6 +602,7 @@ impl Intent {
             first_start: Some(self.first_start),
             id: self.id.as_deref().map(show),
             // Only the ID's own shard has looked for a receipt. Another cannot even tell if there is an ID.
+            // mutant: recover_denies_unseen_send
             may_be_resend: self.id.is_none(),
             writes: abridge(self.steps.iter().filter(|step| step.op.writes()).map(as_clause)),
             ..bare_finding(attempt, rebuilt, state)
@@ -608,6 +618,7 @@ fn may_revive(survivor: &TxnSummary, first_start: Timestamp, retry: Attempt) -> 
     let may_be_forgotten = first < retry && first_start < survivor.gc_threshold;
     may_be_forgotten
         || survivor.attempts.range(first.min(retry)..retry).any(|(attempt, state)| {
+            // mutant: recover_trace_of_attempt
             attempt.incarnation == retry.incarnation && *state != AttemptState::Refused
         })
 }

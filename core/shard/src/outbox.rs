@@ -74,6 +74,7 @@ impl Outbox {
     }
 
     pub fn has_committed(&self, batch: BatchId) -> bool {
+        // mutant: skip_only_held
         batch <= self.committed
     }
 
@@ -169,6 +170,7 @@ impl Outbox {
 
     pub fn send_after_round(&mut self, round: RoundId, batch: BatchId, effect: Effect) {
         if round <= self.rounds_confirmed {
+            // mutant: vouched_waits
             return self.send_after(batch, effect);
         }
         self.expedite(batch);
@@ -216,6 +218,7 @@ impl Outbox {
                 if let Effect::Reply { message, .. } = effect
                     && let ToCoordinator::Prepared { result: Ok(done), .. } = message
                 {
+                    // mutant: skip_raises_prepared
                     done.at = done.at.max(self.highest_read);
                 }
             }

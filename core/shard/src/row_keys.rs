@@ -400,6 +400,7 @@ pub fn made_at(id: &[u8]) -> Option<UnixMillis> {
     let number = |group: &[u8]| group.iter().fold(0, |all, it| all << 4 | i64::from(digit(it)));
     // The form is `tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx`.
     let fits = [uuid[8], uuid[13], uuid[14], uuid[18], uuid[23]] == *b"--7--"
+        // mutant: uuid_variant
         && matches!(digit(&uuid[19]), 8..=11)
         && is_hex(&uuid[..8])
         && is_hex(&uuid[9..13])

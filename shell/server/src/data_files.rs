@@ -253,6 +253,7 @@ impl DataFiles {
 /// Why the directory of a decommissioned node may still be needed, if it may.
 fn reason_to_keep(dir: &Path) -> Result<Option<String>> {
     // The quarantine is listed first, since a set may be moving from there to what is set aside.
+    // mutant: decommissioned_quarantine
     let uncleared = quarantine::list(dir)?.pop();
     if let Some(file) = storage::set_aside::list(dir)?.first() {
         return Ok(Some(format!("{} {HOLDS_LOST_WRITES}", file.display())));

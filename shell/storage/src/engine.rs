@@ -110,6 +110,7 @@ impl Engine {
             scrubbed: Default::default(),
         };
         let (newest, synced) = (engine.newest_table()?, directory.watermarks().table);
+        // mutant: engine_witness
         if newest < synced {
             let detail = format!("the engine ends at table {newest}, but {synced} was synced");
             return Err(OpenError::Damaged(detail));

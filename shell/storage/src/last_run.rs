@@ -47,6 +47,7 @@ impl Disk {
     /// A ticket takes the place of the evidence. With both, the node could go on by its evidence, and a
     /// copy of the disk as it is now could later go on by the ticket.
     pub fn seal_on_close(&self, run: LastRun, ticket: Option<RebootTicket>) {
+        // mutant: ticket_keeps_evidence
         let ticket = ticket.filter(|_| self.discard_evidence().is_ok());
         _ = self.shared.seal.set((run, ticket));
     }

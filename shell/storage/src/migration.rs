@@ -62,6 +62,7 @@ enum Record {
 pub(crate) fn open(config: &Config) -> Result<Directory, OpenError> {
     let is_known = |format| format == FORMAT || STEPS.iter().any(|step| step.0 == format);
     let mut directory = Directory::open(&config.dir, is_known)?;
+    // mutant: migration_finished
     finish(config, &directory)?;
     let found = directory.format();
     if found == FORMAT {

@@ -38,6 +38,7 @@ pub(crate) fn recover(
     space.check();
     let files = |access| Files::new(config, space.clone(), notifier.clone(), access);
 
+    // mutant: check_first
     if !directory.is_new() {
         let (_, writer, _) = log::recover(config, &directory, files(Access::ReadOnly))?;
         let engine = Engine::open(config, &directory, space.clone(), Access::ReadOnly)?;

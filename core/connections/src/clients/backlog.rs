@@ -106,8 +106,10 @@ impl Backlog {
     /// Whether its client is being refused, has had its time to fall quiet, and can safely be made to connect again.
     pub fn is_endless(&self, session: &Session) -> bool {
         let is_like_one_pipeline = self.full_looks > 0 && self.bytes_out <= UNREAD_REPLY_BYTES;
+        // mutant: backlog_is_never_endless
         self.looks >= PATIENT_LOOKS
             && session.has_refused_stale_input()
+            // mutant: backlog_cuts_pipeline
             && (session.may_be_cut_short() || session.repeats_only_values() && !is_like_one_pipeline)
             && !self.has_untaken_replies
             // Such a library would send the rest of a backlog on its next connection, where it passes for new.
@@ -130,6 +132,7 @@ impl Backlog {
             // A sender may stop short of the window's end, and may take half a window for its segment.
             return bytes == 0 || bytes < inflow().window / 4;
         }
+        // mutant: backlog_in_full_segments
         self.quiet_looks >= QUIET_LOOKS
             && session.is_between_commands()
             && !inflow().is_within_record

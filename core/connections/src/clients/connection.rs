@@ -127,6 +127,7 @@ impl<S: Stream> Connection<S> {
     /// Whether it would soon be [at rest](Connection::is_at_rest), if it were not read and its calls were answered.
     pub fn may_move(&self) -> bool {
         self.session.may_change_workers()
+            // mutant: move_publisher
             && !(self.ended || self.is_backed_up || self.has_large_page || self.has_published)
             && (self.backlog.is_none() && self.departure.is_none() && self.arriving.is_none())
             && !(self.wire.has_spooled_input() || self.wire.has_spooled_output())
@@ -178,6 +179,7 @@ impl<S: Stream> Connection<S> {
             self.session.refuse_input();
             return None;
         }
+        // mutant: stalled_input_is_left
         self.excess = Excess::Spooled;
         must_refuse.then(|| self.after_last_write(LONG_STALL))
     }

@@ -32,6 +32,8 @@ impl Departure {
     pub fn may_end(&self, silence: Duration, session: &Session) -> bool {
         let is_quiet = silence >= QUIET && self.looks >= GRACE_LOOKS;
         let is_safe = session.may_be_cut_short() || session.may_multiplex();
+        // mutant: departure_cuts_pipeline
+        // mutant: departure_cuts_block
         session.can_be_left() && (is_quiet || session.is_shared() && is_safe)
     }
 

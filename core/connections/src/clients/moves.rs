@@ -60,6 +60,7 @@ impl ClientLoad {
     pub(super) fn begin_survey(&self, worker: u16, survey: Notice) {
         let mut moves = lock(&self.moves);
         moves.surveys += 1;
+        // mutant: move_survey
         if moves.in_transit > 0 {
             coverage::reached("connections: a survey waits for a move");
             moves.held.push((worker, survey));
@@ -132,6 +133,7 @@ impl<S: Stream> Clients<S> {
     pub fn take_mover(&mut self, clock: Timestamp, now: Instant) -> Option<Mover<S>> {
         let Move { key, to, deadline } = self.moving?;
         let connection = &mut self.connections[key];
+        // mutant: move_at_rest
         if connection.is_at_rest() && self.load.begin_transit() {
             return Some(self.release(key, to, clock));
         }
@@ -161,10 +163,12 @@ impl<S: Stream> Clients<S> {
         let key = self.next_key();
         connection.reseat(self.worker, key);
         connection.ended = self.closing;
+        // mutant: move_policy
         if !Arc::ptr_eq(&policy, &self.policy) {
             connection.session.change_policy(self.policy.clone());
         }
         self.connections.insert(connection);
+        // mutant: move_standstill
         if awake_at.is_some_and(|before| has_stood_still(now - before, MAX_SLEEP)) {
             self.note_standstill(key, awake_at, now);
         }

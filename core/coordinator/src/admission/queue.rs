@@ -44,6 +44,7 @@ impl AdmissionQueue {
     pub fn is_stale(&self, tuning: &Tuning, now: Instant) -> bool {
         self.independent > SHORT_QUEUE
             && self.requests.first().is_some_and(|it| now - it.arrived >= tuning.queue_timeout)
+            // mutant: burst_is_waited_out
             && self.requests.last().is_some_and(|it| now - it.arrived < tuning.ping_delay)
             && now - self.last_served < tuning.resend_timeout
             && now - self.moving_since >= tuning.queue_timeout

@@ -399,6 +399,7 @@ impl Coordinator {
             return;
         };
         let Some(id) = self.admission.note_key(key, task.is_read(), tuning, now) else { return };
+        // mutant: stalled_writer_is_a_fault
         if *has_stalled_writer {
             coverage::reached("readers gather behind a stalled intent");
             self.admission.note_stalled_writer(id, now);

@@ -113,6 +113,7 @@ impl Coordinator {
                 while let Some(other) = self.racers.pop(key) {
                     // The read may have been over before a later call was made.
                     let verdict =
+                        // mutant: shared_verdict_is_later
                         false_guard.as_deref().filter(|_| self.calls[other].serial < serial);
                     if !verdict.is_some_and(|guard| self.fail_if_it_has(other, guard, clock)) {
                         self.check_guard(other, Some(key), clock);

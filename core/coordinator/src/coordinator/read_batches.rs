@@ -426,6 +426,7 @@ impl Coordinator {
             }
             let outputs = outputs.by_ref().take(steps.into());
             let read = self.read_batches.sent[wave].reads.get_mut(usize::from(number));
+            // mutant: batch_ack
             let Some(read) = read.and_then(Option::as_mut).filter(|_| is_confirmed) else {
                 self.promote_member(wave, number);
                 let (outputs, lifetimes) =
@@ -532,6 +533,7 @@ impl Coordinator {
         let (mut task, wave) = (self.task_for(&mut read), &mut self.read_batches.sent[wave]);
         let request_id = wave.request_id.of_member(number);
         wave.promoted.push(request_id);
+        // mutant: batch_lifetimes
         task.resume_first_pass(request_id, read.expired);
         for batch in &wave.batches {
             let own = read.steps_on(batch.shard);

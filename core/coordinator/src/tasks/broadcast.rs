@@ -241,6 +241,7 @@ impl Broadcast {
             return self.finish_round(deadline, has_permit, context, clock);
         }
         if let Purpose::Relay(control) = &self.purpose
+            // mutant: order_raises_clock
             && control.raises_clock_to() > clock.reading()
         {
             coverage::reached("an order names a timestamp above its coordinator's clock");
@@ -258,12 +259,14 @@ impl Broadcast {
                 _ if self.holds_many_records() => tuning.leader_timeout,
                 _ => Duration::ZERO,
             };
+            // mutant: records_keep_their_turn
             if has_permit && silence < patience && !deadline.has_passed(now) {
                 return Progress::AwaitingMajority(shard);
             }
             if has_permit {
                 self.note_missed(false, &mut context.download, now);
             }
+            // mutant: records_wait_without_room
             return match self.leave_room() {
                 true => Progress::AwaitingLeader(shard),
                 false if silence < tuning.outage_timeout() => self.give_up(Answer::Overloaded),
@@ -283,6 +286,7 @@ impl Broadcast {
         if self.is_background_read() && !has_permit {
             return Progress::NeedsPermit(Resource::BackgroundReads, 1);
         }
+        // mutant: backup_pages_counted
         if let Some(mib) = self.backup_page_mib().filter(|_| !has_permit) {
             let all = context.tuning.backup_pages_mib;
             let cost = if context.are_backup_pages_late { all } else { mib.min(all) };
@@ -380,6 +384,7 @@ impl Broadcast {
         // It may be queueing for its permit again, and must not hold its page meanwhile.
         if self.awaited.is_empty() && self.backup_page_mib().is_some() {
             // A shard turns a request away at once, however slowly pages are coming.
+            // mutant: refusal_is_no_page
             if !self.responses.values().any(|it| matches!(it, ControlResponse::Full)) {
                 self.note_delay(context, now);
             } else if matches!(&self.purpose, Purpose::Relay(it) if it.backup_scan().is_some()) {
@@ -492,7 +497,9 @@ impl Broadcast {
                     Pin { id, at: id.0.issued_at, expired_through: None, shards: self.shards };
                 let highest = responses.try_fold(least, |pin, (_, response)| match response {
                     ControlResponse::Clock(clock, time) => Ok(Pin {
+                        // mutant: pin_asks_shards
                         at: pin.at.max(clock),
+                        // mutant: pin_sees_whole_expiry
                         expired_through: pin.expired_through.max(Some(time)),
                         ..pin
                     }),

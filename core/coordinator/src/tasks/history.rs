@@ -207,6 +207,7 @@ impl HistoryTask {
             }
             Round::Scan(cursor, ..)
                 if cursor.after >= Position::end_of(status.complete_after)
+                    // mutant: cursor_checks_past
                     && ![0, Cursor::UNCHECKED_PAST].contains(&cursor.past)
                     && cursor.past != pasts.at(cursor.after.at) =>
             {
@@ -350,6 +351,7 @@ fn first_cursor(
             (results.map(start).min()?, Some(time))
         }
     };
+    // mutant: start_passes_gap
     Some(Cursor { after: Position::end_of(at), cluster, past: 0, not_before })
 }
 
@@ -373,6 +375,7 @@ fn feed_page(
     for result in results {
         let (records, through) = records_of(result);
         parts.extend(records.into_iter().map(|record| record.part));
+        // mutant: feed_lowest_shard
         end = end.min(through);
     }
     parts.retain(|part| part.position <= end);

@@ -236,7 +236,9 @@ impl Read {
             _ => (self.lifetimes.is_torn(), self.lifetimes.expired),
         };
         // A key that an intent holds is seen after its time, and by itself it is half of nothing.
+        // mutant: read_sees_whole_expiry
         let is_torn = is_torn && !self.is_of_one_key();
+        // mutant: second_round
         if self.pass == ReadPass::First && self.newest > self.at {
             coverage::reached("a read takes a second pass");
             Some(ReadPass::Second)

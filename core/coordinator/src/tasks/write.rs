@@ -211,6 +211,7 @@ impl Write {
         }
         // A step has failed, and a read is finding out whether stale input was the cause.
         if let Some((_, read)) = &mut self.unproven_failure {
+            // mutant: failure_check_permit
             let progress = read.poll(deadline, has_permit, context, clock);
             return self.resolve_unproven_failure(progress, context);
         }
@@ -230,6 +231,7 @@ impl Write {
         if let Phase::Preparing { .. } = self.phase {
             // Never wait for a shard that may have no leader while holding keys on the others.
             let lost = |batch: &ShardBatch| batch.outputs.is_none() && context.is_lost(batch, now);
+            // mutant: let_go
             if is_out_of_time || self.participants().any(lost) {
                 coverage::reached("a Prepare goes unanswered");
                 self.abandon(context, now);
@@ -301,6 +303,8 @@ impl Write {
             // After a long wait for a lock, the anchor is silent only because nobody has asked it.
             let may_yet_answer = now - since < context.tuning.ping_delay + context.routes.grace
                 && context.reach(anchor, now);
+            // mutant: fresh_anchor
+            // mutant: ask_quiet_anchor
             if !may_yet_answer && !context.reach_recently_heard(anchor, now) {
                 coverage::reached("an anchor goes quiet before the Decide");
                 self.abandon(context, now);
@@ -309,6 +313,7 @@ impl Write {
             // Once the Decide has left, only the anchor can free the participants' keys.
             let since = earlier(since, context.tuning.majority_ttl)
                 .max(earlier(now, context.tuning.ping_delay));
+            // mutant: anchor_majority
             if self.shard_batches.batches.len() > 1 && !context.confirm_majority(anchor, since, now)
             {
                 coverage::reached("a Decide waits for its anchor to show a majority");
@@ -377,7 +382,9 @@ impl Write {
         let batches = &self.shard_batches.batches;
         let must_ask = batches.len() == 1 || self.idempotency_key.is_none();
         let mut is_ready = |shard| match must_ask {
+            // mutant: fresh_shards
             true => context.reach_recently_heard(shard, now),
+            // mutant: suspected_shards
             false => context.reach_unless_suspected(shard, now),
         };
         batches.iter().map(|batch| batch.shard).filter(|&shard| !is_ready(shard)).min()

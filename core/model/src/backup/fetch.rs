@@ -55,6 +55,7 @@ impl PageFetch {
 
     /// Returns all of the bytes, if this piece was the last.
     fn complete(&mut self, piece: &Piece) -> Option<Vec<u8>> {
+        // mutant: backup_piece_digest
         if self.whole != piece.whole {
             (self.whole, self.bytes) = (piece.whole, Vec::new());
         }

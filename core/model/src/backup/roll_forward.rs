@@ -192,6 +192,7 @@ impl ValueChange {
             (None, Some((value, at))) => (Some(value), at),
             (None, None) => (None, Timestamp(0)),
         };
+        // mutant: backup_adds_once
         let is_missed = |(lacking, _): &&(Timestamp, i128)| *lacking >= copied_at;
         if !self.adds.iter().all(|it| is_missed(&it)) {
             coverage::reached("backup: a page already has an add");

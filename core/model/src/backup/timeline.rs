@@ -77,6 +77,7 @@ impl Commit {
     /// Whether a restore to this time must not leave it out, if the first to be left out is dated `end`.
     fn is_due(&self, until: UnixMillis, end: UnixMillis) -> bool {
         match self.doubtful_from {
+            // mutant: doubtful_commit_hidden
             Some(from) => from <= until,
             None => (1..=until).contains(&self.earliest) && self.earliest + DISORDER_MILLIS < end,
         }

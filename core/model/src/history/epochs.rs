@@ -101,6 +101,7 @@ impl Seals {
     /// Returns whether the shard has all of these seals. If so, its latest stands for them from now on.
     #[must_use]
     pub fn confirm(&mut self, epochs: &[Epoch]) -> bool {
+        // mutant: backup_counts_seals
         let has = |seal: &Epoch| epochs.iter().any(|it| it.id == seal.id && it.seals >= seal.seals);
         let has_all = self.0.iter().all(has);
         if has_all {

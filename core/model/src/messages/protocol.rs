@@ -273,8 +273,11 @@ pub struct LeaderAck {
 impl LeaderAck {
     /// Whether this ack is the one that a leader has required, or is from a later incarnation.
     pub fn satisfies(self, required: LeaderAck) -> bool {
+        // mutant: ack_replica
         self.replica == required.replica
+            // mutant: voucher_term
             && self.term == required.term
+            // mutant: incarnation_read
             && self.incarnation >= required.incarnation
     }
 }

@@ -118,6 +118,7 @@ impl SyncCounts {
         let counts = SyncCounts { own: Mutex::new(own), opening_gap, ..SyncCounts::default() };
         counts.slot_for(node);
         let stored_counts = stored.counts.clone().into_iter().collect();
+        // mutant: told_loss_forgotten
         counts.recall(&Hearsay { counts: stored_counts, losses: stored.losses });
         counts
     }
@@ -254,6 +255,7 @@ impl SyncCounts {
         let sum = self.sum_of_heard();
         let is_due = !self.has_stored.swap(false, Relaxed) && sum != self.stored_sum.load(Relaxed);
         if is_due
+            // mutant: hearsay_unstored
             && self.keeps_hearsay.load(Relaxed)
             && store(Hearsay { counts: self.others().collect(), losses: self.losses() })
         {

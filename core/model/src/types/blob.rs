@@ -82,6 +82,7 @@ fn words_of(bytes: &[u8]) -> [u64; 3] {
         16.. => [word(0), word(8), last()],
         8.. => [word(0), last(), 0],
         4.. => [half(0) | half(length - 4), 0, 0],
+        // mutant: short_blob_middle_byte
         1.. => [byte(0) | byte(length / 2) | byte(length - 1), 0, 0],
         0 => [0; 3],
     }
@@ -147,6 +148,7 @@ impl PartialEq for Blob {
     #[inline]
     fn eq(&self, other: &Blob) -> bool {
         match (&self.0, &other.0) {
+            // mutant: short_blobs_ignore_length
             (Repr::Inline(ours), Repr::Inline(theirs)) => ours == theirs,
             (Repr::Shared(ours), Repr::Shared(theirs)) => ours == theirs,
             _ => false,

@@ -185,6 +185,7 @@ impl Clock {
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
         (self.own_wall, self.wall_after_input) = ((wall, now), wall);
         let was_narrow = self.agreed_wall.is_narrow();
+        // mutant: wall_time_agreed
         self.agreed_wall = self.witnesses.agree(wall, now);
         if was_narrow || self.agreed_wall.is_narrow() {
             self.last_agreement = now;
@@ -205,6 +206,7 @@ impl Clock {
     /// The same for a session, which has just read this node's `own` wall clock. If the clocks are further
     /// apart than a [told time](ToldTime) is passed on for, any choice could be behind one that was told.
     pub fn tell_time(&self, now: Instant, own: Timestamp) -> Option<Timestamp> {
+        // mutant: time_needs_close_clocks
         let agreed = Some(self.agreed_wall(now)).filter(|it| it.is_narrow())?;
         Some(self.told.tell(own.corrected(agreed.if_agreed()?), agreed.latest))
     }
@@ -248,6 +250,7 @@ impl Clock {
     #[inline]
     pub fn hear_wall(&mut self, theirs: Timestamp) {
         self.note_heard(theirs);
+        // mutant: sleep_unseen
         if theirs > self.latest_if_awake() {
             self.doubt = Some(self.reading).filter(|_| !self.witnesses.is_alone);
         }
@@ -265,6 +268,7 @@ impl Clock {
     #[inline]
     pub fn is_borne_out(&self, date: UnixMillis) -> bool {
         let limit = ((self.heard + DATE_MARGIN).0 / 1_000_000) as UnixMillis;
+        // mutant: leap_believed
         self.witnesses.is_alone || date.max(self.wall()) <= limit
     }
 
@@ -351,6 +355,7 @@ impl Clock {
         // Both of this node's clocks may have leapt since it was told.
         let sure = if self.witnesses.is_alone { elapsed } else { elapsed.min(MAX_AGE) };
         let earliest = if self.has_witness() { earliest + sure } else { earliest };
+        // mutant: shown_times_only
         let reached = if self.witnesses.is_alone { earliest } else { reached };
         Interval { reached, earliest, latest: latest + elapsed }
     }
@@ -367,6 +372,7 @@ impl Clock {
 
     /// No later wall time has come. Only this may say that something is still young.
     pub fn wall_limit(&self) -> UnixMillis {
+        // mutant: unanswered_doubt_forgotten
         if self.has_witness() && !self.is_doubt_unanswered() {
             self.wall()
         } else {
@@ -428,6 +434,7 @@ impl Clock {
 
     /// What it will read at `now`, if it observes nothing later first.
     pub fn reading_at(&self, now: Instant) -> Timestamp {
+        // mutant: clock_overtakes
         self.reading.max(self.base.0 + (now - self.base.1))
     }
 

@@ -150,6 +150,7 @@ impl Reading {
     /// while its monotonic clock stood still. Only a new reading can tell.
     fn is_fresh(&self, now: Instant, own: Timestamp) -> bool {
         let jump = distance(own, self.own_when_asked + (now - self.asked));
+        // mutant: readings_end_at_a_jump
         now - self.answered <= MAX_AGE && jump <= AGREEMENT
     }
 
@@ -205,6 +206,7 @@ impl Witnesses {
     pub(crate) fn predate_step(&self, own: Timestamp, now: Instant) -> bool {
         let is_older =
             |it: &Reading| own + SLACK > it.own_when_asked + (now - it.asked) + DATE_MARGIN;
+        // mutant: step_believed
         !self.is_alone && self.readings.iter().any(|it| it.is_fresh(now, own) && is_older(it))
     }
 
@@ -245,6 +247,7 @@ impl Witnesses {
 
     /// Whether only nodes on this machine answer. They may be a shard's majority, which must serve.
     pub fn are_all_on_this_machine(&self) -> bool {
+        // mutant: majority_on_one_machine
         self.companion.is_some()
     }
 
@@ -276,6 +279,7 @@ impl Witnesses {
                 passed = passed.max(Duration::from_nanos(own.0.saturating_sub(own_then.0)));
             }
             // Only the latest end moves on by this node's clocks, so nothing more grows old.
+            // mutant: nothing_ages_unconfirmed
             let reached = if has_jumped { Timestamp(0) } else { time.reached };
             Interval { latest: own.max(time.latest + passed), ..Interval::exactly(reached) }
         })
@@ -293,11 +297,13 @@ impl Witnesses {
             not_ahead += usize::from(clock.latest <= date + DATE_MARGIN);
             is_contradicted |= !clock.contains(own);
         }
+        // mutant: slow_answer_confirms
         is_contradicted && not_behind.min(not_ahead) <= count / 2
     }
 
     /// The earliest time that another clock has shown since this moment.
     pub(crate) fn least_shown_after(&self, mark: Mark) -> Option<Timestamp> {
+        // mutant: early_question_confirms
         let is_later = |it: &&Reading| it.stamp > mark.stamp && it.asked > mark.asked_after;
         self.readings.iter().chain(&self.companion).filter(is_later).map(|it| it.time).min()
     }
@@ -333,6 +339,7 @@ impl Witnesses {
         for times in [&mut reached, &mut earliest, &mut latest] {
             times[..count].sort_unstable();
         }
+        // mutant: earlier_of_two_clocks
         let (low, high) = ((count - 1) / 2, count / 2);
         let time =
             Interval { reached: reached[low], earliest: earliest[low], latest: latest[high] };

@@ -68,6 +68,7 @@ impl MetricsSampler {
         if let Some((.., asked)) = self.timed_write.take_if(|it| it.0 == group && it.1 <= write) {
             // A write that ends within the clock's reading is still a measurement. Without it a fast
             // disk would report nothing, and a slow neighbour could be compared with nobody.
+            // mutant: instant_sync_counts
             let seconds = (now - asked).max(Duration::from_micros(1)).as_secs_f64();
             self.sync_seconds.0 += seconds;
             self.sync_seconds.1 += seconds * seconds;

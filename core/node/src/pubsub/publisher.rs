@@ -240,12 +240,14 @@ impl Publisher {
         {
             self.waiting_bytes -= size(&ops);
             let has_succeeded = match &answer {
+                // mutant: publish_once
                 Answer::Final(Outcome::Committed { memo, .. }) => *memo == own,
                 Answer::Snapshot { outputs, .. } => {
                     !outputs.iter().any(|it| matches!(it, Output::Failed(_)))
                 }
                 _ => false,
             };
+            // mutant: publish_after_success
             if has_succeeded {
                 return self.enqueue(ticket, ops, Some(answer), begun, router);
             }

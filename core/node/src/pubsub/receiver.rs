@@ -123,6 +123,7 @@ impl Receiver {
         latest.checks_left = SILENT_CHECKS;
         self.check_at.get_or_insert(now + heartbeat_interval(self.nodes));
         if id.number > latest.number {
+            // mutant: gap_closes_subscribers
             if let Some((_, millis)) = unconfirmed.filter(|&(number, _)| number > latest.number) {
                 coverage::reached("a node has missed a published message");
                 let age = u64::from(millis) * 1_000_000;

@@ -188,6 +188,7 @@ impl LeaderState {
     /// Starts to serve, or else waits for the clock to reach the predecessor's read-timestamp bound.
     fn succeed(&mut self, standby: Box<Standby>, ctx: &mut WorkerContext) -> Result<(), Malformed> {
         let wait = standby.wait_to_succeed(&mut ctx.router.clock);
+        // mutant: successor_leaps
         self.machine = if wait.is_zero() {
             let mut leader = Leader::succeed(*standby, ctx.seeds.u64(..), &mut ctx.router.clock)?;
             leader.note_stranded(&std::mem::take(&mut self.stranded));

@@ -93,6 +93,7 @@ impl Replica {
         if !rebuild.is_vouched_for() {
             leader.note_rebuilt(rebuild.term, &ctx.router.clock);
         }
+        // mutant: handover_takes_found_commits
         leader.amend_handover(&rebuild.commits);
         for (attempt, commit) in rebuild.commits.iter().cloned() {
             leader.replay_commit(attempt, commit, &mut ctx.router.clock);

@@ -44,6 +44,7 @@ impl LostWrites {
         // A member that has been replaced has no disk any more, and so has heard of nothing.
         let roles = map.members.values().map(|member| member.role);
         let mut present = roles.filter(|role| matches!(role, Role::Active | Role::Leaving));
+        // mutant: bystanders_ignored
         self.has_bystanders = present.nth(ALL_ARE_WITNESSES).is_some();
     }
 
@@ -54,6 +55,7 @@ impl LostWrites {
             Body::RecoveryRequest { .. } => false,
             _ => return,
         };
+        // mutant: lost_write_still_witness
         if self.is_any_lost(group) {
             raft.note_lost_write(is_from_current_disk, self.has_bystanders);
         }
@@ -64,6 +66,7 @@ impl LostWrites {
         // The map knows which later runs took part in a shard. One that it refused was an old disk's.
         (has_lost(LostWrite::UpToLastRun)
             || has_lost(LostWrite::InLaterRun) && !self.is_run_witnessed)
+            // mutant: lost_writes_unheeded
             && !self.is_accepted
     }
 }

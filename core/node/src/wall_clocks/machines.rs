@@ -89,6 +89,7 @@ impl Machines {
         let share_kernel =
             self.kernels.get(&one).is_some_and(|it| self.kernels.get(&other) == Some(it));
         self.places.get(&one) == self.places.get(&other)
+            // mutant: one_vote_for_each_machine
             || share_kernel && self.has_several_kernels()
     }
 

@@ -18,6 +18,7 @@ impl Worker {
         if self.fence.rejects(&envelope, &mut ctx.router) {
             return;
         }
+        // mutant: absurd_message
         if !ctx.router.clock.accepts(envelope.latest_timestamp()) {
             ctx.router.counters.dropped += 1;
             return;

@@ -49,6 +49,7 @@ impl Agent {
         let history = record.map.as_ref().map(|map| map.lineage.current());
         match fenced_in {
             _ if record.declared_lost => {}
+            // mutant: other_history_kept
             Some(lineage) if history.is_none_or(|it| lineage.includes(it)) => {
                 coverage::reached("placement: a node learns that it was fenced");
                 self.stop(Stop::Fenced(cluster));
@@ -153,6 +154,7 @@ impl Agent {
         self.conclude_init(Some(Outcome::Refused(bootstrap::ALREADY_FORMED.into())), now);
         let role = map.members.get(&self.out.me.id).map(|me| me.role);
         let required = map.cluster_version().required;
+        // mutant: older_node_takes_the_map
         if required > self.heartbeater.release.speaks {
             coverage::reached("placement: a map requires a newer release");
             self.stop(Stop::OldRelease(required));

@@ -131,6 +131,7 @@ impl<'a> ClusterLoad<'a> {
                     cluster_load.is_unfit(group, *it)
                         || cluster_load.node_load(it.node()).disk_damaged
                 };
+                // mutant: failing_copy_not_counted
                 if !new_replicas.clone().any(is_failing) {
                     new_replicas.for_each(|it| cluster_load.count_copy(state.leader, it.node()));
                 }
@@ -219,6 +220,7 @@ impl<'a> ClusterLoad<'a> {
     pub fn has_space(&self, node_load: &NodeLoad, group: GroupId, percent: u8) -> bool {
         let needed = i128::from(self.liveness.size(group, self.now)) * i128::from(percent) / 100;
         node_load.full_for.is_none()
+            // mutant: moves_must_fit
             && needed + node_load.incoming_bytes.max(0) <= node_load.room.into()
     }
 

@@ -314,6 +314,7 @@ impl Liveness {
 
     /// Whether the leader's last report of a group must describe a time after this replica was lost.
     pub fn is_report_after_loss(&self, state: &GroupState, lost: ReplicaId) -> bool {
+        // mutant: damaged_newcomer
         state.heard_at - self.node(lost.node()).lost_changed >= self.tuning.report_interval * 2
     }
 
@@ -334,6 +335,7 @@ impl Liveness {
 
     /// Whether `occupant`'s last report is from after `other` joined, and not just very late.
     pub fn has_heard_of(&self, occupant: NodeId, other: NodeId) -> bool {
+        // mutant: late_report_keeps_address
         self.node(occupant).version >= self.node(other).listed_in
     }
 
@@ -352,6 +354,7 @@ impl Liveness {
 impl NodeState {
     /// Whether another process of this node has synced more than this one found when it started.
     pub fn is_ahead_of(&self, incarnation: u64, boot_sync_seq: u64) -> bool {
+        // mutant: old_mark
         incarnation != self.sync_seq.incarnation && boot_sync_seq < self.sync_seq.synced
     }
 

@@ -29,6 +29,7 @@ impl Planner {
     /// The tuning by which silent nodes are judged in this round.
     pub(super) fn repair_tuning(&self) -> Tuning {
         match self.map_store.draft().maintenance() {
+            // mutant: dead_during_maintenance
             Some(_) => Tuning { dead_timeout: Duration::MAX, ..self.tuning.clone() },
             None => self.tuning.clone(),
         }

@@ -103,8 +103,10 @@ pub(super) fn candidates<'a>(
     // The group is a voter short meanwhile, so it gives up one at a time.
     let yields = move |held| {
         cluster_load.is_lost(group, held)
+            // mutant: damaged_replica_kept
             && is_held_without(cluster_load, group, held)
             && replacement_in_place(assignment).is_none()
+            // mutant: one_replica_a_node
             && (Some(held) == replaced || !assignment.target.contains(&held))
     };
     cluster_load.node_loads.iter().filter(move |node_load| {
@@ -155,6 +157,7 @@ pub(super) fn start_move(
         assignment.generation += 1;
         assignment.target.push(ReplicaId::new(to, assignment.generation));
         let is_second = from.is_none() || assignment.defers_promotion;
+        // mutant: second_replica_deferred
         assignment.defers_promotion = assignment.target.len() == 2 && is_second;
     });
 }

@@ -130,6 +130,7 @@ pub(super) fn repair(
                 {
                     coverage::reached("placement: a move is called off");
                     withdraw(cluster_load, map_store, group, replaced, Some(restorable_voter));
+                    // mutant: addition_called_off
                 } else if is_pure_addition(cluster_load, group, assignment, replaced) {
                     coverage::reached("placement: an addition is called off");
                     withdraw(cluster_load, map_store, group, replaced, None);
@@ -298,6 +299,7 @@ fn restorable_voter(
         && !matches!(cluster_load.node_load(replaced.node()).role, Role::Active | Role::Leaving)
         && 2 * assignment.target.iter().filter(lags).count() >= assignment.target.len();
     let is_needed_again = |replica| {
+        // mutant: map_shrinks_onto_lost_voter
         is_stuck && leading.caught_up.contains(&replica) && !cluster_load.is_unfit(group, replica)
     };
     let never_voted = !membership.voters.contains(&replaced) && membership.outgoing.is_empty();

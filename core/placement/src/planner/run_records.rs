@@ -54,6 +54,7 @@ impl RunRecords {
         &RunRequest { run, ref earlier, .. }: &RunRequest,
     ) -> bool {
         let latest = self.latest.entry(node).or_insert(RunRecord { run, has_predecessor: false });
+        // mutant: run_not_swapped
         let is_current = latest.run == run || earlier.contains(&latest.run);
         let answer = if is_current {
             let has_predecessor = latest.has_predecessor || latest.run != run;

@@ -14,6 +14,7 @@ impl Planner {
         let version = self.map_store.draft().cluster_version();
         let speaks =
             |node| self.liveness.is_reporting(node, now) && self.liveness.node(node).speaks >= to;
+        // mutant: finalize_with_an_older_node
         if to > version.required && self.remaining_members().all(speaks) {
             let version = ClusterVersion { required: to, ..version };
             self.map_store.set_property(Property::ClusterVersion(version));
@@ -24,6 +25,7 @@ impl Planner {
     pub(super) fn activate_version(&mut self) {
         let ClusterVersion { required, active } = self.map_store.draft().cluster_version();
         let has_saved = |node| self.liveness.node(node).requires >= required;
+        // mutant: active_before_saved
         if active < required && self.remaining_members().all(has_saved) {
             coverage::reached("placement: the cluster version rises");
             self.map_store.set_property(Property::ClusterVersion(ClusterVersion::at(required)));

@@ -106,6 +106,7 @@ pub(super) fn choose(
             let is_vouched_for = takes_trust
                 && assignment.rebuild.as_ref().is_none_or(Rebuild::is_vouched_for)
                 && !trusts(DiskDoubt::RolledBack);
+            // mutant: copy_marks_cut
             let copy_mark = if trusts(DiskDoubt::Copied) { Cut::TRUSTED_COPY } else { 0 };
             Rebuild {
                 source,
@@ -132,6 +133,7 @@ pub(super) fn choose(
             };
             let mut kept: Vec<_> = survivors.iter().filter(is_sound).map(|it| it.replica).collect();
             kept.sort_by_key(|replica| !assignment.target.contains(replica));
+            // mutant: rebuild_keeps_survivors
             kept.truncate(REPLICAS - 1);
             planned
                 .insert(group, GroupPlan { generations, rebuild, is_source_diverged, last, kept });
@@ -147,6 +149,7 @@ fn has_lost_majority(
     poll: &Poll,
 ) -> bool {
     state.leader.is_none()
+        // mutant: recover_majority
         && !survivors
             .iter()
             .any(|it| is_voter(it) && has_support(it, survivors, |it| it.votes_from))
@@ -224,6 +227,7 @@ fn is_being_rebuilt(assignment: &Assignment, survivors: &[&Survivor], poll: &Pol
 /// Logs compare as in an election: by last term, and then by length. A learner's is as good as any.
 fn most_up_to_date(survivors: &[&Survivor]) -> Option<ReplicaId> {
     let usable = survivors.iter().filter(|survivor| survivor.transactions.is_some());
+    // mutant: recover_best
     usable.max_by_key(|it| (it.last, it.votes_from.is_some())).map(|best| best.replica)
 }
 
@@ -249,6 +253,7 @@ pub(super) fn share_commits(plan: &mut RecoveryPlan, audits: &BTreeMap<GroupId, 
     let findings =
         audits.iter().flat_map(|(&shard, it)| it.findings.iter().map(move |it| (shard, it)));
     let intents = findings.filter(|(_, it)| {
+        // mutant: shared_commit
         it.state == PartState::Pending && !it.writes.is_empty() && it.id.is_none()
     });
     let shared = intents.filter_map(|(shard, it)| {
@@ -264,6 +269,7 @@ pub(super) fn commits_intent(plan: &RecoveryPlan, shard: GroupId, attempt: Attem
     let has_commit =
         |rebuild: &Rebuild| rebuild.commits.binary_search_by_key(&attempt, |it| it.0).is_ok();
     match plan.groups.get(&shard).and_then(|it| it.rebuild.as_ref()) {
+        // mutant: own_commit_is_listed
         Some(own) => has_commit(own),
         None => rebuilds(plan).any(|(_, it)| has_commit(it)),
     }
@@ -304,6 +310,7 @@ pub(super) fn suspend_doubtful_users(
                 && report.replicas.iter().all(|it| it.doubt != Some(DiskDoubt::RolledBack))
         })
     };
+    // mutant: trust_suspends_users
     if map_founder(plan).is_some() && !map.has_witness_of_users(is_current) {
         plan.users = map.users.without_all_but(user).map(Arc::new);
     }
@@ -366,6 +373,7 @@ pub(super) fn add_cut(cuts: &mut Vec<Cut>, cut: Cut) {
         // The proof that a tail never committed says nothing of an earlier cut's.
         let at = cuts[1..].iter().position(|next| !next.discards_tail()).unwrap_or(0);
         let earlier = cuts.remove(at);
+        // mutant: forgotten_cut
         cuts[at].last = cuts[at].last.min(earlier.last);
     }
 }

@@ -100,6 +100,7 @@ impl Poll {
             let named: Vec<_> = members.map(|member| member.profile.id).collect();
             let refusal = if named.is_empty() {
                 format!("no node is called {name}; see `tallyport status`")
+                // mutant: recover_alive
             } else if named.iter().all(|&node| self.has_answered(node)) {
                 format!("{name} is alive; name only nodes that are gone for good")
             } else {
@@ -111,6 +112,7 @@ impl Poll {
 
         let unnamed = self.nodes.iter().filter(|(id, it)| it.is_silent() && !lost.contains(id));
         let unnamed: Vec<_> = unnamed.map(|(id, _)| &*map.members[id].profile.client).collect();
+        // mutant: recover_unnamed
         if !unnamed.is_empty() {
             return Err(AdminAnswer::Refused(format!(
                 "no answer from {}; start every node that can be started, and add the others to --lost",

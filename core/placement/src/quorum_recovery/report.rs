@@ -82,6 +82,7 @@ fn merge_findings(
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
             // attempts may then fill each other's gaps, or may not.
+            // mutant: recover_two_attempts
             later.fate = TxnOutcome::InDoubt;
             later.id = later.id.or(earlier.id);
             later.rebuilt.extend(earlier.rebuilt);
@@ -114,6 +115,7 @@ fn describe_attempt(
     // An anchor that has the commit is in doubt only of a lost part, which no other shard completes.
     let may_lack_part =
         findings().any(|it| it.is_committed && it.fate == Some(TxnOutcome::InDoubt));
+    // mutant: recover_survivors_retry
     let is_applied_retry = follows_listed
         && findings().any(|it| matches!(it.state, PartState::Applied | PartState::SplitAway));
     let fates = findings().filter_map(|finding| finding.fate);

@@ -59,6 +59,7 @@ impl StaleCuts {
                     None => questions.push((child, replica.node(), Inspection::CopySession)),
                 }
             }
+            // mutant: recover_stale_cut
             if !is_stale {
                 continue;
             }
@@ -111,8 +112,10 @@ fn unfinished_replicas(
 /// Whether a child's session proves that the cut in a log which ends at `last` never committed. One of a later
 /// generation does not, since the rebuild that began that generation may have lost a cut that had.
 fn disproves_cut(session: Session, last: Position) -> bool {
+    // mutant: recover_cut_of_same_term
     session.term > last.term
         && !session.follows_cut()
+        // mutant: recover_cut_before_rebuild
         && session.term / TERMS_PER_GENERATION == last.term / TERMS_PER_GENERATION
 }
 

@@ -98,6 +98,7 @@ impl Trust {
     pub fn inherited_word(record: &Record, disk: &Recovered) -> Option<StoredWord> {
         let is_held =
             disk.replicas.iter().any(|it| it.record.vote == Some(ReplicaRecord::VOTE_FOR_REBUILD));
+        // mutant: word_outlasts_reboot
         let word = record.notes.word.clone().filter(|it| it.evidence == disk.evidence.id)?;
         let mut fenced = record.map.iter().flat_map(|map| fenced_holders(map));
         (is_held || fenced.any(|it| !word.fenced_earlier.contains(&it))).then_some(word)
@@ -178,6 +179,7 @@ impl Trust {
                 normal == node.replicas().count()
                     && normal + node.lost.len() >= map.replicas_on(out.me.id).count()
             };
+            // mutant: flag_spares_old_disk
             self.word.take_if(|word| node.doubt() > word.despite || has_settled());
             // A restart makes the run unrecorded, which passes.
             let is_void =
@@ -297,6 +299,7 @@ impl Attempt {
         let must_hold = |group| self.fencing.as_ref().is_some_and(|it| it.held.contains(&group));
         let groups = run.summarize(map, must_hold, false, out)?;
         let short = plan::short_of_trusted_disks(map, &groups, &run.survivors, &run.poll);
+        // mutant: trust_needs_majority
         if !short.is_empty() {
             return Ok(Some(what_is_missing(&short, map, run)));
         }
@@ -306,6 +309,7 @@ impl Attempt {
             coverage::reached("placement: trusted disks are a majority of every group");
             // An interrupted attempt may have left some survivors without a fence that this node has.
             let nodes = absent.into_iter().chain(fenced_holders(map));
+            // mutant: trust_fences_first
             let awaited = run.poll.live_nodes().into_iter().collect();
             let held = plan::rebuilds(&plan).map(|(group, _)| group).collect();
             self.fencing = Some(Fencing { nodes: nodes.collect(), awaited, held });

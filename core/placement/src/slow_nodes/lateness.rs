@@ -107,6 +107,7 @@ pub fn lateness(
     padded: bool,
 ) -> Option<Slowness> {
     // Moving the leaders of a node that works flat out would only overload another.
+    // mutant: busy_is_not_slow
     if others.is_empty() || sample.metrics.saturated {
         return None;
     }

@@ -98,6 +98,7 @@ impl SlowState {
         let count = suspicions.clone().count();
         let is_widespread = 2 * count >= self.suspicion_reports.len();
         let mut counted = suspicions.filter(|it| is_widespread || it.cause == Cause::Disk);
+        // mutant: one_suspicion
         counted.next().filter(|_| counted.next().is_some())
     }
 
@@ -107,6 +108,7 @@ impl SlowState {
             Some((last, ended))
                 if now - ended < RELAPSE_INTERVAL && is_alike(last.slowness.cause) =>
             {
+                // mutant: hold_down_doubles
                 (last.hold_down * 2).min(LONGEST_HOLD_DOWN)
             }
             _ => FIRST_HOLD_DOWN,

@@ -157,6 +157,7 @@ impl Bootstrap {
             return None;
         }
         match node.bootstrap_state {
+            // mutant: init_member
             BootstrapState::Member => return Some(Outcome::Refused(ALREADY_FORMED.into())),
             // Of two that meet, one gives way, and the other waits for it to.
             BootstrapState::Founding if node.profile.id < out.me.id => {
@@ -182,6 +183,7 @@ impl Bootstrap {
         }
         let enough = usize::from(self.wanted.nodes);
         if attempt.addresses.len() >= enough
+            // mutant: init_silent
             && attempt.silent().next().is_none()
             && attempt.found().len() >= enough
         {
@@ -217,6 +219,7 @@ impl Bootstrap {
 
     pub fn claimed(&mut self, node: NodeId, granted: bool, now: Instant, out: &Outbox) {
         let Some(unclaimed) = &mut self.attempt.unclaimed else { return };
+        // mutant: init_claims
         if granted {
             unclaimed.remove(&node);
         } else if unclaimed.contains(&node) {

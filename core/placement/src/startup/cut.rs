@@ -78,6 +78,7 @@ pub(super) fn check(copies: &BTreeMap<NodeId, &Provenance>) -> Result<(), Doubt>
     }
     let mut runs = BTreeMap::<NodeId, &LastRun>::new();
     for (&node, copy) in copies {
+        // mutant: cut_unsealed
         let sealed = copy.last_run.as_ref().filter(|run| run.seal.is_some());
         runs.insert(node, sealed.ok_or(Doubt::NotStopped(node))?);
     }
@@ -87,6 +88,7 @@ pub(super) fn check(copies: &BTreeMap<NodeId, &Provenance>) -> Result<(), Doubt>
     for (&hearer, run) in &runs {
         for (&node, &heard) in &run.heard {
             match runs.get(&node) {
+                // mutant: cut_ran_again
                 Some(last) if heard > last.number => return Err(Doubt::RanAgain(node)),
                 Some(last) if heard == last.number => {
                     links.entry(hearer).or_default().push(node);

@@ -94,6 +94,7 @@ impl Discovery {
             });
             if let Some((&next, _)) = in_turn.next() {
                 self.last_in_turn = Some(next);
+                // mutant: greets_in_turn
                 out.send(next, hello.clone());
             }
         }

@@ -119,6 +119,7 @@ impl RebootTickets {
             (TicketMessage::Redeem { run, id }, _) => {
                 let issued = self.issued.get_mut(&from).filter(|issued| issued.id == id);
                 let is_honoured =
+                    // mutant: ticket_reused
                     issued.is_some_and(|it| *it.redeemed_by.get_or_insert(run) == run);
                 out.send(from, Message::Ticket(TicketMessage::Redeemed { run, is_honoured }));
             }

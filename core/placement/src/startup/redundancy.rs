@@ -117,14 +117,17 @@ impl RedundancyCheck {
             if !cuts.is_empty() {
                 cuts.by_shard.insert(GroupId(map.planned_shards()), vec![Cut::NO_SHARD]);
             }
+            // mutant: quarantine_kept
             if redundancy >= enough {
                 self.quarantined.retain(|&other| other != cluster);
                 out.effects.push(Effect::DeleteQuarantined(cluster, cuts));
+                // mutant: quarantine_late_alarm
             } else if self.compared_with.as_ref() != Some(&cuts) {
                 self.compared_with = Some(cuts.clone());
                 out.effects.push(Effect::CompareQuarantined(cluster, cuts));
             }
         }
+        // mutant: set_aside_on_majority
         (redundancy >= Redundancy::Majority && self.condition != DiskCondition::Sound)
             .then_some(Stop::Replaceable(cluster))
     }
@@ -142,6 +145,7 @@ pub(crate) fn concerns(
         node.is_some_and(|node| map.members.contains_key(&node))
             || map.members.values().any(|member| member.profile.peer == address)
     };
+    // mutant: own_cluster_only
     cluster.map_or_else(is_member, |cluster| cluster == map.cluster)
 }
 

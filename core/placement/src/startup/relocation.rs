@@ -151,6 +151,7 @@ impl Relocation {
                     Ordering::Equal => {}
                 }
             }
+            // mutant: moved_same_map/2
             Message::Map(map) if self.is_newer(&map) => {
                 coverage::reached("placement: a node that has moved is given a newer map");
                 (self.record.map, self.map) = (Some(map.clone()), map);
@@ -163,6 +164,7 @@ impl Relocation {
             Message::Unmoved { cluster } if cluster == ours => {
                 self.answered = Some((self.answered.map_or(now, |(first, _)| first), now));
             }
+            // mutant: copy_refused
             Message::NameInUse { asker } if asker == out.me.id => {
                 coverage::reached("placement: a copy finds its original running");
                 self.record.duplicate_at = Some(out.me.peer.clone());
@@ -246,6 +248,7 @@ impl Relocation {
     fn agreed_id(&self) -> Option<ClusterId> {
         let members = self.map.members.iter();
         let present = members.filter(|(_, it)| matches!(it.role, Role::Active | Role::Leaving));
+        // mutant: moved_same_map
         let agreeing = |node| self.moved.get(node).filter(|it| it.map_version == self.map.version);
         let all: BTreeMap<_, _> =
             present.map(|(node, _)| Some((*node, agreeing(node)?))).collect::<Option<_>>()?;

@@ -171,6 +171,7 @@ impl RunRecorder {
         }
         if std::mem::take(&mut self.is_awaited) {
             out.effects.push(Effect::Run(RunStatus::Recorded));
+            // mutant: seal_without_record
             let sealed = self.sealed_evidence.filter(|_| has_predecessor);
             out.effects.extend(sealed.map(|evidence| Effect::Run(RunStatus::Sealed(evidence))));
         }
@@ -191,6 +192,7 @@ impl RunRecorder {
 
     /// If the map recorded a run that a crash then took off the disk, it would refuse that disk.
     fn is_durable(&self, store: &LocalMapStore) -> bool {
+        // mutant: run_not_durable
         store.durable_run() == Some(self.run)
     }
 }

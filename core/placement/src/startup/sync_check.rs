@@ -248,7 +248,10 @@ impl SyncCheck {
         }
         let Some(map) = self.map.as_ref().filter(|_| !self.is_settled(peer)) else { return };
         let groups = || map.replicas_on(peer).map(|(group, _)| group);
+        // mutant: sync_counts_unasked
+        // mutant: sync_counts_of_neighbours
         let (mut count, mut commits) = (self.counts.get(&peer).copied(), Vec::new());
+        // mutant: sync_commits_unasked
         if self.counts.is_empty() {
             commits.extend(groups().filter_map(|group| Some((group, self.logs.get(&group)?.0))));
         }
@@ -289,6 +292,7 @@ impl SyncCheck {
             (self.stage, self.next_round) = (Stage::Open, None);
             self.effects.push(Effect::Ended);
         } else if matches!(self.stage, Stage::Waiting(until) if now >= until) {
+            // mutant: sync_check_gives_up
             self.stage = Stage::Open;
         }
     }

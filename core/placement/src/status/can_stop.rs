@@ -25,9 +25,11 @@ pub(super) fn answer(chosen: &NodeSelector, map: &ShardMap, responses: &Response
     let is_outdated_by = |it: &&NodeReport| {
         it.version > map.version || it.version == map.version && it.stamp != map.stamp
     };
+    // mutant: can_stop_by_old_map
     if reports.iter().any(is_outdated_by) {
         return AdminAnswer::Waiting("the shard map is changing".into());
     }
+    // mutant: can_stop_beside_stopping
     stopping.extend(reports.iter().filter(|it| it.draining).map(|it| it.profile.id));
     let staying = reports.iter().copied().filter(|it| !stopping.contains(&it.profile.id));
     let staying: Vec<_> = staying.collect();
@@ -35,6 +37,7 @@ pub(super) fn answer(chosen: &NodeSelector, map: &ShardMap, responses: &Response
     let (summary, fit) = (StatusSummary::take(reports.iter().copied()), fit_replicas(&staying));
     let groups = map.groups.keys().copied();
     let stopped: Vec<_> =
+        // mutant: can_stop_without_map
         groups.filter(|&group| !keeps_majority(group, map, &summary, &fit)).collect();
     let objection = match stopped.is_empty() {
         true => link_without_relay(&staying),
@@ -70,6 +73,7 @@ fn select(
 fn fit_replicas(reports: &[&NodeReport]) -> HashSet<(GroupId, ReplicaId)> {
     let sound = reports.iter().filter(|it| it.accepted && !it.disk_full && !it.disk_damaged);
     let replicas = sound.flat_map(|report| &report.replicas);
+    // mutant: can_stop_beside_unverified
     let fit = replicas.filter(|it| it.participation == Participation::Normal && it.doubt.is_none());
     fit.map(|it| (it.group, it.replica)).collect()
 }
@@ -83,13 +87,17 @@ fn keeps_majority(
     let Some((_, leading)) = summary.leader(group) else { return false };
     let Membership { voters, outgoing, generation, .. } = &leading.membership;
     let assignment = &map.groups[&group];
+    // mutant: can_stop_beside_laggard
     let counts = |it: &&ReplicaId| fit.contains(&(group, **it)) && leading.caught_up.contains(it);
     let has_majority =
         |set: &Vec<ReplicaId>| set.is_empty() || set.iter().filter(counts).count() > set.len() / 2;
     // A move may end at any moment, so its target needs a majority too. A group that has yet to adopt
     // the map's target may be about to reach an earlier one, which nobody can name.
     leading.stall.is_none()
+        // mutant: can_stop_before_adoption
         && *generation == assignment.generation
+        // mutant: can_stop_ignores_target
+        // mutant: can_stop_ignores_outgoing
         && [voters, outgoing, &assignment.target].into_iter().all(has_majority)
 }
 

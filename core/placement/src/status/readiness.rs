@@ -63,6 +63,7 @@ impl ReadinessCheck {
         self.awaits_cluster =
             self.is_newcomer && !is_founder(map, self.me) && !matches!(own, Readiness::Behind(_));
         match (self.awaits_cluster, is_healthy) {
+            // mutant: ready_before_repair
             (false, _) | (true, Some(true)) => own,
             (true, _) => Readiness::Behind(
                 "new to the cluster, and waiting for every shard to have all of its replicas"
@@ -95,6 +96,7 @@ impl ReadinessCheck {
                     // One that is being replaced votes until its successor has been filled.
                     let Membership { voters, outgoing, .. } = &leading.membership;
                     let votes = voters.contains(&replica) || outgoing.contains(&replica);
+                    // mutant: ready_while_lagging
                     let has_caught_up = leading.caught_up.contains(&replica)
                         && participation(responses, group, replica) == Some(Participation::Normal);
                     behind += usize::from(votes && !has_caught_up);

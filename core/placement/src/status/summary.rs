@@ -29,6 +29,7 @@ impl<'a> StatusSummary<'a> {
     pub fn take(reports: impl Iterator<Item = &'a NodeReport> + Clone) -> StatusSummary<'a> {
         let unsound_nodes = reports
             .clone()
+            // mutant: damaged_not_counted
             .filter(|it| it.disk_full || it.disk_damaged || !it.accepted)
             .map(|it| it.profile.id)
             .collect();

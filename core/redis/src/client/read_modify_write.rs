@@ -497,6 +497,7 @@ impl ReadModifyWrite {
             let stops = |step: &Step| matches!(step.script_op(), Some(ScriptOp::Stop(_)));
             if let Some(place) = self.plan.steps[before..].iter().position(stops) {
                 self.plan.steps.truncate(before + place + 1);
+                // mutant: block_ends_at_failed_script
                 (self.done, self.copied) = (self.block.deferred.len(), self.block.plan.steps.len());
             }
         }

@@ -34,6 +34,7 @@ pub fn other_lister(client: &Client) -> OtherLister {
 /// Each command that lists or counts all keys asks this as it is compiled, alone, in a block or in a script.
 pub fn require_lister(plan: &Plan) -> Result {
     match &plan.read_phase.as_ref().ok_or(Error::Deferred)?.other_lister {
+        // mutant: every_master_lists
         None => Ok(()),
         Some(address) => Err(format!(
             "{REFUSAL}; connect with the client name {ONE_NODE_NAME}, or ask only {address} \

@@ -89,6 +89,7 @@ impl Plan {
         // A trial read makes a draw of its own, and nothing may rest on the transaction's being the same.
         let pops = |op: &Op| matches!(op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Draw { .. }));
         if let Some(read_phase) = &mut self.read_phase
+            // mutant: pop_draws_first
             && self.steps.iter().any(|step| pops(&step.op) && keys.contains(&step.key))
         {
             read_phase.draws_first = true;

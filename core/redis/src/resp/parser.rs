@@ -128,6 +128,7 @@ impl Parser {
     pub fn large_command(&self) -> Option<(usize, usize)> {
         let missing = match self.state {
             // Input that has not been parsed may finish this command, and hold many others.
+            // mutant: only_large_commands_shed
             _ if self.oversized.is_some() || !self.starved => return None,
             State::Body { length, .. } => (self.cursor + length).saturating_sub(self.buffer.len()),
             State::Length { .. } => 0,
@@ -222,6 +223,7 @@ impl Parser {
                 _ => break,
             };
             let end = start + usize::from(length);
+            // mutant: short_argument_ends
             if command.get(end..end + 2) != Some(b"\r\n") {
                 break;
             }

@@ -139,6 +139,7 @@ impl Arrivals {
     }
 
     pub fn is_stale(&self, read_at: Instant) -> bool {
+        // mutant: stale_input
         Some(read_at) <= self.stale_until
     }
 
@@ -204,6 +205,7 @@ impl Arrivals {
             (self.floor, self.run) = (self.floor.max(self.run_began), 0);
         }
         let needed = match self.has_write_without_id || !is_all_seen {
+            // mutant: slow_pipeline_outlasts_its_client
             true => 2 * PROMPT_RUN,
             false if self.has_failed => PROMPT_RUN,
             false => 0,

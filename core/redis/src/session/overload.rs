@@ -25,6 +25,7 @@ const LEAST_QUEUED: usize = 32;
 const OVERLAPS_OF_SHARED: u32 = 16;
 const OVERLAP_SPACING: Duration = Duration::from_millis(10);
 /// Client libraries gather a pipeline into larger pieces than this, which may end with whole commands.
+// mutant: pieces_pass_for_callers
 const SMALL_WRITE_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
@@ -75,6 +76,7 @@ impl Overload {
         let is_whole = bytes.ends_with(b"\r\n");
         let is_small = is_whole && std::mem::take(&mut self.piece_bytes) <= SMALL_WRITE_BYTES;
         if is_small && is_waiting && now >= self.next_overlap_at {
+            // mutant: fast_loader_passes_for_callers
             (self.overlaps, self.next_overlap_at) = (self.overlaps + 1, now + OVERLAP_SPACING);
         } else if !(is_small || self.is_behind || is_whole && self.is_shared()) {
             // The writes of many callers run together too, while the node is busy.

@@ -148,6 +148,7 @@ impl Pipeline {
             source,
             awaited: Some(awaited),
             is_plain,
+            // mutant: batch_watch_alone
             must_go_alone: batch::must_go_alone(steps),
             bytes: source.bytes + copies.sum::<usize>(),
             ..Entry::default()
@@ -183,6 +184,7 @@ impl Pipeline {
 
     /// Whether the node must tell the time before any more commands start.
     pub fn needs_time(&self, now: Instant) -> bool {
+        // mutant: lifetime_from_start
         self.timed > 0 && self.moment.is_none_or(|moment| moment.now < now)
     }
 
@@ -245,6 +247,7 @@ impl Pipeline {
             }
             let earlier = self.entry(earlier);
             // Two plain commands are in order already, and may share a batch.
+            // mutant: pipeline_key_order
             let must_wait = earlier.awaited.is_some() && !(is_plain && earlier.is_plain);
             if must_wait && earlier.dependents.last() != Some(&sequence) {
                 coverage::reached("a pipelined command waits for another on its key");
@@ -315,6 +318,7 @@ impl Pipeline {
         if sequence == self.first {
             self.write_replies(client);
         } else {
+            // mutant: pipeline_reply_order
             self.entry(sequence).reply = client.replies.take_back(before);
             self.reply_bytes += bytes;
         }

@@ -115,6 +115,7 @@ impl Session {
             // The refusals may end at any command, and no part of a block may then run without the rest.
             if block.open && (is(name, "exec") || is(name, "discard")) {
                 *block = Block::default();
+                // mutant: refused_block_runs_in_part
             } else if block.open || is(name, "multi") {
                 block.shed();
             } else if is(name, "watch") {

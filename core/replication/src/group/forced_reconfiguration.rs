@@ -82,11 +82,13 @@ impl Group {
 
     fn force_after(&mut self, term: u64, last_index: u64) {
         let is_usable = self.applier.has_rows();
+        // mutant: force_once
         if self.ctx.raft.term >= term || !is_usable {
             return;
         }
         coverage::reached("replication: forced to be the only voter");
         // The operator has accepted that this disk may be old, and no witness is left to ask.
+        // mutant: force_suspect
         self.disk_status = DiskStatus::Verified;
         self.is_rolled_back = false;
         self.settle_here();
@@ -105,6 +107,7 @@ impl Group {
         raft_log.commit_to(index);
         self.write(Discard::Nothing);
         // Like a claim, the new incarnation is recorded before anyone hears of it.
+        // mutant: unrecorded_rebuild
         self.writer.hold_messages();
         self.election_timer.campaign_soon();
         self.wants_turn = true;

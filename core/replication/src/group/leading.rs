@@ -163,6 +163,8 @@ impl Group {
             incarnation: self.incarnations.own(),
             term: ctx.raft.term,
         };
+        // mutant: incarnation_leader
+        // mutant: voucher_silent
         (!self.disk_status.is_silent() && !ctx.is_blank() && ctx.leader().is_some()).then_some(ack)
     }
 
@@ -175,6 +177,7 @@ impl Group {
         let replica = on_node.filter(is_prompt).map(|peer| peer.id).next()?;
         let incarnation = self.incarnations.known(replica);
         let ack = LeaderAck { replica, incarnation, term: leadership.term() };
+        // mutant: voucher_majority
         self.ctx.is_quorum_with(|id| id == replica).then_some(ack)
     }
 

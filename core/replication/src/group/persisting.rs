@@ -50,8 +50,10 @@ impl Group {
     /// Asks for one write of all that has changed, if anything has.
     pub(super) fn write(&mut self, discard: Discard) {
         let verification = || DiskVerification {
+            // mutant: evidence_unverified
             evidence: self.disk_status.is_current().then_some(self.evidence.id),
             incarnation: self.incarnations.own(),
+            // mutant: incarnation_recorded
             known: self.incarnations.highest().clone(),
             is_diverged: matches!(self.disk_status, DiskStatus::Diverged),
             is_rolled_back: self.is_rolled_back,
@@ -86,6 +88,7 @@ impl Group {
     /// make a majority with an original, and with none of the witnesses of its clone's claim.
     fn must_record_numbers_first(&self) -> bool {
         let next = || self.ctx.log().entry(self.applier.applied()?.index + 1);
+        // mutant: numbers_before_change
         !self.writer.are_numbers_durable()
             && next().is_some_and(|entry| entry.kind == EntryKind::Membership)
     }
@@ -94,6 +97,7 @@ impl Group {
         for step in ConfChange::decode(&self.ctx, body) {
             if let Some(leadership) = &mut self.leadership {
                 let before = self.ctx.membership.clone();
+                // mutant: joint_left_twice
                 leadership.left_joint = Some(before).filter(|before| !before.outgoing.is_empty());
             }
             if step.apply(&mut self.ctx) {
@@ -124,6 +128,7 @@ impl Group {
         self.applier.on_stored(index);
         let Some(leadership) = &mut self.leadership else { return };
         let stored = self.applier.stored();
+        // mutant: own_term
         if !leadership.is_ready() && leadership.is_ready_at(stored) {
             self.applier.warm_up = None;
             leadership.become_ready(&mut self.ctx, Effect::Elected);

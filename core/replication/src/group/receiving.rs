@@ -51,6 +51,7 @@ impl Group {
                 }
             }
             Body::Heartbeat { commit, .. }
+                // mutant: old_heartbeat
                 if disk_verification::has_forgotten(&self.ctx, term, commit) =>
             {
                 self.stop_as_old()
@@ -85,6 +86,7 @@ impl Group {
                 (request.log_term, request.index) = (last.term, last.index);
                 (request.commit_term, request.commit) = (commit.term, commit.index);
                 // This makes raft-rs consider the request although its leader is alive.
+                // mutant: slow_leader_deposed
                 if invited || self.slow_nodes.hosts_leader(&self.ctx) {
                     request.context = raft::CAMPAIGN_TRANSFER.into();
                 }

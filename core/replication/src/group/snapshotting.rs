@@ -54,6 +54,7 @@ impl Group {
         let ctx = &mut self.ctx;
         let Some(applied) = self.applier.applied() else { return };
         let Some(peer) = peer_mut(&mut self.leadership, follower) else { return };
+        // mutant: origin_snapshot
         if applied == ORIGIN {
             // The engine has never been written, and a view must say what it holds.
             coverage::reached("replication: snapshot of the origin");
@@ -135,6 +136,7 @@ impl Group {
         let can_follow =
             self.committed() >= log_start.index || self.ctx.position(log_start.index) == log_start;
         // Entries beyond the snapshot may be on no other follower, and without rows we could not lead.
+        // mutant: snapshot_behind_log
         let is_behind = self.ctx.last() <= applied.position;
         let prefers_snapshot = frees_space && !self.disk_space.has_spare_reserve && is_behind;
         if can_follow && self.applier.has_rows() && !prefers_snapshot {
@@ -157,6 +159,7 @@ impl Group {
             );
         }
         let may_go_on = !self.applier.has_rows()
+            // mutant: voter_by_offer
             && self.disk_space.has_room_for_rows(&self.ctx, &applied.membership);
         if self.disk_space.is_full && !frees_space && !may_go_on {
             return coverage::reached("replication: no room for a snapshot");
@@ -164,6 +167,7 @@ impl Group {
 
         coverage::reached("replication: snapshot begun");
         // The rows' membership must not outlast a crash that loses the incarnation numbers which came with it.
+        // mutant: numbers_before_snapshot
         if !self.writer.are_numbers_durable() {
             self.write(Discard::Nothing);
             self.writer.hold_messages();
@@ -171,6 +175,7 @@ impl Group {
         self.applier = Applier::new(None);
         // Ours may lack changes that will now never be applied, and a witness must not name old voters.
         // A restart would find this one too.
+        // mutant: membership_with_snapshot
         self.ctx.membership = applied.membership.clone();
         self.snapshot_receiver.begin(&mut self.ctx, leader, term, applied);
         self.fetch_chunk_if_due();

@@ -64,6 +64,7 @@ impl Group {
 
     fn unverified(mut self, has_evidence: bool) -> Group {
         self.is_rolled_back = self.evidence.is_rolled_back && !has_evidence;
+        // mutant: joiner_verified
         self.begin_recovery(has_evidence);
         self.write(Discard::Everything);
         self
@@ -86,6 +87,7 @@ impl Group {
             group.writer.mark_record_stale();
             group.write(Discard::Nothing);
         } else {
+            // mutant: evidence_replica
             let has_evidence = verified_under == Some(evidence.id);
             // Evidence that has once failed to cover the replica must never do so again.
             if verified_under.is_some() && !has_evidence {
@@ -148,6 +150,7 @@ impl Group {
             && applied.as_ref().is_some_and(|rows| rows.replica != replica);
         let (applied, membership) = match applied {
             Some(applied) if applied.replica == replica => (applied.position, applied.membership),
+            // mutant: founder_voters
             _ if !record.initial_voters.is_empty() => {
                 (ORIGIN, Membership { voters: record.initial_voters, ..Membership::default() })
             }
@@ -173,10 +176,12 @@ impl Group {
         let next_tick = tick_after(now, &tuning);
         // Without rows, the membership may be a snapshot's, and nothing says which voters the log has reached.
         let logged = if applied.is_some() { &membership } else { &Membership::default() };
+        // mutant: no_voters_without_rows
         let raft = start_raft(replica, log, hard_state, logged, applied, &tuning);
         let age = Instant(0);
         let mut ctx =
             Context { group, replica, tuning, rng, effects: Vec::new(), age, raft, membership };
+        // mutant: founder_rows
         if has_stale_rows {
             let applied = Applied { replica, position: ORIGIN, membership: ctx.membership.clone() };
             ctx.ask_disk(DiskOp::Wipe { applied });

@@ -19,6 +19,7 @@ use crate::{
 /// The recovering replica's side.
 impl Group {
     pub(super) fn begin_recovery(&mut self, has_evidence: bool) {
+        // mutant: unrecorded_witness
         let is_in_doubt = self.doubt().is_some() || self.ctx.tuning.is_run_unrecorded;
         let mut recovery = Recovery::new(&mut self.ctx, has_evidence, is_in_doubt);
         if self.is_rolled_back
@@ -54,6 +55,7 @@ impl Group {
             .then_some(DiskDoubt::RolledBack)
             .or(is_copy.then_some(DiskDoubt::Copied))
             .or(self.has_moved().then_some(DiskDoubt::Moved))
+            // mutant: unrecorded_witness/2
             .or(is_unrecorded.then_some(DiskDoubt::Unrecorded))
     }
 
@@ -102,6 +104,7 @@ impl Group {
     /// The node's last run, which had this evidence, stopped cleanly and left the disk as it is now. No
     /// other copy of the disk will be told so, and none has that evidence and will be let use it.
     pub fn honour_seal(&mut self, evidence: u64) {
+        // mutant: seal_of_other_evidence
         if self.former_evidence == Some(evidence)
             && !self.is_known_old()
             && let Some(recovery) = self.disk_status.recovery_mut()
@@ -113,6 +116,7 @@ impl Group {
     /// The same, on the word of one peer. Nothing refuses the files that a move has left behind until the
     /// replica claims, so one that has moved must do that.
     pub fn honour_ticket(&mut self, evidence: u64) {
+        // mutant: ticket_moves
         if self.doubt().is_none() {
             self.honour_seal(evidence);
         }
@@ -188,6 +192,7 @@ impl Group {
     fn send_request(&mut self, witness: ReplicaId, request: Body) {
         match request {
             Body::RecoveryRequest { claim: Some(_), .. } => {
+                // mutant: unrecorded_claim
                 self.send_once_recorded(witness, request)
             }
             _ => self.send(witness, request),
@@ -212,6 +217,7 @@ impl Group {
             if divergence::is_contradicted_by(&self.ctx, term, accepted) {
                 return self.diverge();
             }
+            // mutant: old_testimony
             if disk_verification::has_forgotten(&self.ctx, term, accepted) {
                 return self.stop_as_old();
             }
@@ -285,6 +291,7 @@ impl Group {
     pub(super) fn stop_as_old(&mut self) {
         coverage::reached("replication: old disk proved");
         self.step_down();
+        // mutant: proved_old_witness
         (self.disk_status, self.is_rolled_back) = (DiskStatus::Old, true);
         self.writer.mark_record_stale();
         self.write(Discard::Nothing);
@@ -341,19 +348,23 @@ impl Group {
         let progress = self.followers().find(|(peer, _)| peer.id == asker);
         let accepted = progress.map(|(_, progress)| self.ctx.position(progress.matched));
         let knows_voters = self.knows_voters();
+        // mutant: witness_replaying
         let membership = knows_voters.then(|| Box::new(self.ctx.membership.clone()));
         // What this replica has yet to apply may be its own promotion.
+        // mutant: promotion_replaying
         let electable = self.is_electable() || !knows_voters;
         let credibility = match self.disk_status.credibility(&self.ctx) {
             Credibility::Unverified if self.doubt().is_some() => Credibility::InDoubt,
             credibility => credibility,
         };
         // The log was written with the grant. What has come since, a crash could still take back.
+        // mutant: unwritten_demand
         let last = granted_at.map_or(self.ctx.last(), |at| at.min(self.ctx.last()));
         let grants = self.incarnations.grants();
         let state =
             RecoveryState { last, electable, granted, grants, accepted, membership, credibility };
         let response = Body::RecoveryResponse { nonce, state };
+        // mutant: incarnation_durable
         if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
     }
 
@@ -382,12 +393,15 @@ impl Group {
                     continue;
                 }
                 if replica != self.ctx.replica {
+                    // mutant: outrun_claim
                     self.adopt_grant(replica, &message.body);
+                    // mutant: superseded_witness
                 } else if number > self.incarnations.own() {
                     self.note_superseded();
                 }
             }
             if self.incarnations.known(self.ctx.replica) > self.incarnations.own() {
+                // mutant: incarnation_fence
                 self.recover_again();
             }
         }
@@ -396,6 +410,7 @@ impl Group {
             message.body,
             Body::RecoveryRequest { .. } | Body::RecoveryResponse { .. } | Body::Superseded
         );
+        // mutant: incarnation_fence/2
         if !is_recovery && message.incarnation < self.incarnations.known(message.from) {
             coverage::reached("replication: an earlier incarnation is refused");
             self.send(message.from, Body::Superseded);
@@ -428,6 +443,8 @@ impl Group {
         let mut accepted = self.followers().filter(|(peer, _)| peer.id == replica);
         let is_ahead = accepted.any(|(_, progress)| progress.matched > self.committed());
         let has_voted = self.ctx.raft.prs().votes().get(&replica.0) == Some(&true);
+        // mutant: counted_vote
+        // mutant: counted_acceptance
         (is_ahead || has_voted) && quorum::voters(&self.ctx.membership).any(|id| id == replica)
     }
 

@@ -39,6 +39,7 @@ impl AppendWindow {
 
     fn resize(&self, ctx: &mut Context, follower: ReplicaId) {
         let bytes: usize = self.unaccepted.iter().map(|(_, bytes)| bytes).sum();
+        // mutant: bytes_in_flight
         let is_full = bytes >= ctx.tuning.bytes_in_flight;
         let appends = if is_full { 1 } else { ctx.tuning.appends_in_flight };
         ctx.raft.adjust_max_inflight_msgs(follower.0, appends);
@@ -59,6 +60,7 @@ pub(crate) fn screen_append(
     }
     if is_probing(ctx, follower) {
         coverage::reached("replication: a probe leaves out its large entries");
+        // mutant: empty_probe
         entries.clear();
     }
     Some((entries.last()?.position.index, bytes))

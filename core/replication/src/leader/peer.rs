@@ -85,6 +85,7 @@ impl Peer {
 
     /// Notes how many entries the follower lacks.
     pub fn note_lag(&mut self, lag: u64, age: Instant) {
+        // mutant: caught_up_is_gaining
         if self.snapshot.is_open() || !self.is_responsive || self.caught_up {
             self.least_lag = (u64::MAX, age);
         } else if lag < self.least_lag.0 {

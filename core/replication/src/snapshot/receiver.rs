@@ -76,6 +76,7 @@ impl SnapshotReceiver {
     pub fn poll(&mut self, ctx: &Context, has_space: bool) -> Option<(ReplicaId, Body)> {
         let download = self.download.as_mut()?;
         let least = ctx.min_election_timeout();
+        // mutant: pull_backoff
         let timeout = download.retry_timeout.min(ctx.tuning.catch_up_timeout / 2).max(least);
         let has_room = download.chunks < download.ingested + MAX_INGESTING && has_space;
         let is_due = download.requested_at.is_none_or(|at| ctx.age - at >= timeout);

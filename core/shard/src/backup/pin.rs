@@ -173,6 +173,7 @@ impl Pins {
         for held in self.held.values_mut() {
             let Some(opener) = held.opener else { continue };
             let limit = match ctx.cache.expiry_index.may_have_rows() {
+                // mutant: doubtful_key_unpinned
                 true => held.arrival.limit(clock, ctx.outbox),
                 false => Some(clock.wall_limit()),
             };
@@ -224,6 +225,8 @@ impl Pins {
         }
         if is_open {
             held.state =
+                // mutant: pin_awaits_intents
+                // mutant: partial_pin
                 PinState::Draining(ctx.intents.await_each(|it| is_included(it.anchor)).collect());
         }
         is_open
@@ -294,6 +297,7 @@ impl Pins {
         if let Some(PinState::Freezing { view } | PinState::Ready(PinnedSnapshot { view, .. })) =
             self.held.remove(&id).map(|held| held.state)
         {
+            // mutant: view_outlasts_loads
             ctx.outbox.send_eventually(self.loads_await, Effect::CloseView { view });
         }
         self.hold_versions(ctx.cache);
@@ -358,6 +362,7 @@ impl PinnedSnapshot {
             let row = existed.then(|| Blob::new(&codec::encode(&(at, &*in_head, then.meta))));
             patch.insert(Blob::new(&head), row);
             // A long string that is not in memory has not changed. Any other may have come or gone.
+            // mutant: pin_patches_string
             if key.space == Space::Data && !matches!(then.value, Value::LongString { .. }) {
                 let text = then.value.text().filter(|_| then.value.is_long_text(key.space));
                 patch.insert(Blob::new(&row_keys::contents(&head)), text.cloned());

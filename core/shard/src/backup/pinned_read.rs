@@ -110,6 +110,7 @@ impl PinnedReads {
             let query = Query::Range(Box::new(range.clone()));
             let load = Effect::LoadView { view, load: LoadId(LoadFor::Export(index)), query };
             pins.loads_await = outbox.open_batch();
+            // mutant: backup_page_after_seal
             outbox.send_after(pins.loads_await, load);
             self.waiting.insert(PinnedRead { caller, pin, task: Task::Export(range, seal, piece) });
         }

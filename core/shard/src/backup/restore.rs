@@ -119,6 +119,7 @@ impl Restoration {
     pub fn is_under_way(&self) -> bool {
         matches!(
             self.mark,
+            // mutant: restore_shuts_out
             Some((_, State::Claimed | State::Filling | State::Checking(_) | State::StandingBy))
         )
     }
@@ -226,6 +227,7 @@ impl Restoration {
             (RestorePhase::Finish { keys, retention_cutoff }, Some(State::Checking(check)))
                 if check.next_range().is_none() =>
             {
+                // mutant: unchecked_restore
                 if !check.has_passed(keys) {
                     return ctx.outbox.send(caller.reply(ControlResponse::Invalid));
                 }
@@ -276,6 +278,7 @@ impl Restoration {
         {
             (state.epoch, state.cycles) = (epoch, 0).max((state.epoch, state.cycles));
         }
+        // mutant: standby_fences_settings
         if !self.account().obeys(backup, epoch) {
             self.report(caller, outbox);
             return None;
@@ -328,6 +331,7 @@ impl Restoration {
             StandbyOrder::Open(at) => {
                 // Receipts have gone past the cache, so the engine must have them all.
                 let has_receipts =
+                    // mutant: standby_awaits_receipts
                     self.replayer.applied_in <= ctx.cache.stored() && ctx.has_stored_inherited();
                 if (state.epoch, state.applied) == (PROMOTION, at)
                     && state.round.is_none_or(|round| round.next.is_none())

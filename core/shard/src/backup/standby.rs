@@ -64,6 +64,7 @@ impl Replayer {
     pub fn stage(&mut self, chunk: &Chunk, state: &mut StandbyState, outbox: &mut Outbox) {
         let &Chunk { epoch, from, to, number, is_last, ref items } = chunk;
         let is_applying = state.round.is_some_and(|round| round.next.is_some());
+        // mutant: standby_fences_followers
         if epoch != state.epoch || from != state.applied || to <= from || is_applying {
             return;
         }
@@ -100,6 +101,7 @@ impl Replayer {
         if done > 0 {
             coverage::reached("standby: a new leader goes on within a chunk");
         }
+        // mutant: standby_adds_once
         self.items = items.into_iter().skip(done as usize).collect();
         self.note_loaded();
         Ok(())

@@ -156,6 +156,7 @@ impl Rows for OverlaidRows<'_> {
             self.work.count(&row, value)?;
             found.extend(value.map(|value| (row, value.into())));
         }
+        // mutant: range_unloaded
         if found.len() < limit && known < *end && known.place < FieldKey::END {
             let wanted = (limit - found.len()).saturating_add(READ_AHEAD_ROWS.get());
             return Err(self.work.lack(Part::page(known, wanted)));

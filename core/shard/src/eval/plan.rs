@@ -93,6 +93,7 @@ impl Evaluation {
     #[inline]
     pub fn supply_old_rows(&mut self, cache: &mut Cache) {
         while let Some((key, row, value)) = self.deduced.pop() {
+            // mutant: deduced_rows_are_undone
             cache.learn(key, row, value);
         }
     }
@@ -229,6 +230,7 @@ impl Plan {
     pub fn answered_steps(&self) -> impl Iterator<Item = (RequestIndex, &Step, KeyId)> {
         let answered = self.steps_with_keys().filter(|(step, _)| step.answered);
         answered.zip(0..).map(|((step, key), number)| {
+            // mutant: output_by_request_index
             (Order::request_index(self.order(), PlanIndex(number)), step, key)
         })
     }
@@ -261,6 +263,7 @@ impl Plan {
                 continue;
             }
             if names_only_fields {
+                // mutant: field_meets_key
                 requests.push(whole(key, Mode::on_hash(writes(on_key))));
             }
             for steps in by_field {
@@ -272,6 +275,7 @@ impl Plan {
                     .push(LockRequest { escrow, ..LockRequest::new(lock, mode(writes(steps))) });
             }
         }
+        // mutant: receipt_claimed
         requests.extend(self.receipt.map(|key| whole(key, Mode::Exclusive)));
         requests
     }
@@ -293,6 +297,7 @@ impl Plan {
         let named_whole: HashSet<KeyId> = on_whole_key.map(|(_, key)| key).collect();
         let is_settled = |step: &Step, key| {
             let field = step.op.field().filter(|_| !named_whole.contains(&key));
+            // mutant: certain_failure
             locks.pending_write(key, field).is_none()
         };
         let fault = self
@@ -315,6 +320,7 @@ impl Plan {
         if self.has_script_ops() {
             self.check_times(&evaluation, cache)?;
         }
+        // mutant: outputs_in_order
         evaluation.outputs = Order::restore(self.order(), outputs);
         let is_too_large = self.is_too_large_to_log(&evaluation, cache.records_history, cache);
         if is_too_large { Err(too_large) } else { Ok(evaluation) }
@@ -371,6 +377,7 @@ impl Plan {
         let mut overlays = self.overlays(cache);
         self.fit_to_keys(&mut overlays, cache);
         let (mut outputs, mut size, mut deduced) = (Vec::new(), 0, Vec::new());
+        // mutant: script_reads_are_checked
         let validates = self.has_script_ops() && !spent.rows.is_replay;
         for (number, (step, &place)) in self.steps.iter().zip(&self.places).enumerate() {
             if !chosen(step, self.keys[place as usize]) {

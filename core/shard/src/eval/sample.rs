@@ -104,6 +104,7 @@ impl Overlay {
         let (mut pool, mut swaps) = (self.take_pool(key), Vec::new());
         let drawn = self.draw(key, &mut pool.0, &mut swaps, count, seed);
         // A replay leaves out the steps that only read, so they must leave the pool as it was.
+        // mutant: sample_keeps_pool
         swaps.into_iter().rev().for_each(|(a, b)| pool.0.swap(a, b));
         self.put_back(pool);
         drawn

@@ -102,6 +102,7 @@ impl History {
         let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
         let cutoff = &settings.retention_cutoff;
         settings.retention_cutoff =
+            // mutant: history_retention_cutoff
             settings.retained_since(clock).clamp(*cutoff, cutoff.saturating_add(reach));
         if is_on && now - self.gc.logged >= MAX_LOG_INTERVAL.min(settings.period() / 4) {
             self.gc.logged = now;
@@ -160,6 +161,7 @@ impl History {
         }
         if let Some((bucket, time)) = newest {
             self.settings.first_bucket = Some(bucket);
+            // mutant: feed_too_old
             self.truncate(bucket.end(), time, ctx.outbox);
         }
         if rows.is_empty() && !self.is_recording() && complete >= self.settings.kept_after {

@@ -74,6 +74,7 @@ impl Leases {
 
     /// Whether a backup needs records at or below this timestamp.
     pub fn need(&self, at: Timestamp) -> bool {
+        // mutant: backup_lease_keeps
         self.held.values().any(|held| held.keep_after < at)
     }
 }
@@ -173,6 +174,7 @@ impl History {
         if leases.len() < count {
             coverage::reached("backup: a lease lapses");
             self.log_settings(true, clock, ctx);
+            // mutant: lease_age_logged
         } else if has_aged {
             ctx.outbox.put(row_keys::HISTORY, &self.settings);
         }

@@ -77,6 +77,7 @@ impl Pages {
     ) {
         let is_time_in_doubt =
             !clock.is_time_precise() || clock.has_stepped_ahead() || !clock.is_borne_out(part.time);
+        // mutant: bound_by_leapt_clock
         let (position, earliest) = (part.position, || part.time.min(clock.wall_passed()));
         // A participant records its part later, when a time that has passed says nothing of the commit.
         let bound = (is_time_in_doubt && is_anchor).then(earliest);
@@ -117,6 +118,7 @@ impl Pages {
         let place = recent.find(|&place| self.open[place].0 == bucket).unwrap_or_else(|| {
             self.open_bytes += row_keys::HISTORY_PAGE_OVERHEAD;
             // If the hybrid clock has leapt since the commit, the bucket alone makes it seem old.
+            // mutant: late_page_dated_now
             let time = clock.wall_at(bucket.end()).max(clock.wall());
             self.open.push((bucket, time, Vec::with_capacity(2048)));
             self.open.len() - 1
@@ -195,6 +197,7 @@ impl PendingLoad {
         let last = rows.last().filter(|_| Range::is_full(self.limit, &rows));
         let rest = last.map(|row| row_keys::successor(&row.name));
         let is_due = |row: &Row| rest.as_ref().is_none_or(|rest| *row.name < **rest);
+        // mutant: feed_unstored_pages
         rows.extend(self.unstored.into_iter().filter(is_due));
         rows.sort_by(|a, b| a.name.cmp(&b.name));
         rows.dedup_by(|a, b| a.name == b.name);

@@ -95,6 +95,7 @@ impl Waiting {
         let is_first_page = matches!(&self.query, ShardQuery::Key(it) if it.cursor.is_none());
         if is_first_page && self.intents.is_empty() && self.newest.is_none() {
             self.newest = Some(clock.reading());
+            // mutant: history_no_gap
             self.intents = intents_awaited_by(&self.query, intents);
         }
     }
@@ -112,6 +113,7 @@ fn intents_awaited_by(query: &ShardQuery, intents: &Intents) -> Vec<Attempt> {
         // The clock has passed `last`, so whatever prepares from now on commits after it.
         ShardQuery::Scan { selection: Selection::Through(last, excluded), .. } => {
             intents.matching(|attempt, intent| {
+                // mutant: backup_awaits_intents
                 attempt.start_ts <= *last && !excluded.contains(intent.anchor)
             })
         }
@@ -187,6 +189,8 @@ impl History {
         }
         waiting.bound_first_page(clock, ctx.intents);
         let is_busy = self.queries.running.len() >= MAX_RUNNING.get();
+        // mutant: feed_inherited_pages
+        // mutant: history_awaits_intents
         if is_busy || !waiting.intents.is_empty() || !ctx.has_stored_inherited() {
             coverage::reached("history: a query waits");
             // Any other query that awaits an intent needs its anchor's answer too.
@@ -273,6 +277,7 @@ impl History {
                 // a majority before it loads anything, and holds no records meanwhile.
                 Reader::Scan(scan) if scan.is_for_backup() && scan.seal.is_none() => {
                     scan.seal = Some(self.seal_epoch(clock, ctx.outbox));
+                    // mutant: backup_loads_after_seal
                     self.send_once_confirmed(effect, clock, ctx);
                 }
                 _ => ctx.outbox.send(effect),
@@ -282,6 +287,7 @@ impl History {
         }
         // Only an intent that a partial backup passed over can have added a record since its seal.
         if let Reader::Scan(Scan { seal: Some(seal), .. }) = reader
+            // mutant: backup_reseals_late_commit
             && self.settings.leases.late_commit <= seal.through
             && let Reader::Scan(scan) = reader
         {
@@ -370,11 +376,13 @@ impl History {
     }
 
     fn send_once_confirmed(&mut self, effect: Effect, clock: &Clock, ctx: &mut Context) {
+        // mutant: feed_read_bound
         ctx.txn_records.cover(clock.reading(), ctx.tuning, ctx.outbox);
         let open = ctx.outbox.open_batch();
         let unlogged =
             ctx.outbox.size() + ctx.txn_records.unlogged_bytes() + self.pages.unlogged_bytes();
         let batch = if unlogged > 0 { open } else { open.previous() };
+        // mutant: feed_committed_only
         ctx.outbox.send_confirmed(batch, effect);
     }
 }

@@ -104,6 +104,7 @@ impl History {
         ctx: &mut Context,
     ) {
         if self.is_recorded(stamp.at) {
+            // mutant: fence_is_covered
             if !matches!(receipt.outcome, Outcome::Committed { .. }) {
                 // This is no commit, so nothing else keeps a successor's clock above its record.
                 ctx.txn_records.cover(stamp.at, ctx.tuning, ctx.outbox);
@@ -130,6 +131,7 @@ impl History {
         if !self.is_recording() && plan.is_too_large_to_log(evaluation, true, ctx.cache) {
             let settings = &mut self.settings;
             settings.unrecordable.retain(|other| ctx.intents.contains(other));
+            // mutant: unrecordable_intent
             settings.unrecordable.push(attempt);
             ctx.outbox.put(row_keys::HISTORY, settings);
         }
@@ -190,6 +192,8 @@ fn unchained_versions(key: &Key, new: &Overlay, at: Timestamp) -> impl Iterator<
     if is_late {
         coverage::reached("history: a change is recorded after a newer one");
     }
+    // mutant: history_late_index
+    // mutant: history_deletion_index
     is_late.then_some(at).into_iter().chain((new.value == Value::Missing).then_some(version))
 }
 
@@ -206,6 +210,7 @@ fn key_changes(
         |target: Target, before: Option<&[u8]>, after: Option<&Blob>, is_counter: bool| {
             // Nobody is shown a private row, and a restore needs only its new value.
             let allowance = if target.is_private() { &mut 0 } else { &mut *allowance };
+            // mutant: feed_adds
             let amount = is_counter.then(|| difference(before, after)).flatten();
             let edit = amount.map(Edit::Add).unwrap_or_else(|| Edit::Replace {
                 before: old_value(before, allowance),

@@ -34,6 +34,7 @@ impl Seek {
     pub(super) fn new(time: UnixMillis, settings: &Settings, resolved: Timestamp) -> Seek {
         let time = time.saturating_sub(MARGIN_MILLIS);
         // Pages that were written before that time may have later dates.
+        // mutant: seek_past_late_dates
         let ended = settings.spells_ended.iter().filter(|&&(_, by)| by < time);
         let low = ended
             .map(|(bucket, _)| bucket.next())

@@ -68,6 +68,7 @@ impl Arrival {
                     return None;
                 }
                 Arrival::BeforeRound(_) => Arrival::BeforeMark(clock.mark()),
+                // mutant: write_after_sleep
                 Arrival::BeforeMark(mark) if clock.may_have_slept(mark) => return None,
                 Arrival::BeforeMark(_) => Arrival::By(clock.wall_limit()),
                 Arrival::By(time) => return Some(time.min(clock.wall_limit())),
@@ -125,6 +126,7 @@ impl AwaitingClocks {
         }
         let came_by = self.await_arrival(request, clock, outbox)?;
         let latest = expiry_times(request.plan, cache).filter(|&at| at < came_by).max();
+        // mutant: doubtful_key_refused
         let Some(at) = latest.filter(|&at| at >= clock.wall_reached()) else { return Ok(()) };
         if clock.is_disputed(at) {
             coverage::reached("clocks differ about whether a key has expired");

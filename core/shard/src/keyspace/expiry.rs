@@ -77,8 +77,10 @@ impl Expirer {
         let awaits_pins = self.awaits_pins(pins, ctx.cache, clock);
         // Change records alone can fill a batch, which would then refuse every deletion.
         let is_busy = parked_jobs >= ctx.tuning.max_parked / 2
+            // mutant: expiry_awaits_room
             || batch_is_full
             || ctx.outbox.size() > ctx.tuning.max_batch_bytes / 2;
+        // mutant: sweep_awaits_pin
         ctx.cache.expiry_index.poll(is_busy || awaits_pins, clock, ctx.outbox);
     }
 
@@ -105,6 +107,7 @@ pub fn refusal_for_overdue_key(
     locks: &LockTable,
     clock: &Clock,
 ) -> Option<Refusal> {
+    // mutant: overdue_key_refuses
     if !cache.expiry_index.may_have_rows() {
         return None;
     }

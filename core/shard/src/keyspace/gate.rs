@@ -66,6 +66,7 @@ impl Gate {
     /// Lets go of the intents that can no longer commit above this clock.
     pub fn open_if_overdue(&mut self, intents: &Intents, tuning: &Tuning, clock: &Clock) {
         self.0.retain(|Keeper { owner: Owner { attempt, .. }, .. }| {
+            // mutant: gate_opens_too_soon
             let is_overdue = tuning.last_moment_of(*attempt) + AGE_MARGIN < clock.reading()
                 && intents.contains(attempt);
             if is_overdue {
@@ -97,6 +98,7 @@ impl Gate {
         let is_live = |it: Owner| is_parked(it.attempt) || intents.contains(&it.attempt);
         self.0.retain(|keeper| keeper.owner == owner || is_live(keeper.owner));
         let own = self.0.iter().position(|keeper| keeper.owner == owner);
+        // mutant: gate_refuses
         if own.is_none() && (self.is_open() || !has_steps) {
             return Passage::Pass;
         }
@@ -104,6 +106,7 @@ impl Gate {
             coverage::reached("a write meets a closed gate");
             return Passage::Refuse(self.refusal(intents));
         };
+        // mutant: gate_drains
         if intents.is_empty() {
             return self.0[own].steps.take().map_or(Passage::Pass, Passage::Enter);
         }

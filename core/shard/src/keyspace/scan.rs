@@ -134,6 +134,7 @@ impl Scans {
         let heads =
             data.filter_map(|(name, row)| row.as_ref().and(row_keys::parse_head(name).ok()));
         let found = heads.map(|(cursor, key)| (cursor, key.into())).collect();
+        // mutant: split_pin_skips_frozen_rows
         let scan = Scan { end: frozen.end, ..Scan::new(caller, Some(pin), from, count, found) };
         self.start(scan, Some(frozen.view), outbox);
     }

@@ -31,6 +31,7 @@ impl Keyspace<'_> {
         let KeyspaceOp::Created { since, .. } = op else {
             let (count, work) = self.count()?;
             let output = match op {
+                // mutant: flush_is_checked
                 KeyspaceOp::Flush { since } if count > 0 || since < self.cache.census.split_at => {
                     Err(Reason::Outdated)
                 }
@@ -47,6 +48,7 @@ impl Keyspace<'_> {
                 Ok(place) => self.overlays[place].type_code(),
                 Err(_) => self.cache.rewind_to(id, self.point)?.type_code(),
             };
+            // mutant: listing_adds_created
             found.extend((type_code != 0).then(|| (&self.cache[id].name, Blob::from(type_code))));
         }
         let pairs = found.iter().map(|(name, type_code)| (&***name, &**type_code)).collect();
@@ -57,6 +59,7 @@ impl Keyspace<'_> {
         let unseen = self.cache.census.unseen(self.point)?;
         let size = |id| census::size(&self.cache[id].value);
         let others = unseen.growth.iter().filter(|(id, _)| self.keys.binary_search(id).is_err());
+        // mutant: count_rewinds
         let others = others.map(|(&id, growth)| (id, size(id) > *growth));
         let own =
             self.keys.iter().zip(self.overlays).map(|(&id, it)| (id, it.value != Value::Missing));

@@ -53,6 +53,7 @@ impl Expirer {
         }
         // A dispute can last, and a transaction would keep the gate of every shard closed meanwhile.
         let is_disputed = |at| (clock.wall_reached()..time).contains(&at) && clock.is_disputed(at);
+        // mutant: count_refuses_dispute
         if ctx.cache.expiry_index.earliest().is_some_and(is_disputed) {
             coverage::reached("clocks differ about a key that a count must see or leave out");
             return Err(Refusal::Blocked.into());

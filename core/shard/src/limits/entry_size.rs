@@ -102,6 +102,7 @@ impl EntrySize {
         reply_bytes: usize,
         outbox: &mut Outbox,
     ) -> WriteResult {
+        // mutant: record_without_reply
         if reply_bytes <= MAX_RECEIPT_BYTES {
             return done.clone();
         }

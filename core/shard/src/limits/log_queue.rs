@@ -147,6 +147,8 @@ impl LogQueue {
         let committed = self.bytes_while(|it| outbox.has_committed(it.batch));
         let recent = committed.saturating_sub(self.bytes_while(|it| now - it.at > HORIZON));
         let uncommitted = self.total - committed + open.bytes as u64;
+        // mutant: unbounded_log_queue
+        // mutant: small_writes_fill_the_log
         let has_room = uncommitted <= LEAST_BYTES + recent || self.has_few_sizeable_writes(outbox);
         has_room && !open.is_full()
     }

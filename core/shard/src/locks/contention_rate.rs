@@ -45,6 +45,7 @@ impl ContentionRate {
             self.begin_window(window);
         }
         self.requests = self.requests.saturating_add(1);
+        // mutant: turns_raise_no_rank
         if !holds_alone {
             let gain = (WINDOWS_A_SECOND / SMOOTHING_DIVISOR) as u16;
             self.smoothed_rate = self.smoothed_rate.saturating_add(gain);

@@ -146,6 +146,7 @@ impl Escrow {
     /// May this attempt join those `pending` on a counter whose settled value is `value`?
     pub fn judge(&self, value: i64, pending: &Pool) -> Verdict {
         let (low, high) = (i128::from(value) + pending.falls, i128::from(value) + pending.rises);
+        // mutant: escrow_holders
         let floor = self.limits().0.max(pending.floor());
         let ceiling = self.limits().1.min(pending.ceiling());
         match (self.too_low, self.too_high) {

@@ -146,6 +146,7 @@ impl Lock {
         oldest_of_each_class(&self.waiters).flat_map(move |((_, wanted), waiter)| {
             let modes = self.held_modes().filter(move |&held| wanted.conflicts_with(held));
             modes.flat_map(move |held| {
+                // mutant: wait
                 self.holders_from(HolderStatus::Running, held, waiter.priority)
             })
         })
@@ -174,6 +175,7 @@ impl Lock {
     }
 
     pub(super) fn is_in_delegation_grace(&self, now: Instant, grace: Duration) -> bool {
+        // mutant: wound_after_delegation_grace
         self.is_held_in(Mode::Delegated) && now < self.held_since + grace
     }
 
@@ -328,6 +330,7 @@ impl Lock {
                 && (attempt == priority
                     || attempt.start_ts <= delegation.id.began
                     || !delegation.has_just_aborted())
+                // mutant: delegation_one_anchor
                 && waiter.anchor == Some(delegation.anchor)
                 && waiter.arrived <= self.held_since + tuning.delegation_interval
         })
@@ -367,7 +370,9 @@ impl Lock {
 
     fn has_older_waiter(&self, waiter: LockWaiter, mode: Mode) -> bool {
         oldest_of_each_class(&self.waiters).any(|((_, other), owner)| {
+            // mutant: yield_to_waiters
             owner.priority < waiter.owner.priority
+                // mutant: yield_to_expiry
                 && (waiter.holds || owner.priority == EXPIRY_PRIORITY)
                 && mode.conflicts_with(other)
         })

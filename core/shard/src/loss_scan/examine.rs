@@ -42,6 +42,7 @@ impl LogScan {
         let finding = intent.describe(attempt, rebuilt, PartState::Pending);
         // If the attempt has committed, then an anchor that has lost nothing of it has its own part.
         let has_lost_nothing = |anchor: &Option<TxnSummary>| {
+            // mutant: recover_forgetful_anchor
             anchor.as_ref().is_some_and(|it| attempt.start_ts < it.gc_threshold)
         };
         if fate != Some(TxnOutcome::Completed) && self.findings.len() < MAX_FINDINGS {
@@ -51,6 +52,7 @@ impl LogScan {
                 let revived = RevivedIntent { attempt, participant: intent.participant };
                 self.audit.revived.push((revived, intent.coordinator));
             } else {
+                // mutant: recover_asks_coordinators
                 self.audit.in_doubt.push((attempt, intent.coordinator));
             }
         }
@@ -72,6 +74,7 @@ impl LogScan {
     }
 
     fn note_applied(&mut self, attempt: Attempt, first_start: Timestamp) {
+        // mutant: recover_open_beside_retry
         if first_start < attempt.start_ts {
             self.applied_retries.insert(Attempt { start_ts: first_start, ..attempt }, attempt);
         }
@@ -93,6 +96,7 @@ impl LogScan {
                 self.note_applied(attempt, intent.first_start);
                 let keys = rows().filter(|row| row.space == Space::Data).map(|row| row.key);
                 self.note_heirs(attempt, keys, request);
+                // mutant: recover_denies_first_send
                 self.applied_digests.insert(self.digest(intent));
             }
             false => _ = self.unapplied.insert(attempt),
@@ -115,6 +119,7 @@ impl LogScan {
             let is_revived = applied && may_revive(anchor, intent.first_start, attempt);
             let fate = if is_revived { TxnOutcome::InDoubt } else { TxnOutcome::HalfApplied };
             self.report(Finding { fate: Some(fate), ..finding });
+            // mutant: recover_revived_deletion
         } else if !applied && anchor.unsure_commits.contains(&attempt) && !is_unsure {
             // It may have been aborted, or may have committed and found nothing to write.
             let finding = intent.describe(attempt, vec![intent.anchor], PartState::Aborted);
@@ -135,6 +140,7 @@ impl LogScan {
     /// An attempt that is not itself affected may have made the writes for which an earlier attempt is
     /// listed. An operator who was not told would make them again.
     fn examine_retry(&mut self, attempt: Attempt, intent: &Intent, applied: bool) {
+        // mutant: retry_listed
         if !applied || attempt.start_ts <= intent.first_start {
             return;
         }
@@ -227,6 +233,7 @@ impl LogScan {
             if fate.is_some() {
                 let own = |space| {
                     let own = own_rows.iter().map(|&place| &written[place]);
+                    // mutant: recover_intents_row
                     own.filter(move |it| it.space == space && !it.is_intents)
                 };
                 let id = own(Space::Receipts).find(|it| !it.is_disputed).map(|it| show(it.key));
@@ -295,6 +302,7 @@ impl LogScan {
         let ours = [AttemptState::Prepared { anchor }, AttemptState::Dropped { anchor }];
         for (&shard, summary) in &request.rebuilt {
             for (&attempt, state) in summary.iter().flat_map(|summary| &summary.attempts) {
+                // mutant: recover_trimmed_abort
                 if ours.contains(state) && attempt.start_ts < forgotten_before {
                     let finding = bare_finding(attempt, vec![shard], PartState::Pending);
                     self.report(Finding { fate: Some(TxnOutcome::InDoubt), ..finding });

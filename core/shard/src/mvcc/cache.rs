@@ -141,6 +141,7 @@ impl Cache {
             committed_bytes: 0,
             undo_log: UndoLog::default(),
             census: Census::after(highest_commit, None),
+            // mutant: watch_election
             latest_deletion: highest_commit,
             clock_hand: 0,
             key_count,
@@ -300,6 +301,7 @@ impl Cache {
         self.change(id, |key| {
             key.loads -= 1;
             match &part {
+                // mutant: heir_stale_head
                 Part::Head if key.has(&Part::Head) => {
                     coverage::reached("the log overtakes a standby's load");
                 }
@@ -358,6 +360,7 @@ impl Cache {
         let is_counted =
             key.space == Space::Data && self.census.note_commit(id, key, &overlay.value, stamp.at);
         key.pins += 1;
+        // mutant: read_below_unlogged/3
         key.certain_after = key.certain_after.max(stamp.certain_after);
         self.key_bytes -= key.bytes();
         if overlay.deletes_all_fields {
@@ -504,6 +507,7 @@ impl Cache {
         while let Some((_, id, entries, written, is_counted)) =
             self.commits.pop_front_if(|&mut (at, ..)| {
                 (at + undo_log <= now || self.undo_log.bytes + self.committed_bytes > room)
+                    // mutant: pin_holds_versions
                     && held.is_none_or(|since| at < since)
             })
         {
@@ -553,11 +557,13 @@ impl Cache {
         let wanted =
             incoming + MAX_SHED_BYTES.min(self.bytes().saturating_sub(self.budget) + SHED_SLACK);
         let stored = self.stored;
+        // mutant: pin_keeps_fields
         let stored = self.held_since.map_or(stored, |(_, batch)| stored.min(batch.previous()));
         self.change(id, |key| key.shed_fields(stored, wanted));
     }
 
     fn may_evict(&self, key: &Key) -> bool {
+        // mutant: evict_stored
         key.pins == 0 && key.loads == 0 && key.written_in.max(key.certain_after) <= self.stored
     }
 
@@ -571,6 +577,7 @@ impl Cache {
         self.data.remove(NameHash::of(&key.name), id);
         self.discarded.extend(key.fields.discard());
         if key.value == Value::Missing {
+            // mutant: watch_eviction
             self.latest_deletion = self.latest_deletion.max(key.version);
         }
     }

@@ -124,6 +124,7 @@ impl Census {
 
     /// Says that the commit at `expiry.at` deletes the key because its time has passed.
     pub fn note_expiry(&mut self, id: KeyId, expiry: Expiry, outbox: &mut Outbox) {
+        // mutant: expiries_are_inherited
         if self.logged_through < Some(expiry.time) {
             self.logged_through = Some(expiry.time);
             outbox.put(row_keys::EXPIRED_THROUGH, &ExpiredThrough(expiry.time));

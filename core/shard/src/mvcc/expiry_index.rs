@@ -124,6 +124,7 @@ impl ExpiryIndex {
 
     /// Whether a pass that still counts may have reported a key with this time.
     pub fn may_have_reported(&self, time: UnixMillis) -> bool {
+        // mutant: expiry_called_off
         time <= self.latest_reported
     }
 

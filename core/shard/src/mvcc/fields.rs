@@ -285,9 +285,12 @@ impl Fields {
         // The engine may still have fields whose deletion was forgotten. If no more are forgotten,
         // it will have caught up by a later call.
         tree.keeps_deletions = true;
+        // mutant: shed_stored
         if tree.forgot_in <= stored {
             (tree.complete, tree.packed) = (false, OnceCell::new());
+            // mutant: shed_ranges
             tree.ranges.clear();
+            // mutant: shed_stored/2
             tree.shed(stored, wanted);
         }
     }

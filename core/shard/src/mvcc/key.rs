@@ -59,6 +59,7 @@ pub struct Key {
     /// The last batch that changed this key. Until that is stored, the engine's copy is stale.
     pub written_in: BatchId,
     /// The batch that must commit before this key's state is revealed.
+    // mutant: read_below_unlogged
     pub certain_after: BatchId,
     pub heat: ContentionRate,
     /// How many requests, intents and versions need this key to stay in memory.
@@ -82,6 +83,7 @@ impl Key {
             past: Chain::default(),
             known_from: Timestamp(0),
             written_in: BatchId::NONE,
+            // mutant: read_below_unlogged/2
             certain_after: BatchId::NONE,
             heat: ContentionRate::default(),
             pins: 0,
@@ -145,6 +147,7 @@ impl Key {
 
     /// Whatever is already in memory is at least as new as what the engine returned.
     pub fn load_field(&mut self, field: FieldKey, value: Option<Blob>) {
+        // mutant: stale_load
         if !self.fields.knows_row(&field) {
             self.fields.set(field, value, BatchId::NONE);
         }
@@ -183,6 +186,7 @@ impl Key {
 
     /// Drops every field, in memory or not. That cannot be undone, so older snapshots start again.
     pub fn delete_all_fields(&mut self) {
+        // mutant: razed_history
         (self.fields, self.known_from) = (Fields::none(), self.version);
     }
 

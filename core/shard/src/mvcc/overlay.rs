@@ -154,6 +154,7 @@ impl Overlay {
                     Output::Nil
                 }
                 ScriptOp::Reply(reply) => Output::Reply(reply.clone()),
+                // mutant: script_error_undoes_all
                 ScriptOp::Stop(_) => return Err(Reason::Error),
                 ScriptOp::Run(_) => return Err(Reason::Outdated),
             },
@@ -252,6 +253,7 @@ impl Overlay {
             Undo::Field { place, name, was, growth } => {
                 self.value = self.value.grown(growth.reversed());
                 self.removed += effort_to_pass(name, was.as_ref());
+                // mutant: undo_place
                 self.fields.insert(FieldKey::new(*place, name.clone()), was.clone());
             }
             Undo::KeyMeta { was } => self.meta = *was,

@@ -140,6 +140,7 @@ impl Child {
     }
 
     fn begin(&mut self, session: Session) {
+        // mutant: split_drops_old_copy
         if self.received.chunks > 0 {
             coverage::reached("split: a child drops an unfinished copy");
             for prefix in Prefix::ALL {
@@ -164,6 +165,7 @@ impl Child {
     fn log(&mut self, chunk: Chunk) {
         Changes::decode(&chunk.changes).flatten().for_each(|change| self.outbox.log(change));
         // An empty chunk leaves a whole copy whole, though the parent may be unable to count it just then.
+        // mutant: split_empty_chunk
         let keys = chunk.keys.or(self.received.keys.filter(|_| chunk.changes.is_empty()));
         (self.received.chunks, self.received.keys) = (chunk.number + 1, keys);
     }

@@ -143,6 +143,7 @@ impl Transfer {
 
     /// Takes a batch that has just been closed.
     pub fn follow(&mut self, batch: BatchId, entry: &[u8], cache: &Cache) {
+        // mutant: split_batch_is_one_chunk
         let piece_bytes = if self.has_read_all() { usize::MAX } else { CHUNK_BYTES.get() };
         let pieces = self.select(Changes::decode(entry).flatten(), piece_bytes);
         if !pieces.is_empty() {
@@ -297,6 +298,7 @@ impl Transfer {
     pub fn finish(mut self, ledger: Bytes, outbox: &Outbox, cache: &Cache) -> Handover {
         self.follow(outbox.open_batch(), outbox.open_changes(), cache);
         let pieces = self.changes.drain(..).flat_map(|(_, pieces, _)| pieces);
+        // mutant: split_hands_over_the_tail
         self.unsent.extend(pieces.chain([ledger]).map(|piece| (piece, None)));
         let mut chunks: Vec<_> = self.unacknowledged.drain(..).map(|(_, chunk)| chunk).collect();
         chunks.extend(std::iter::from_fn(|| self.next_chunk()));

@@ -338,6 +338,7 @@ impl Leader {
         let ownership = Ownership { born: Some((child, cut_at)), ..Ownership::default() };
         ledger.put(row_keys::OWNERSHIP, &ownership);
         self.txn_records.write_child_ledger(at, cut_at, keys, &mut ledger);
+        // mutant: split_carries_history
         self.history.write_child_ledger(cut_at, &mut ledger);
         if self.splitter.may_freeze || self.splitter.lossy_cut.is_some() {
             let lossy_cut = self.splitter.latest_lossy_cut();
@@ -346,6 +347,7 @@ impl Leader {
             self.outbox.put(row_keys::LOSSY_CUT, &lossy_cut);
         }
         let (to, is_needless) = (transfer.child, transfer.is_needless);
+        // mutant: split_keeps_rows
         let freezes = self.splitter.may_freeze && !is_needless;
         if freezes {
             self.freeze_rows(slots.clone());
@@ -363,6 +365,7 @@ impl Leader {
         self.intents.release_from(at, txn_context!(self));
         self.txn_records.readdress_copies(at, self.range.first);
 
+        // mutant: split_divides_the_count
         self.cache.key_count = self.cache.key_count.saturating_sub(keys);
         self.cache.tally = None;
         self.cache.census.note_split(cut_at);
@@ -381,6 +384,7 @@ impl Leader {
 
     /// Whatever waits here was sent by the old division of the slots. Its coordinator tries again.
     fn end_parked_requests(&mut self, clock: &mut Clock) {
+        // mutant: split_ends_reservations
         let mut callers: Vec<_> = self.reservations.drop_all().collect();
         let mut jobs: Vec<_> = self.jobs.iter().map(|(attempt, _)| *attempt).collect();
         jobs.sort_unstable();

@@ -47,6 +47,7 @@ pub fn is_copied(row: &[u8], slots: &Range<Slot>) -> bool {
         RecordRow::Retention
         | RecordRow::Restoration
         | RecordRow::Backups
+        // mutant: split_carries_latest_expiry
         | RecordRow::ExpiredThrough => true,
         // The cut writes the child's own.
         RecordRow::Marks

@@ -45,6 +45,7 @@ impl Leader {
             }
             ToShard::Decide(decide) => {
                 let key = decide.idempotency_key.as_ref().filter(|_| decide.receipt_at.is_none());
+                // mutant: split_refuses_old_writes
                 if !has_moved(&decide.steps, key.map(|it| &it.id)) {
                     return true;
                 }
@@ -62,6 +63,7 @@ impl Leader {
                 self.reply_after_cut(from, ToCoordinator::OutcomeFinalized { request_id, result });
             }
             ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. }
+                // mutant: split_refuses_old_reads
                 if has_moved(steps, None) =>
             {
                 self.tell_of_split(from)
@@ -71,12 +73,14 @@ impl Leader {
             }
             // The child may be the anchor, and only the anchor can say that an attempt has not committed.
             ToShard::Push { .. } | ToShard::CheckStatus(_)
+                // mutant: split_doubt_is_no_anchor
                 if self.splitter.doubted.iter().any(|child| shards <= child.0) =>
             {
                 self.tell_of_split(from)
             }
             ToShard::KeyScan { .. }
             | ToShard::Control { .. }
+            // mutant: split_parent_is_not_childs_anchor
             | ToShard::Push { .. }
             | ToShard::CheckStatus(_)
             | ToShard::Status { .. }
@@ -132,6 +136,7 @@ impl Leader {
                 }
                 // To resolve an intent that the child has too would let the anchor forget its record.
                 ToShard::Status { attempt, .. } => {
+                    // mutant: split_doubt_holds_status
                     orders.iter().any(|it| self.intents.would_go(attempt, it.at, &self.cache))
                 }
                 ToShard::LeaderPing

@@ -60,6 +60,7 @@ impl Acknowledgements {
 
     /// Answers once the open batch has committed, at the earliest.
     pub fn owe(&mut self, owed: Acknowledgement, outbox: &mut Outbox) {
+        // mutant: hold_resolved
         let batch = outbox.open_batch();
         if self.voters.is_empty() {
             return outbox.send_eventually(batch, owed.resolved());
@@ -71,6 +72,7 @@ impl Acknowledgements {
     fn answer(&mut self, now: Instant, patience: Duration, outbox: &mut Outbox) {
         let Acknowledgements { voters, uncommitted, waiting, kept, spans, .. } = self;
         let exposes = |span: &Span| {
+            // mutant: kept_commit
             voters.iter().any(|&(has, sent)| has < span.resolved_in && span.prepared_in <= sent)
         };
         let inherited = Span { prepared_in: BatchId::NONE, resolved_in: outbox.inherited().next() };

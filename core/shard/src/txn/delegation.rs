@@ -58,6 +58,7 @@ impl DelegatedSums {
         for output in outputs {
             let Output::Delegated(delegated) = output else { continue };
             let DelegatedValue { delegation, value, is_string, amount } = **delegated;
+            // mutant: delegation_new_leader
             let is_first = || (delegation.began >= self.known_from).then_some(0);
             let value = value.wrapping_add(self.sums.get(&delegation).copied().or_else(is_first)?);
             *output = if is_string { Output::String(value.into()) } else { Output::Integer(value) };
@@ -129,6 +130,7 @@ pub fn join_delegations(
         assert_eq!(now, delegation.value(), "only its members change a delegated counter");
         assert!(!indexes.is_empty(), "a member's amount travels with one of its outputs");
         // Some members may have been resolved already, and the anchor counts those too.
+        // mutant: delegation_base
         let resolved = delegation.resolved;
         for index in indexes {
             let (value, is_string) = match &outputs[index] {

@@ -104,6 +104,7 @@ impl Intent {
     /// Whether it will soon change for one who awaits it, even if its anchor is lost. Either it is known
     /// to have committed, though that has yet to be logged, or it has loose keys.
     pub fn ends_unaided(&self) -> bool {
+        // mutant: loose_before_listing
         self.commit.is_some() || self.tied.is_some()
     }
 
@@ -206,6 +207,7 @@ impl Patience {
                 outbox.expedite(outbox.open_batch());
                 *self = Patience::AwaitingLog(outbox.open_batch());
             }
+            // mutant: loose_own_log
             Patience::AwaitingLog(batch) if outbox.has_committed(batch) => {
                 *self = Patience::Until(now + tuning.stuck);
             }
@@ -278,6 +280,7 @@ impl Intents {
     /// Whether any of these intents has been open for too long for a backup's request to await it.
     pub fn is_any_stalled(&self, attempts: &[Attempt], now: Instant) -> bool {
         let mut intents = attempts.iter().filter_map(|it| self.open.get(it));
+        // mutant: stalled_export_leaves
         intents.any(|intent| intent.arrived + STALLED_AFTER <= now)
     }
 
@@ -286,6 +289,7 @@ impl Intents {
     pub fn resolved_timestamp(&self, clock: &Clock) -> Timestamp {
         // An attempt never commits below its start, whatever its anchor decides.
         let starts = self.open.keys().map(|attempt| attempt.start_ts.0.saturating_sub(1));
+        // mutant: feed_below_intents
         Timestamp(starts.fold(clock.reading().0, u64::min))
     }
 }
@@ -307,6 +311,7 @@ impl Intents {
         // queue would hold the lock for that long in turn.
         let suspect_at = arrived + ctx.tuning.coordinator_timeout;
         let intent = self.hold(new, clock.now(), batch, ctx);
+        // mutant: date_counted_back
         (intent.suspect_at, intent.logged_at) = (suspect_at, clock.wall_earliest());
         let intent = &self.open[&attempt];
         let id = intent.plan.receipt.map(|id| &ctx.cache[id].name);
@@ -355,6 +360,8 @@ impl Intents {
         let NewIntent { coordinator, txn_meta, participant, far_id, tied, plan, requests } = new;
         let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
         let is_inherited = logged_in == BatchId::NONE;
+        // mutant: guard_intent
+        // mutant: skip_not_inherited
         let commits_above = is_inherited.then_some(Timestamp(0));
         let owner = Owner { priority, attempt };
         let holder =
@@ -411,6 +418,7 @@ impl Intents {
                 {
                     coverage::reached("a hash is emptied under an intent");
                     intent.emptied = Some(key.version);
+                    // mutant: emptied_hash
                     ctx.outbox.put(&row_keys::emptied(attempt), &key.version);
                 }
             }

@@ -167,6 +167,7 @@ impl Job {
     #[inline]
     fn must_await_pins(&self, evaluation: &Evaluation, cache: &Cache, now: Instant) -> bool {
         cache.held_since.is_some()
+            // mutant: write_awaits_pin
             && now < self.arrived + MAX_HOLD_BACK
             && !matches!(self.task, Task::Expire(_))
             && self.plan.written(evaluation).any(|(key, new)| !cache[key].can_undo(new))
@@ -174,6 +175,8 @@ impl Job {
 
     /// Asked again on every waking, since the GC threshold may have risen meanwhile.
     fn is_too_old(&self, txn_records: &TxnRecords) -> bool {
+        // mutant: anchor_floor
+        // mutant: participant_floor
         !matches!(
             self.task,
             Task::FinalizeOutcome(None) | Task::CheckReceipt { .. } | Task::Expire(_)

@@ -60,12 +60,14 @@ impl Leader {
         self.counters.reads += 1;
         // Asked for now, so that it is over by the time that any intents have been explained.
         if reader.request.required_ack().is_none() && reader.request.pass != ReadPass::Second {
+            // mutant: confirm_leader
             reader.round = self.outbox.ask_for_round();
         }
         self.serve(reader, clock);
     }
 
     pub(super) fn is_too_busy_to_read(&self) -> bool {
+        // mutant: cap_reads
         self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked
     }
 
@@ -118,6 +120,7 @@ impl Leader {
         };
         if self.gate.is_held(&self.intents) {
             coverage::reached("a read waits for a key that a closed gate keeps from expiring");
+            // mutant: gate_hides_overdue
             refusal = self.gate.refusal(&self.intents);
         } else {
             // Only a time that had passed when the read came counts, so a later pass has none.
@@ -126,6 +129,7 @@ impl Leader {
                 _ => clock.wall_reached(),
             };
             let is_first = matches!(pass, ReadPass::First | ReadPass::Alone);
+            // mutant: intent_hides_overdue
             if !is_first || expiry_times(plan, cache).all(|at| at >= passed) {
                 return Ok(());
             }
@@ -167,6 +171,7 @@ impl Leader {
         // Find the newest commit on its keys. A read of one shard needs no coordinator to read again.
         let versions = reader.plan.keys().map(|id| self.cache[id].version);
         let spans_shard = keyspace_ops(&reader.plan.steps).next().is_some();
+        // mutant: count_is_fresh
         let of_any_key = spans_shard.then(|| self.cache.census.highest());
         let mut newest = versions.chain(of_any_key).max().unwrap_or_default();
         match reader.request.pass {
@@ -184,6 +189,7 @@ impl Leader {
         if let Some(expected) = reader.plan.excess().filter(|&it| it > room) {
             return reader.ask_for_room(expected, txn_context!(self));
         }
+        // mutant: read_below_unlogged/4
         let point = ReadPoint { at: reader.request.at, expired_through: reader.expired_through };
         let mut outputs = reader.plan.read(point, &self.cache);
         if let (ReadPass::GuardCheck, Some(outputs)) = (reader.request.pass, &mut outputs) {
@@ -193,10 +199,12 @@ impl Leader {
         if bytes > room {
             return reader.ask_for_room(bytes, txn_context!(self));
         }
+        // mutant: ack_reported
         let required_ack = reader.request.required_ack();
         let Reader { request: ReadRequest { from, request_id, at, .. }, plan, round, .. } = reader;
         let outputs = outputs.map(RequestOutputs::into_reply);
         let lifetimes = lifetimes::seen_by(&plan, point, swept, &self.cache, clock);
+        // mutant: read_below_unlogged/5
         let reading = ReadResult { at, newest, outputs, lifetimes, required_ack };
         let max_read_ts = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let certain_after = match spans_shard {
@@ -204,6 +212,8 @@ impl Leader {
             true => self.outbox.open_batch().previous(),
             false => plan.certain_after(&self.cache),
         };
+        // mutant: hold_reads
+        // mutant: read_below_unlogged/6
         let batch = max_read_ts.max(certain_after);
         let message = ToCoordinator::Read { request_id, result: Ok(reading) };
         self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });

@@ -47,8 +47,10 @@ impl Leader {
         let name = RequestName { attempt, id: None, steps: steps.len(), keys: None };
         let _activity = activity::enter_request(Action::Read, name);
         let (at, now) = (request_id.issued_at, clock.now());
+        // mutant: batch_raises_clock
         clock.observe(at);
         let position = clock.issue();
+        // mutant: batch_notes_read
         self.outbox.note_read(position);
         let is_open = !self.is_too_busy_to_read() && !self.restoration.shuts_shard(now);
         let came_by = self.cache.expiry_index.may_have_rows().then(|| {
@@ -100,8 +102,10 @@ impl Leader {
         let required_ack = confirmation.required_ack();
         let round = match required_ack {
             Some(_) => RoundId::NONE,
+            // mutant: batch_round
             None => self.outbox.ask_for_round(),
         };
+        // mutant: batch_bound
         let covered_in = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let expired = expired.map(|time| clocks::if_credible(time, clock));
         let result = BatchResult { members, outputs, expired, required_ack };
@@ -124,12 +128,16 @@ impl Leader {
         let is_far_off =
             |time| came_by.is_some_and(|it| it <= time) && clocks::is_far_off(time, clock);
         let is_settled = is_small_and_loaded(step, key)
+            // mutant: batch_expiry
             && key.meta.expires.is_none_or(|time| is_far_off(time.get()))
             && !key.meta.is_overdue(clock)
+            // mutant: batch_sees_newest
             && key.version <= at
+            // mutant: batch_waits_for_log
             && self.outbox.has_committed(key.certain_after)
             && !lock
                 .and_then(|it| self.locks.get(&it))
+                // mutant: batch_meets_intents
                 .is_some_and(|it| it.blocks_reader(position));
         let mut overlay = is_settled.then(|| self.cache.rewind(id, at))??;
         let output = overlay.run(key, &step.op).unwrap_or_else(Output::Failed);

@@ -139,13 +139,16 @@ impl Readers {
         clock: &mut Clock,
         ctx: &mut TxnContext,
     ) -> Result<(), Refusal> {
+        // mutant: read_raises_clock
         clock.observe(reader.request.at);
         if matches!(reader.request.pass, ReadPass::Alone | ReadPass::GuardCheck) {
             reader.request.at = clock.reading();
         }
         let position = match reader.request.pass {
+            // mutant: second_pass_intents
             ReadPass::Second | ReadPass::Expiring(_) => reader.request.at,
             ReadPass::GuardCheck => Timestamp(0),
+            // mutant: late_intents_count
             ReadPass::Alone | ReadPass::First => clock.issue(),
         };
         ctx.outbox.note_read(position);
@@ -254,8 +257,10 @@ pub(super) fn hide_unsettled(
     clock: &Clock,
 ) {
     for (index, step, key) in plan.answered_steps() {
+        // mutant: guard_check_of_overdue_key
         if locks.pending_write(key, step.op.field()).is_some() || cache[key].meta.is_overdue(clock)
         {
+            // mutant: guard_check_unsettled
             outputs[index] = Output::Nil;
         }
     }
@@ -275,6 +280,7 @@ fn locks_blocking(
     let blocks = |id: &LockId| ctx.locks.get(id).is_some_and(|it| it.blocks_reader(position));
     let mut blocking: Vec<_> = written.filter(blocks).collect();
     if keyspace_ops(&plan.steps).next().is_some() {
+        // mutant: count_awaits_intents
         blocking.extend(keys_in_doubt(plan, intents, ctx.cache).filter(blocks));
     }
     // A request may name one counter many thousands of times.

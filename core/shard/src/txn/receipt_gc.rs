@@ -84,8 +84,10 @@ impl ReceiptGc {
     }
 
     pub fn raise(&mut self, to: UnixMillis, outbox: &mut Outbox) {
+        // mutant: horizon_rises
         self.logged.retention_cutoff = self.logged.retention_cutoff.max(to);
         self.raised_in = outbox.open_batch();
+        // mutant: horizon_logged
         outbox.put(row_keys::RETENTION, &self.logged);
     }
 
@@ -113,10 +115,12 @@ impl ReceiptGc {
     pub fn has_expired(&self, plan: &Plan, cache: &mut Cache, locks: &LockTable) -> bool {
         let Some(id) = plan.receipt.filter(|_| self.retention_cutoff() > 0) else { return false };
         let key = &mut cache[id];
+        // mutant: expired_after_holders
         let is_expired = self.has_retired(&key.name) && !locks.is_held(id);
         if is_expired {
             coverage::reached("an ID has expired");
             // A successor that lacked this retention cutoff would run the ID after all.
+            // mutant: horizon_committed
             key.certain_after = key.certain_after.max(self.raised_in);
         }
         is_expired
@@ -143,6 +147,7 @@ impl ReceiptGc {
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
         // which seemed earlier is later when it is sent again.
+        // mutant: retention_changeable
         clock.observe(self.logged.set_by.issued_at);
         let report = ControlResponse::Retains { seconds: self.logged.seconds };
         outbox.send_after(outbox.open_batch(), caller.reply(report));
@@ -160,6 +165,7 @@ impl ReceiptGc {
             let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
             let goal = self.goal(clock.wall_reached());
             if !follows {
+                // mutant: horizon_paced
                 self.raise(goal.min(self.retention_cutoff().saturating_add(reach)), outbox);
             }
         }
@@ -188,6 +194,7 @@ impl ReceiptGc {
         }
         let mut last = rows.last().filter(|_| Range::is_full(PAGE.get(), rows));
         for row in rows {
+            // mutant: young_receipts_kept
             if !self.has_retired(row_keys::parse_head(&row.name)?.1) {
                 // Receipts are in order of time, so all the rest are young too.
                 last = None;

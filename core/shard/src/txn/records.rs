@@ -76,6 +76,7 @@ impl Record {
     /// "try again", and the next attempt finds that reply in the receipt.
     pub fn refused(refusal: &Refusal) -> Record {
         let refusal = match refusal {
+            // mutant: record_without_receipt
             Refusal::Settled(receipt) if !matches!(receipt.outcome, Outcome::Aborted(_)) => {
                 Refusal::Wounded
             }
@@ -211,6 +212,7 @@ pub struct TxnRecords {
 
 impl TxnRecords {
     pub fn recover_marks(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        // mutant: checkpoint_floor
         self.marks = codec::decode(row)?;
         self.logged_marks = self.marks;
         Ok(())
@@ -271,6 +273,10 @@ impl TxnRecords {
         let Marks { gc_threshold, max_read_ts, highest_commit, .. } = self.marks;
         let start_timestamps =
             self.records.keys().chain(self.resolved.keys()).map(|attempt| attempt.start_ts);
+        // mutant: ceiling
+        // mutant: above_commits
+        // mutant: start_floor
+        // mutant: start_births
         start_timestamps.fold(gc_threshold, Timestamp::max).max(max_read_ts.max(highest_commit))
     }
 
@@ -300,6 +306,7 @@ impl TxnRecords {
     /// The commit point, once the open batch commits. The participants hear only then.
     pub fn decide(&mut self, attempt: Attempt, record: Record, outbox: &mut Outbox) {
         let batch = outbox.open_batch();
+        // mutant: hold_resolve
         record.resolves(attempt, true).for_each(|resolve| outbox.send_after(batch, resolve));
         codec::encode_into(&(attempt, Some(&record)), &mut self.lines);
         self.insert(attempt, Some(record), batch);
@@ -388,6 +395,7 @@ impl TxnRecords {
     /// Gives up the part of the read-timestamp bound that lies above `clock`, which no read has yet passed.
     pub fn lower_max_read_ts(&mut self, clock: Timestamp, outbox: &mut Outbox) {
         if clock < self.marks.max_read_ts {
+            // mutant: lowered_ceiling
             self.marks.max_read_ts = clock;
             self.old_max_read_ts.0 = self.old_max_read_ts.0.min(clock);
             outbox.expedite(outbox.open_batch());
@@ -409,6 +417,7 @@ impl TxnRecords {
             };
             let last = self.open_page;
             self.marks.first_unresolved =
+                // mutant: first_owing
                 (self.marks.first_unresolved..last).find(owes).unwrap_or(last);
             self.open_page += 1;
             self.lines.clear();
@@ -468,6 +477,7 @@ impl TxnRecords {
         if !self
             .pages
             .get(&number)
+            // mutant: keep_record
             .is_some_and(|page| page.collectable && page.unresolved_records == 0)
         {
             return;
@@ -505,6 +515,7 @@ impl TxnRecords {
     ) {
         let owing = self.pages.values().filter(|page| page.unresolved_records > 0);
         let mut records = Vec::from_iter(owing.flat_map(|page| &page.decided));
+        // mutant: split_parts_receipt_from_record
         records.retain(|it| it.record.receipt.is_none() && !it.record.unresolved.is_empty());
         records.sort_unstable_by_key(|it| it.attempt);
         let mut lines = Vec::new();

@@ -50,6 +50,7 @@ impl Leader {
     /// still drop them.
     fn finish_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
         let Some(mut intent) = self.intents.open.remove(&attempt) else { return };
+        // mutant: settling_not_shed
         if intent.commit.is_some() {
             self.intents.open.insert(attempt, intent);
             return;
@@ -64,6 +65,7 @@ impl Leader {
                 &mut self.outbox,
             )
             .err();
+        // mutant: cap_entry
         let postponed = intent.wait.is_none() && self.batch_is_full();
         if postponed {
             coverage::reached("a commit waits for room in the log");
@@ -92,16 +94,21 @@ impl Leader {
         }
         clock.observe(commit.at);
         self.txn_records.note_commit(commit.at);
+        // mutant: partial_late_commit
         self.history.note_if_passed_over(attempt, clock, context!(self));
+        // mutant: inherited_creation
         if intent.logged_in == BatchId::NONE {
             intent.lower_missing_versions(commit.at, &mut self.cache);
         }
+        // mutant: recover_same_timestamp
         begin_resolution(&mut self.outbox);
         let mut certain_after = BatchId::NONE;
+        // mutant: loose_part_logged
         if intent.tied.is_some() {
             certain_after = self.outbox.open_batch();
             // The report may be asked for again, and an intent that a cut has carried is below the threshold.
             self.txn_records.remember_resolved(attempt);
+            // mutant: loose_report_logged
             report(ToCoordinator::Applied { attempt }, intent.coordinator, &mut self.outbox);
         }
         let (plan, stamp) =
@@ -121,6 +128,7 @@ impl Leader {
             self.history.store_receipt(origin, plan, receipt, stamp, clock, context!(self));
             report(ToCoordinator::ReceiptLogged { attempt }, intent.coordinator, &mut self.outbox);
         }
+        // mutant: record_copy
         keep_copy(attempt, intent.anchor, commit, txn_context!(self));
         let (anchor, participant) = (intent.anchor, intent.participant);
         let owed =
@@ -150,6 +158,7 @@ impl Leader {
             && !self.splitter.ownership.has_given_away(anchor)
         {
             clock.observe(commit.at);
+            // mutant: recover_overrules_refusal
             self.txn_records.overrule_refusal(attempt);
             keep_copy(attempt, anchor, commit, txn_context!(self));
         }
@@ -186,6 +195,7 @@ impl Leader {
     /// show that the intent still stood, so nothing is revealed of its keys until then.
     fn abort_if_still_leading(&mut self, attempt: Attempt, clock: &mut Clock) {
         for id in self.intents.get(&attempt).iter().flat_map(|intent| intent.plan.keys()) {
+            // mutant: too_old_logged
             self.cache[id].certain_after = self.outbox.open_batch();
         }
         self.abort(attempt, clock);

@@ -13,6 +13,7 @@ impl TxnRecords {
     pub fn answer_push(&mut self, attempt: Attempt, asker: Slot, outbox: &mut Outbox) {
         if self.record(attempt).is_none() && !self.is_forgotten(attempt) {
             coverage::reached("a push aborts an attempt");
+            // mutant: push_logged
             self.decide(attempt, Record::refused(&Refusal::Wounded), outbox);
         }
         self.send_final_status(attempt, asker, outbox);
@@ -29,6 +30,7 @@ impl TxnRecords {
     ) {
         // A rebuild may have lost the attempt's own receipt, and another has then taken its place.
         // A split by an earlier release may have put the receipt and the record on different sides.
+        // mutant: receipt_after_rebuild
         if may_lack_record && self.record(attempt).is_none() {
             return;
         }
@@ -64,8 +66,11 @@ impl TxnRecords {
             return outbox.send_after(batch, tell(status));
         }
         // "Undecided" is a read at `at`: neither this leader nor the next may commit below it.
+        // mutant: undecided_timestamp
         clock.observe(at);
+        // mutant: lookup_ceiling
         let batch = self.cover(at, tuning, outbox);
+        // mutant: lookup_confirmed
         outbox.send_confirmed(batch, tell(Status::Undecided { serial }));
     }
 
@@ -76,8 +81,10 @@ impl TxnRecords {
         asker: Slot,
         outbox: &Outbox,
     ) -> Option<(Status, BatchId)> {
+        // mutant: record_beats_floor
         match self.record(attempt) {
             Some((record, batch)) => {
+                // mutant: hold_status
                 Some((record.commit_for(asker).map_or(Status::Aborted, Status::Committed), batch))
             }
             None => self.is_forgotten(attempt).then(|| (Status::TooOld, outbox.open_batch())),

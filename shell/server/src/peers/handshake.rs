@@ -236,6 +236,7 @@ impl AddressBook {
     /// Checked for every frame, since either end may join a cluster after the handshake.
     pub fn admit(&self, frame: &Frame) -> Result<(), LinkError> {
         match (frame.cluster, self.cluster()) {
+            // mutant: other_cluster
             (Some(theirs), Some(ours)) if theirs != ours => Err(LinkError::OtherCluster),
             _ => Ok(()),
         }

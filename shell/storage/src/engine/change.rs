@@ -103,6 +103,7 @@ impl Engine {
                 counts.deletes += u64::from(value.is_none());
                 counts.put_bytes += value.map_or(0, |value| name.len() + value.len()) as u64;
             }
+            // mutant: receipt_bound_raised
             self.receipt_bound.include(name);
             let family = families[family as usize];
             keys::set_row(&mut key, group, name);

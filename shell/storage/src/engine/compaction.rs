@@ -20,6 +20,7 @@ impl Engine {
     pub(super) fn compact(&self, family: Family, range: [&[u8]; 2], blob_files: u64) -> bool {
         // A compaction that is asked for returns no error. RocksDB counts them in its default family.
         let errors = || self.property(Family::Heads, c"rocksdb.background-errors");
+        // mutant: options_at_run_time
         let before = errors();
         // RocksDB multiplies this by the number of files, and rounds down.
         let cutoff = (blob_files as f64 + 0.5) / self.blob_files(family).max(1) as f64;

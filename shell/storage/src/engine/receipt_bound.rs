@@ -55,6 +55,7 @@ fn latest_time(db: &DB, receipts: &ColumnFamily) -> Result<u64, rocksdb::Error> 
         let Some((found, name)) = cursor.key().and_then(keys::parse_row) else { break };
         if found.0 == group {
             latest = latest.max(keys::receipt_time(name).unwrap_or(0));
+            // mutant: receipt_bound_recovered
             next = group.checked_sub(1);
         } else {
             next = Some(found.0);

@@ -154,6 +154,7 @@ impl<'a> Folded<'a> {
         let (recent, tag) = (&mut self.recent[hash as usize & mask], (hash >> 32) as u32);
         match self.outcomes.get_mut(recent.1 as usize) {
             Some(last) if recent.0 == tag && last.name == outcome.name => {
+                // mutant: fold_keeps_freshness
                 *last = last.then(outcome)
             }
             _ => {

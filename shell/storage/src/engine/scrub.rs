@@ -169,6 +169,7 @@ impl Scrubber<'_> {
 
     fn read(&self, group: GroupId, family: Family) -> Result<Piece, DiskError> {
         let mut options = ReadOptions::default();
+        // mutant: scrub_checks
         options.set_verify_checksums(true);
         options.fill_cache(false);
         options.set_total_order_seek(true);

@@ -23,6 +23,7 @@ const MAX_HEADER_BYTES: usize = 80;
 const HEADER_START: &[u8] =
     b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02";
 /// raft-engine cuts so many bytes off every name, to read a file's number.
+// mutant: log_stray_name
 pub(super) const NUMBER_BYTES: usize = 16;
 
 /// How far the writes so far have got.
@@ -76,6 +77,7 @@ pub(super) fn check(path: &Path, secret: &[u8]) -> Result<(), OpenError> {
 fn has_alignment(file: &Path) -> io::Result<bool> {
     let mut header = Vec::new();
     File::open(file)?.take(HEADER_START.len() as u64 + 8).read_to_end(&mut header)?;
+    // mutant: log_alignment
     Ok(header.strip_prefix(HEADER_START).is_some_and(|it| it.iter().any(|&byte| byte != 0)))
 }
 

@@ -92,6 +92,8 @@ impl Files {
 
     /// Every change to a file goes through here.
     fn change(&self, make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        // mutant: failed_sync/2
+        // mutant: frozen_after_failure
         self.notifier.check().map_err(io::Error::other)?;
         if self.access == Access::ReadOnly { Ok(()) } else { make() }
     }

@@ -71,6 +71,7 @@ pub(crate) fn recover_with(
         directory.watermarks().sync_seq.max(highest_sync_seq(&path, &secret)?.saturating_sub(1));
     let (notifier, access) = (files.notifier.clone(), files.access);
     if access == Access::ReadWrite {
+        // mutant: rewrite_end
         rewrite_ends(&path)?;
     } else {
         continuity::check(&path, &secret)?;
@@ -96,6 +97,7 @@ pub(crate) fn recover_with(
         None if directory.is_new() => Trailer::default(),
         None => return Err(OpenError::Damaged("the log is empty or another node's".into())),
     };
+    // mutant: torn_tail
     if trailer.sync_seq < synced {
         let detail = format!("the log ends at write {}, but {synced} was synced", trailer.sync_seq);
         return Err(OpenError::Damaged(detail));
@@ -132,6 +134,7 @@ fn before_last_gap(path: &Path) -> io::Result<Vec<PathBuf>> {
     let number = |file: &Path| file.file_stem()?.to_str()?.parse::<u64>().ok();
     files.sort_by_key(|file| number(file));
     let is_gap = |pair: &[PathBuf]| number(&pair[0]).map(|it| it + 1) < number(&pair[1]);
+    // mutant: log_before_gap
     files.truncate(files.windows(2).rposition(is_gap).map_or(0, |last| last + 1));
     Ok(files)
 }
@@ -234,6 +237,7 @@ fn is_log_file(name: &str) -> bool {
     name.split_once('.').is_some_and(|(number, queue)| {
         number.len() == continuity::NUMBER_BYTES
             && number.parse::<u64>().is_ok()
+            // mutant: log_overlooked
             && QUEUES.contains(&queue)
     })
 }
@@ -248,6 +252,7 @@ fn highest_sync_seq(path: &Path, secret: &[u8]) -> io::Result<u64> {
     let Some(newest) = newest_file(path, QUEUES[0])? else { return Ok(0) };
     // A purged file that cannot be read must not stop a start.
     let skipped = before_last_gap(path)?.into_iter().flat_map(|it| highest_in(&it, secret));
+    // mutant: newer_log_before_gap
     Ok(skipped.fold(highest_in(&newest, secret)?, u64::max))
 }
 

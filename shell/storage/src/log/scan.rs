@@ -94,6 +94,7 @@ pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
 /// What a file's checksums are combined with. If a crash left the newest file without a header,
 /// raft-engine empties it and begins it again in its first format.
 pub(super) fn signature(file: &[u8], number: u64) -> u32 {
+    // mutant: log_first_format
     if file.starts_with(UNSIGNED_HEADER) { 0 } else { number as u32 }
 }
 

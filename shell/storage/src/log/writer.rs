@@ -198,6 +198,7 @@ impl Writer {
     /// Adds the trailer to the batch, and writes and syncs it.
     pub(super) fn commit(&mut self, log: &Log, notifier: &Notifier) -> Result<(), DiskError> {
         self.batch.put(NODE, self.secret.into(), self.trailer.encode())?;
+        // mutant: failed_sync
         self.written_this_period += log.store.write(&mut self.batch, true)? as u64;
         notifier.check()
     }

@@ -90,6 +90,7 @@ fn row(group: GroupId, name: &[u8], value: &[u8]) -> Result<Converted, Malformed
 /// the votes of all its shards can settle it, and format 10 has no way to collect them.
 fn obstacle(rows: &Rows) -> Result<Option<&'static str>, Malformed> {
     let is_intent = |name: &[u8]| name.starts_with(&[0, 1]) && name.len() == INTENT_NAME_BYTES;
+    // mutant: migration_obstacle
     for (_, value) in rows.iter().filter(|(name, _)| is_intent(name)) {
         if let (_, true) = codec::take::<(Intent, bool)>(&mut &value[..])? {
             return Ok(Some(

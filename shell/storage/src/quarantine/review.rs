@@ -52,6 +52,7 @@ pub fn delete(config: &Config, cluster: ClusterId, cuts: &ShardCuts) -> io::Resu
         let mut cleared = set.clone().into_os_string();
         if !cleared.as_encoded_bytes().ends_with(CLEARED.as_bytes()) {
             let files = Config { dir: set.clone(), ..config.clone() };
+            // mutant: quarantine_unreadable
             if may_hold_lost_writes(&files, cuts).unwrap_or(!cuts.is_empty()) {
                 set_aside::keep_directory(&config.dir, &set)?;
                 continue;
@@ -85,6 +86,7 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
     let is_loss_certain = writer.headers().iter().any(|(group, header)| {
         let is_certain = |cut: &Cut| {
             let seems_old = !cut.is_vouched_for()
+                // mutant: copy_lacks_write
                 || cut.rests_on_copy() && cuts_of_writes.contains(&(*group, cut.term));
             cut.leaves_out(header.record.committed())
                 || seems_old && found(*group, header, None).has_diverged_at(&[*cut])
@@ -115,6 +117,7 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
             return Ok(true);
         }
     }
+    // mutant: quarantine_left_out
     Ok(!cuts_of_writes.is_empty())
 }
 

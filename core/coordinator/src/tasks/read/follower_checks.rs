@@ -71,6 +71,7 @@ impl Asked {
 impl Check {
     fn confirms(&self, reading: &ReadResult) -> bool {
         let is_satisfied = |required| self.follower.gave(required);
+        // mutant: ack_awaited
         reading.required_ack.is_none_or(is_satisfied)
     }
 }

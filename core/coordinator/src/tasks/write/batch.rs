@@ -43,11 +43,13 @@ impl Batch {
     /// Whether the two rounds that are left would leave it in doubt, if each took a little longer than
     /// its Prepares have. A deadline allows only for one.
     pub fn would_end_late(&self, round: Duration, deadline: Deadline, now: Instant) -> bool {
+        // mutant: third_round_in_time
         !self.awaited.is_empty() && deadline.is_overdue(now + round * 5 / 2)
     }
 
     /// A new attempt begins, whose steps are divided by these slots.
     pub fn begin_attempt(&mut self, slots: &SlotMap) {
+        // mutant: ties_of_an_earlier_division
         self.tied = self.ties.tied_keys(|key| slots.owner_of_key(key));
         self.awaited.clear();
     }
@@ -85,6 +87,7 @@ impl Write {
         now: Instant,
     ) -> Progress {
         let batch = self.batch.as_mut().expect("only a batch waits for its parts");
+        // mutant: loose_parts_awaited
         if batch.awaited.is_empty() {
             let outputs = batch.outputs.take().expect("its anchor has committed");
             return self.committed(outputs);

@@ -107,6 +107,7 @@ impl Write {
             return Some(self.give_up(Answer::Outdated, context));
         }
         let version_checks = self.version_checks(failure.error());
+        // mutant: failure_outdated
         if version_checks.is_empty() {
             return Some(self.fail(failure, context));
         }
@@ -128,6 +129,7 @@ impl Write {
                 let is_seen = || steps.get(number + 1).and_then(Step::expected_output).is_some();
                 let answered = match step.op {
                     Op::Unchanged { .. } => true,
+                    // mutant: watch_explains_failure
                     Op::Watch { .. } => error.reason != Reason::Watch,
                     Op::Reserve(_) => continue,
                     _ if !checks_values || step.position > error.position => continue,
@@ -210,6 +212,7 @@ impl Write {
     /// Ends a transaction with an error, unless another copy of the request has an outcome.
     pub fn give_up(&self, error: Answer, context: &TaskContext) -> Progress {
         // The error says "no effect", which nobody can know while an attempt is under way.
+        // mutant: attempt_under_way_is_in_doubt
         if self.phase.attempt().is_some() {
             return Progress::Done(Answer::Unknown);
         }

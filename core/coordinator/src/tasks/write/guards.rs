@@ -87,6 +87,7 @@ impl Write {
         let is_between_attempts =
             matches!(self.phase, Phase::Idle { .. }) && self.unproven_failure.is_none();
         let mut firsts = self.shard_batches.batches.iter().filter_map(|batch| batch.steps.first());
+        // mutant: shared_verdict_is_same_guard
         let Step { position, .. } = *firsts.find(|it| it.key == guard.key && it.op == guard.op)?;
         (is_between_attempts && matches!(guard.op, Op::Guard { .. }))
             .then_some(StepError { reason: Reason::Guard, position })

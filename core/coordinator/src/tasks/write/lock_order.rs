@@ -73,6 +73,7 @@ impl Write {
         context: &mut TaskContext,
         now: Instant,
     ) {
+        // mutant: wound_spares_runners
         if self.shard_batches.batches.iter().all(|batch| !batch.is_waiting) {
             return;
         }
@@ -91,6 +92,7 @@ impl Write {
             coverage::reached("a wounded attempt gives way");
         } else if waits_unordered && self.has_asked_for_hot_key() {
             coverage::reached("an attempt that waits for a cold key gives way on its hot keys");
+            // mutant: out_of_order_yields
         } else if self.is_out_of_order(context, now) {
             coverage::reached("an attempt that locks out of order gives way");
         } else {

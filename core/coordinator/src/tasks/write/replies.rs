@@ -91,16 +91,19 @@ impl Write {
                     let (now, ttl) = (clock.now(), context.tuning.hot_key_ttl);
                     context.hot_keys.note_wait(now - sent.at, now, ttl);
                 }
+                // mutant: next_in_line
                 if std::mem::take(&mut batch.is_waiting) && !batch.is_next_in_line {
                     *since = clock.now();
                 }
                 match result {
                     Ok(WriteResult { at, outputs }) => {
+                        // mutant: above_participants
                         *above = at.max(*above);
                         self.reply_bytes += outputs.iter().map(Output::size).sum::<usize>();
                         batch.outputs = Some(outputs);
                         self.edited_bytes += edited_bytes as usize;
                         self.lifetimes.merge(lifetimes);
+                        // mutant: reply_total
                         if self.reply_bytes <= max_reply_bytes(self.idempotency_key.as_ref())
                             && self.edited_bytes <= context.tuning.max_edited_bytes
                         {
@@ -150,6 +153,7 @@ impl Write {
                             batch.note_committed(outputs);
                             return None;
                         }
+                        // mutant: await_receipt
                         let awaited = |&it: &usize| it != self.anchor && !self.is_receipt_logged;
                         let Some(receipt) = self.receipt.filter(awaited) else {
                             return Some(self.committed(outputs));
@@ -159,6 +163,7 @@ impl Write {
                         batch.sent = context.expect_more(batch.shard, batch.sent, clock.now());
                         return Some(Progress::Committed);
                     }
+                    // mutant: too_old_is_doubt
                     Err(Refusal::TooOld) => return self.handle_forgotten_attempt(clock.now()),
                     Err(refusal) => refusal,
                 }

@@ -259,9 +259,11 @@ impl Tree<'_> {
                 Ok(self.branch(number)?.children().map(|child| child.kept()).collect::<Vec<_>>())
             });
             let mut children = first?;
+            // mutant: joined_branch_keeps_its_bound
             children.extend(bounded_by(younger.low, second?));
             self.store_branches(elder.number, &children)?
         };
+        // mutant: joined_node_is_deleted
         self.delete(younger.number, height)?;
         Ok(bounded_by(elder.low, nodes))
     }

@@ -116,6 +116,7 @@ impl Tree<'_> {
             let kept = self.select(&[0..ranks.start, ranks.end..size])?;
             let kept = kept.iter().map(|it| node::parse_entry(it).map(|(a, b)| (a, b.into())));
             let kept = kept.collect::<Result<_, _>>()?;
+            // mutant: rebuilt_set_forgets_its_tree
             self.rows.clear();
             *self.header = Default::default();
             self.add(kept, Only::default(), false)?;

@@ -130,6 +130,7 @@ impl Assignment {
     /// The replica that `node` should run. A replacement on the same node waits until the old one
     /// has gone, since it would delete the old one's data.
     pub fn replica_on(&self, node: NodeId) -> Option<ReplicaId> {
+        // mutant: voter_yields_its_node
         self.replicas().filter(|replica| replica.node() == node).min()
     }
 
@@ -139,7 +140,9 @@ impl Assignment {
     pub fn pending_rebuild(&self, evidence: u64) -> Option<&Rebuild> {
         self.rebuild.as_ref().filter(|it| {
             let is_as_planned = self.target.contains(&it.source)
+                // mutant: rebuild_lapses
                 && self.target.iter().all(|&id| id == it.source || it.is_survived_by(id));
+            // mutant: rebuild_evidence
             is_as_planned && it.evidence == evidence
         })
     }
@@ -173,6 +176,7 @@ impl Assignment {
     /// absence is not enough, for a leader with an older map could add it until the group has
     /// adopted this target.
     pub fn is_released(&self, replica: ReplicaId, membership: &Membership) -> bool {
+        // mutant: released_by_generation
         membership.generation == self.generation && !membership.contains(replica)
     }
 

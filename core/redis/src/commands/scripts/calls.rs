@@ -232,6 +232,7 @@ impl Calls<'_, '_> {
         let (reply_format, steps) = self.compile(compile, keys, words.skip(1))?;
         // Only a commit checks a blind call, and a script that writes nothing has none.
         let is_write = steps.iter().any(|step| step.op.writes());
+        // mutant: unfinished_script_never_commits
         let is_blind = call.is_blind && is_write;
         let outputs = match self.take(steps, is_blind, |reason| Some(reply_format.error(reason))) {
             Err(Error::Deferred) if let Some(guess) = self.guess_page(&reply_format) => guess,

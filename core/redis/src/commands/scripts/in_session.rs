@@ -57,6 +57,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         receivers: Some(&publications.receivers),
         forbids_guesses: snapshot.forbids_guesses,
         checks_blind_calls: snapshot.suspects_blind_calls,
+        // mutant: scripts_list_anywhere
         other_lister: other_lister.clone(),
         has_id: scripts.setting.id.is_some(),
     };
@@ -76,6 +77,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     }
     for step in &mut steps {
         if let Op::Unchanged { since } = &mut step.op {
+            // mutant: caught_failure_is_a_read
             *since = snapshot.at;
         }
     }

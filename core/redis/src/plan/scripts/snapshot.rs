@@ -80,6 +80,7 @@ impl Replay<'_> {
         let (key, all) = self.snapshot.by_key.get_key_value(&step.key)?;
         let ahead = self.ahead.entry(key).or_insert(all);
         let (next, rest) =
+            // mutant: script_retry_reads_again
             std::mem::take(ahead).split_first().filter(|(it, _)| it.op == step.op)?;
         *ahead = rest;
         // A step on all keys depends on every step before it.

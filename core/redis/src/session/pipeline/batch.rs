@@ -197,6 +197,7 @@ impl Pipeline {
         });
         let mut tears: Vec<_> = tears.filter(|lengths| !lengths.is_empty()).collect();
         tears.sort_unstable_by_key(|lengths| Reverse(lengths.start));
+        // mutant: torn_write
         tears.iter().fold(count, |count, it| if it.contains(&count) { it.start - 1 } else { count })
     }
 
@@ -355,6 +356,7 @@ impl Pipeline {
             Some(Retry::Survivors { count }) => width.min(count),
             _ => width,
         };
+        // mutant: long_pipeline_spans_shards
         let is_pressed = is_write && self.batching.is_pressed;
         let max_bytes = if is_pressed { MAX_SPANNING_BYTES } else { BUFFER_BYTES };
         let width = if is_write && !is_pressed { self.unpressed_width(width) } else { width };
@@ -367,6 +369,7 @@ impl Pipeline {
                 && bytes <= max_bytes
                 && comparisons <= MAX_COMPARISONS;
             if !fits
+                // mutant: batch_waits_for_keys
                 || entry.blockers > 0
                 || self.goes_alone(entry)
                 || entry.is_write() && !is_write
@@ -390,6 +393,7 @@ impl Pipeline {
             rounds += usize::from(std::mem::replace(&mut last, shard) != shard);
             if entry.blockers > 0
                 || self.goes_alone(entry)
+                // mutant: batch_of_one_shard
                 || entry.steps().len() > 1 && self.spans_shards(entry.steps().iter())
                 || rounds > 1 && length > span_width.get()
             {
@@ -400,6 +404,7 @@ impl Pipeline {
                 spanning = length;
             }
         }
+        // mutant: long_pipeline_spans_shards/2
         at_home.max(spanning)
     }
 
@@ -555,6 +560,7 @@ fn may_succeed_apart(response: &Response, is_write: bool) -> bool {
             answer,
             Answer::Snapshot { .. }
                 | Answer::Final(Outcome::Aborted(_) | Outcome::Stopped(_))
+                // mutant: batch_unknown_once
                 | Answer::DiskFull
                 | Answer::Outdated
         ),

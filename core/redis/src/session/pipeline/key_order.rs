@@ -42,6 +42,7 @@ impl KeyOrder {
         let uses = self.uses.entry(ProcessSeed.hash_one(name)).or_default();
         self.recorded += 1;
         if only_adds {
+            // mutant: pipeline_read_follows_adds
             uses.adders.push(sequence);
             return uses.exclusive.into_iter().collect();
         }

@@ -123,6 +123,7 @@ impl Plan {
         if self.progress.is_none() && self.is_small_and_loaded(cache) {
             // A new ID's receipt is never in memory, and counts towards no limit.
             let load = |id| cache.load(id, Part::Head, blocked_request, outbox);
+            // mutant: small_plan_loads_receipt
             return Wait::for_loads(self.receipt.is_some_and(load).into());
         }
         let mut progress = self.progress.take().unwrap_or_default();

@@ -72,6 +72,7 @@ impl Plan {
         if !is_newest || memo.state != state_of(key) || spent.rows.rows > 0 {
             return None;
         }
+        // mutant: memo_outlives_rows
         if memo.old_rows != old_rows_at_hand(key, &memo.overlay, &memo.work) {
             return None;
         }

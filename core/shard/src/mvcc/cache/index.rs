@@ -84,6 +84,7 @@ impl Index {
         let mut next = self.wrap(gap + 1);
         while self.entries[next].1 != VACANT.1 {
             let distance_from = |place: usize| self.wrap(next.wrapping_sub(place));
+            // mutant: index_closes_gap
             if distance_from(self.entries[next].0.0 as usize) >= distance_from(gap) {
                 (self.entries[gap], gap) = (self.entries[next], next);
             }

@@ -74,6 +74,7 @@ impl Cache {
         }
         let (name, which) = row_keys::parse_row(row)?;
         let id = self.find(Space::of(row), &Blob::new(name));
+        // mutant: heir_evicts
         self[id].written_in = batch;
         if !matches!(which, KeyRow::Head) {
             self.change(id, |key| match (which, change, value) {
@@ -93,6 +94,7 @@ impl Cache {
         let (version, mut head, meta) = value.map_or(Ok(missing), header::decode)?;
         // A long string follows its head if it has changed. If not, the engine may still lack it.
         if matches!((&head, &self[id].value), (Value::LongString { .. }, Value::String(_))) {
+            // mutant: heir_keeps_string
             head = self[id].value.clone();
         }
         self.change(id, |key| key.set_head(version, head, meta));
@@ -107,6 +109,7 @@ impl Cache {
         self.key_count = key_count;
         for &id in deleted {
             if self[id].value == Value::Missing {
+                // mutant: heir_dates_deletions
                 self[id].set_head(highest_commit, Value::Missing, KeyMeta::default());
             }
         }

@@ -17,6 +17,7 @@ use crate::{
 impl Key {
     /// The key as it was at `at`, unless that is too long ago.
     pub fn rewind(&self, at: Timestamp, undo_log: &UndoLog, cost: &Cost) -> Option<Overlay> {
+        // mutant: history_ends
         let mut overlay = (at >= self.known_from).then(|| Overlay::of(self))?;
         let newer = if self.version > at { self.past } else { Chain::default() };
         for past in undo_log.walk(newer).take_while(|past| past.highest > at) {
@@ -46,6 +47,7 @@ impl Key {
             match &past.undo {
                 _ if past.at <= since => false,
                 Undo::Told { time: theirs, entries } => {
+                    // mutant: timed_write_heeds_later_time
                     earlier_entries = if *theirs < time { *entries } else { 0 };
                     false
                 }
@@ -55,6 +57,7 @@ impl Key {
                 Undo::KeyMeta { .. } => false,
             }
         };
+        // mutant: timed_write_needs_undo_log
         since < self.known_from
             || undo_log.walk(self.past).take_while(|past| past.highest > since).any(is_later_write)
     }
@@ -92,6 +95,7 @@ impl Key {
         }
         if self.loses_unloaded_string(&overlay) {
             // The old string was never loaded, so older snapshots start again.
+            // mutant: unloaded_string
             self.known_from = self.version;
         }
         if overlay.meta != self.meta {

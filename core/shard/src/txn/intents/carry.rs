@@ -35,6 +35,7 @@ impl Intents {
         for attempt in self.starting_at(at) {
             let intent = &self.open[&attempt];
             let id = intent.plan.receipt.map(|id| &cache[id].name);
+            // mutant: split_carries_intents
             ledger.put(&row_keys::intent(attempt), &intent.row(id));
             intent.emptied.iter().for_each(|at| ledger.put(&row_keys::emptied(attempt), at));
             if ledger.size() > max_bytes {

@@ -32,6 +32,7 @@ impl Intents {
     /// more intents later, so this ends within two seconds in which its log works.
     pub fn is_timing_an_anchor(&self) -> bool {
         // A leader without intents may not sweep.
+        // mutant: transfer_in_mid_patience
         self.is_patient && !self.open.is_empty()
     }
 
@@ -61,12 +62,15 @@ impl Intents {
         let tied = intent.tied.take().expect("it has loose keys");
         coverage::reached("a participant drops its part of a batch");
         // A successor that lacks this entry may yet apply them.
+        // mutant: loose_drop_logged
         for id in intent.plan.keys() {
             ctx.cache[id].certain_after = ctx.outbox.open_batch();
         }
+        // mutant: loose_drop_recorded
         if ctx.txn_records.record(attempt).is_none() {
             ctx.txn_records.decide(attempt, Record::refused(&Refusal::Blocked), ctx.outbox);
         }
+        // mutant: tied_keys_kept
         if tied.is_empty() {
             self.discard_intent(attempt, intent, ctx);
             return None;

@@ -75,7 +75,9 @@ impl Intents {
         intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
         let message = ToShard::Push { attempt, asker: intent.participant };
         ctx.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
+        // mutant: coordinator_is_asked
         ask_coordinator(attempt, intent, ctx);
+        // mutant: check_receipt
         if is_repeated && let Some(id) = intent.far_id.clone() {
             let (to, asker) = (Slot::of(&id), intent.participant);
             let message = ToShard::CheckReceipt { attempt, asker, id };
@@ -90,15 +92,18 @@ impl Intents {
         let mut inherited = Vec::new();
         self.is_patient = false;
         for (&attempt, intent) in &mut self.open {
+            // mutant: loose_keys_dropped
             let may_drop = intent.tied.is_some() && intent.commit.is_none();
             let has_given_up = may_drop
                 && intent.pushed.is_some()
                 && intent.patience.has_run_out(now, ctx.tuning, ctx.outbox);
             self.is_patient |= may_drop && !has_given_up && intent.holder.is_inherited;
+            // mutant: loose_keys_wanted
             if has_given_up && (intent.is_awaited || intent.is_queued_for(ctx.locks)) {
                 stranded.push(attempt);
                 continue;
             }
+            // mutant: stuck_keys
             let is_stuck = intent.has_ignored_pushes(now, ctx.tuning);
             if is_stuck && !may_drop && intent.holder.status != HolderStatus::Stuck {
                 let mark = |holder: &mut LockHolder| holder.status = HolderStatus::Stuck;
@@ -112,6 +117,7 @@ impl Intents {
                     last + (last - first).min(ctx.tuning.resend * MAX_BACKOFF)
                 };
                 if !harmless || intent.pushed.is_none_or(|pushed| backoff(pushed) <= now) {
+                    // mutant: suspicion
                     overdue.push((last_push, harmless, attempt));
                 }
             } else if intent.holder.is_inherited
@@ -138,6 +144,7 @@ impl Intents {
         let now = clock.now();
         // Those never pushed go first, and among them those that are in somebody's way.
         overdue.sort_unstable();
+        // mutant: cap_pushes
         for (.., attempt) in overdue.into_iter().take(ctx.tuning.cleanup_budget) {
             coverage::reached("an overdue intent is pushed");
             self.push(attempt, now, ctx);
@@ -154,6 +161,7 @@ impl Intents {
 
     pub fn wound_younger_holders(&mut self, now: Instant, ctx: &mut TxnContext) {
         for victim in ctx.locks.take_holders_to_wound(now) {
+            // mutant: wound
             self.wound(victim, now, ctx);
         }
     }
@@ -186,8 +194,10 @@ impl Intents {
         let Some(intent) = self.open.get_mut(&attempt) else { return };
         // This is no answer for a reader that came after the lookup was sent, which may have
         // started after the commit was acknowledged. Its position is above the lookup's.
+        // mutant: undecided_serial
         if let Some(lookup) = intent.lookup.take_if(|lookup| lookup.serial == serial) {
             coverage::reached("a reader passes an undecided intent");
+            // mutant: undecided_arrival
             let raise = |holder: &mut LockHolder| holder.commits_above = Some(lookup.at);
             ctx.locks.update(&mut intent.holder, &intent.requests, raise);
             self.look_up(attempt, clock, ctx);

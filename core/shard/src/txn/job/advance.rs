@@ -185,6 +185,7 @@ impl Leader {
         if matches!(job.task, Task::CheckReceipt { .. }) {
             return Ok(Next::End);
         }
+        // mutant: full_disk_takes_deletes
         if self.disk_is_full && job.may_add_data() {
             return Err(Refusal::DiskFull);
         }
@@ -220,6 +221,7 @@ impl Leader {
             lifetimes::seen_by(&job.plan, ReadPoint::NEWEST, swept, &self.cache, clock);
         if let Task::Decide(decide) = &job.task {
             lifetimes.merge(decide.lifetimes);
+            // mutant: commit_sees_whole_expiry
             if lifetimes.is_torn() {
                 coverage::reached("an attempt falls between keys that expire together");
                 return self.refuse(job, Refusal::Busy, clock);

@@ -31,6 +31,7 @@ impl Leader {
     ) {
         let (attempt, priority) = (prepare.txn_meta.attempt, prepare.txn_meta.priority());
         // A coordinator sends a Prepare once, so a second copy needs no answer.
+        // mutant: prepare_once
         if self.intents.contains(&attempt) || self.txn_records.has_resolved(attempt) {
             return coverage::reached("a Prepare comes again, or after its Resolve");
         }
@@ -48,6 +49,7 @@ impl Leader {
         clock: &mut Clock,
     ) {
         let (attempt, priority) = (decide.txn_meta.attempt, decide.txn_meta.priority());
+        // mutant: decide_once
         if let Some((record, batch)) = self.txn_records.record(attempt) {
             coverage::reached("a Decide finds a record");
             let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
@@ -116,6 +118,7 @@ impl Leader {
         plan: Plan,
         clock: &mut Clock,
     ) {
+        // mutant: decide_once/2
         if self.jobs.contains(&attempt) || self.txn_records.record(attempt).is_some() {
             return plan.finish(&mut self.cache);
         }
@@ -171,6 +174,7 @@ impl Leader {
     /// Commits that are waiting for room come before new work.
     fn is_busy(&self) -> bool {
         self.is_shedding
+            // mutant: cap_writes
             || self.jobs.len() >= self.tuning.max_parked
             || self.batch_is_full()
             || !self.postponed.is_empty()

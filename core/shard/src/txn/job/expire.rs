@@ -43,6 +43,7 @@ impl Leader {
             }
             self.expire_overdue(request.plan, request.name, clock)?;
             // What a plan needs of one key can depend on the size of others, which may now be gone.
+            // mutant: load_after_expiry
             request.plan.load(request.name, limits, &mut self.cache, &mut self.outbox)?;
         }
         Ok(())
@@ -61,12 +62,14 @@ impl Leader {
             }
             coverage::reached("a request meets an overdue key");
             // The deletion would be refused, and the request must not see the key meanwhile.
+            // mutant: expiry_waits_for_room
             if self.batch_is_full() {
                 coverage::reached("a request waits for room to log an expiry");
                 self.awaiting_log_room.push_back(blocked_request);
                 self.outbox.expedite(self.outbox.open_batch());
                 return Err(Wait::Entry { loads });
             }
+            // mutant: overdue_request_awaits_pin
             if self.cache.is_huge(id) && self.expirer.awaits_pins(&self.pins, &self.cache, clock) {
                 coverage::reached("a request that meets an overdue key waits for a pin");
                 self.pins.held_back.push(blocked_request);

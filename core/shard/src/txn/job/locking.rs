@@ -52,6 +52,7 @@ impl Job {
 
     /// An anchor counts every member that it commits, so a member must never be dropped.
     fn may_be_delegate(&self) -> bool {
+        // mutant: loose_not_delegated
         matches!(&self.task, Task::Prepare(prepare) if prepare.tied.is_none())
     }
 
@@ -66,6 +67,7 @@ impl Job {
                 }
                 LockResult::Granted | LockResult::Crowded => continue,
                 LockResult::Fails(fault) => return Err(Refusal::Failed(fault)),
+                // mutant: anchor_escrow
                 LockResult::Uncertain => uncertain.push(place),
                 LockResult::Waits => {}
             }
@@ -102,6 +104,7 @@ impl Job {
 
     pub(super) fn reason_not_to_wait(&self, clock: &Clock, ctx: &TxnContext) -> Option<Refusal> {
         let mut locks = self.requests.iter().filter_map(|it| ctx.locks.get(&it.lock));
+        // mutant: cap_queue
         if locks.any(|lock| lock.waiting_writers() >= ctx.tuning.max_queue) {
             coverage::reached("a key's queue is full");
             return Some(Refusal::Busy);
@@ -224,5 +227,7 @@ impl Job {
 /// An inherited intent is locked before its hash is loaded, and so by field even if it removes
 /// one. Until it has gone, it is the other writes that lock the whole hash.
 fn is_indivisible(key: KeyId, removes_field: bool, ctx: &TxnContext) -> bool {
+    // mutant: expiring_fields
+    // mutant: expiring_fields_inherited
     ctx.cache[key].meta.expires.is_some() && (removes_field || ctx.locks.has_inherited_holder(key))
 }

@@ -111,9 +111,11 @@ impl Leader {
                     request_id: attempt.into(),
                     result: Ok(None),
                 };
+                // mutant: no_receipt_confirmed
                 return self.outbox.send_confirmed(batch, Effect::Reply { to: from, message });
             }
         };
+        // mutant: hold_replies
         self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to: from, message });
     }
 
@@ -211,6 +213,8 @@ impl Leader {
                     edited_bytes: 0,
                     lifetimes: Lifetimes::default(),
                 };
+                // mutant: guard_confirmed
+                // mutant: guard_committed
                 self.outbox.send_confirmed(batch, reply(message));
             }
             (Task::Decide(decide), refusal) => {
@@ -227,6 +231,7 @@ impl Leader {
                 self.txn_records.send_status_by_receipt(
                     attempt,
                     asker,
+                    // mutant: split_by_earlier_release
                     was_rebuilt || was_split,
                     &mut self.outbox,
                 )
@@ -238,6 +243,7 @@ impl Leader {
                     request_id: attempt.into(),
                     result: Ok(Some(*receipt)),
                 };
+                // mutant: receipt_confirmed
                 self.outbox.send_confirmed(batch, reply(outcome));
             }
             (Task::FinalizeOutcome(receipt), refusal) => {
@@ -270,6 +276,7 @@ impl Leader {
             // The coordinator cannot release its intents, and a retry that waited until they were
             // pushed would be too old in its turn.
             for &participant in &decide.participants {
+                // mutant: too_old_told
                 self.txn_records.send_final_status(
                     decide.txn_meta.attempt,
                     participant,
@@ -302,6 +309,7 @@ impl Leader {
             );
             refusal = Refusal::Settled(Box::new(receipt));
         }
+        // mutant: refusal_logged
         let record = Record::refused(&refusal);
         self.txn_records.decide(decide.txn_meta.attempt, record, &mut self.outbox);
         refusal

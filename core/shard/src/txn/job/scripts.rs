@@ -178,6 +178,7 @@ impl Leader {
                 continue;
             };
             let mut try_step = |step: &Step| {
+                // mutant: script_stays_on_its_shard
                 is_elsewhere |= !range.contains(Slot::of(&step.key));
                 is_elsewhere |= matches!(step.op, Op::Keyspace(_));
                 is_elsewhere |= Draws::of_step(&step.op).is_some() && popped.contains(&step.key);

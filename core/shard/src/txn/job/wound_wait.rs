@@ -90,6 +90,7 @@ impl Leader {
     /// large job first sleeps on each later lock that it cannot have, and is tried after the last.
     fn wake_job(&mut self, attempt: Attempt, clock: &mut Clock) {
         let mut job = self.jobs.parked.remove(&attempt).expect("a blocked request is parked");
+        // mutant: wake_large_job
         if job.requests.len() > FEW_LOCKS.get() {
             let mut later = job.sleeps_on.expect("it is a blocked request") + 1..job.requests.len();
             let ctx = txn_context!(self);
