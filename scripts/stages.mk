@@ -2,7 +2,7 @@
 # and Cargo shares Make's jobs, so no more compilers run than there are cores.
 
 # The stages that start real processes wait until the machine is quiet.
-QUIET := format deny mutants book lint clippy doc pure doctests
+QUIET := format deny mutants book lint clippy doc pure doctests trade-cost
 CLUSTERS := faults defects roomy clients
 .PHONY: test check $(QUIET) $(CLUSTERS) rocksdb nextest release programs next-release packages shell unit seeds
 
@@ -20,7 +20,7 @@ rocksdb:
 nextest:
 	$(STAGE) scripts/nextest --version
 packages:
-	$(STAGE) sh -c 'scripts/test-faults --prepare && scripts/defects --prepare && scripts/test-clients --prepare'
+	$(STAGE) sh -c 'scripts/trade-cost --prepare && scripts/test-faults --prepare && scripts/defects --prepare && scripts/test-clients --prepare'
 release: rocksdb
 	$(STAGE) cargo build --release --locked --bin tallyport
 programs: rocksdb
@@ -50,6 +50,8 @@ pure: programs nextest
 	$(STAGE) $(NEXTEST) --profile pure
 unit: programs nextest
 	$(STAGE) $(NEXTEST) --profile check
+trade-cost: packages
+	$(STAGE) scripts/trade-cost --prepared --check
 seeds: programs
 	$(STAGE) $(or $(CARGO_TARGET_DIR),target)/quick/simulate run --seeds 200
 

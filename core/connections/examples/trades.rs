@@ -3,7 +3,9 @@
 //! Three nodes take turns on one thread, and their messages are encoded and decoded. Every run does
 //! the same work, so two builds can be compared by a profiler or by counting instructions.
 //!
-//!     cargo run --release -p tallyport-connections --example trades -- [PLAYERS [TURNS]]
+//!     cargo run --profile timing -p tallyport-connections --example trades -- [PLAYERS [TURNS]]
+//!
+//! `scripts/trade-cost` runs it under Callgrind, and prints the counts for a trade.
 
 use std::{cell::RefCell, collections::VecDeque, io, io::Write, rc::Rc, sync::Arc, time::Duration};
 
@@ -275,6 +277,15 @@ impl Cluster {
     }
 }
 
+/// Callgrind would take a quarter of an hour to count the warm-up too.
+fn start_counting() {
+    if std::env::var_os("UNDER_CALLGRIND").is_some() {
+        let mut control = std::process::Command::new("callgrind_control");
+        control.args(["--instr=on", &std::process::id().to_string()]);
+        assert!(control.output().expect("Valgrind is installed").status.success());
+    }
+}
+
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|it| it.parse().expect("a number"));
     let (players, turns) = (arguments.next().unwrap_or(30_000), arguments.next().unwrap_or(10_000));
@@ -296,5 +307,6 @@ fn main() {
         cluster.send(number, resp((0..6 * TRADES_PER_TURN).map(command)));
     }
     cluster.run(warm_up);
+    start_counting();
     cluster.timed(turns);
 }
