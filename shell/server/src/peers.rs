@@ -82,7 +82,11 @@ pub enum LinkError {
     Malformed,
     #[error("a frame failed its checksum")]
     Checksum,
-    #[error("message format {0} cannot be read as format {ours}; run one release", ours = frame::FORMAT)]
+    #[error(
+        "message format {0} cannot be read as format {ours}, so the two releases cannot run together; \
+         stop every node, and then start them all with the newer release, as docs/runbook/upgrade.md says",
+        ours = frame::FORMAT
+    )]
     Format(u16),
     #[error("the cluster requires version {0}, which one of the two releases does not speak")]
     OldRelease(Version),

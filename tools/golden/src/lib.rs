@@ -6,6 +6,7 @@
 //!
 //! Whatever is stored or sent is also compared with `released.txt`, which has the last release's lines.
 //! None of those may change, and each new line needs a [gate](tallyport_model::version::Gate).
+//! That file is empty until 0.3.0 is released, since no earlier release can run beside this build.
 //!
 //! | you have | what to do |
 //! |---|---|
@@ -52,7 +53,9 @@ pub fn check_type<T: Serialize + DeserializeOwned>(alias: &str) {
 
 /// The same for a type that is sent and not stored.
 pub fn check_sent_type<T: Serialize + DeserializeOwned>(alias: &str) {
-    by_owner::<T>(alias).into_iter().for_each(|(owner, samples)| check_sent_bytes(&owner, samples));
+    if released::is_wanted() {
+        by_owner::<T>(alias).into_iter().for_each(|(owner, all)| check_sent_bytes(&owner, all));
+    }
 }
 
 fn by_owner<T: Serialize + DeserializeOwned>(

@@ -2,6 +2,7 @@
 //! in `released.txt`.
 //!
 //! That file begins with `version N`. Each other line is a type's name, a tab, and one of its golden lines.
+//! It says only `version 0` while no release can run beside this build, and then nothing needs a gate.
 
 use std::{
     env,
@@ -15,6 +16,12 @@ use tallyport_model::version::{GATES, Gate, Version};
 use crate::{Verdict, compare};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/released.txt");
+const NONE: &str = "version 0";
+
+/// Whether there is a release to compare with, or this build is being recorded as one.
+pub fn is_wanted() -> bool {
+    env::var_os("GOLDEN_RECORD").is_some() || fs::read_to_string(FILE).expect(FILE).trim() != NONE
+}
 
 /// Panics unless the last release could run beside a build in which `owner` has these lines.
 pub fn check(owner: &str, lines: &[String]) {
@@ -37,12 +44,11 @@ fn judge(
     owner: &str,
     lines: &[String],
 ) -> Result<(), String> {
-    let version = released.lines().next().and_then(|it| it.strip_prefix("version ")?.parse().ok());
-    let version = Version(version.ok_or("released.txt does not begin with its version")?);
-    if version < Version::FIRST {
-        // No release has had a cluster version, so none can run beside this build.
+    if released.trim() == NONE {
         return Ok(());
     }
+    let version = released.lines().next().and_then(|it| it.strip_prefix("version ")?.parse().ok());
+    let version = Version(version.ok_or("released.txt does not begin with its version")?);
     let own = released.lines().filter_map(|line| line.strip_prefix(owner)?.strip_prefix('\t'));
     let own = own.collect::<Vec<_>>().join("\n");
     let new = match compare(&own, lines) {
@@ -101,6 +107,11 @@ mod tests {
     fn a_new_type_needs_a_gate() {
         assert!(verdict((2, &[]), "m::New", &SAME).is_err());
         assert_eq!(verdict((2, &["m::New"]), "m::New", &SAME), Ok(()));
+    }
+
+    #[test]
+    fn nothing_needs_a_gate_while_no_release_can_run_beside_this_build() {
+        assert_eq!(judge("version 0\n", &[], Version(2), "m::New", &[SAME[0].into()]), Ok(()));
     }
 
     #[test]

@@ -102,5 +102,7 @@ fn a_peer_of_another_release_is_told_why_it_is_refused() {
     peer.write_all(&[b"TP".as_slice(), &999u16.to_le_bytes(), &[0; 20]].concat()).unwrap();
     let mut refusal = Vec::new();
     peer.read_to_end(&mut refusal).unwrap();
-    assert!(String::from_utf8_lossy(&refusal).contains("message format 999 cannot be read"));
+    let refusal = String::from_utf8_lossy(&refusal);
+    assert!(refusal.contains("message format 999 cannot be read"));
+    assert!(refusal.contains("stop every node, and then start them all with the newer release"));
 }

@@ -18,7 +18,7 @@ use super::{LinkError, sync_gossip::GossipSender};
 
 const MAGIC: [u8; 2] = *b"TP";
 /// Nodes with different numbers refuse each other, so raising it rules out an upgrade in service.
-pub const FORMAT: u16 = 17;
+pub const FORMAT: u16 = 18;
 const HEADER_BYTES: usize = 24;
 const HAS_GOSSIP: u8 = 0x80;
 const MAX_GOSSIP_BYTES: usize = u16::MAX as usize;
