@@ -8,7 +8,6 @@ use tallyport_model::{
     protocol::ToShard,
     request::{Answer, Ticket},
     request_stage::StageTimes,
-    version::Gate,
 };
 
 use crate::latency::Latency;
@@ -22,10 +21,6 @@ pub trait Directory: Send + Sync {
     /// The cluster's ID, which is part of each cursor of the change feed.
     fn cluster(&self) -> ClusterId {
         ClusterId(0)
-    }
-    /// Whether the cluster's version lets the gate's forms be sent.
-    fn allows(&self, _gate: Gate) -> bool {
-        false
     }
     /// How many nodes the cluster has. It only decides whom a read asks.
     fn nodes(&self) -> usize {

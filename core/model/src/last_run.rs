@@ -6,17 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    NodeId,
-    placement::DiskDoubt,
-    version::{Gate, Version},
-};
-
-/// Whether a node's record may end with [`RestartNotes`].
-pub const RESTART_NOTES: Gate = Gate {
-    version: Version(2),
-    forms: &["model::last_run::RestartNotes", "model::last_run::StoredWord"],
-};
+use crate::{NodeId, placement::DiskDoubt};
 
 /// The last start of a node as a member of its cluster.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::counts::{KEPT_HEARSAY, KEPT_LOSSES, LostWrite, PAGED_COUNTS, Stamp, SyncCounts};
+pub use self::counts::{LostWrite, Stamp, SyncCounts};
 use crate::{GroupId, NodeId, disk::Recovered};
 
 /// What a disk that has no clock asks about, in place of a count. Only evidence shows that no write is lost.

@@ -8,16 +8,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Blob, codec,
     placement::{Property, ShardMap},
-    version::{Gate, Version},
-};
-
-/// Whether the map keeps [`RecentEditions`].
-pub const RECENT_EDITIONS: Gate = Gate {
-    version: Version(2),
-    forms: &[
-        "model::users::RecentEditions",
-        "model::messages::placement::properties::Property::RecentEditions",
-    ],
 };
 
 /// Whom a connection is before it says otherwise, if that user needs no password.

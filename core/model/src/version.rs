@@ -11,25 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::placement::{Property, ShardMap};
 
 /// Every gate. "Changing a format" in CONTRIBUTING.md says how to add one.
-pub const GATES: &[Gate] = &[
-    crate::split::FROZEN_ROWS,
-    crate::placement::INHERITED_SHARDS,
-    crate::protocol::KEPT_COMMITS,
-    crate::step::UNTOLD_TIME,
-    crate::step::TIMED_WRITES,
-    crate::told_time::TOLD_TIME,
-    crate::replication::TOLD_RESERVE,
-    crate::wall_time::KERNELS,
-    crate::pubsub::STEADY_ROUNDS,
-    crate::sync_clock::PAGED_COUNTS,
-    crate::sync_clock::KEPT_LOSSES,
-    crate::sync_clock::KEPT_HEARSAY,
-    crate::last_run::RESTART_NOTES,
-    crate::backup::standby::FENCED_SETTINGS,
-    crate::backup::standby::GAPLESS_FILL,
-    crate::backup::standby::SHUT_FOR_RESTORE,
-    crate::users::RECENT_EDITIONS,
-];
+pub const GATES: &[Gate] = &[];
 
 /// The gate of a made-up next release, to which the simulator and the process tests upgrade.
 pub const NEXT_RELEASE: Gate = Gate { version: Version(Version::NEWEST.0 + 1), forms: &[] };
@@ -39,10 +21,13 @@ pub const NEXT_RELEASE: Gate = Gate { version: Version(Version::NEWEST.0 + 1), f
 pub struct Version(pub u16);
 
 impl Version {
-    /// The version of a shard map that names none.
+    /// The version of a stored record or a status that names none.
     pub const FIRST: Version = Version(1);
-    /// This build speaks every version up to this one.
-    pub const NEWEST: Version = Version(2);
+    /// The oldest version at which this build runs. No release that speaks only older ones can greet it,
+    /// so a cluster of theirs has stopped before this build opens it, and is at this version from then on.
+    pub const OLDEST: Version = Version(3);
+    /// This build speaks every version from [`Version::OLDEST`] up to this one.
+    pub const NEWEST: Version = Version(3);
 }
 
 impl Default for Version {
@@ -89,13 +74,15 @@ impl ClusterVersion {
 }
 
 impl ShardMap {
-    /// The cluster's version, which has nothing to do with the map's own.
+    /// The cluster's version, which has nothing to do with the map's own. The map of an earlier
+    /// release counts as raised to [`Version::OLDEST`], even if it stopped in the midst of finalizing.
     pub fn cluster_version(&self) -> ClusterVersion {
         let found = self.properties.find(|property| match property {
             Property::ClusterVersion(version) => Some(*version),
             _ => None,
         });
-        found.unwrap_or_default()
+        let oldest = ClusterVersion::at(Version::OLDEST);
+        found.filter(|stored| stored.required > Version::OLDEST).unwrap_or(oldest)
     }
 }
 

@@ -12,7 +12,6 @@ use tallyport_model::{
     protocol::{RequestId, ToCoordinator, ToShard},
     pubsub,
     request::{Answer, Request, Ticket},
-    version::Gate,
     wall_time,
 };
 
@@ -68,10 +67,6 @@ impl Directory for Routes {
 
     fn cluster(&self) -> ClusterId {
         self.map.cluster
-    }
-
-    fn allows(&self, gate: Gate) -> bool {
-        self.map.cluster_version().allows(gate)
     }
 
     fn nodes(&self) -> usize {

@@ -15,8 +15,7 @@ use std::{
 
 use tallyport_model::{
     GroupId, Instant, NodeId, Slot, SlotMap, SlotRange, coverage, placement::ShardMap,
-    protocol::KEPT_COMMITS, quorum_recovery::Inspection, replication::TERMS_PER_GENERATION,
-    split::FROZEN_ROWS, told_time::TOLD_TIME,
+    quorum_recovery::Inspection, replication::TERMS_PER_GENERATION,
 };
 use tallyport_shard::SplitOrder;
 
@@ -27,8 +26,6 @@ const ASK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Division {
-    /// Whether the cluster's version allows [`KEPT_COMMITS`].
-    pub keeps_commits: bool,
     map: Option<Arc<ShardMap>>,
     /// The division once every pending split has been cut.
     planned: SlotMap,
@@ -47,7 +44,6 @@ impl Division {
     pub fn set_map(&mut self, map: &Arc<ShardMap>) {
         self.unsaved.take_if(|it| it.version <= map.version || it.lineage != map.lineage);
         self.planned = map.slots_with(u16::MAX);
-        self.keeps_commits = map.cluster_version().allows(KEPT_COMMITS);
         self.orders.clear();
         for child in self.planned.shards().skip(self.planned.formed_with().into()) {
             let split = self.planned.origin(child).expect("a split made it");
@@ -61,7 +57,6 @@ impl Division {
                 may_cut: child.0 <= map.shards,
                 is_done: pending.is_none(),
                 was_rebuilt: pending.is_some_and(|it| rebuilt_in > Some(it.generation.into())),
-                may_freeze: map.cluster_version().allows(FROZEN_ROWS),
             });
         }
         self.map = Some(map.clone());
@@ -121,7 +116,6 @@ impl WorkerContext {
     /// Routes by the [newest map](Division::newest_map).
     pub fn set_routes(&mut self, map: &Arc<ShardMap>) {
         self.division.routed = map.slots_with(u16::MAX);
-        self.router.passes_told_time = map.cluster_version().allows(TOLD_TIME);
         self.route_by(map);
     }
 

@@ -160,12 +160,11 @@ impl LifetimeCheck {
         message: wall_time::Message,
         router: &mut Router,
     ) -> Vec<(Ticket, Request)> {
-        use wall_time::Message::{Tell, TellOn};
+        use wall_time::Message::Tell;
         let own_kernel = router.clock.witnesses().own_kernel;
         // A node on this machine would have been suspended with it.
         let (token, own) = match message {
-            Tell { token, own, .. } if own_kernel.is_none() => (token, own),
-            TellOn { token, own, kernel, .. } if own_kernel != Some(kernel) => (token, own),
+            Tell { token, own, kernel, .. } if own_kernel != Some(kernel) => (token, own),
             _ => return Vec::new(),
         };
         if token > self.last_token {

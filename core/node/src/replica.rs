@@ -316,8 +316,7 @@ impl Replica {
         self.begin_inspection_if_due(ctx);
 
         // Run the leader's timers, and then serve what has waited for the election.
-        let voters = self.raft.reach_of_voters().filter(|_| ctx.division.keeps_commits);
-        self.leader_state.note_voters(voters, now);
+        self.leader_state.note_voters(self.raft.reach_of_voters(), now);
         if let Some(leader) = self.leader_state.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
             leader.note_reserve(match self.raft.has_spare_reserve() {

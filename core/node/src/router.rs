@@ -31,8 +31,6 @@ pub(crate) struct Router {
     pub history: HistoryId,
     /// How many shards this worker routes by.
     pub shards: u16,
-    /// Whether every node can read a told time.
-    pub passes_told_time: bool,
     index: u16,
     workers: u16,
     echo_local: bool,
@@ -57,7 +55,6 @@ impl Router {
             users_edition: 0,
             history: HistoryId::NONE,
             shards: 0,
-            passes_told_time: false,
             index: config.index,
             workers: config.workers,
             echo_local: config.echo_local,
@@ -79,8 +76,7 @@ impl Router {
     pub fn envelope(&self, from: Endpoint, to: Address, message: Message) -> Envelope {
         let from = Address { node: self.node, endpoint: from };
         let envelope = Envelope::new(from, to, self.clock.reading(), message);
-        let told = self.clock.told_time().filter(|_| self.passes_told_time);
-        let wall = SentTimes::pack(self.clock.own_wall(), told);
+        let wall = SentTimes::pack(self.clock.own_wall(), self.clock.told_time());
         Envelope {
             wall,
             users_edition: self.users_edition,

@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, time::Duration};
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId, Timestamp, coverage,
     transport::{self, TokenBucket},
-    wall_time::{self, KERNELS, Kernel, MAX_ROUND_TRIP, Reading, Witnesses},
+    wall_time::{self, Kernel, MAX_ROUND_TRIP, Reading, Witnesses},
 };
 use tallyport_placement::{PlacementView, slow_nodes::next_round};
 
@@ -36,7 +36,6 @@ pub(crate) struct WallClocks {
     witnesses: Witnesses,
     machines: Machines,
     kernel: Kernel,
-    names_kernel: bool,
     /// The rounds since another machine last answered.
     unanswered_rounds: u32,
     /// The members that share a group with this node, and all the others.
@@ -67,7 +66,6 @@ impl WallClocks {
             witnesses,
             machines: Machines::new(node, kernel),
             kernel,
-            names_kernel: false,
             unanswered_rounds: 0,
             neighbours,
             strangers,
@@ -87,7 +85,6 @@ impl WallClocks {
 
     pub fn set_view(&mut self, view: &PlacementView, router: &mut Router) {
         self.machines.set_map(&view.map);
-        self.names_kernel = view.map.cluster_version().allows(KERNELS);
         let members = view
             .map
             .members
@@ -115,7 +112,7 @@ impl WallClocks {
     /// shard map is known to be wrong about that.
     pub fn tick(&mut self, surveys: bool, router: &mut Router) -> Option<bool> {
         let (now, own) = (router.now(), router.clock.own_wall());
-        let (due, surveys) = (self.next_round.as_mut()?, surveys && self.names_kernel);
+        let due = self.next_round.as_mut()?;
         let has_witness = router.clock.has_witness();
         let after = |last| if has_witness { next_round(last) } else { last + URGENT_INTERVAL };
         *due = after(self.last_round).min(*due).max(self.questions.ready_at());
@@ -170,13 +167,10 @@ impl WallClocks {
         message: wall_time::Message,
         router: &mut Router,
     ) {
-        use wall_time::Message::{Ask, Tell, TellOn};
+        use wall_time::Message::{Ask, Tell};
         let (token, askers, theirs, kernel) = match message {
             Ask { token, askers } => return self.answer(from, token, askers, router),
-            // Its sender has no map yet, or an older one, and may be on a machine that already has a vote.
-            Tell { .. } if self.machines.has_several_kernels() => return,
-            Tell { token, askers, own } => (token, askers, own, None),
-            TellOn { token, askers, own, kernel } => (token, askers, own, Some(kernel)),
+            Tell { token, askers, own, kernel } => (token, askers, own, kernel),
         };
         let (node, now) = (from.node, router.now());
         let asked = Instant(token.wrapping_sub(self.token_offset));
@@ -195,10 +189,7 @@ impl WallClocks {
             Endpoint::Coordinator(_) if self.machines.share_clock(asker.node, router.node) => {
                 return;
             }
-            _ if self.names_kernel => {
-                wall_time::Message::TellOn { token, askers, own, kernel: self.kernel }
-            }
-            _ => wall_time::Message::Tell { token, askers, own },
+            _ => wall_time::Message::Tell { token, askers, own, kernel: self.kernel },
         };
         router.send(Endpoint::Agent, asker, Message::WallTime(answer));
     }
@@ -206,18 +197,12 @@ impl WallClocks {
     /// Gives the reading its machine's one vote.
     fn count(&mut self, reading: Reading, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
-        let WallClocks { machines, witnesses, names_kernel, .. } = self;
+        let WallClocks { machines, witnesses, .. } = self;
         let is_companion = |node| machines.share_clock(node, router.node);
-        // Those that name no kernel may all be on one machine, or on any other that is known.
-        let is_nameless = |node| *names_kernel && !machines.knows_kernel(node);
-        let lacks_vote = |node| is_nameless(node) && machines.has_several_kernels();
-        witnesses.forget(|it| !machines.is_member(it) || is_companion(it) || lacks_vote(it));
+        witnesses.forget(|it| !machines.is_member(it) || is_companion(it));
         if !is_companion(reading.node) {
             self.unanswered_rounds = 0;
-            witnesses.add_shared(reading, own, |it| {
-                machines.share_clock(it, reading.node)
-                    || is_nameless(it) && is_nameless(reading.node)
-            });
+            witnesses.add_shared(reading, own, |it| machines.share_clock(it, reading.node));
             self.answered.insert(reading.node);
         } else if self.unanswered_rounds >= ROUNDS_BEFORE_GOING_ON {
             coverage::reached("only nodes on the same machine tell the time");

@@ -26,7 +26,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     consistency::Consistency,
     event::Event,
-    last_run::{RESTART_NOTES, RestartNotes},
+    last_run::RestartNotes,
     placement::{Claim, HistoryId, Role, ShardMap},
     users::Enforced,
     verify,
@@ -81,7 +81,6 @@ pub(crate) struct Record {
     /// out if there is no more to say.
     #[serde(skip)]
     pub runs: RunHistory,
-    /// These are not stored before the cluster's version allows it.
     #[serde(skip)]
     pub notes: RestartNotes,
 }
@@ -124,13 +123,15 @@ impl Record {
             codec::encode_into(&(REQUIRES, version.required), &mut bytes);
         }
         codec::encode_into(self, &mut bytes);
-        let properties = self.map.as_ref().map(|map| &map.properties).filter(|it| !it.is_empty());
+        let has_notes = self.notes != RestartNotes::default();
+        let properties = self.map.as_ref().map(|map| &map.properties);
+        let properties = properties.filter(|it| has_notes || !it.is_empty());
         if self.runs != RunHistory::default() || properties.is_some() {
             codec::encode_into(&self.runs, &mut bytes);
         }
         if let Some(properties) = properties {
             codec::encode_into(properties, &mut bytes);
-            if version.allows(RESTART_NOTES) && self.notes != RestartNotes::default() {
+            if has_notes {
                 codec::encode_into(&self.notes, &mut bytes);
             }
         }

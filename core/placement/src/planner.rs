@@ -38,7 +38,6 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId,
-    backup::standby::SHUT_FOR_RESTORE,
     codec::Malformed,
     consistency::Consistency,
     coverage,
@@ -49,7 +48,7 @@ use tallyport_model::{
     },
     quorum_recovery::{Rebuild, RecoveryPlan},
     rows::Row,
-    users::{RECENT_EDITIONS, RecentEditions},
+    users::RecentEditions,
     verify,
 };
 
@@ -151,10 +150,8 @@ impl Planner {
             Message::ProposeUsers { cluster, users }
                 if cluster == map.cluster && users.edition == map.users.edition + 1 =>
             {
-                if map.cluster_version().allows(RECENT_EDITIONS) {
-                    let recent = RecentEditions::of(map).with(&users);
-                    self.map_store.set_property(Property::RecentEditions(recent));
-                }
+                let recent = RecentEditions::of(map).with(&users);
+                self.map_store.set_property(Property::RecentEditions(recent));
                 self.map_store.set_users(users);
             }
             Message::Split { cluster, at } if cluster == map.cluster => self.split_at(at, now, out),
@@ -204,7 +201,7 @@ impl Planner {
         });
         let was_shut = map.is_shut_for_restore();
         let is_shut = claims.any(|is_claimed| is_claimed.unwrap_or(was_shut));
-        if is_shut != was_shut && map.cluster_version().allows(SHUT_FOR_RESTORE) {
+        if is_shut != was_shut {
             self.map_store.set_property(Property::ShutForRestore(is_shut));
         }
     }

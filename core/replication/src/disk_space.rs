@@ -32,14 +32,12 @@ pub(crate) struct DiskSpace {
     pub shortfall: u64,
     /// About how many bytes this replica's rows take.
     pub stored_bytes: u64,
-    /// The cluster's version lets followers say how much of their reserve is left.
-    pub is_reserve_told: bool,
 }
 
 impl DiskSpace {
     /// What a follower says of its full disk.
     pub fn health_if_full(&self) -> Health {
-        match self.has_spare_reserve && self.is_reserve_told {
+        match self.has_spare_reserve {
             true => Health::FullWithReserve,
             false => Health::Full,
         }

@@ -52,8 +52,6 @@ pub struct SplitOrder {
     pub is_done: bool,
     /// Whether a recovery has rebuilt the parent since the split began.
     pub was_rebuilt: bool,
-    /// Whether the cluster's version allows [`FROZEN_ROWS`](tallyport_model::split::FROZEN_ROWS).
-    pub may_freeze: bool,
 }
 
 /// The splits that a shard's own log has made. A shard that has had no part in any has no such row.
@@ -141,9 +139,7 @@ pub struct Splitter {
     owed: Option<Owed>,
     /// The slots whose rows it has given away, and keeps for as long as it owes their handover.
     frozen: Option<Range<Slot>>,
-    /// See [`SplitOrder::may_freeze`].
-    may_freeze: bool,
-    /// See [`Splitter::latest_lossy_cut`]. It is stored by the first cut that the cluster's version allows to.
+    /// See [`Splitter::latest_lossy_cut`]. Every cut stores it, but those of earlier releases did not.
     lossy_cut: Option<Timestamp>,
     /// When a child is next asked whether it serves.
     next_question: Instant,

@@ -104,32 +104,25 @@ fn import(args: Args) -> Result<()> {
     passes.find_extra_keys(args.delete)?;
     let unasked = run_rounds(&args, &tracker, &replicas, &mut passes)?;
     passes.bookmark.check()?;
-    let doubt = check_rebuilds(rebuild_id, target(timeout).rebuild_id()?)?;
+    check_rebuilds(&rebuild_id, &target(timeout).rebuild_id()?)?;
 
     let mut omissions = source.omissions()?;
     omissions.extend(unasked.iter().map(|at| {
         format!("any writes to a promoted replica of the replica at {at}, which cannot be asked with the login of --from; if it has had no replicas, nothing is missing")
     }));
-    omissions.extend(doubt.map(String::from));
     omissions.iter().for_each(|what| passes.warn(&format!("not copied: {what}")));
     ensure!(omissions.is_empty() && !passes.has_left_keys_out(), Partial);
     passes.say("the cluster now has every key that Redis has");
     Ok(())
 }
 
-/// Fails if a shard was rebuilt between two answers, and says what may be missing if a node gave none.
-fn check_rebuilds(before: Option<String>, now: Option<String>) -> Result<Option<&'static str>> {
-    let Some((before, now)) = before.zip(now) else {
-        return Ok(Some(
-            "any keys that a rebuilt shard has lost, which a node of 0.2.0 cannot tell; if nobody \
-             has run `recover` or `trust-disk` during the import, nothing is missing",
-        ));
-    };
+/// Fails if a shard was rebuilt between two answers.
+fn check_rebuilds(before: &str, now: &str) -> Result<()> {
     ensure!(
         before == now,
         "a shard has been rebuilt by `recover` or `trust-disk`, and may have lost keys that had been copied; {AGAIN}"
     );
-    Ok(None)
+    Ok(())
 }
 
 /// Returns the addresses of the replicas that could not be asked about their own.
@@ -208,11 +201,7 @@ mod tests {
 
     #[test]
     fn only_two_equal_answers_show_that_no_shard_was_rebuilt() {
-        let id = |it: &str| Some(it.to_owned());
-        assert_eq!(check_rebuilds(id("1"), id("1")).unwrap(), None);
-        assert!(check_rebuilds(id("1"), id("2")).is_err());
-        for (before, now) in [(None, None), (None, id("0")), (id("0"), None)] {
-            assert!(check_rebuilds(before, now).unwrap().is_some());
-        }
+        assert!(check_rebuilds("1", "1").is_ok());
+        assert!(check_rebuilds("1", "2").is_err());
     }
 }

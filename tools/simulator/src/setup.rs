@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use tallyport_model::version::Version;
 use tallyport_node::Tuning;
 
 use crate::{
@@ -16,8 +15,6 @@ use crate::{
 
 #[derive(Debug, Clone)]
 pub struct Setup {
-    /// The version at which the cluster forms.
-    pub version: Version,
     pub nodes: usize,
     /// Machines that may join later.
     pub spares: usize,
@@ -57,7 +54,6 @@ impl Setup {
             workers: [rng.pick(&[1, 2]), rng.pick(&[1, 2, 3])],
             zones: rng.pick(&[0, 0, 2, 3]),
             skew: rng.pick(&[millis(0), millis(20), seconds(2), seconds(5 * 3600)]),
-            version: Version::NEWEST,
             drift: rng.pick(&[0, 1, 80]),
             wake_up: Duration::from_micros(rng.pick(&[0, 100, 1000])),
             max_arrivals,

@@ -26,8 +26,6 @@ const FINALIZE: AdminRequest = AdminRequest::Finalize(NEXT_RELEASE.version);
 
 /// Which machines have the next release.
 pub struct Releases {
-    /// What the others speak.
-    today: Version,
     installed: BTreeSet<usize>,
     /// Those whose latest process began with it.
     started: BTreeSet<usize>,
@@ -37,7 +35,7 @@ impl Releases {
     /// If the seed has an upgrade, only the first machine has yet to get the next release.
     pub fn of(setup: &Setup) -> Releases {
         let others = (1..setup.nodes + setup.spares).filter(|_| setup.features.upgrade);
-        Releases { today: setup.version, installed: others.collect(), started: BTreeSet::new() }
+        Releases { installed: others.collect(), started: BTreeSet::new() }
     }
 
     pub fn install_next(&mut self, machine: usize) {
@@ -46,12 +44,12 @@ impl Releases {
 
     /// What the machine's new process speaks. If its disk refuses today's release, it is given the next.
     pub fn start(&mut self, machine: usize, record: Option<&[u8]>) -> Version {
-        if required_version(record) > self.today && self.installed.insert(machine) {
+        if required_version(record) > Version::NEWEST && self.installed.insert(machine) {
             coverage::reached("upgrade: a disk refuses the older release");
         }
         self.started.remove(&machine);
         self.started.extend(self.installed.get(&machine));
-        if self.started.contains(&machine) { NEXT_RELEASE.version } else { self.today }
+        if self.started.contains(&machine) { NEXT_RELEASE.version } else { Version::NEWEST }
     }
 }
 

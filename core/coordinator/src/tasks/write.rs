@@ -281,8 +281,7 @@ impl Write {
                     return Progress::Retrying;
                 }
                 self.has_used_admission = true;
-                self.withhold_unordered_time(context);
-                self.drop_timed_checks(context);
+                self.withhold_unordered_time();
                 self.choose_lock_order(context, now);
                 let anchor = self.choose_anchor(context, now);
                 self.prepare(anchor, deadline, context, clock);

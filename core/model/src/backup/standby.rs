@@ -17,34 +17,6 @@ use crate::{
     Blob, Threshold, Timestamp, codec,
     control::{Entry, Retention},
     step::UnixMillis,
-    version::{Gate, Version},
-};
-
-/// Whether a restore gives its settings by [orders that the shards fence](SettingsOrder).
-pub const FENCED_SETTINGS: Gate = Gate {
-    version: Version(2),
-    forms: &[
-        "model::backup::standby::Provenance",
-        "model::backup::standby::SettingsOrder",
-        "model::messages::control::RestorePhase::Settings",
-        "model::messages::control::RestorePhase::Recall",
-        "model::messages::control::ControlResponse::Provenance",
-    ],
-};
-
-/// Whether a restore tells each shard what it must have already, so that one which has lost entries refuses.
-pub const GAPLESS_FILL: Gate = Gate {
-    version: Version(2),
-    forms: &[
-        "model::messages::control::RestorePhase::FillAfter",
-        "model::messages::control::RestorePhase::FinishAfter",
-    ],
-};
-
-/// Whether the shard map says that a restore keeps the cluster shut, for shards that have lost their claims.
-pub const SHUT_FOR_RESTORE: Gate = Gate {
-    version: Version(2),
-    forms: &["model::messages::placement::properties::Property::ShutForRestore"],
 };
 
 /// The epoch of a promotion.

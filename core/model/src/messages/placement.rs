@@ -24,7 +24,7 @@ pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 pub use properties::{Properties, Property};
 use serde::{Deserialize, Serialize};
 pub use settings::{DEFAULT_REPLICAS, Setting};
-pub use splits::{INHERITED_SHARDS, InheritedShards, PendingSplit, Splits};
+pub use splits::{InheritedShards, PendingSplit, Splits};
 pub use topology::{Topology, host_and_port};
 
 use crate::{

@@ -198,12 +198,6 @@ pub enum ToShard {
     },
 }
 
-/// Once this is open, an anchor keeps a commit while any voter of a participant may have its intent.
-pub const KEPT_COMMITS: crate::version::Gate = crate::version::Gate {
-    version: crate::version::Version(2),
-    forms: &["model::messages::protocol::ToShard::KeepCommit", "shard::row_keys::a kept commit"],
-};
-
 /// A reader's question about an intent that it has met. Unlike a `Push`, it aborts nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckStatus {

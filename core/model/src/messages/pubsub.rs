@@ -7,15 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Blob,
-    step::Output,
-    version::{Gate, Version},
-};
-
-/// A worker that has sent one round goes on sending them until its last, so its silence means that messages may be lost.
-pub const STEADY_ROUNDS: Gate =
-    Gate { version: Version(2), forms: &["model::messages::pubsub::Message::LastRound"] };
+use crate::{Blob, step::Output};
 
 /// The three kinds of name that a client can subscribe to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -87,14 +79,14 @@ pub enum Message {
         /// What to do, in order.
         ops: Arc<Vec<PubSubOp>>,
         /// The number of the latest round that published something, and how many milliseconds ago it
-        /// ended. Before [`STEADY_ROUNDS`], a sender may leave out one that this node has answered.
+        /// ended.
         unconfirmed: Option<(u64, u32)>,
     },
     /// The receiver's output for each op.
     Served(RoundId, Vec<Output>),
     /// The receiver has yet to deliver earlier messages, and wants the round again later.
     Busy(RoundId),
-    /// An empty round from a worker that is stopping, and will publish nothing more. It needs [`STEADY_ROUNDS`].
+    /// An empty round from a worker that is stopping, and will publish nothing more.
     LastRound {
         /// Its name.
         id: RoundId,

@@ -61,12 +61,6 @@ pub enum Health {
     FullWithReserve,
 }
 
-/// Once this is open, a follower that says [`Health::Full`] has used most of its reserve.
-pub const TOLD_RESERVE: crate::version::Gate = crate::version::Gate {
-    version: crate::version::Version(2),
-    forms: &["model::messages::replication::Health::FullWithReserve"],
-};
-
 /// Raft's messages, followed by those for ReadIndex, snapshots and recovery after a restart.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Body {

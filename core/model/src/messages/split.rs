@@ -21,25 +21,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Slot,
-    version::{Gate, Version},
-};
-
-/// Whether a parent keeps its child's rows until the child serves, and whether both store that their cut has
-/// parted no receipt from its record.
-pub const FROZEN_ROWS: Gate = Gate {
-    version: Version(2),
-    forms: &[
-        "model::messages::split::Message::Offer",
-        "model::messages::split::Message::Refused",
-        "model::messages::split::Message::OnlySettings",
-        "model::messages::split::Stage::in_doubt",
-        "shard::row_keys::the mark of frozen rows",
-        "shard::row_keys::a commit found for a carried intent",
-        "shard::row_keys::the latest lossy cut",
-    ],
-};
+use crate::Slot;
 
 /// Names one try at the copy. A child drops what it has for a later one, and ignores earlier ones.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -99,8 +81,9 @@ pub enum Message {
     /// To the child, once a cut has committed that deleted the parent's rows.
     Handover(Handover),
     /// To a child that a recovery has taken back to before a handover which the parent has since
-    /// deleted. The child is to serve with what it has. It has the term of the parent's leader.
-    NothingLeft(u64),
+    /// deleted. The child is to serve with what it has. It has the term of the parent's leader, and
+    /// [changes](crate::rows::Changes) that write the parent's settings.
+    OnlySettings(u64, Bytes),
     /// To every replica of the child, from a parent that must know whether it serves.
     Ask,
     /// To the parent, after each chunk and every so often.
@@ -111,8 +94,6 @@ pub enum Message {
     Offer(Handover),
     /// To the parent: the child lacks the copy on which the offer of this session builds.
     Refused(Session),
-    /// As [`Message::NothingLeft`], with [changes](crate::rows::Changes) that write the parent's settings.
-    OnlySettings(u64, Bytes),
 }
 
 /// What a shard's leader reports about splits.

@@ -11,20 +11,7 @@ use std::{
 };
 
 use super::{Hearsay, SyncClock};
-use crate::{
-    NodeId, Timestamp,
-    placement::ShardMap,
-    version::{Gate, Version},
-};
-
-/// From this version on, a link passes on the counts of more than one page of slots.
-pub const PAGED_COUNTS: Gate = Gate { version: Version(2), forms: &[] };
-
-/// From this version on, a disk keeps the [losses](SyncClock::losses) of which it has been told.
-pub const KEPT_LOSSES: Gate = Gate { version: Version(2), forms: &["storage::log::stamp::Losses"] };
-
-/// From this version on, an idle disk keeps its node's [`Hearsay`].
-pub const KEPT_HEARSAY: Gate = Gate { version: Version(2), forms: &["model::sync_clock::Hearsay"] };
+use crate::{NodeId, Timestamp, placement::ShardMap};
 
 /// A disk remembers exactly how this many of its runs ended. Earlier runs count as lost.
 const KEPT_GAPS: usize = 1024;
@@ -45,9 +32,6 @@ pub struct SyncCounts {
     opening_gap: Range<u64>,
     /// The highest count of each kind of [`LostWrite`] that has been heard.
     heard_losses: [AtomicU64; 2],
-    is_paged: AtomicBool,
-    keeps_losses: AtomicBool,
-    keeps_hearsay: AtomicBool,
     /// The [sum](SyncCounts::sum_of_heard) of what the disk has last been given.
     stored_sum: AtomicU64,
     /// It has been given that since it last [looked for news](SyncCounts::store_if_idle).
@@ -148,9 +132,6 @@ impl SyncCounts {
 
     /// Forgets the counts of the nodes that have left this map.
     pub fn track(&self, map: &ShardMap) {
-        self.is_paged.fetch_or(map.cluster_version().allows(PAGED_COUNTS), Relaxed);
-        self.keeps_losses.fetch_or(map.cluster_version().allows(KEPT_LOSSES), Relaxed);
-        self.keeps_hearsay.fetch_or(map.cluster_version().allows(KEPT_HEARSAY), Relaxed);
         for (_, slot) in self.slots().filter(|&(number, _)| number != SyncCounts::OWN) {
             let is_member = map.members.contains_key(&slot.node);
             let was_member = slot.was_member.fetch_or(is_member, Relaxed);
@@ -200,16 +181,11 @@ impl SyncCounts {
         self.slot_for(node).into_iter().for_each(|slot| self.raise(slot, count));
     }
 
-    fn known(&self) -> impl Iterator<Item = (u16, NodeId, u64)> {
+    /// Each count that the links pass on, after its slot and its node.
+    pub fn iter(&self) -> impl Iterator<Item = (u16, NodeId, u64)> {
         let kept = self.slots().filter(|(_, slot)| !slot.has_left.load(Relaxed));
         let counts = kept.map(|(number, slot)| (number, slot.node, slot.count.load(Relaxed)));
         counts.filter(|&(.., count)| count > 0)
-    }
-
-    /// Each count that the links pass on, after its slot and its node.
-    pub fn iter(&self) -> impl Iterator<Item = (u16, NodeId, u64)> {
-        let is_paged = self.is_paged.load(Relaxed);
-        self.known().take_while(move |&(slot, ..)| is_paged || usize::from(slot) < PAGE)
     }
 
     /// Stamps a write, which gets a new count only if it has entries. So an old disk whose replicas all
@@ -229,10 +205,8 @@ impl SyncCounts {
         }
         self.note_stored(self.sum_of_heard());
         // The others will store this write's count over the lost one, and then only this disk can tell.
-        let losses = Some(self.losses()).filter(|&losses| {
-            self.keeps_losses.load(Relaxed)
-                && std::mem::replace(&mut own.stored_losses, losses) != losses
-        });
+        let losses = Some(self.losses())
+            .filter(|&losses| std::mem::replace(&mut own.stored_losses, losses) != losses);
         let count = own.last;
         drop(own);
         let counts = self.others().chain([(slot.node, count)]);
@@ -240,7 +214,7 @@ impl SyncCounts {
     }
 
     fn others(&self) -> impl Iterator<Item = (NodeId, u64)> {
-        let others = self.known().filter(|&(number, ..)| number != SyncCounts::OWN);
+        let others = self.iter().filter(|&(number, ..)| number != SyncCounts::OWN);
         others.map(|(_, node, count)| (node, count))
     }
 
@@ -256,7 +230,6 @@ impl SyncCounts {
         let is_due = !self.has_stored.swap(false, Relaxed) && sum != self.stored_sum.load(Relaxed);
         if is_due
             // mutant: hearsay_unstored
-            && self.keeps_hearsay.load(Relaxed)
             && store(Hearsay { counts: self.others().collect(), losses: self.losses() })
         {
             self.note_stored(sum);
@@ -293,16 +266,13 @@ impl SyncCounts {
 /// The counts of a node that has no disk.
 impl Default for SyncCounts {
     fn default() -> SyncCounts {
-        let (numbers, own, opening_gap, heard_losses, is_paged, stored_sum) = Default::default();
+        let (numbers, own, opening_gap, heard_losses, stored_sum) = Default::default();
         SyncCounts {
             pages: [const { OnceLock::new() }; PAGE],
             numbers,
             own,
             opening_gap,
             heard_losses,
-            is_paged,
-            keeps_losses: AtomicBool::default(),
-            keeps_hearsay: AtomicBool::default(),
             stored_sum,
             has_stored: AtomicBool::default(),
         }
@@ -311,7 +281,7 @@ impl Default for SyncCounts {
 
 impl fmt::Debug for SyncCounts {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.debug_list().entries(self.known()).finish()
+        f.debug_list().entries(self.iter()).finish()
     }
 }
 
@@ -395,8 +365,6 @@ mod tests {
             found
         };
         counts.hear(NodeId(2), 7);
-        assert_eq!(look(true), None, "the gate is shut");
-        counts.keeps_hearsay.store(true, Relaxed);
         counts.stamp(false);
         counts.hear(NODE, 5);
         let heard = Hearsay { counts: vec![(NodeId(2), 7)], losses: [5, 0] };

@@ -12,14 +12,7 @@ use std::{
     time::Duration,
 };
 
-use crate::{
-    Timestamp,
-    version::{Gate, Version},
-    wall_time::AGREEMENT,
-};
-
-/// Whether an [`Envelope::wall`](crate::Envelope::wall) may hold a told time.
-pub const TOLD_TIME: Gate = Gate { version: Version(2), forms: &[] };
+use crate::{Timestamp, wall_time::AGREEMENT};
 
 /// `TIME` shows nothing finer.
 const TICK: Duration = Duration::from_micros(1);

@@ -16,11 +16,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Instant, Mark, NodeId, Timestamp,
-    step::UnixMillis,
-    version::{Gate, Version},
-};
+use crate::{Instant, Mark, NodeId, Timestamp, step::UnixMillis};
 
 /// A node heeds the clocks of at most this many others.
 pub const MAX_WITNESSES: usize = 4;
@@ -40,17 +36,6 @@ pub(crate) const DATE_MARGIN: Duration = Duration::from_millis(150);
 /// Clocks that are further apart than this do not say what time it is.
 pub const DISPUTE: Duration = Duration::from_secs(2);
 
-/// From this version on, a node says whose clock it has read, and the map whether there are several.
-pub const KERNELS: Gate = Gate {
-    version: Version(2),
-    forms: &[
-        "model::types::wall_time::Message::TellOn",
-        "model::messages::placement::Message::KernelQuery",
-        "model::messages::placement::Message::KernelResponse",
-        "model::messages::placement::properties::Property::SpansMachines",
-    ],
-};
-
 /// Names one boot of one machine. All of its processes and containers read the same wall clock.
 pub type Kernel = u64;
 
@@ -66,15 +51,6 @@ pub enum Message {
     },
     /// The answer to an `Ask`.
     Tell {
-        /// Copied from the question.
-        token: u64,
-        /// Copied from the question.
-        askers: u64,
-        /// The sender's own wall clock.
-        own: u64,
-    },
-    /// A `Tell` that names its clock.
-    TellOn {
         /// Copied from the question.
         token: u64,
         /// Copied from the question.

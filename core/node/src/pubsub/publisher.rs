@@ -12,7 +12,7 @@ use std::{
 use tallyport_model::{
     Address, Blob, Endpoint, HashMap, Instant, NodeId, Threshold, Timestamp, coverage,
     placement::ShardMap,
-    pubsub::{Message, PubSubOp, RoundId, STEADY_ROUNDS},
+    pubsub::{Message, PubSubOp, RoundId},
     request::{Answer, Outcome, Request, Ticket},
     step::Output,
 };
@@ -62,7 +62,6 @@ pub(crate) struct Publisher {
     pub doubts: Doubts,
     /// The latest map to have changed the members, which the disk may never save.
     newest_map: Option<Arc<ShardMap>>,
-    has_steady_rounds: bool,
     phase: Phase,
 }
 
@@ -134,13 +133,11 @@ impl Publisher {
             has_lost_messages: false,
             doubts,
             newest_map: None,
-            has_steady_rounds: false,
             phase: Phase::Running,
         }
     }
 
     pub fn set_map(&mut self, map: &ShardMap) {
-        self.has_steady_rounds |= map.cluster_version().allows(STEADY_ROUNDS);
         let members = &self.newest_map.as_deref().unwrap_or(map).members;
         self.peers.retain(|node, _| members.contains_key(node));
         for &node in members.keys() {
@@ -163,7 +160,7 @@ impl Publisher {
     /// If other nodes expect its rounds, it takes no further request. Once nothing is left that could
     /// publish, a last round tells them so.
     pub fn stop(&mut self) {
-        if self.phase == Phase::Running && self.has_steady_rounds && self.id.number > 0 {
+        if self.phase == Phase::Running && self.id.number > 0 {
             self.phase = Phase::Stopping;
         }
     }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_model::{
     HashMap, Instant, Timestamp, coverage,
     placement::ShardMap,
-    pubsub::{Message, PubSubOp, RoundId, STEADY_ROUNDS},
+    pubsub::{Message, PubSubOp, RoundId},
     step::Output,
 };
 
@@ -54,7 +54,6 @@ pub(crate) struct Receiver {
     /// When to look for silent senders, if any is still expected to speak.
     check_at: Option<Instant>,
     nodes: usize,
-    has_steady_rounds: bool,
     /// The node has no map yet, and may not have joined. No publisher knows of it until it has.
     may_be_new: bool,
 }
@@ -69,7 +68,6 @@ impl Receiver {
             self.subscribers.iter().for_each(|it| it.note_gap(now));
         }
         self.nodes = map.members.len();
-        self.has_steady_rounds = map.cluster_version().allows(STEADY_ROUNDS);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -92,7 +90,7 @@ impl Receiver {
                 _ => self.check_at = Some(now + heartbeat_interval(self.nodes)),
             }
         }
-        if has_lost_one && self.has_steady_rounds {
+        if has_lost_one {
             coverage::reached("a publisher has fallen silent");
             self.subscribers.iter().for_each(|it| it.note_gap(now));
         }
@@ -182,28 +180,26 @@ mod tests {
     }
 
     #[test]
-    fn a_sender_that_stops_is_one_gap_unless_it_may_be_of_a_release_that_sends_no_heartbeats() {
-        for (has_steady_rounds, expected) in [(true, &["gap at 13000000000"][..]), (false, &[])] {
-            let log = Arc::new(Log::default());
-            let mut receiver = Receiver { has_steady_rounds, ..Receiver::default() };
-            receiver.subscribers = Some(log.clone());
-            for number in 1..30 {
-                let now = Instant(0) + Duration::from_secs(number);
-                receiver.tick(now);
-                if number < 10 {
-                    receiver.serve(RoundId { sender: 7, number }, &[], None, now);
-                }
+    fn a_sender_that_stops_is_one_gap() {
+        let log = Arc::new(Log::default());
+        let mut receiver = Receiver::new(false);
+        receiver.subscribers = Some(log.clone());
+        for number in 1..30 {
+            let now = Instant(0) + Duration::from_secs(number);
+            receiver.tick(now);
+            if number < 10 {
+                receiver.serve(RoundId { sender: 7, number }, &[], None, now);
             }
-            assert_eq!(log.0.lock().unwrap()[9..], *expected);
-            assert_eq!(receiver.deadline(), None);
         }
+        assert_eq!(log.0.lock().unwrap()[9..], ["gap at 13000000000"]);
+        assert_eq!(receiver.deadline(), None);
     }
 
     #[test]
     fn silence_after_a_last_round_is_no_gap_but_a_round_missed_before_it_is() {
         for (published, gaps) in [(1, 0), (2, 1)] {
             let log = Arc::new(Log::default());
-            let mut receiver = Receiver { has_steady_rounds: true, ..Receiver::default() };
+            let mut receiver = Receiver::new(false);
             receiver.subscribers = Some(log.clone());
             let id = |number| RoundId { sender: 7, number };
             receiver.serve(id(1), &[], None, Instant(0));

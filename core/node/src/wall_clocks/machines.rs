@@ -64,16 +64,8 @@ impl Machines {
         self.kernels.get(&one).zip(self.kernels.get(&other)).is_some_and(|(a, b)| a != b)
     }
 
-    /// A node that names none may have moved since it last did.
-    pub fn note_kernel(&mut self, node: NodeId, kernel: Option<Kernel>) {
-        match kernel {
-            Some(kernel) => self.kernels.insert(node, kernel),
-            None => self.kernels.remove(&node),
-        };
-    }
-
-    pub fn knows_kernel(&self, node: NodeId) -> bool {
-        self.kernels.contains_key(&node)
+    pub fn note_kernel(&mut self, node: NodeId, kernel: Kernel) {
+        self.kernels.insert(node, kernel);
     }
 
     /// The most machines that there can be besides this node's.

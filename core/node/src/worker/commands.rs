@@ -1,6 +1,6 @@
 //! What a worker does when its node's supervisor tells it of a new map, or of other news.
 
-use tallyport_model::{placement, replication::TOLD_RESERVE, transport};
+use tallyport_model::{placement, transport};
 
 use super::{IN_FLIGHT_DIVISOR, Worker};
 use crate::{
@@ -47,7 +47,6 @@ impl Worker {
                 for replica in self.replica_set.touch_all() {
                     replica.set_log_memory(each.max(MIN_LOG_BYTES), burst, &self.ctx.tuning);
                     replica.raft.set_max_recovery_pause(patience / 2);
-                    replica.raft.set_reserve_told(view.map.cluster_version().allows(TOLD_RESERVE));
                 }
                 self.status_reporter.send_this_turn();
             }

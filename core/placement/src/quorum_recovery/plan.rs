@@ -398,6 +398,6 @@ pub(crate) fn recovered_map(
         lineage: Some(lineage),
         ..amend(map, plan)?
     });
-    map.bequest().into_iter().for_each(|it| recovered.properties.set(it));
+    recovered.properties.set(map.bequest());
     Some(recovered)
 }

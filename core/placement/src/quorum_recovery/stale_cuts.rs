@@ -2,8 +2,8 @@
 //!
 //! A deposed leader's log may end with a cut that its successor lacked. If the successor has begun the copy
 //! again, the child refuses that cut's handover. A rebuild that committed the cut would hand the child
-//! intents whose commits their anchors have forgotten, and only a rebuilt shard can be told of those. Without
-//! [frozen rows](tallyport_model::split::FROZEN_ROWS) it would also delete the rows that the child needs.
+//! intents whose commits their anchors have forgotten, and only a rebuilt shard can be told of those. A cut
+//! of an earlier release, which froze no rows, would also delete the rows that the child needs.
 //!
 //! The child's later session is also the proof. A leader begins a session only if it has no cut, and only
 //! once it has committed an entry of its own term. So no cut of an earlier term has committed or ever will,

@@ -14,7 +14,6 @@ use tallyport_model::{
     quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
     replication::TERMS_PER_GENERATION,
     split::Session,
-    version::{ClusterVersion, Version},
 };
 
 use super::*;
@@ -570,7 +569,7 @@ fn other_users_are_switched_off_only_if_no_survivor_can_vouch_for_them() {
 }
 
 /// Whether a node's map fits one that a recovery has made from before its split, and that has split alike.
-fn is_lost_split_taken_for_its_twin(version: Version) -> bool {
+fn is_lost_split_taken_for_its_twin() -> bool {
     let split_again = |mut map: ShardMap| {
         let split = Split { parent: GroupId(0), at: Slot(100) };
         map.groups.insert(GroupId(map.shards), map.groups[&GroupId(0)].clone());
@@ -580,9 +579,6 @@ fn is_lost_split_taken_for_its_twin(version: Version) -> bool {
     };
     let mut script = Script::with_shards(2, &[3, 4, 5]);
     script.healthy.clear();
-    Arc::make_mut(&mut script.map)
-        .properties
-        .set(Property::ClusterVersion(ClusterVersion::at(version)));
     script.listing(&[3, 4, 5]);
     script.ask(&[3, 4, 5], true);
     let (old, plan) = (&*script.map, script.proposed.unwrap());
@@ -594,12 +590,5 @@ fn is_lost_split_taken_for_its_twin(version: Version) -> bool {
 
 #[test]
 fn a_split_that_a_recovery_lost_is_not_taken_for_a_later_one_at_the_same_slot() {
-    assert!(!is_lost_split_taken_for_its_twin(Version::NEWEST));
-}
-
-/// An expected failure: journal/bugs/old-disks/new-shards-of-two-histories.md says why.
-#[test]
-#[should_panic(expected = "they pass for one shard")]
-fn a_lost_split_is_told_from_its_twin_before_the_upgrade_is_finalized() {
-    assert!(!is_lost_split_taken_for_its_twin(Version::FIRST), "they pass for one shard");
+    assert!(!is_lost_split_taken_for_its_twin());
 }

@@ -21,7 +21,7 @@ use tallyport_model::{
     placement::{AdminAnswer, BootstrapState, Candidate, Claim, Message, Property, ShardMap},
     request::Ticket,
     version::ClusterVersion,
-    wall_time::{KERNELS, Kernel},
+    wall_time::Kernel,
 };
 
 use crate::{
@@ -240,9 +240,8 @@ impl Bootstrap {
             }
             return;
         };
-        let name_kernels = attempt.version().allows(KERNELS);
         for (id, node) in attempt.found().into_iter().filter(|(id, _)| unclaimed.contains(id)) {
-            if name_kernels && !attempt.kernels.contains_key(&id) {
+            if !attempt.kernels.contains_key(&id) {
                 let question = Message::KernelQuery { attempt: attempt.id };
                 out.send_to_address(&node.profile.peer, question);
             } else {

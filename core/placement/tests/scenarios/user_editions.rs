@@ -5,26 +5,12 @@ use std::sync::Arc;
 use tallyport_model::{
     placement::AdminRequest,
     users::{RecentEditions, Users},
-    version::Version,
 };
 
 use crate::harness::{Harness, seconds};
 
 fn table(edition: u64, name: &str) -> Arc<Users> {
     Arc::new(Users { edition, by_name: [(name.to_owned(), Arc::default())].into() })
-}
-
-#[test]
-fn no_editions_are_kept_while_an_older_release_may_run() {
-    let mut harness = Harness::unformed(1, 3);
-    harness.kill(0);
-    harness.nodes[0].identity.release.speaks = Version::FIRST;
-    harness.start(0);
-    harness.form();
-    harness.submit(0, AdminRequest::ProposeUsers(table(1, "ann")));
-    harness.run(seconds(2));
-    assert_eq!(harness.map().users, table(1, "ann"));
-    assert_eq!(RecentEditions::of(&harness.map()), RecentEditions::default());
 }
 
 #[test]

@@ -278,18 +278,13 @@ impl Group {
     /// Whether the full disks that a commit needs have most of their reserves, if that is known.
     pub fn has_spare_reserve(&self) -> Option<bool> {
         let own = self.disk_space.is_full.then_some(self.disk_space.has_spare_reserve);
-        match self.leadership.as_ref().filter(|_| self.disk_space.is_reserve_told) {
+        match &self.leadership {
             Some(leadership) => Some(
                 own != Some(false)
                     && !crate::disk_space::needs_short_follower(&self.ctx, leadership),
             ),
             None => own,
         }
-    }
-
-    /// Says whether the cluster's version allows [`TOLD_RESERVE`](tallyport_model::replication::TOLD_RESERVE).
-    pub fn set_reserve_told(&mut self, is_told: bool) {
-        self.disk_space.is_reserve_told = is_told;
     }
 
     /// Says whether most of a full disk's reserve is unused.

@@ -213,8 +213,7 @@ fn a_full_follower_is_needed_while_the_other_has_no_rows() {
 }
 
 /// What the leader knows of the reserves, once both followers are full and have or lack a spare one.
-fn known_reserve(harness: &mut Harness, is_told: bool, spare: [bool; 2]) -> Option<bool> {
-    (0..3).for_each(|node| harness.group(node).set_reserve_told(is_told));
+fn known_reserve(harness: &mut Harness, spare: [bool; 2]) -> Option<bool> {
     for (node, spare) in (1..).zip(spare) {
         harness.group(node).set_disk_full(true);
         harness.group(node).set_spare_reserve(spare);
@@ -225,17 +224,8 @@ fn known_reserve(harness: &mut Harness, is_told: bool, spare: [bool; 2]) -> Opti
 }
 
 #[test]
-fn a_leader_knows_the_reserve_of_the_followers_that_it_needs_once_they_may_tell_it() {
+fn a_leader_knows_the_reserve_of_the_followers_that_it_needs() {
     let harness = &mut Harness::new();
-    assert_eq!(known_reserve(harness, false, [true, true]), None);
-    assert_eq!(known_reserve(harness, true, [true, false]), Some(true));
-    assert_eq!(known_reserve(harness, true, [false, false]), Some(false));
-}
-
-/// An expected failure: journal/bugs/storage/lifetimes-exhaust-followers.md says why.
-#[test]
-#[should_panic(expected = "the leader goes on spending")]
-fn a_leader_knows_that_its_followers_are_short_before_the_upgrade_is_finalized() {
-    let known = known_reserve(&mut Harness::new(), false, [false, false]);
-    assert_eq!(known, Some(false), "the leader goes on spending");
+    assert_eq!(known_reserve(harness, [true, false]), Some(true));
+    assert_eq!(known_reserve(harness, [false, false]), Some(false));
 }

@@ -196,7 +196,7 @@ impl LogScan {
                     self.audit.commits.push((holder, attempt, commit));
                 }
                 let Some(summary) = request.rebuilt.get(&shard) else {
-                    // The commit goes with the handover, unless the upgrade is not finalized.
+                    // The commit goes with the handover, which the child may have taken already.
                     if let Some(parent) = holder {
                         (fate, is_dropped) = (fate.max(Some(TxnOutcome::InDoubt)), true);
                         rebuilt.push(parent);

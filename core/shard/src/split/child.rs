@@ -123,9 +123,6 @@ impl Child {
                 self.finish_alone(clock);
                 Changes::decode(&settings).flatten().for_each(|change| self.outbox.log(change));
             }
-            Message::NothingLeft(term) if term >= self.received.session.term => {
-                self.finish_alone(clock)
-            }
             // A parent in doubt answers no ping, so it cannot be found by its slot.
             Message::Ask if from.endpoint != Endpoint::Group(self.group) => self.has_news = true,
             _ => return,

@@ -48,9 +48,7 @@ impl Leader {
     /// forgotten them, and a child that is not rebuilt hears of them in no other way. Since they travel
     /// with the intents, the child cannot have one without the other.
     pub fn amend_handover(&mut self, commits: &[(Attempt, Commit)]) {
-        let may_amend = self.splitter.may_freeze;
-        let Some(owed) = self.splitter.owed.as_mut().filter(|it| may_amend && !it.is_amended)
-        else {
+        let Some(owed) = self.splitter.owed.as_mut().filter(|it| !it.is_amended) else {
             return;
         };
         owed.is_amended = true;
@@ -104,6 +102,7 @@ impl Leader {
     }
 
     fn send_handover(&mut self, to: Address, now: Instant) {
+        // Only the cut of an earlier release has left no rows.
         let wrap = if self.splitter.has_frozen_rows() { Message::Offer } else { Message::Handover };
         let Some(Owed { handover, logged_in, sent, .. }) = &mut self.splitter.owed else { return };
         if sent.is_none_or(|(last, at)| last != to || now - at >= self.tuning.resend) {
@@ -157,11 +156,6 @@ impl Leader {
     /// Answers a child that has served, and that a recovery has taken back to before its handover.
     pub(super) fn say_nothing_is_left(&mut self, to: Address, clock: &mut Clock) {
         let term = self.splitter.term;
-        if !self.splitter.may_freeze {
-            return self
-                .outbox
-                .send_after(self.splitter.cut_in, send(to, Message::NothingLeft(term)));
-        }
         let mut settings = Outbox::default();
         self.receipt_gc.write_child_ledger(&mut settings);
         self.history.write_child_ledger(clock.issue(), &mut settings);

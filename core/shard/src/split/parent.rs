@@ -62,7 +62,6 @@ impl Leader {
     /// Takes the splits that a later map asks for.
     pub fn order_splits(&mut self, orders: &[SplitOrder]) {
         let splitter = &mut self.splitter;
-        splitter.may_freeze = orders.iter().any(|it| it.may_freeze);
         let is_uncut = |it: &&SplitOrder| !splitter.ownership.has_given_away(it.at);
         splitter.orders = orders.iter().filter(is_uncut).copied().collect();
     }
@@ -84,7 +83,7 @@ impl Leader {
     }
 
     pub(crate) fn split_report(&self, now: Instant) -> SplitReport {
-        let stage = || match self.splitter.may_freeze && !self.splitter.doubted.is_empty() {
+        let stage = || match !self.splitter.doubted.is_empty() {
             true => Stage::InDoubt,
             false if self.splitter.has_frozen_rows() && self.splitter.transfer.is_some() => {
                 Stage::Copying
@@ -117,7 +116,6 @@ impl Leader {
             Message::Chunk(..)
             | Message::Handover(_)
             | Message::Offer(_)
-            | Message::NothingLeft(_)
             | Message::OnlySettings(..)
             | Message::Ask => self.outbox.send(send(from, Message::Serving)),
             Message::Progress(progress) if is_next => self.note_progress(from, progress, clock),
@@ -340,24 +338,18 @@ impl Leader {
         self.txn_records.write_child_ledger(at, cut_at, keys, &mut ledger);
         // mutant: split_carries_history
         self.history.write_child_ledger(cut_at, &mut ledger);
-        if self.splitter.may_freeze || self.splitter.lossy_cut.is_some() {
-            let lossy_cut = self.splitter.latest_lossy_cut();
-            self.splitter.lossy_cut = Some(lossy_cut);
-            ledger.put(row_keys::LOSSY_CUT, &lossy_cut);
-            self.outbox.put(row_keys::LOSSY_CUT, &lossy_cut);
-        }
-        let (to, is_needless) = (transfer.child, transfer.is_needless);
-        // mutant: split_keeps_rows
-        let freezes = self.splitter.may_freeze && !is_needless;
-        if freezes {
-            self.freeze_rows(slots.clone());
-        }
-        if !is_needless {
+        let lossy_cut = self.splitter.latest_lossy_cut();
+        self.splitter.lossy_cut = Some(lossy_cut);
+        ledger.put(row_keys::LOSSY_CUT, &lossy_cut);
+        self.outbox.put(row_keys::LOSSY_CUT, &lossy_cut);
+        if transfer.is_needless {
+            self.delete_rows(slots);
+        } else {
+            // mutant: split_keeps_rows
+            self.freeze_rows(slots);
+            let to = transfer.child;
             let handover = transfer.finish(ledger.take_batch(), &self.outbox, &self.cache);
             self.owe(handover, to, clock.now());
-        }
-        if !freezes {
-            self.delete_rows(slots);
         }
 
         // The parent forgets them in the same entry.

@@ -124,7 +124,7 @@ impl Acknowledgement {
 
 impl Leader {
     /// Takes how many batches each voter has on its disk, and how many it may have been sent. Call it in
-    /// every turn, with no voters unless [`KEPT_COMMITS`](tallyport_model::protocol::KEPT_COMMITS) is open.
+    /// every turn.
     pub fn note_voters(&mut self, reach: impl Iterator<Item = (u64, u64)>, now: Instant) {
         let batch = |count| BatchId(self.outbox.inherited().0 + count);
         self.acknowledgements.voters.clear();

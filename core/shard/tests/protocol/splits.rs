@@ -22,6 +22,8 @@ use crate::{
 };
 
 const CHILD: GroupId = GroupId(SHARDS);
+const FROZEN: &[u8] = &[Prefix::Ledger as u8, 35];
+const LOSSY_CUT: &[u8] = &[Prefix::Ledger as u8, 39];
 
 type Rows = BTreeMap<Blob, Blob>;
 
@@ -35,7 +37,7 @@ fn address(group: GroupId) -> Address {
 
 fn order_for(parent: char, was_rebuilt: bool) -> SplitOrder {
     let at = Slot(SlotMap::even(SHARDS).range(group(parent)).unwrap().first.0 + 1);
-    SplitOrder { child: CHILD, at, may_cut: false, is_done: false, was_rebuilt, may_freeze: true }
+    SplitOrder { child: CHILD, at, may_cut: false, is_done: false, was_rebuilt }
 }
 
 /// Asks for a split that never gets its turn to be cut. A successor has no such order.
@@ -122,7 +124,12 @@ impl Copy {
         let survive = |mut rows: Rows| {
             let ledger = Leader::txn_records_query().answer(&rows);
             let mut survivor = Child::new(CHILD, Slot(0), &ledger).unwrap();
-            survivor.receive(address(group('d')), Message::NothingLeft(1), true, clock);
+            survivor.receive(
+                address(group('d')),
+                Message::OnlySettings(1, Default::default()),
+                true,
+                clock,
+            );
             apply(&mut rows, &survivor.take_batch().unwrap());
             let has = |name: &&str| rows.keys().any(|row| row.ends_with(&key(name)));
             Vec::from_iter(names.iter().copied().filter(has)).join(" ")
@@ -200,12 +207,24 @@ fn chunks_that_do_not_fit_one_entry_are_logged_in_several() {
 
 impl Copy {
     /// Lets the parent cut, and loses its handover.
-    fn cut(&self, harness: &mut Harness, may_freeze: bool) {
-        let order = SplitOrder { may_cut: true, may_freeze, ..order_for('d', false) };
+    fn cut(&self, harness: &mut Harness) {
+        let order = SplitOrder { may_cut: true, ..order_for('d', false) };
         harness.shard('d').leader.order_splits(&[order]);
         harness.pass(200);
         assert_eq!(harness.shard('d').leader.shards(), SHARDS + 1);
         harness.shard('d').to_child.clear();
+    }
+
+    /// The same, but leaves the parent's rows as 0.2.0 did, which deleted the child's at once.
+    fn cut_as_earlier_release(&self, harness: &mut Harness) {
+        self.cut(harness);
+        let mut rows = harness.shard('d').committed_rows();
+        contents(&rows).keys().for_each(|row| _ = rows.remove(row));
+        assert!([FROZEN, LOSSY_CUT].iter().all(|row| rows.remove(&Blob::new(row)).is_some()));
+        let clock = Clock::new(harness.now, Timestamp(0));
+        *harness.shard('d') = Shard::elect(rows, &Default::default(), clock);
+        order_split(harness, 'd', false);
+        harness.shard('d').leader.set_term(2);
     }
 
     /// A leader that lacks the cut begins another copy. A recovery then revives the cut.
@@ -229,7 +248,7 @@ impl Copy {
 pub fn cut_after(harness: &mut Harness, last_step: impl FnOnce(&mut Harness)) -> SlotMap {
     let copy = Copy::make_whole(harness);
     last_step(harness);
-    copy.cut(harness, true);
+    copy.cut(harness);
     let split = Split { parent: GroupId(shard_number('d') as u16), at: order_for('d', false).at };
     SlotMap::even(SHARDS).with_split(split).unwrap()
 }
@@ -257,7 +276,7 @@ fn a_child_serves_although_a_second_recovery_has_revived_a_cut_that_the_first_la
         let mut copy = Copy::make_whole(&mut harness);
         assert_eq!(harness.run("SET d new"), "ok");
         let before = contents(&harness.shard('d').committed_rows());
-        copy.cut(&mut harness, true);
+        copy.cut(&mut harness);
         copy.begin_again(&mut harness);
         copy.pass(&mut harness, fails_after);
         if copy.child.finished_after().is_none() {
@@ -275,7 +294,7 @@ fn a_child_that_is_copied_again_gets_the_intents_that_the_cut_carried() {
     let mut copy = Copy::make_whole(&mut harness);
     harness.prepare("SET a 1, SET d 1");
     harness.kill_coordinator();
-    copy.cut(&mut harness, true);
+    copy.cut(&mut harness);
     copy.begin_again(&mut harness);
     let ledger = Leader::txn_records_query().answer(&copy.finish(&mut harness));
     let clock = &mut harness.shard('d').clock;
@@ -286,11 +305,11 @@ fn a_child_that_is_copied_again_gets_the_intents_that_the_cut_carried() {
 
 #[test]
 fn a_child_takes_the_handover_of_a_revived_cut_if_no_later_copy_has_begun() {
-    for may_freeze in [false, true] {
+    for cut in [Copy::cut_as_earlier_release, Copy::cut] {
         let mut harness = Harness::new();
         let mut copy = Copy::make_whole(&mut harness);
         let before = contents(&harness.shard('d').committed_rows());
-        copy.cut(&mut harness, may_freeze);
+        cut(&copy, &mut harness);
         elect_parent(&mut harness, 2 * TERMS_PER_GENERATION);
         assert_eq!(contents(&copy.finish(&mut harness)), before);
         harness.fail_over('d');
@@ -298,8 +317,12 @@ fn a_child_takes_the_handover_of_a_revived_cut_if_no_later_copy_has_begun() {
 }
 
 #[test]
-fn a_child_applies_the_commits_that_were_added_to_its_handover_once_the_upgrade_is_finalized() {
-    for (may_freeze, is_copied_again) in [(true, false), (true, true), (false, false)] {
+fn a_child_applies_the_commits_that_were_added_to_its_handover() {
+    for (cut, is_copied_again) in [
+        (Copy::cut as fn(&Copy, &mut Harness), false),
+        (Copy::cut, true),
+        (Copy::cut_as_earlier_release, false),
+    ] {
         let mut harness = Harness::new();
         let mut copy = Copy::make_whole(&mut harness);
         harness.prepare("SET a 1, SET d 1");
@@ -309,7 +332,7 @@ fn a_child_applies_the_commits_that_were_added_to_its_handover_once_the_upgrade_
         let at = harness.shard('d').clock.issue();
         let commit = |&attempt| (attempt, Commit { at, receipt: None, relay: None });
         let commits = Vec::from_iter(summary.attempts.keys().map(commit));
-        copy.cut(&mut harness, may_freeze);
+        cut(&copy, &mut harness);
         harness.shard('d').leader.amend_handover(&commits);
         harness.pass(10);
         if is_copied_again {
@@ -327,7 +350,7 @@ fn a_child_applies_the_commits_that_were_added_to_its_handover_once_the_upgrade_
                 while child.turn(&mut Vec::new()) {}
             }
             let open = child.leader.report(child.clock.now()).open_intents;
-            assert_eq!(open, (!may_freeze).into());
+            assert_eq!(open, 0);
             rows = child.committed_rows();
         }
         harness.fail_over('d');
@@ -342,7 +365,7 @@ fn a_child_is_told_to_release_a_carried_intent_whichever_leader_its_parent_has()
         let mut copy = Copy::make_whole(&mut harness);
         harness.delay(Prepared);
         harness.send("SET a 1, SET d 1");
-        copy.cut(&mut harness, true);
+        copy.cut(&mut harness);
         harness.intercept(Prepared);
         if fails_over {
             elect_parent(&mut harness, 2);
@@ -374,7 +397,7 @@ fn a_child_is_told_to_release_a_carried_intent_whichever_leader_its_parent_has()
 
 /// Runs a transaction on shard `b` whose ID is on shard `d`, and cuts that shard before `b` hears how it has
 /// ended. From then on `b` can reach only the child. Returns what a read of its key gets.
-fn read_by_the_childs_word(line: &str, may_freeze: bool) -> String {
+fn read_by_the_childs_word(line: &str, is_known_whole: bool) -> String {
     // The child stands in for its parent, so the harness must not check that its shards fall idle.
     let mut harness = std::mem::ManuallyDrop::new(Harness::new());
     let mut copy = Copy::make_whole(&mut harness);
@@ -388,8 +411,11 @@ fn read_by_the_childs_word(line: &str, may_freeze: bool) -> String {
     assert_eq!(harness.wait(ticket), harness.run("OUTCOME d7"));
     harness.kill_coordinator();
     copy.pass(&mut harness, 200);
-    copy.cut(&mut harness, may_freeze);
-    let rows = copy.finish(&mut harness);
+    copy.cut(&mut harness);
+    let mut rows = copy.finish(&mut harness);
+    if !is_known_whole {
+        rows.remove(&Blob::new(LOSSY_CUT)).unwrap();
+    }
     harness.intercept(Status);
     assert_eq!(harness.report('b').open_intents, 1);
     let child = Shard::elect(rows, &Default::default(), Clock::new(harness.now, Timestamp(0)));
@@ -414,12 +440,11 @@ fn a_child_tells_how_every_attempt_has_ended_whose_receipt_it_has() {
 }
 
 #[test]
-fn until_the_upgrade_is_finalized_a_cut_deletes_its_rows_and_sends_the_older_handover() {
+fn a_cut_of_an_earlier_release_which_has_deleted_its_rows_is_finished() {
     let mut harness = Harness::new();
     let mut copy = Copy::make_whole(&mut harness);
     let before = contents(&harness.shard('d').committed_rows());
-    copy.cut(&mut harness, false);
-    assert_eq!(contents(&harness.shard('d').committed_rows()), Rows::new());
+    copy.cut_as_earlier_release(&mut harness);
     while harness.shard('d').to_child.is_empty() {
         copy.pass(&mut harness, 1);
         harness.pass(1);
@@ -432,10 +457,10 @@ fn until_the_upgrade_is_finalized_a_cut_deletes_its_rows_and_sends_the_older_han
 /// An expected failure: journal/bugs/recovery/revived-cut.md says why.
 #[test]
 #[should_panic(expected = "the child never serves")]
-fn a_child_serves_although_a_cut_from_before_the_upgrade_was_finalized_is_revived() {
+fn a_child_serves_although_a_cut_of_an_earlier_release_is_revived() {
     let mut harness = Harness::new();
     let mut copy = Copy::make_whole(&mut harness);
-    copy.cut(&mut harness, false);
+    copy.cut_as_earlier_release(&mut harness);
     copy.begin_again(&mut harness);
     copy.finish(&mut harness);
 }
@@ -455,7 +480,7 @@ fn a_child_that_has_lost_its_copy_and_its_handover_is_given_its_parents_settings
     let mut harness = Harness::new();
     harness.run("RETAIN 3600");
     let mut copy = Copy::make_whole(&mut harness);
-    copy.cut(&mut harness, true);
+    copy.cut(&mut harness);
     let served = copy.finish(&mut harness);
 
     copy.states.truncate(1);
@@ -496,7 +521,7 @@ fn frozen_rows_are_neither_counted_nor_listed_nor_backed_up_nor_expired_nor_serv
     let mut copy = Copy::make_whole(&mut harness);
     let before = contents(&harness.shard('d').committed_rows());
     assert!(before.keys().any(|name| Prefix::of(name) == Some(Prefix::Expiries)));
-    copy.cut(&mut harness, true);
+    copy.cut(&mut harness);
     for term in [1, 2] {
         harness.pass(3000);
         assert_eq!(contents(&harness.shard('d').committed_rows()), before);

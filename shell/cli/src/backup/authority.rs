@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tallyport_client::{Error, redis};
 use tallyport_model::{
-    backup::standby::{FENCED_SETTINGS, PROMOTION, Provenance, RestoreReport, SettingsOrder},
+    backup::standby::{PROMOTION, Provenance, RestoreReport, SettingsOrder},
     control::{ControlRequest, ControlResponse, RestorePhase, Retention},
     history::ShardQuery,
 };
@@ -31,11 +31,8 @@ pub struct Authority<'a> {
     pub epoch: u64,
 }
 
-/// What the cluster has been given so far. One whose upgrade is not finalized remembers nothing.
+/// What the cluster has been given so far.
 pub fn provenance(cluster: &Cluster) -> Result<Provenance> {
-    if !cluster.allows(FENCED_SETTINGS)? {
-        return Ok(Provenance::default());
-    }
     match cluster.send(0, ControlRequest::Restore(0, RestorePhase::Recall))? {
         ControlResponse::Provenance(known, chosen_default) => {
             Ok(Provenance { chosen_default, ..*known })
@@ -46,15 +43,13 @@ pub fn provenance(cluster: &Cluster) -> Result<Provenance> {
 
 /// Call this once earlier runs have been shut out. An edit that a node has let through is bound to that
 /// edition of the users, so a new edition voids any that is still on its way.
-pub fn void_earlier_edits(cluster: &Cluster) -> Result<()> {
+pub fn void_earlier_edits(cluster: &Cluster) {
     let no_user = "restore:fence";
-    if cluster.allows(FENCED_SETTINGS)?
-        && let Err(error) =
-            cluster.ask_within(redis::cmd("ACL").arg(("DELUSER", no_user)), VOID_TIMEOUT)
+    if let Err(error) =
+        cluster.ask_within(redis::cmd("ACL").arg(("DELUSER", no_user)), VOID_TIMEOUT)
     {
         eprintln!("warning: a change to the users that a node has begun may yet arrive: {error}");
     }
-    Ok(())
 }
 
 impl Authority<'_> {
@@ -65,27 +60,15 @@ impl Authority<'_> {
 
     /// Adds to the cluster's [`provenance`].
     pub fn note(&self, order: SettingsOrder) -> Result<()> {
-        match self.cluster.allows(FENCED_SETTINGS)? {
-            true => self.check_response(&self.cluster.send(0, self.request(order))?),
-            false => Ok(()),
-        }
+        self.check_response(&self.cluster.send(0, self.request(order))?)
     }
 
     /// Sends the words that follow `ACL`. A user that this cluster cannot have, such as one without a
     /// password, must not keep the data out.
     pub fn edit_user(&self, name: &str, words: impl redis::ToRedisArgs) -> Result<()> {
         let mut command = redis::cmd("ACL");
-        match self.cluster.allows(FENCED_SETTINGS)? {
-            true => {
-                _ = command.arg((
-                    "RESTORING",
-                    &self.cluster.id,
-                    format!("{:x}", self.id),
-                    format!("{:x}", self.epoch),
-                ))
-            }
-            false => self.check()?,
-        }
+        let (id, epoch) = (format!("{:x}", self.id), format!("{:x}", self.epoch));
+        command.arg(("RESTORING", &self.cluster.id, id, epoch));
         self.cluster.ask(command.arg(words)).or_else(|error| match error.downcast_ref() {
             Some(Unanswered(Error::Refused(why))) if why.starts_with("ERR") => {
                 self.check()?;
@@ -102,37 +85,27 @@ impl Authority<'_> {
             ControlRequest::Retain(None),
             |it| *it == ControlResponse::Retains { seconds },
             SettingsOrder::Retain(Retention { seconds, wall }),
-            redis::cmd("RETENTION").arg(seconds),
         )
     }
 
     pub fn set_history(&self, seconds: u32) -> Result<()> {
-        let mut command = redis::cmd("HISTORY");
         self.set_period(
             ControlRequest::History(ShardQuery::Status),
             |it| matches!(it, ControlResponse::History(it) if it.status.retain_seconds == seconds),
             SettingsOrder::KeepHistory(seconds),
-            if seconds == 0 { command.arg("DISABLE") } else { command.arg(("ENABLE", seconds)) },
         )
     }
 
-    /// An earlier run may have reached only some shards, so each is asked the `question`. The
-    /// `unfenced` command is for a cluster whose upgrade is not finalized.
+    /// An earlier run may have reached only some shards, so each is asked the `question`.
     fn set_period(
         &self,
         question: ControlRequest,
         is_set: impl Fn(&ControlResponse) -> bool,
         order: SettingsOrder,
-        unfenced: &redis::Cmd,
     ) -> Result<()> {
         while !self.cluster.send_to_all(question.clone())?.iter().all(&is_set) {
-            if self.cluster.allows(FENCED_SETTINGS)? {
-                let responses = self.cluster.send_to_all(self.request(order.clone()))?;
-                responses.iter().try_for_each(|it| self.check_response(it))?;
-            } else {
-                self.check()?;
-                self.cluster.ask::<()>(unfenced)?;
-            }
+            let responses = self.cluster.send_to_all(self.request(order.clone()))?;
+            responses.iter().try_for_each(|it| self.check_response(it))?;
         }
         Ok(())
     }

@@ -17,7 +17,6 @@ use tallyport_model::{
     control::{ControlRequest, ControlResponse},
     placement::Status,
     step::MAX_VALUE_BYTES,
-    version::{ClusterVersion, Gate},
 };
 
 use super::{
@@ -36,8 +35,6 @@ pub struct Unanswered(pub Error);
 pub struct Cluster {
     /// Every request names it, since another cluster may come to answer at the same addresses.
     pub id: Option<String>,
-    /// As it was when the command began.
-    version: ClusterVersion,
     members: Members,
     idle_clients: Mutex<Vec<Client>>,
     /// When any job last had an answer.
@@ -50,7 +47,6 @@ impl Cluster {
     pub fn new(members: Members, status: &Status, patience: Patience) -> Cluster {
         Cluster {
             id: status.cluster.clone(),
-            version: status.version,
             members,
             idle_clients: Mutex::default(),
             answered_at: Mutex::new(Instant::now()),
@@ -78,15 +74,6 @@ impl Cluster {
     /// As [`Cluster::ask`], but gives up after `timeout`.
     pub fn ask_within(&self, command: &redis::Cmd, timeout: Duration) -> Result<(), Error> {
         self.members.client().with_timeout(timeout).insist(command)
-    }
-
-    /// An upgrade may be finalized while the command runs.
-    pub fn allows(&self, gate: Gate) -> Result<bool> {
-        if self.version.allows(gate) {
-            return Ok(true);
-        }
-        let status: String = self.ask(redis::cmd("TALLYPORT").arg("STATUS"))?;
-        Ok(serde_json::from_str::<Status>(&status).is_ok_and(|it| it.version.allows(gate)))
     }
 
     /// Sends a request to one shard, and then a command to the node that passed it on. That node has

@@ -7,7 +7,7 @@ use std::{
     hash::{BuildHasher, RandomState},
     sync::Mutex,
     thread::sleep,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -16,8 +16,7 @@ use tallyport_model::{
     backup::{
         Patches,
         standby::{
-            self, Chunk, FENCED_SETTINGS, Item, Mark, PROMOTION, RestoreReport, SettingsOrder,
-            StandbyOrder, settle,
+            self, Chunk, Item, Mark, PROMOTION, RestoreReport, SettingsOrder, StandbyOrder, settle,
         },
     },
     control::{Content, ControlResponse, Entry},
@@ -124,26 +123,15 @@ impl Follower<'_> {
         let Standby { cluster, id, epoch } = self.standby;
         let authority = Authority { cluster, id, epoch };
         let began = self.reader.checkpoints[0].at;
-        // Returns whether the standby has followed a newer backup.
-        let note_backup = || {
-            authority.note(SettingsOrder::Follow(began))?;
-            anyhow::Ok(began < provenance(cluster)?.backup_began)
-        };
-        let mut unfinalized_at = (!cluster.allows(FENCED_SETTINGS)?).then(Instant::now);
-        let mut has_gone_back = note_backup()?;
+        authority.note(SettingsOrder::Follow(began))?;
+        // The standby may have followed a newer backup.
+        let has_gone_back = began < provenance(cluster)?.backup_began;
         let mut marks = self.standby.take_over()?;
         let mut applied = *marks.iter().max().context("the standby has no shards")?;
-        void_earlier_edits(cluster)?;
+        void_earlier_edits(cluster);
         println!("following {} from {}", self.reader.store, format_time(applied.time));
         let (mut progress, mut given_settings, mut cycles) = (Progress::new(), None, 0);
         loop {
-            // The standby takes no notes until its upgrade is finalized, so then it is given them again.
-            if unfinalized_at.is_some_and(|at| at.elapsed() >= PAUSE) {
-                unfinalized_at = (!cluster.allows(FENCED_SETTINGS)?).then(Instant::now);
-                if unfinalized_at.is_none() {
-                    (has_gone_back, given_settings) = (note_backup()?, None);
-                }
-            }
             self.reader.refresh()?;
             // Another backup may have been put in this one's place, and its users must not be given.
             first_segment(&self.reader, applied)?;

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tallyport_client::redis;
 use tallyport_model::backup::standby::{
-    FENCED_SETTINGS, Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState, settle,
+    Mark, PROMOTION, RestoreReport, StandbyOrder, StandbyState, settle,
 };
 
 use super::{
@@ -71,7 +71,7 @@ pub fn promote(args: PromoteArgs) -> Result<()> {
         marks.iter().all(|it| *it == mark),
         "{DIVERGED}; restore the backup into a new cluster"
     );
-    void_earlier_edits(&cluster).context(UNFINISHED)?;
+    void_earlier_edits(&cluster);
     let open = || standby.order_all(StandbyOrder::Open(mark)).context(UNFINISHED);
     while open()?.iter().any(|it| it.is_shut) {
         sleep(ORDER_INTERVAL);
@@ -178,9 +178,9 @@ fn watch_users(cluster: &Cluster) -> Result<impl FnMut() -> Result<bool>> {
     let mut users = list()?;
     Ok(move || {
         let earlier = std::mem::replace(&mut users, list()?);
-        // A follower notes its users before it edits them, but only once the upgrade is finalized.
-        let (takes_notes, given) = (cluster.allows(FENCED_SETTINGS)?, provenance(cluster)?.users);
-        Ok(earlier.symmetric_difference(&users).any(|line| !takes_notes || is_given(line, &given)))
+        // A follower notes its users before it edits them.
+        let given = provenance(cluster)?.users;
+        Ok(earlier.symmetric_difference(&users).any(|line| is_given(line, &given)))
     })
 }
 

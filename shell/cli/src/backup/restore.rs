@@ -16,7 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use tallyport_model::{
     GroupId, Slot, SlotMap,
-    backup::standby::{GAPLESS_FILL, Origin, RestoreReport},
+    backup::standby::{Origin, RestoreReport},
     codec,
     control::{ControlRequest, ControlResponse, Entry, RestorePhase, decode_order},
     history::Cursor,
@@ -201,7 +201,7 @@ fn restore_moment(
     stage.run(shards.into(), "shards", finish).with_context(unfinished)?;
     drop(stage);
     if !args.follow {
-        void_earlier_edits(cluster)?;
+        void_earlier_edits(cluster);
     }
     println!("restored {} into {shards} shards", describe(reader, moment, &totals));
     moment.edges.iter().for_each(|edges| println!("{edges}"));
@@ -242,8 +242,6 @@ struct Target<'a> {
     skipped: AtomicU64,
     /// For each shard and each of the backup's, the place after the last entry that it should have by now.
     given: Vec<Mutex<BTreeMap<u16, u64>>>,
-    /// Whether the shards can be told that. They cannot until an upgrade is finalized.
-    checks_gaps: bool,
 }
 
 /// A shard that has been claimed does not split until it serves.
@@ -285,8 +283,7 @@ impl<'a> Target<'a> {
         let slots = slots_of(admin, responses.len())?;
         ensure!(reports.iter().all(|it| it.id == Some(id)), NOT_EMPTY);
         let given = reports.iter().map(|_| Mutex::default()).collect();
-        let checks_gaps = cluster.allows(GAPLESS_FILL)?;
-        Ok((Target { cluster, id, slots, reports, skipped, given, checks_gaps }, is_filled))
+        Ok((Target { cluster, id, slots, reports, skipped, given }, is_filled))
     }
 
     fn given(&self, shard: usize) -> MutexGuard<'_, BTreeMap<u16, u64>> {
@@ -306,10 +303,7 @@ impl<'a> Target<'a> {
 
     fn finish(&self, shard: usize, keys: u64, retention_cutoff: UnixMillis) -> Result<()> {
         let filled = self.given(shard).clone().into_iter().collect();
-        let phase = match self.checks_gaps {
-            true => RestorePhase::FinishAfter { filled, keys, retention_cutoff },
-            false => RestorePhase::Finish { keys, retention_cutoff },
-        };
+        let phase = RestorePhase::FinishAfter { filled, keys, retention_cutoff };
         let control = ControlRequest::Restore(self.id, phase);
         while !is_done(shard, self.cluster.send(shard, control.clone())?)? {}
         Ok(())
@@ -323,10 +317,7 @@ impl<'a> Target<'a> {
             let response = self.cluster.send_paced(shard, |limit| {
                 sent = limit.map_or(entries.len(), |limit| count_within(entries, limit as usize));
                 let (through, entries) = (places[sent - 1] + 1, entries[..sent].to_vec());
-                let phase = match self.checks_gaps {
-                    true => RestorePhase::FillAfter { source, after, through, entries },
-                    false => RestorePhase::FillFrom { source, through, entries },
-                };
+                let phase = RestorePhase::FillAfter { source, after, through, entries };
                 ControlRequest::Restore(self.id, phase)
             })?;
             if is_done(shard, response)? {

@@ -57,10 +57,11 @@ impl Target {
     }
 
     /// Changes whenever a shard is rebuilt. A read comes first, so that the node which tells is in touch.
-    pub fn rebuild_id(&mut self) -> Result<Option<String>> {
+    pub fn rebuild_id(&mut self) -> Result<String> {
         let replies = self.read_each([command(("EXISTS", "key")), command(("INFO", "server"))])?;
         let info = replies.into_iter().last().context("INFO got no reply")?;
-        Ok(parse::<InfoDict>(info)?.get("rebuild_id"))
+        let found = parse::<InfoDict>(info)?.get("rebuild_id");
+        found.context("the node gives no rebuild_id; use the release that the node runs")
     }
 
     /// Gives an outcome to an ID that has none.

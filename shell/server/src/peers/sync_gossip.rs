@@ -96,12 +96,7 @@ fn at<T: Default>(slots: &mut Vec<T>, slot: u16) -> &mut T {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{
-        ClusterId, Timestamp,
-        placement::{Property, ShardMap},
-        sync_clock::SyncClock,
-        version::{ClusterVersion, Version},
-    };
+    use tallyport_model::{ClusterId, Timestamp, sync_clock::SyncClock};
 
     use super::*;
     use crate::peers::frame::{Inbound, MAX_PAYLOAD, Outbound};
@@ -153,30 +148,13 @@ mod tests {
     }
 
     #[test]
-    fn thousands_of_counts_come_before_the_message_once_the_gate_is_open() {
+    fn thousands_of_counts_come_before_the_message() {
         let [from, to] = [1, 2].map(counts_of);
         (3..10_003).for_each(|node| from.hear(NodeId(node << 40), node << 48));
         let mut send = link(&from, &to);
-        for (version, expected) in [(1, 255), (2, 10_000)] {
-            let (lineage, properties, members, groups, users) = Default::default();
-            let mut map = ShardMap {
-                cluster: ClusterId(1),
-                version: 1,
-                stamp: 0,
-                lineage,
-                properties,
-                shards: 0,
-                members,
-                groups,
-                users,
-            };
-            map.properties.set(Property::ClusterVersion(ClusterVersion::at(Version(version))));
-            from.track(&map);
-            to.track(&map);
-            send();
-            assert_eq!(to.iter().count(), expected);
-            assert!(to.iter().eq(from.iter()));
-        }
+        send();
+        assert_eq!(to.iter().count(), 10_000);
+        assert!(to.iter().eq(from.iter()));
         from.raise(1000, 1 << 62);
         send();
         assert!(to.iter().eq(from.iter()));

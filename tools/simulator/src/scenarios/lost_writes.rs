@@ -6,7 +6,6 @@ use tallyport_model::{
     Blob, GroupId,
     placement::{AdminAnswer, AdminRequest},
     request::{Answer, Outcome},
-    version::Version,
 };
 
 use super::{cluster, cluster_with};
@@ -224,8 +223,8 @@ fn that_node_remembers_after_a_power_cut_though_its_own_replicas_were_idle() {
 }
 
 /// The only node that has heard of the lost write holds no replica, and loses power too.
-fn cut_power_of_bare_relay(version: Version, membership: Duration, its_delay: Duration) {
-    let mut story = Story::in_run(cluster_with(3, |it| (it.version, it.shards) = (version, 1)));
+fn cut_power_of_bare_relay(membership: Duration, its_delay: Duration) {
+    let mut story = Story::in_run(cluster_with(3, |it| it.shards = 1));
     let relay = 3;
     story.run.cluster.machines[relay].in_service = true;
     story.run.start_all([relay]);
@@ -245,31 +244,24 @@ fn cut_power_of_bare_relay(version: Version, membership: Duration, its_delay: Du
 
 #[test]
 fn so_does_one_that_has_no_replica() {
-    cut_power_of_bare_relay(Version::NEWEST, MAP_SAVED, Duration::ZERO);
+    cut_power_of_bare_relay(MAP_SAVED, Duration::ZERO);
 }
 
 #[test]
 fn it_is_heard_though_it_starts_a_moment_after_the_others() {
-    cut_power_of_bare_relay(Version::NEWEST, MAP_SAVED, millis(300));
+    cut_power_of_bare_relay(MAP_SAVED, millis(300));
 }
 
 /// An expected failure: journal/bugs/old-disks/relay-starts-late.md says why.
 #[test]
 #[should_panic(expected = "the old disks serve")]
 fn so_it_is_if_it_had_only_just_joined() {
-    cut_power_of_bare_relay(Version::NEWEST, Duration::ZERO, millis(300));
-}
-
-/// An expected failure: journal/bugs/old-disks/relay-forgets-in-power-cut.md says why.
-#[test]
-#[should_panic(expected = "the old disks serve")]
-fn it_remembers_before_the_upgrade_is_finalized() {
-    cut_power_of_bare_relay(Version::FIRST, MAP_SAVED, Duration::ZERO);
+    cut_power_of_bare_relay(Duration::ZERO, millis(300));
 }
 
 /// The pair is refused, catches up in its other groups, and then loses power with every other node.
-fn refuse_and_cut_power(version: Version) {
-    let mut story = Story::in_run(cluster_with(6, |it| (it.version, it.shards) = (version, 2)));
+fn refuse_and_cut_power() {
+    let mut story = Story::in_run(cluster_with(6, |it| it.shards = 2));
     // The map's group must have all its voters, or the pair could not catch up in it.
     let (voters, mut holders) = (story.run.machines_of(GroupId::MAP), story.run.machines_of(SHARD));
     let outsider = (0..6).find(|it| !holders.contains(it)).unwrap();
@@ -292,14 +284,7 @@ fn refuse_and_cut_power(version: Version) {
 
 #[test]
 fn a_pair_that_was_refused_is_refused_after_a_power_cut_though_it_has_written_since() {
-    refuse_and_cut_power(Version::NEWEST);
-}
-
-/// An expected failure: journal/bugs/old-disks/old-disks-write-over-proof.md says why.
-#[test]
-#[should_panic(expected = "the old disks serve")]
-fn so_it_is_before_the_upgrade_is_finalized() {
-    refuse_and_cut_power(Version::FIRST);
+    refuse_and_cut_power();
 }
 
 #[test]

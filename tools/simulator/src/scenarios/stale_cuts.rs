@@ -12,7 +12,6 @@ use tallyport_model::{
     request::Request,
     rows::names::Prefix,
     split::{self, Chunk, Session},
-    version::Version,
 };
 use tallyport_node::Input;
 
@@ -41,11 +40,7 @@ struct Split {
 
 impl Split {
     fn begin() -> Split {
-        Split::begin_at(Version::NEWEST)
-    }
-
-    fn begin_at(version: Version) -> Split {
-        Split::begin_in(cluster_with(3, |setup| setup.version = version), |_| {})
+        Split::begin_in(cluster_with(3, |_| {}), |_| {})
     }
 
     fn begin_in(mut run: Run, last_step: impl FnOnce(&mut Run)) -> Split {
@@ -112,19 +107,14 @@ impl Split {
 
 #[test]
 fn a_child_keeps_its_keys_although_its_parents_survivor_has_a_cut_that_is_older_than_its_copy() {
-    assert!(count_discarded_cuts(Version::NEWEST) > 0);
-}
-
-#[test]
-fn until_the_upgrade_is_finalized_a_recovery_leaves_out_a_cut_that_is_older_than_the_copy() {
-    assert!(count_discarded_cuts(Version::FIRST) > 0);
+    assert!(count_discarded_cuts() > 0);
 }
 
 /// The majority is lost at each stage of the successor's copy, from before it begins until after its own cut.
-fn count_discarded_cuts(version: Version) -> usize {
-    let (until_cut, mut discarded) = (Split::begin_at(version).await_cut(), 0);
+fn count_discarded_cuts() -> usize {
+    let (until_cut, mut discarded) = (Split::begin().await_cut(), 0);
     for delay in (0..=800).step_by(25) {
-        let mut split = Split::begin_at(version);
+        let mut split = Split::begin();
         let leader = split.strand_cut(until_cut);
 
         // The parent anchors a trade, which only the successor can commit.
@@ -175,11 +165,11 @@ fn block(run: &mut Run, kinds: &[Kind]) {
 }
 
 /// A split, and the key of an acknowledged trade whose intent the cut will carry.
-fn split_over_an_intent(version: Version) -> (Split, Blob) {
+fn split_over_an_intent() -> (Split, Blob) {
     let mut carried = Blob::default();
     let run = cluster_with(3, |setup| {
         // A coordinator that remembered the commit would tell the child.
-        (setup.version, setup.tuning.coordinator.max_outcome_bytes) = (version, 0);
+        setup.tuning.coordinator.max_outcome_bytes = 0;
     });
     let split = Split::begin_in(run, |run| {
         let mut keys = std::iter::repeat_with(|| run.unused_key(PARENT));
@@ -233,19 +223,8 @@ fn expect_completion(mut split: Split, carried: &Blob, rebuilt: &[GroupId]) {
 
 #[test]
 fn a_carried_intent_is_completed_if_only_the_parent_is_rebuilt() {
-    rebuild_only_the_parent(Version::NEWEST);
-}
-
-/// An expected failure: journal/bugs/recovery/revived-cut-tears-trades.md says why.
-#[test]
-#[should_panic(expected = "the carried intent is aborted")]
-fn a_carried_intent_is_completed_before_the_upgrade_is_finalized() {
-    rebuild_only_the_parent(Version::FIRST);
-}
-
-fn rebuild_only_the_parent(version: Version) {
-    let until_cut = split_over_an_intent(version).0.await_cut();
-    let (mut split, carried) = split_over_an_intent(version);
+    let until_cut = split_over_an_intent().0.await_cut();
+    let (mut split, carried) = split_over_an_intent();
     let stranded = split.strand_cut(until_cut);
     // The successor resolves the intent, and finds no child whose new copy would disprove the cut.
     let run = &mut split.run;
@@ -258,7 +237,7 @@ fn rebuild_only_the_parent(version: Version) {
 
 #[test]
 fn a_carried_intent_is_completed_if_only_the_child_is_rebuilt() {
-    let (mut split, carried) = split_over_an_intent(Version::NEWEST);
+    let (mut split, carried) = split_over_an_intent();
     split.await_cut();
     let (leader, run) = (split.leader().unwrap(), &mut split.run);
     let survivor = ((run.cluster.leaders()[&CHILD].0 + 1) % 3, CHILD);
@@ -276,7 +255,7 @@ fn a_carried_intent_is_completed_if_only_the_child_is_rebuilt() {
 
 #[test]
 fn a_carried_intent_is_completed_although_the_map_calls_its_split_finished() {
-    let (mut split, carried) = split_over_an_intent(Version::NEWEST);
+    let (mut split, carried) = split_over_an_intent();
     split.await_cut();
     // One machine has the cut and hears no more of the parent, and another lacks the handover.
     let run = &mut split.run;

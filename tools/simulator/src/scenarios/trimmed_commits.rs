@@ -1,8 +1,6 @@
 //! A recovery goes on from a replica that stopped with an open intent, long after its anchor committed.
 
-use tallyport_model::{
-    Blob, GroupId, quorum_recovery::PartState, request::Request, version::Version,
-};
+use tallyport_model::{Blob, GroupId, quorum_recovery::PartState, request::Request};
 
 use super::{
     SHARDS, cluster_with,
@@ -20,24 +18,17 @@ use crate::{
 
 #[test]
 fn a_survivors_intent_is_completed_although_the_anchors_log_is_trimmed() {
-    recover_after_trim(Version::NEWEST, |_| GroupId(0));
-}
-
-/// An expected failure: journal/bugs/recovery/trimmed-commit.md says why.
-#[test]
-#[should_panic(expected = "the commit went with the log")]
-fn a_trimmed_commit_is_completed_before_the_upgrade_is_finalized() {
-    recover_after_trim(Version::FIRST, |_| GroupId(0));
+    recover_after_trim(|_| GroupId(0));
 }
 
 #[test]
 fn a_trimmed_commit_is_completed_under_the_first_leader_of_a_new_shard() {
-    recover_after_trim(Version::NEWEST, split);
+    recover_after_trim(split);
 }
 
 #[test]
 fn a_trimmed_commit_is_completed_under_a_later_leader_of_a_new_shard() {
-    recover_after_trim(Version::NEWEST, |run| {
+    recover_after_trim(|run| {
         let child = split(run);
         let first_leader = run.cluster.leaders()[&child].0;
         reboot(run, first_leader);
@@ -96,9 +87,9 @@ fn split(run: &mut Run) -> GroupId {
     CHILD
 }
 
-fn recover_after_trim(version: Version, make_participant: fn(&mut Run) -> GroupId) {
+fn recover_after_trim(make_participant: fn(&mut Run) -> GroupId) {
     let mut run = cluster_with(3, |setup| {
-        (setup.version, setup.tuning.coordinator.max_outcome_bytes) = (version, 0);
+        setup.tuning.coordinator.max_outcome_bytes = 0;
     });
     run.pass(seconds(20)).unwrap();
     let key = key_for_child(&mut run);

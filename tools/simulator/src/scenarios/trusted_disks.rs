@@ -9,7 +9,6 @@ use tallyport_model::{
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::Output,
     users::{User, Users},
-    version::Version,
 };
 
 use super::{cluster, cluster_with};
@@ -283,8 +282,8 @@ fn a_restart_takes_the_word_back_only_until_a_node_has_been_fenced() {
 }
 
 /// Machines 1 and 2 are trusted, and restart between the reading of their logs and the rebuild.
-fn restarted_before_the_rebuild(version: Version, do_reboot: bool) -> Run {
-    let mut run = cluster_with(3, |setup| setup.version = version);
+fn restarted_before_the_rebuild(do_reboot: bool) -> Run {
+    let mut run = cluster_with(3, |_| {});
     run.pass(seconds(5)).unwrap();
     // Machine 0 answers the command, so it is not fenced, but it is no witness for now.
     run.cluster.network.blocked = vec![(0, Kind::Replication)];
@@ -310,21 +309,19 @@ fn restarted_before_the_rebuild(version: Version, do_reboot: bool) -> Run {
 
 #[test]
 fn a_wait_that_was_read_for_a_rebuild_outlasts_restarts_and_ends_on_the_next_word() {
-    // The first word is not stored before the upgrade is finalized, and a reboot voids it.
-    for (version, do_reboot) in [(Version::FIRST, false), (Version::NEWEST, true)] {
-        let mut run = restarted_before_the_rebuild(version, do_reboot);
-        let key = run.unused_key(SHARD);
-        assert!(!is_committed(&mut run, 0, &key));
-        let verdict = run.status().verdict;
-        assert!(verdict.contains("trust-disk"), "{verdict}");
-        assert!(run.trust_disk(1).unwrap());
-        run.commit_on_every_shard().unwrap();
-    }
+    // A reboot voids the first word.
+    let mut run = restarted_before_the_rebuild(true);
+    let key = run.unused_key(SHARD);
+    assert!(!is_committed(&mut run, 0, &key));
+    let verdict = run.status().verdict;
+    assert!(verdict.contains("trust-disk"), "{verdict}");
+    assert!(run.trust_disk(1).unwrap());
+    run.commit_on_every_shard().unwrap();
 }
 
 #[test]
 fn a_rebuild_that_a_restart_has_interrupted_is_finished_with_no_second_word() {
-    let mut run = restarted_before_the_rebuild(Version::NEWEST, false);
+    let mut run = restarted_before_the_rebuild(false);
     let key = run.unused_key(SHARD);
     assert!(is_committed(&mut run, 0, &key), "the command must be run again");
 }
@@ -333,7 +330,7 @@ fn a_rebuild_that_a_restart_has_interrupted_is_finished_with_no_second_word() {
 #[test]
 #[should_panic(expected = "the command must be run again")]
 fn a_rebuild_that_a_reboot_has_interrupted_is_finished_with_no_second_word() {
-    let mut run = restarted_before_the_rebuild(Version::NEWEST, true);
+    let mut run = restarted_before_the_rebuild(true);
     let key = run.unused_key(SHARD);
     assert!(is_committed(&mut run, 0, &key), "the command must be run again");
 }

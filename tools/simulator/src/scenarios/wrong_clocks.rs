@@ -15,7 +15,6 @@ use tallyport_model::{
     },
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, ReadOp, Test, UnixMillis, WriteOp},
-    version::Version,
 };
 
 use super::{SHARDS, cluster_with};
@@ -41,11 +40,7 @@ struct Drill {
 
 impl Drill {
     fn new() -> Drill {
-        Drill::at(Version::NEWEST)
-    }
-
-    fn at(version: Version) -> Drill {
-        let run = cluster_with(3, |setup| (setup.skew, setup.version) = (Duration::ZERO, version));
+        let run = cluster_with(3, |setup| setup.skew = Duration::ZERO);
         let mut drill = Drill { run, key: Blob::default() };
         let shard = drill.await_leadership(None);
         drill.key = drill.run.unused_key(shard);
@@ -610,13 +605,6 @@ fn two_nodes_on_one_machine_give_its_clock_one_vote() {
 #[test]
 fn containers_without_zones_share_a_vote_before_they_have_heard_another_machine() {
     restart_containers_alone(Drill::on_two_machines());
-}
-
-/// An expected failure: journal/bugs/clocks/one-zone-outvotes.md says why.
-#[test]
-#[should_panic(expected = "to have come")]
-fn containers_share_a_vote_before_the_upgrade_is_finalized() {
-    restart_containers_alone(Drill::at(Version::FIRST).with_two_machines());
 }
 
 fn restart_containers_alone(mut drill: Drill) {

@@ -5,23 +5,13 @@
 
 use tallyport_model::{
     Timestamp,
-    step::{Op, ScriptOp, Step, TIMED_WRITES, UNTOLD_TIME},
+    step::{Op, ScriptOp, Step},
 };
 
 use super::Write;
-use crate::context::TaskContext;
 
 impl Write {
-    /// The last release knows no such check, and keeps no order in the time either.
-    pub(super) fn drop_timed_checks(&mut self, context: &TaskContext) {
-        if !context.routes.directory.as_ref().is_some_and(|it| it.allows(TIMED_WRITES)) {
-            for batch in &mut self.shard_batches.batches {
-                batch.steps.retain(|step| step.timed().is_none());
-            }
-        }
-    }
-
-    pub(super) fn withhold_unordered_time(&mut self, context: &TaskContext) {
+    pub(super) fn withhold_unordered_time(&mut self) {
         let batches = &mut self.shard_batches.batches;
         let shards_with =
             |test: fn(&Step) -> bool| batches.iter().filter(|it| it.steps.iter().any(test)).count();
@@ -29,17 +19,11 @@ impl Write {
         if scripted == 0 || shards_with(|step| step.script().is_some() || step.has_order()) == 1 {
             return;
         }
-        let is_allowed = context.routes.directory.as_ref().is_some_and(|it| it.allows(UNTOLD_TIME));
         for step in batches.iter_mut().flat_map(|batch| &mut batch.steps) {
             if let Op::Script(op) = &mut step.op
                 && let ScriptOp::Run(script) = &mut **op
             {
-                if is_allowed {
-                    script.wall = Timestamp(0);
-                } else if scripted > 1 && self.batch.is_none() {
-                    // Every release heeds this, but it leaves lifetimes to the session too.
-                    script.agreed = None;
-                }
+                script.wall = Timestamp(0);
             }
         }
     }

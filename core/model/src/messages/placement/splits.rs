@@ -6,19 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{HistoryId, Property, ShardMap};
-use crate::{
-    GroupId, SlotMap, Split,
-    version::{Gate, Version},
-};
-
-/// Whether the map keeps [`InheritedShards`].
-pub const INHERITED_SHARDS: Gate = Gate {
-    version: Version(2),
-    forms: &[
-        "model::messages::placement::splits::InheritedShards",
-        "model::messages::placement::properties::Property::InheritedShards",
-    ],
-};
+use crate::{GroupId, SlotMap, Split};
 
 /// How many shards, pending ones included, the cluster took over from each earlier [history](HistoryId).
 ///
@@ -112,14 +100,12 @@ impl ShardMap {
         found.unwrap_or_default()
     }
 
-    /// The same for a history that begins from this map, if the cluster's version allows that.
-    pub fn bequest(&self) -> Option<Property> {
+    /// The same for a history that begins from this map.
+    pub fn bequest(&self) -> Property {
         let mut inherited = self.inherited_shards();
         inherited.0.retain(|&(history, _)| self.lineage.includes(history));
         inherited.0.push((self.lineage.current(), self.planned_shards()));
-        self.cluster_version()
-            .allows(INHERITED_SHARDS)
-            .then_some(Property::InheritedShards(inherited))
+        Property::InheritedShards(inherited)
     }
 
     /// Brings [`ShardMap::shards`] up to date with the groups and the pending splits.

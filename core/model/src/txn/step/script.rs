@@ -14,11 +14,7 @@ use crate::{
     collections::{List, OrderedKind},
     key_scan::Scope,
     users::User,
-    version::{Gate, Version},
 };
-
-/// Whether a [`Script::wall`] of zero may be sent.
-pub const UNTOLD_TIME: Gate = Gate { version: Version(2), forms: &[] };
 
 /// The most work that the scripts of one request may do. A unit takes about 5 ns.
 pub const MAX_SCRIPT_WORK: u64 = 500_000;

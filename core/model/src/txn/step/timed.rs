@@ -12,13 +12,6 @@ use crate::{
         CollectionOp, OrderedKind,
         sorted_set::{SortedSet, SortedSetStep},
     },
-    version::{Gate, Version},
-};
-
-/// Whether a [`Timed`] step may be sent.
-pub const TIMED_WRITES: Gate = Gate {
-    version: Version(2),
-    forms: &["model::txn::step::script::ScriptOp::Timed", "model::txn::step::timed::Timed"],
 };
 
 /// Fails its transaction as [outdated](super::Reason::Outdated) if that would change a field or member

@@ -160,18 +160,14 @@ fn every_node_is_told_that_it_has_missed_the_messages_of_a_transaction_in_doubt(
 }
 
 #[test]
-fn a_last_round_is_sent_only_if_the_gate_is_open_and_no_message_can_be_lost() {
-    for (is_open, answer, expected) in [
-        (true, Some(Answer::Unavailable), true),
-        (false, Some(Answer::Unavailable), false),
-        (true, Some(Answer::Unknown), false),
-        (true, None, false),
-    ] {
+fn a_last_round_is_sent_only_if_no_message_can_be_lost() {
+    for (answer, expected) in
+        [(Some(Answer::Unavailable), true), (Some(Answer::Unknown), false), (None, false)]
+    {
         let mut harness = Harness::new();
         harness.ask(PubSubOp::Receivers);
         harness.answer(0..NODES, |_| Output::Integer(1));
         let Harness { publisher, router } = &mut harness;
-        publisher.has_steady_rounds = is_open;
         let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
         let step = Step {
             key: "sword".into(),
@@ -186,8 +182,8 @@ fn a_last_round_is_sent_only_if_the_gate_is_open_and_no_message_can_be_lost() {
         answer.into_iter().for_each(|answer| publisher.answer(Ticket(2), answer, router));
         harness.pass(100, 10);
         let is_sent = harness.router.effects().any(|it| format!("{it:?}").contains("LastRound"));
-        assert_eq!((is_sent, harness.publisher.is_stopping()), (expected, is_open && !expected));
+        assert_eq!((is_sent, harness.publisher.is_stopping()), (expected, !expected));
         harness.ask(PubSubOp::Receivers);
-        assert_eq!(harness.result() == Some(Answer::Unavailable), is_open);
+        assert_eq!(harness.result(), Some(Answer::Unavailable));
     }
 }

@@ -276,23 +276,6 @@ fn a_script_runs_again_if_its_leader_has_forgotten_who_overtook_it() {
     assert_eq!(tries, 2);
 }
 
-/// An expected failure: journal/bugs/clocks/time-runs-back-after-take.md says why.
-#[test]
-#[should_panic(expected = "an earlier time has replaced a later one")]
-fn a_field_keeps_its_order_before_the_upgrade_is_finalized() {
-    let run = &mut cluster_with(3, |setup| {
-        setup.tuning.shard.evaluator = Some(tallyport_redis::evaluate_script);
-        (setup.skew, setup.version) =
-            (Default::default(), tallyport_model::version::Version::FIRST);
-    });
-    run.pass(crate::rng::seconds(3)).unwrap();
-    let post = "redis.call('HSET', 'k', 'due', now)";
-    assert!(
-        tries_when_overtaken(run, post, &[post]) > 1,
-        "an earlier time has replaced a later one"
-    );
-}
-
 /// The list's leader and the session take turns, while one machine's clock is off by so many milliseconds.
 #[test]
 fn the_time_does_not_run_back_between_nodes_whose_clocks_differ() {

@@ -6,8 +6,7 @@ use crate::scenarios::unformed;
 impl Drill {
     /// A cluster that has only just been formed, whose nodes run on these kernels.
     fn formed_on(kernels: [u64; 3]) -> Drill {
-        let mut run =
-            unformed(3, |setup| (setup.skew, setup.version) = (Duration::ZERO, Version::NEWEST));
+        let mut run = unformed(3, |setup| setup.skew = Duration::ZERO);
         run.cluster.machines.iter_mut().zip(kernels).for_each(|(it, kernel)| it.kernel = kernel);
         run.form().unwrap();
         Drill { key: run.unused_key(GroupId(0)), run }
@@ -44,15 +43,5 @@ fn containers_remember_a_second_machine_that_has_only_just_come() {
     drill.run.cluster.machines[2].kernel = 2;
     drill.run.cluster.start(2);
     drill.pass(seconds(2));
-    assert!(drill.keeps_key_through_restart());
-}
-
-/// An expected failure: journal/bugs/clocks/finalized-forgets-machines.md says why.
-#[test]
-#[should_panic(expected = "a clock has leapt")]
-fn containers_share_a_vote_once_the_upgrade_is_said_to_be_finalized() {
-    let mut drill = Drill::at(Version::FIRST).with_two_machines();
-    drill.set_until(drill.now() + i64::from(DAY) * 1000);
-    drill.run.finish_upgrade().unwrap();
     assert!(drill.keeps_key_through_restart());
 }
