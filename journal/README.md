@@ -16,6 +16,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
 | [rolling-upgrades](decisions/rolling-upgrades.md) | One cluster version that rises in two steps, and a test that insists on gates. |
+| [stopped-upgrade](decisions/stopped-upgrade.md) | Why the upgrade to 0.3.0 stops the cluster, and how a cluster of an earlier version opens without gates. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
 | [splits](decisions/splits.md) | How a shard is divided while it serves. |
 | [frozen-rows](decisions/frozen-rows.md) | Why a parent keeps its rows until its child serves. |

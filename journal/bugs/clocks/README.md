@@ -78,11 +78,11 @@
 | [timed-scripts-conflict](timed-scripts-conflict.md) | Once a script across shards had called `TIME`, its blind writes conflicted on their whole keys. |
 | [new-cluster-forgets-machines](new-cluster-forgets-machines.md) | Containers that were stopped within ten seconds of `init` forgot the other machines, and their one fast clock deleted keys. |
 | [nameless-clock-votes](nameless-clock-votes.md) | A container that had just rebooted or joined named no kernel, and was taken for another machine. |
-| [finalized-forgets-machines](finalized-forgets-machines.md) | This bug is open: `upgrade finalize` ends before the shard map says that there are several machines. |
+| [finalized-forgets-machines](finalized-forgets-machines.md) | What is left concerns only the first start of a cluster of version 1, and is told in the runbook. |
 | [slow-newcomer-ends-since](slow-newcomer-ends-since.md) | A lone node dropped the answers of a newcomer that named no kernel yet, and so could not date its commits. |
 | [suspended-containers-confirm](suspended-containers-confirm.md) | After a suspension, containers on one machine confirmed each other's stale time. |
 | [nameless-newcomers-outvote](nameless-newcomers-outvote.md) | Two containers that joined a lone node each had a vote until they named their kernel. |
-| [finalize-doubts-right-clocks](finalize-doubts-right-clocks.md) | This bug is open: the first nodes to get a finalized map take the votes from those that cannot name their kernels yet. |
+| [finalize-doubts-right-clocks](finalize-doubts-right-clocks.md) | Every node now names its kernel from its start, so this bug is gone. |
 | [read-sees-expired-key](read-sees-expired-key.md) | While an intent held up a key's expiry, reads still found that key, and they now wait for the intent. |
 | [small-errors](small-errors.md) | This bug is open: an error that is within the allowance for reading another clock misdates commits, and shortens or lengthens lifetimes. |
 | [time-runs-back-across-shards](time-runs-back-across-shards.md) | A blind write of a field was not ordered by its time, and nothing ordered the times of two nodes' clocks. |

@@ -1,6 +1,8 @@
 # Finalizing an upgrade takes the votes from right clocks
 
-This bug is open: the fixes for [nameless clocks](nameless-clock-votes.md) and [newcomers](nameless-newcomers-outvote.md) also strike nodes that only lack the map which makes version 2 active.
+Every node now names its kernel from its start, so this bug is gone. Its tests went with [the gates](../../decisions/stopped-upgrade.md).
+
+The fixes for [nameless clocks](nameless-clock-votes.md) and [newcomers](nameless-newcomers-outvote.md) also strike nodes that only lack the map which makes version 2 active.
 
 **Who found it.** An independent model's test of the second of those fixes.
 

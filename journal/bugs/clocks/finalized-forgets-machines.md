@@ -1,6 +1,8 @@
 # `finalize` ends before the cluster knows its machines
 
-This bug is open: for a second or two after `upgrade finalize` has exited with 0, containers that restart alone still [give their one clock several votes](one-zone-outvotes.md).
+What is left concerns only the first start of a cluster of version 1, and is told in the runbook. Its tests went with [the gates](../../decisions/stopped-upgrade.md).
+
+For a second or two after `upgrade finalize` has exited with 0, containers that restart alone still [give their one clock several votes](one-zone-outvotes.md).
 
 **Who found it.** An independent model's test of [the fix for new clusters](new-cluster-forgets-machines.md).
 

@@ -1,6 +1,8 @@
 # Finalizing just after a stop closes subscribers
 
-This bug is open: if `upgrade finalize` runs within about four seconds of the planned stop of a node that had published, other nodes close their subscribers.
+Rounds no longer wait for a cluster version, so this bug is gone. Its tests went with [the gates](../../decisions/stopped-upgrade.md).
+
+If `upgrade finalize` runs within about four seconds of the planned stop of a node that had published, other nodes close their subscribers.
 
 **Who found it.** An independent model's test of [the fix for planned stops](planned-stop-closes-subscribers.md).
 
