@@ -347,7 +347,7 @@ fn value(output: &Output, replies: &mut Replies) {
             replies.entries(pairs.iter());
         }
         Output::Reply(reply) => replies.transcribe(reply),
-        Output::Delegated(_) => replies.error("ERR a shard gave an unfinished value"),
+        Output::Delegated(_) | Output::Gap => replies.error("ERR a shard gave an unfinished value"),
     }
 }
 
