@@ -4,7 +4,7 @@ some cases, which a stock client takes for final. The node wakes, and those firs
 
 A program that follows the last release's documents must keep working, and P4. That release made the failure the ID's outcome.
 
-The cause: `may_go_otherwise` (core/redis/src/commands/scripts/calls.rs) takes such a run to rest on its request and rights alone. But
+The cause: `may_go_otherwise` (core/redis/src/commands/scripts/calls.rs) took such a run to rest on its request and rights alone. But
 the order of keys that are tables or functions, and `tostring` of one, depend on addresses, which differ from run to run."""
 
 import signal

@@ -115,7 +115,8 @@ pub fn run(
         let (given, began) = (*work, meter::cpu_time());
         meter::start(given, memory);
         interpreter.stepper.start(profile);
-        library::random::start(input.seed);
+        library::random::seed(input.seed);
+        library::chance::start();
         lua.set_memory_limit(memory + MAX_MEMORY_BYTES).expect("Luau's memory can be limited");
         let result = interpreter.run(script, input, commands).unwrap_or_else(|error| {
             Err(Failure::Error { text: format!("ERR {}", library::message_of(&error)), line: 0 })

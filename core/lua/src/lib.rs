@@ -37,7 +37,7 @@ use tallyport_model::Blob;
 pub use crate::{
     compiler::{COMPILE_ERROR, has_hazard, weight},
     interpreter::{WorkingSet, compile, reset, run},
-    library::random::has_drawn,
+    library::chance::rests_on_chance,
     meter::set_cpu_clock,
     overrun::has_time_to_run,
     shebang::forbids_writes,

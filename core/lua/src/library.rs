@@ -14,6 +14,7 @@ macro_rules! functions {
 mod adapted;
 mod arguments;
 mod bits;
+pub mod chance;
 mod json;
 mod msgpack;
 pub mod random;
@@ -61,6 +62,7 @@ pub fn natives(lua: &Lua) -> Result<Table> {
         library.raw_set(name, stepping::pay_for_strings(lua, name, library.get(name)?)?)?;
     }
     adapted::install(lua)?;
+    chance::install(lua)?;
     stepping::watch_metatables(lua)?;
     natives.raw_set("bit", bits::library(lua)?)?;
     natives.raw_set("math", random::library(lua)?)?;
@@ -193,6 +195,9 @@ pub fn entries(table: &Table) -> Result<Vec<(Value, Value)>> {
     let mut entries = Vec::new();
     meter::charge(WORK_PER_VALUE)?;
     table.for_each(|key, value| {
+        if matches!(key, Value::Table(_) | Value::Function(_)) {
+            chance::note();
+        }
         meter::charge(WORK_PER_VALUE).map(|()| entries.push((key, value)))
     })?;
     Ok(entries)

@@ -81,6 +81,27 @@ fn what_luau_would_take_otherwise_than_redis_is_refused() {
     assert_eq!(run("return '__len'"), "$5 __len");
 }
 
+#[test]
+fn a_run_rests_on_chance_only_if_it_has_drawn_or_an_address_may_have_shown() {
+    for (source, expected) in [
+        ("for k, v in pairs({a = {}, 2}) do tostring(k) end", false),
+        ("local t = {[{}] = 1, 2} for _, v in ipairs(t) do string.format('%d', v) end", false),
+        ("for word in ('a b'):gmatch('%a') do cmsgpack.pack({[word] = {}}) end", false),
+        ("math.random()", true),
+        ("tostring({})", true),
+        ("tostring(next)", true),
+        ("return `{KEYS}`", true),
+        ("next({a = 1, b = 2, [{}] = 3})", true),
+        ("for _ in pairs({a = 1, [pairs] = 2}) do break end", true),
+        ("for _ in {[{}] = 1} do end", true),
+        ("table.foreach({[{}] = 1}, function() end)", true),
+        ("cmsgpack.pack({[{}] = 1})", true),
+    ] {
+        work_of(source);
+        assert_eq!(tallyport_lua::rests_on_chance(source.as_bytes()), expected, "{source}");
+    }
+}
+
 fn work_of(source: &str) -> u64 {
     let mut left = MAX_SCRIPT_WORK;
     let reply =

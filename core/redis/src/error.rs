@@ -59,13 +59,25 @@ impl Error {
         }
     }
 
-    /// Whether it says nothing of its command, and so must not become an ID's outcome. The client packages
-    /// know those that another copy may not meet by their first words, so begin a new one with `ERR script`.
+    /// Whether it says nothing of its command, and so must not become an ID's outcome. If another copy
+    /// may not meet it, it belongs in [`Error::under_id`] too.
     pub fn may_pass(&self) -> bool {
         matches!(self, Error::Reply(text) if [NO_AGREED_TIME, NO_SCRIPT, SCRIPT_TOO_SLOW, SCRIPT_WAITS_TOO_OFTEN, TOO_MUCH_SOURCE, TOO_MANY_SCRIPTS].contains(&&**text))
             || matches!(self, Error::Reply(text) if text.starts_with(tallyport_lua::COMPILE_ERROR))
             || matches!(self, Error::Reply(text) if crate::commands::listing_guard::is_refusal(text))
             || self.is_denial()
+    }
+
+    /// The same words for a request with an ID. Another copy may be under way, so an error that comes of
+    /// the node or its load must not look final.
+    pub fn under_id(self) -> Error {
+        let Error::Reply(text) = &self else { return self };
+        let code = match &**text {
+            SCRIPT_TOO_SLOW => "OVERLOADED",
+            text if crate::commands::listing_guard::is_refusal(text) => "UNAVAILABLE",
+            _ => return self,
+        };
+        text.replacen("ERR", code, 1).into()
     }
 
     /// Whether it is for want of a right.

@@ -54,7 +54,7 @@
 | [snapshot-writes](snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [spop-then-copy](spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
 | [steps-after-failed-script](steps-after-failed-script.md) | A block whose script had failed could blame a later command, for an error that it would never have met. |
-| [stock-client-told-forbidden](stock-client-told-forbidden.md) | A resend got `NOPERM` for a key that its script had looked up, and another copy then committed. Some other errors still leave an ID unused. |
+| [stock-client-told-forbidden](stock-client-told-forbidden.md) | A resend got `NOPERM`, or an `ERR` that came of its node or of load, and another copy then committed. |
 | [stock-client-told-no-effect](stock-client-told-no-effect.md) | The error for a long chain of reads was an `ERR` that left its ID unused, so a stock client took it for final while another copy could still pay. |
 | [txn-outgrows-compiled-scripts](txn-outgrows-compiled-scripts.md) | A `TXN` that called more different scripts than a thread kept compiled got `OVERLOADED` every time. |
 | [txn-publishes-again](txn-publishes-again.md) | A script's messages were kept once for each time that its `TXN` was compiled. |

@@ -19,14 +19,19 @@ The outcome is written like any other, so a user who has no right to the ID can 
 **The cost.** Such a script needs a new ID once its right has been granted, and a `TXN` answers only `aborted error`. A final refusal must keep every other copy from committing, and nothing tells a late copy from a later resend.
 That brings back a part of the earlier bug, and `tools/defects/late_denial_uses_id.py` caught it. The fix was kept, since a payment after a final refusal is worse than a used ID, and that script is expected to fail. `late_denial_is_named.py` keeps its other checks in CI. An outcome that lapsed when the user's rights change might give both, and has not been tried.
 
+## The other errors of one copy
+
+Three more errors left an ID unused and looked final, although two copies need not both meet them.
+
+- **The limits on CPU time** depend on timing, and **the refusal to list keys** on the node. As outcomes, they would let load or the choice of a node use up the ID of a sound script. So under an ID they keep their words and change their codes, to `OVERLOADED` and `UNAVAILABLE`. The ID is looked at first, so a resend still gets its first reply. The cost is that a client resends a script that is always too slow until its own deadline.
+- **A `NOPERM` for a key that the script chose by an address.** The order of a table's keys that are themselves tables, and the text of a table, differ from run to run. Such a run now counts as one that has drawn a random number (`core/lua/src/library/chance.rs`). Counting every source that has `pairs` or `tostring` would have been simpler, but would use up the IDs of ordinary scripts, which the manual says stay unused.
+
+The errors about compiling and about size differed between two releases in one cluster, which no longer run together.
+
+The tests are `tools/defects/slow_resend_looks_final.py`, `tools/defects/forbidden_by_order_of_pairs.py`, `a_refusal_to_list_keys_is_not_final_since_another_copy_may_commit` and `a_run_rests_on_chance_only_if_it_has_drawn_or_an_address_may_have_shown`.
+
 ## What is left
 
-These errors still leave an ID unused, and two copies need not both meet them. No fix has been tried, since as outcomes they would let load or the choice of a node use up the ID of a sound script. The packages give up with `Unsettled` on all of them.
+Two copies can still differ if the user's rights change between them, as for any command, and only one may find a script that has been flushed. So the manual says to ask `OUTCOME` after those.
 
-- The limits on CPU time depend on timing, as in `f4bd482c`.
-- The refusal to list keys depends on the node. `no_copy_commits_after_another_was_refused_a_listing` is the expected failure.
-- During an upgrade, the errors about compiling and about the size of scripts depend on the node's release.
-
-An independent model's test of the fix found one more way. The order of a table's keys that are themselves tables, and `tostring` of a table, depend on addresses. A script that chooses a key by those can still get `NOPERM` in one copy and commit in another. No fix has been tried, and `tools/defects/forbidden_by_order_of_pairs.py` is expected to fail.
-
-Two copies can also differ if the user's rights change between them, as for any command.
+By reading, an address can also order a table unseen, if its key was removed before the pass, or if `next` starts in the middle. Only a change to Luau's tables would show that.

@@ -2,15 +2,12 @@
 //!
 //! For any that fit in those, this gives the same numbers as Luau's, since a script may rely on a seed.
 
-use std::{
-    cell::{Cell, RefCell},
-    ffi::c_int,
-};
+use std::{cell::RefCell, ffi::c_int};
 
 use mlua::{Function, Lua, Result, Table, ffi};
 use oorandom::Rand32;
 
-use super::Arguments;
+use super::{Arguments, chance};
 use crate::number;
 
 /// Which of PCG's sequences Luau uses.
@@ -18,7 +15,6 @@ const STREAM: u64 = 52;
 
 thread_local! {
     static GENERATOR: RefCell<Rand32> = RefCell::new(Rand32::new_inc(0, STREAM));
-    static HAS_DRAWN: Cell<bool> = const { Cell::new(false) };
 }
 
 #[expect(unsafe_code, reason = "a safe function would make each roll several times as costly")]
@@ -33,17 +29,7 @@ pub fn library(lua: &Lua) -> Result<Table> {
     Ok(library)
 }
 
-pub fn start(first_seed: u64) {
-    seed(first_seed);
-    HAS_DRAWN.set(false);
-}
-
-/// Whether this thread's latest run has drawn a random number.
-pub fn has_drawn() -> bool {
-    HAS_DRAWN.get()
-}
-
-fn seed(seed: u64) {
+pub fn seed(seed: u64) {
     GENERATOR.set(Rand32::new_inc(seed, STREAM));
 }
 
@@ -56,7 +42,7 @@ fn randomseed(_: &Lua, arguments: &Arguments) -> Result<()> {
 
 /// So many words of 32 random bits, the lowest first.
 fn draw(words: u32) -> u128 {
-    HAS_DRAWN.set(true);
+    chance::note();
     GENERATOR.with_borrow_mut(|generator| {
         (0..words).map(|word| u128::from(generator.rand_u32()) << (32 * word)).sum()
     })

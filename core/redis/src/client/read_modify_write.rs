@@ -554,7 +554,7 @@ impl ReadModifyWrite {
         let is_final = !matches!(&error, Error::Reply(line) if is_not_final(line));
         match self.block.idempotency_key(&[]) {
             Some(idempotency_key) if is_final => {
-                self.refusal = Some(error);
+                self.refusal = Some(error.under_id());
                 Ok(Next::Ask(Request::Peek { id: idempotency_key.id }, self))
             }
             _ => Err(error),

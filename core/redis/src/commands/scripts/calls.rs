@@ -215,7 +215,9 @@ impl Calls<'_, '_> {
     /// Whether the run that has just ended rests on more than its request and its rights. Even a blind
     /// call may read before it knows what to write.
     fn may_go_otherwise(&self) -> bool {
-        self.has_replied || has_looked(&self.steps) || tallyport_lua::has_drawn()
+        self.has_replied
+            || has_looked(&self.steps)
+            || tallyport_lua::rests_on_chance(&self.script.source)
     }
 
     /// [`Error::Deferred`] means that the run has [ended](Calls::end).
