@@ -153,7 +153,7 @@ impl Query {
         let Query::Range(range) = self else { return within.map(row).collect() };
         let mut page: Vec<Row> = Vec::new();
         for found in within {
-            if Range::is_full(range.limit, &page) {
+            if Range::is_full(range.limit, &page) || range.ends_before(found.0) {
                 break;
             }
             if !range.heads || page.last().is_none_or(|last| !found.0.starts_with(&last.name)) {
@@ -171,6 +171,9 @@ pub struct Range {
     pub from: Blob,
     /// Not empty, and the start of `from`.
     pub prefix: Blob,
+    /// If there is one, the first name that may not be returned. Without it an engine passes every
+    /// deleted row on its way to the next that exists, however far off that is.
+    pub until: Option<Blob>,
     /// The answer ends with the row that makes it [full](Range::is_full).
     pub limit: usize,
     /// Whether to leave out each row whose name extends that of the row returned before it, as a
@@ -182,6 +185,11 @@ pub struct Range {
 impl Range {
     /// An answer ends with the row that brings it to this size.
     pub const MAX_BYTES: usize = 1 << 20;
+
+    /// Whether this name lies at or beyond [`Range::until`].
+    pub fn ends_before(&self, name: &[u8]) -> bool {
+        self.until.as_deref().is_some_and(|until| until <= name)
+    }
 
     /// Whether more rows may follow this answer.
     pub fn is_full(limit: usize, rows: &[Row]) -> bool {

@@ -47,3 +47,5 @@
 | [failed-reclaim](failed-reclaim.md) | If the compaction that followed a deletion on a full disk found no space, it was not tried again, and it now stays owed until it succeeds. |
 | [salvage-empties-new-shard](salvage-empties-new-shard.md) | Damage to a split's copy in the only log left the new shard's sound keys neither served nor listed, and `salvage` now lists them. |
 | [salvage-listing-fills-disk](salvage-listing-fills-disk.md) | `salvage` failed and left the disk full if its listing did not fit, and now it succeeds and says how to get the listing elsewhere. |
+| [deletions-counted-in-rows](deletions-counted-in-rows.md) | Thirty small sets made a node rewrite its engine again and again, while large values that were most of its data gave nothing back, and now a deletion counts for the bytes that it frees. |
+| [deleted-rows-slow-scans](deleted-rows-slow-scans.md) | A page of `SCAN` and each poll of the index of expiries passed every deleted row in their way, and now the poll has an end and such rows are compacted away. |

@@ -9,6 +9,7 @@ mod change;
 mod compaction;
 mod convert;
 mod cursor;
+mod freed;
 pub mod keys;
 mod options;
 mod read;
@@ -23,7 +24,7 @@ mod writer;
 use std::{
     collections::BTreeMap,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::AtomicU64},
     thread,
     time::{Duration, Instant},
 };
@@ -68,6 +69,8 @@ pub(crate) struct Engine {
     /// Held for the whole of a flush, so that only one thread retries one.
     flushing: Mutex<()>,
     pub scrubbed: scrub::Counters,
+    /// How many deleted rows the pages of scans have stepped over.
+    pub passed_rows: AtomicU64,
 }
 
 impl Engine {
@@ -108,6 +111,7 @@ impl Engine {
             activity: Default::default(),
             flushing: Mutex::default(),
             scrubbed: Default::default(),
+            passed_rows: 0.into(),
         };
         let (newest, synced) = (engine.newest_table()?, directory.watermarks().table);
         // mutant: engine_witness

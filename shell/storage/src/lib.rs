@@ -139,6 +139,8 @@ pub struct Usage {
     pub scrub_passes: u64,
     /// The value of [`Config::damage_count`].
     pub scrub_errors: u64,
+    /// How many deleted rows the pages of scans have stepped over since the disk was opened.
+    pub passed_rows: u64,
     /// How many files and directories are [set aside](set_aside::list) for an operator.
     pub set_aside_files: u64,
 }
@@ -412,6 +414,7 @@ impl Disk {
             scrubbed_bytes: engine.scrubbed.bytes.load(Relaxed),
             scrub_passes: engine.scrubbed.passes.load(Relaxed),
             scrub_errors: self.shared.config.damage_count.load(Relaxed),
+            passed_rows: engine.passed_rows.load(Relaxed),
             set_aside_files: self.shared.set_aside_files.load(Relaxed) as u64,
         }
     }

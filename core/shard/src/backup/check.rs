@@ -50,7 +50,13 @@ impl Check {
     /// The rows to read next, unless all have been read.
     pub fn next_range(&self) -> Option<Range> {
         let from = self.next.clone()?;
-        Some(Range { prefix: Blob::new(&from[..1]), from, limit: PAGE_ROWS.get(), heads: false })
+        Some(Range {
+            prefix: Blob::new(&from[..1]),
+            from,
+            until: None,
+            limit: PAGE_ROWS.get(),
+            heads: false,
+        })
     }
 
     /// Whether all of the rows have been read, and were just those of so many keys.

@@ -192,7 +192,7 @@ impl Pins {
             } else {
                 coverage::reached("a pin waits for overdue keys to be deleted");
                 ctx.outbox.expedite(held.opened_in);
-                ctx.cache.expiry_index.expedite(held.opened_in, clock);
+                ctx.cache.expiry_index.expedite(held.opened_in, opened_by, clock);
                 if clock.wall_reached() < opened_by && !clock.is_disputed(opened_by) {
                     ctx.outbox.send(Effect::ReadClocks);
                 }

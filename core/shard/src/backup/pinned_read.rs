@@ -106,7 +106,7 @@ impl PinnedReads {
             return outbox.send(caller.reply(ControlResponse::Lost));
         };
         if let Some(index) = self.index_for(caller) {
-            let range = Range { from, prefix, limit: PAGE_ROWS.get(), heads: false };
+            let range = Range { from, prefix, until: None, limit: PAGE_ROWS.get(), heads: false };
             let query = Query::Range(Box::new(range.clone()));
             let load = Effect::LoadView { view, load: LoadId(LoadFor::Export(index)), query };
             pins.loads_await = outbox.open_batch();

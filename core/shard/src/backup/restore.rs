@@ -429,7 +429,7 @@ impl Restoration {
         } else if self.inspection.is_none() {
             let (batch, prefix) = (ctx.outbox.open_batch(), Space::Receipts.prefix());
             self.inspection = Some(Inspection { caller, claim, batch });
-            let range = Range { from: prefix.clone(), prefix, limit: 1, heads: true };
+            let range = Range { from: prefix.clone(), prefix, until: None, limit: 1, heads: true };
             let query = Query::Range(Box::new(range));
             ctx.outbox.send(Effect::Load { load: LoadId(LoadFor::RestoreInspection), query });
         }

@@ -92,7 +92,9 @@ impl KeyWalk {
         };
         let head = Blob::new(&walk.head);
         let range = match needs_head {
-            true => Some(Range { from: head.clone(), prefix: head, limit: 1, heads: true }),
+            true => {
+                Some(Range { from: head.clone(), prefix: head, until: None, limit: 1, heads: true })
+            }
             false => walk.next_range(),
         };
         (walk, range)

@@ -175,7 +175,13 @@ impl Pages {
 
 /// The range of pages from this name on.
 pub fn pages_from(from: &[u8], limit: usize) -> Range {
-    Range { from: from.into(), prefix: row_keys::HISTORY_PAGES.into(), limit, heads: false }
+    Range {
+        from: from.into(),
+        prefix: row_keys::HISTORY_PAGES.into(),
+        until: None,
+        limit,
+        heads: false,
+    }
 }
 
 /// A load that the engine has yet to answer.
@@ -208,5 +214,5 @@ impl PendingLoad {
 /// The range of a key's index rows for this bucket and earlier ones, newest first.
 pub fn index_rows_from(head: &[u8], bucket: TimeBucket, limit: usize) -> Range {
     let from = Blob::new(&row_keys::history_index(head, bucket));
-    Range { prefix: Blob::new(&from[..head.len()]), from, limit, heads: false }
+    Range { prefix: Blob::new(&from[..head.len()]), from, until: None, limit, heads: false }
 }

@@ -149,7 +149,7 @@ impl Scans {
     /// Asks for the next heads, from a pin's view if there is one and otherwise from the engine.
     fn load_heads(&mut self, scan: Scan, from: &[u8], view: Option<u64>, outbox: &mut Outbox) {
         let (from, prefix, limit) = (Blob::new(from), Space::Data.prefix(), scan.limit());
-        let query = Query::Range(Box::new(Range { from, prefix, limit, heads: true }));
+        let query = Query::Range(Box::new(Range { from, prefix, until: None, limit, heads: true }));
         let load = LoadId(LoadFor::Scan(self.waiting.insert(scan) as u32));
         outbox.send(match view {
             None => Effect::Load { load, query },

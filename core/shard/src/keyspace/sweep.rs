@@ -77,7 +77,7 @@ impl Expirer {
             return !jobs.values().any(|job| job.may_expire_before(time, ctx.cache));
         }
         ctx.outbox.expedite(batch);
-        index.expedite(batch, clock);
+        index.expedite(batch, time, clock);
         if clock.wall_reached() < time && !clock.is_disputed(time) {
             ctx.outbox.send(Effect::ReadClocks);
         }

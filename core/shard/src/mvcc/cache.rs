@@ -266,7 +266,13 @@ impl Cache {
             Part::Page { from, rows } => {
                 let (from, prefix) = (row_keys::field(&head, from), row_keys::contents(&head));
                 let (from, prefix) = (Blob::new(&from), Blob::new(&prefix));
-                Query::Range(Box::new(Range { from, prefix, limit: *rows, heads: false }))
+                Query::Range(Box::new(Range {
+                    from,
+                    prefix,
+                    until: None,
+                    limit: *rows,
+                    heads: false,
+                }))
             }
         };
         self[id].loads += 1;

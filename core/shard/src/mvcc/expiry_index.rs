@@ -2,6 +2,9 @@
 //!
 //! The index is in the engine. The leader remembers only the earliest time in it, and reads it a
 //! page at a time once that time has passed.
+//!
+//! Each renewal of a lifetime leaves a deleted row, which a read must step over. So a pass looks only a
+//! little beyond the present. What lies further is read as its time nears, in ever longer stretches.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -24,6 +27,13 @@ const PAGE: Threshold = Threshold::new(256, 2);
 /// How often a shard that has expiring keys looks at the wall clock.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How far beyond the present a pass looks when a key is due, in milliseconds.
+const LEAST_LOOK_AHEAD: UnixMillis = 250;
+/// Each pass that no key has called for looks so many times as far as the last.
+const LOOK_AHEAD_GROWTH: UnixMillis = 4;
+/// A pass that would look further than this reads to the end.
+const MOST_LOOK_AHEAD: UnixMillis = 4000;
+
 /// How many batches' rows are told apart. Those of earlier ones count as the oldest of these's.
 const MAX_ADDED: usize = 1024;
 
@@ -32,8 +42,18 @@ const UNREAD: UnixMillis = 0;
 
 /// What a leader knows of its index.
 pub struct ExpiryIndex {
-    /// No row is earlier, except those that the pass under way has yet to report.
+    /// No row is earlier, except those that the pass under way has yet to report, and the unread ones.
     earliest: Option<UnixMillis>,
+    /// The last pass stopped at this time without having met a later row, and there may be some.
+    unread_from: Option<UnixMillis>,
+    /// How far the pass under way looks beyond the present, and where its latest page must end.
+    look_ahead: UnixMillis,
+    page_end: Option<UnixMillis>,
+    /// The latest time about which somebody has asked.
+    wanted: UnixMillis,
+    /// The latest row that has been added or read. Once a pass has been to the end, no row is later.
+    latest: UnixMillis,
+    has_read_to_end: bool,
     /// For each batch that the engine may lack, the earliest row that it adds.
     unstored: VecDeque<(BatchId, UnixMillis)>,
     /// The same for each batch, stored or not, whose earliest row no later batch has matched.
@@ -60,6 +80,12 @@ impl ExpiryIndex {
     pub fn unknown() -> ExpiryIndex {
         ExpiryIndex {
             earliest: Some(UNREAD),
+            unread_from: None,
+            look_ahead: LEAST_LOOK_AHEAD,
+            page_end: None,
+            wanted: UNREAD,
+            latest: UNREAD,
+            has_read_to_end: false,
             unstored: VecDeque::new(),
             added: VecDeque::new(),
             resume: None,
@@ -77,7 +103,7 @@ impl ExpiryIndex {
     /// If not, no key of the shard has an expiry.
     #[inline]
     pub fn may_have_rows(&self) -> bool {
-        self.earliest.is_some() || self.is_loading
+        self.earliest.is_some() || self.is_loading || self.unread_from.is_some()
     }
 
     /// The time of the row that is expected next.
@@ -119,7 +145,7 @@ impl ExpiryIndex {
     pub fn has_reported_all(&self, batch: BatchId, time: UnixMillis) -> bool {
         let is_between_passes = !self.is_loading && self.resume.is_none();
         self.last_pass_began_after >= batch && self.last_pass_ended_at >= time
-            || is_between_passes && self.earliest.is_none_or(|at| at >= time)
+            || is_between_passes && self.next_start().is_none_or(|at| at >= time)
     }
 
     /// Whether a pass that still counts may have reported a key with this time.
@@ -136,10 +162,12 @@ impl ExpiryIndex {
     }
 
     /// Makes the next page due at once, unless it would begin a further pass before `batch` is
-    /// stored, or one that could get no further than the last.
-    pub fn expedite(&mut self, batch: BatchId, clock: &Clock) {
-        let is_useful =
-            self.last_pass_began_after < batch || self.last_pass_ended_at < clock.wall_reached();
+    /// stored, or one that could get no further than the last. The caller waits for all keys before `time`.
+    pub fn expedite(&mut self, batch: BatchId, time: UnixMillis, clock: &Clock) {
+        self.wanted = self.wanted.max(time);
+        let is_useful = self.last_pass_began_after < batch
+            || self.last_pass_ended_at < clock.wall_reached()
+            || self.unread_from.is_some_and(|from| from < time);
         if self.earliest == Some(UNREAD)
             || self.resume.is_some()
             || self.stored >= batch && is_useful
@@ -150,7 +178,7 @@ impl ExpiryIndex {
 
     /// When [`ExpiryIndex::poll`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        (self.earliest.is_some() && !self.is_loading)
+        (self.next_start().is_some() && !self.is_loading)
             .then_some(self.next_poll.max(self.paused_until))
     }
 
@@ -164,19 +192,28 @@ impl ExpiryIndex {
         if self.earliest.is_some_and(|at| unconfirmed.contains(&at)) {
             outbox.send(Effect::ReadClocks);
         }
-        let Some(earliest) = self.earliest.filter(|&at| at < clock.wall_reached() && !is_busy)
-        else {
-            return;
-        };
+        let present = clock.wall_reached().max(clock.wall()).max(self.wanted);
+        let is_key_due = self.earliest.is_some_and(|at| at < clock.wall_reached());
+        let is_due = is_key_due || self.unread_from.is_some_and(|from| from < present);
+        let Some(start) = self.next_start().filter(|_| is_due && !is_busy) else { return };
         // Starting at the earliest row spares the engine the tombstones of all before it.
         let from = self.resume.take().unwrap_or_else(|| {
             self.pass_began_after = self.stored;
             self.earliest = self.unstored.iter().map(|(_, at)| *at).min();
-            Blob::new(&row_keys::expiry(earliest, &[]))
+            self.unread_from = None;
+            self.look_ahead = match start {
+                UNREAD => UnixMillis::MAX,
+                _ if is_key_due => LEAST_LOOK_AHEAD,
+                _ => self.look_ahead.saturating_mul(LOOK_AHEAD_GROWTH),
+            };
+            Blob::new(&row_keys::expiry(start, &[]))
         });
         self.is_loading = true;
-        let prefix = Blob::new(row_keys::EXPIRIES);
-        let query = Query::Range(Box::new(Range { from, prefix, limit: PAGE.get(), heads: true }));
+        self.page_end =
+            (self.look_ahead <= MOST_LOOK_AHEAD).then(|| present.saturating_add(self.look_ahead));
+        let until = self.page_end.map(|end| Blob::new(&row_keys::expiry(end, &[])));
+        let (prefix, limit) = (Blob::new(row_keys::EXPIRIES), PAGE.get());
+        let query = Query::Range(Box::new(Range { from, prefix, until, limit, heads: true }));
         outbox.send(Effect::Load { load: LoadId(LoadFor::ExpiryIndex), query });
     }
 
@@ -189,6 +226,11 @@ impl ExpiryIndex {
         page_interval: Duration,
     ) -> Result<Vec<Blob>, Malformed> {
         self.is_loading = false;
+        let is_full = Range::is_full(PAGE.get(), rows);
+        self.has_read_to_end |= self.page_end.is_none() && !is_full;
+        if let Some(last) = rows.last() {
+            self.latest = self.latest.max(row_keys::parse_expiry(&last.name)?.0);
+        }
         let mut overdue = Vec::new();
         for row in rows {
             let (at, key) = row_keys::parse_expiry(&row.name)?;
@@ -201,17 +243,27 @@ impl ExpiryIndex {
             self.latest_reported = self.latest_reported.max(at);
             overdue.push(key.into());
         }
-        if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE.get(), rows)) {
+        if let Some(last) = rows.last().filter(|_| is_full) {
             self.resume = Some(Blob::new(&row_keys::after(&last.name)));
             self.next_poll = clock.now() + page_interval;
         } else {
             self.last_pass_began_after = self.pass_began_after;
-            self.last_pass_ended_at = UnixMillis::MAX;
+            // mutant: expiry_reads_on
+            self.unread_from =
+                self.page_end.filter(|&end| !self.has_read_to_end || end <= self.latest);
+            self.last_pass_ended_at = self.unread_from.unwrap_or(UnixMillis::MAX);
         }
         Ok(overdue)
     }
 
+    /// Where the next pass must begin.
+    #[inline]
+    fn next_start(&self) -> Option<UnixMillis> {
+        self.earliest.into_iter().chain(self.unread_from).min()
+    }
+
     fn expect(&mut self, at: UnixMillis) {
+        self.latest = self.latest.max(at);
         self.earliest = Some(self.earliest.map_or(at, |earliest| earliest.min(at)));
     }
 }

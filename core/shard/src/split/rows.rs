@@ -104,7 +104,13 @@ impl Walk {
 
     pub fn next_page(&self) -> Option<Query> {
         let (Walk { limit, heads, .. }, (prefix, from)) = (self, self.parts.last()?.clone());
-        let range = rows::Range { from, prefix: Blob::new(prefix), limit: *limit, heads: *heads };
+        let range = rows::Range {
+            from,
+            prefix: Blob::new(prefix),
+            until: None,
+            limit: *limit,
+            heads: *heads,
+        };
         Some(Query::Range(Box::new(range)))
     }
 

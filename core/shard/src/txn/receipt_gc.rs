@@ -172,8 +172,13 @@ impl ReceiptGc {
         if self.next_page.take_if(|due| *due <= now).is_some() {
             let prefix = Blob::new(row_keys::TIMED_RECEIPTS);
             let from = self.logged.resume.clone().unwrap_or_else(|| prefix.clone());
-            let query =
-                Query::Range(Box::new(Range { from, prefix, limit: PAGE.get(), heads: false }));
+            let query = Query::Range(Box::new(Range {
+                from,
+                prefix,
+                until: None,
+                limit: PAGE.get(),
+                heads: false,
+            }));
             outbox.send(Effect::Load { load: LoadId(LoadFor::ReceiptGc), query });
         }
     }

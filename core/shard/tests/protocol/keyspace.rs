@@ -46,6 +46,38 @@ fn a_key_is_gone_once_its_time_has_passed_though_no_sweep_has_found_it() {
     }
 }
 
+/// An engine steps over the deleted rows in a range, of which each renewal of a lifetime leaves one.
+#[test]
+fn short_lifetimes_do_not_read_the_index_as_far_as_long_ones_which_still_end() {
+    let mut harness = Harness::new();
+    let began = harness.shard('d').clock.wall();
+    let sessions = began + 12_000;
+    assert_eq!(harness.run(&format!("SET d99 1, EXPIRE d99 {sessions}")), "ok");
+    let has_row = |harness: &mut Harness, key: &[u8]| {
+        harness.shard('d').committed_rows().keys().any(|name| name.ends_with(key))
+    };
+    harness.pass(200);
+    harness.shard('d').ranges.clear();
+    for lock in 0..10 {
+        let soon = harness.shard('d').clock.wall() + 100;
+        assert_eq!(harness.run(&format!("SET d{lock} 1, EXPIRE d{lock} {soon}")), "ok");
+        harness.pass(300);
+        assert!(!has_row(&mut harness, &key(&format!("d{lock}"))));
+    }
+    let session_rows = [&[3][..], &sessions.to_be_bytes()].concat();
+    let ranges = std::mem::take(&mut harness.shard('d').ranges);
+    let polls: Vec<_> = ranges.iter().filter(|range| *range.prefix == [3]).collect();
+    assert!(polls.len() >= 10 && polls.iter().all(|range| range.ends_before(&session_rows)));
+
+    let left = sessions - harness.shard('d').clock.wall();
+    harness.pass(left as u64 - 100);
+    assert!(has_row(&mut harness, &key("d99")));
+    let polls = harness.shard('d').ranges.len();
+    assert!(polls <= 8, "{polls} reads of the index while no key was due");
+    harness.pass(400);
+    assert!(!has_row(&mut harness, &key("d99")));
+}
+
 #[test]
 fn no_write_shares_an_overdue_key_with_an_intent_that_is_stuck() {
     for (held, late, read) in [

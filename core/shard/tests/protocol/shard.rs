@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tallyport_model::{
     Blob, Clock,
     protocol::ToShard,
-    rows::{Changes, Row},
+    rows::{Changes, Query, Range, Row},
     split,
 };
 use tallyport_shard::{Effect, Leader, LoadId, Tuning};
@@ -41,6 +41,8 @@ pub struct Shard {
     pub loads: Vec<(LoadId, Vec<Row>)>,
     /// The size of all the rows that the leader has been given.
     pub loaded_bytes: usize,
+    /// The pages that the engine has been asked for.
+    pub ranges: Vec<Range>,
     /// What it has sent to the child of a split.
     pub to_child: Vec<split::Message>,
     views: BTreeMap<u64, BTreeMap<Blob, Blob>>,
@@ -70,6 +72,7 @@ impl Shard {
             rounds,
             loads,
             loaded_bytes: 0,
+            ranges: Vec::new(),
             to_child: Vec::new(),
             views,
         }
@@ -124,7 +127,12 @@ impl Shard {
         for effect in leader.effects().collect::<Vec<_>>() {
             busy = true;
             match effect {
-                Effect::Load { load, query } => self.loads.push((load, query.answer(&self.rows))),
+                Effect::Load { load, query } => {
+                    self.loads.push((load, query.answer(&self.rows)));
+                    if let Query::Range(range) = query {
+                        self.ranges.push(*range);
+                    }
+                }
                 Effect::OpenView { view } => {
                     self.views.insert(view, self.rows.clone());
                     leader.view_opened(view);

@@ -3,49 +3,71 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::MutexGuard,
+    sync::{MutexGuard, atomic::Ordering::Relaxed},
 };
 
 use rocksdb::properties;
 use tallyport_model::GroupId;
 
-use super::Engine;
+use super::{Engine, keys::Family};
+
+/// Each deleted head pays for the compaction of about three rows. So deleted heads are never many times
+/// as common as live ones, unless both are few beside a write buffer.
+const WORTH_OF_DELETED_HEAD: u64 = 128;
+/// Compacting so many bytes takes about as long as stepping over one deleted row.
+const WORTH_OF_PASSED_ROW: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct Activity {
     /// The bytes put in each shard since this process started, or since it was last emptied.
     written: BTreeMap<GroupId, u64>,
     pub deletions: Deletions,
+    /// By family.
+    pub clutter: [Clutter; Family::ALL.len()],
 }
 
 /// What has been deleted since it was last compacted away.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Deletions {
     pub groups: BTreeSet<GroupId>,
-    /// By how many rows deletes have outnumbered puts. A deleted range counts as any number.
-    pub net_rows: u64,
+    /// By how many bytes the deleted rows have outweighed the new ones, whose compactions would free them.
+    pub net_bytes: u64,
     /// RocksDB's sequence number for the latest. A view that is older keeps those rows alive.
     pub sequence: u64,
     /// Whether all of some group's rows are among them.
     pub has_removal: bool,
 }
 
+/// The deleted rows that lie in the way of a family's scans.
+#[derive(Debug, Default)]
+pub(super) struct Clutter {
+    pub groups: BTreeSet<GroupId>,
+    /// How many bytes it would be worth compacting to be rid of them.
+    pub worth: u64,
+}
+
 /// What one write does to lasting rows, which are all but the ledger's.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct WriteCounts {
-    pub puts: u64,
     pub put_bytes: u64,
-    pub deletes: u64,
+    /// About what the deleted rows take, if there are any.
+    pub freed_bytes: Option<u64>,
+    pub is_removal: bool,
 }
 
 impl WriteCounts {
-    pub const RANGE_DELETED: WriteCounts = WriteCounts { puts: 0, put_bytes: 0, deletes: u64::MAX };
+    pub const REMOVAL: WriteCounts =
+        WriteCounts { put_bytes: 0, freed_bytes: Some(u64::MAX), is_removal: true };
+
+    pub fn add_freed(&mut self, bytes: u64) {
+        self.freed_bytes = Some(self.freed_bytes.unwrap_or(0).saturating_add(bytes));
+    }
 }
 
 impl Deletions {
     pub fn merge(&mut self, other: Deletions) {
         self.groups.extend(other.groups);
-        self.net_rows = self.net_rows.saturating_add(other.net_rows);
+        self.net_bytes = self.net_bytes.saturating_add(other.net_bytes);
         self.has_removal |= other.has_removal;
         self.sequence = self.sequence.max(other.sequence);
     }
@@ -60,12 +82,31 @@ impl Engine {
         let mut activity = self.activity();
         *activity.written.entry(group).or_default() += counts.put_bytes;
         let deletions = &mut activity.deletions;
-        deletions.net_rows =
-            deletions.net_rows.saturating_add(counts.deletes).saturating_sub(counts.puts);
-        if counts.deletes > 0 {
+        let freed = deletions.net_bytes.saturating_add(counts.freed_bytes.unwrap_or(0));
+        deletions.net_bytes = freed.saturating_sub(counts.put_bytes);
+        if counts.freed_bytes.is_some() {
             deletions.groups.insert(group);
-            deletions.has_removal |= counts.deletes == WriteCounts::RANGE_DELETED.deletes;
+            deletions.has_removal |= counts.is_removal;
             deletions.sequence = self.db.latest_sequence_number();
+        }
+    }
+
+    /// Any deleted head may be in the way of a page of `SCAN`.
+    pub(super) fn note_deleted_heads(&self, group: GroupId, rows: u64) {
+        self.note_clutter(group, Family::Heads, rows * WORTH_OF_DELETED_HEAD);
+    }
+
+    /// A read has stepped over so many deleted rows.
+    pub(super) fn note_passed(&self, group: GroupId, family: Family, rows: u64) {
+        self.passed_rows.fetch_add(rows, Relaxed);
+        self.note_clutter(group, family, rows * WORTH_OF_PASSED_ROW);
+    }
+
+    fn note_clutter(&self, group: GroupId, family: Family, worth: u64) {
+        if worth > 0 {
+            let clutter = &mut self.activity().clutter[family as usize];
+            clutter.groups.insert(group);
+            clutter.worth = clutter.worth.saturating_add(worth);
         }
     }
 

@@ -10,12 +10,9 @@ use super::{
     Engine,
     activity::WriteCounts,
     keys::{self, Family},
-    run::{Net, Outcomes, Run},
+    run::{Net, Outcome, Outcomes, Run},
 };
 use crate::error::DiskError;
-
-/// A hash is deleted as a range only if it is large, but how large is not known here.
-const ROWS_IN_A_RANGE: u64 = 100_000;
 
 impl Engine {
     pub(super) fn checkpoint(
@@ -24,6 +21,7 @@ impl Engine {
         net: Net,
         applied: Applied,
     ) -> Result<(), DiskError> {
+        self.note_deleted_heads(group, net.run.deleted_heads());
         if !net.prefixes.is_empty() {
             // These are too rare to be worth staging.
             self.spill(group)?;
@@ -53,7 +51,7 @@ impl Engine {
         self.spill(group)?;
         // A range deletion slows every group's reads for a while, so a new replica is spared it.
         let has_rows = self.applied(group)?.is_some();
-        let counts = if has_rows { WriteCounts::RANGE_DELETED } else { WriteCounts::default() };
+        let counts = if has_rows { WriteCounts::REMOVAL } else { WriteCounts::default() };
         self.write(group, applied, || (self.removal(has_rows.then_some(group)), counts))?;
         self.set_written(group, applied.map(|_| 0));
         Ok(())
@@ -73,16 +71,18 @@ impl Engine {
         self.write(group, Some(applied), || {
             let mut batch =
                 WriteBatch::with_capacity_bytes(runs.iter().map(|run| run.size()).sum());
+            let mut freed = Vec::new();
             for prefix in deleted_first {
                 let (first, end) = (keys::row(group, prefix), keys::after_rows(group, prefix));
                 for &family in Family::under(prefix) {
+                    freed.push(self.size_of_range(family, &first, &end));
                     batch.delete_range_cf(self.family(family), &first, &end);
                 }
             }
-            let outcomes = Outcomes::starting_at(runs, &[]);
+            let outcomes = Outcomes::starting_at(runs, &[]).filter(Outcome::matters);
             let rows = outcomes.map(|outcome| (outcome.name, outcome.value()));
             let (batch, mut counts) = self.with_rows(batch, group, rows);
-            counts.deletes += deleted_first.len() as u64 * ROWS_IN_A_RANGE;
+            freed.into_iter().for_each(|bytes| counts.add_freed(bytes));
             (batch, counts)
         })
     }
@@ -96,12 +96,14 @@ impl Engine {
     ) -> (WriteBatch, WriteCounts) {
         let families = Family::ALL.map(|family| self.family(family));
         let (mut key, mut counts) = (Vec::new(), WriteCounts::default());
+        let mut deleted = Family::ALL.map(|_| Vec::new());
         for (name, value) in rows {
             let family = Family::of(name);
             if family != Family::Ledger {
-                counts.puts += u64::from(value.is_some());
-                counts.deletes += u64::from(value.is_none());
-                counts.put_bytes += value.map_or(0, |value| name.len() + value.len()) as u64;
+                match value {
+                    Some(value) => counts.put_bytes += (name.len() + value.len()) as u64,
+                    None => deleted[family as usize].push(name),
+                }
             }
             // mutant: receipt_bound_raised
             self.receipt_bound.include(name);
@@ -111,6 +113,9 @@ impl Engine {
                 Some(value) => batch.put_cf(family, &key, value),
                 None => batch.delete_cf(family, &key),
             }
+        }
+        for (family, names) in Family::ALL.into_iter().zip(deleted).filter(|it| !it.1.is_empty()) {
+            counts.add_freed(self.size_of_rows(group, family, &names));
         }
         (batch, counts)
     }

@@ -17,10 +17,33 @@ type NameAndValue<'a> = (&'a [u8], &'a [u8]);
 /// An iterator for each of the column families that are read, all at the same moment.
 pub type Stored<'a> = SmallVec<[DBRawIterator<'a>; 2]>;
 
+/// The names that start with `prefix`, and come before `until` if there is one.
+#[derive(Clone, Copy)]
+pub struct Span<'a> {
+    pub prefix: &'a [u8],
+    pub until: Option<&'a [u8]>,
+}
+
+impl<'a> Span<'a> {
+    pub fn under(prefix: &'a [u8]) -> Span<'a> {
+        Span { prefix, until: None }
+    }
+
+    /// The first key after the span's rows.
+    pub fn end(self, group: GroupId) -> Vec<u8> {
+        let end = keys::after_rows(group, self.prefix);
+        self.until.map(|until| keys::row(group, until)).filter(|it| *it < end).unwrap_or(end)
+    }
+
+    fn contains(self, name: &[u8]) -> bool {
+        name.starts_with(self.prefix) && self.until.is_none_or(|until| name < until)
+    }
+}
+
 pub struct Cursor<'a> {
     group: GroupId,
-    /// The start of every name that is wanted. `stored` has the same bound of its own.
-    prefix: &'a [u8],
+    /// `stored` has the same bound of its own.
+    span: Span<'a>,
     stored: Stored<'a>,
     /// Which of `stored` is still at a row that has been dealt with, if one is.
     behind: Option<usize>,
@@ -33,12 +56,12 @@ pub struct Cursor<'a> {
 impl<'a> Cursor<'a> {
     pub fn new(
         group: GroupId,
-        prefix: &'a [u8],
+        span: Span<'a>,
         stored: Stored<'a>,
         runs: &'a [Arc<Run>],
     ) -> Cursor<'a> {
         let staged = Outcomes::starting_at(&[], &[]).peekable();
-        Cursor { group, prefix, stored, behind: None, runs, staged, timeout: u64::MAX }
+        Cursor { group, span, stored, behind: None, runs, staged, timeout: u64::MAX }
     }
 
     /// Goes to just before the first row that does not come before `name`.
@@ -46,7 +69,7 @@ impl<'a> Cursor<'a> {
         let key = keys::row(self.group, name);
         self.stored.iter_mut().for_each(|rows| rows.seek(&key));
         self.behind = None;
-        let runs = self.runs.iter().filter(|run| run.may_have_prefix(self.prefix));
+        let runs = self.runs.iter().filter(|run| run.may_have_prefix(self.span.prefix));
         self.staged = Outcomes::starting_at(runs, name).peekable();
     }
 
@@ -64,8 +87,7 @@ impl<'a> Cursor<'a> {
             }
             let (stored, source) = first_of(&self.stored)?.unzip();
             let Some(staged) = self.staged.next_if(|staged| {
-                stored.is_none_or(|name| staged.name <= name)
-                    && staged.name.starts_with(self.prefix)
+                stored.is_none_or(|name| staged.name <= name) && self.span.contains(staged.name)
             }) else {
                 self.behind = source;
                 let item = source.and_then(|source| self.stored[source].item());

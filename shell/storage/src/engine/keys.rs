@@ -25,7 +25,7 @@ pub const REMOVAL: &[u8] = &[3];
 pub const ROW_HEADER: usize = 3;
 
 /// A column family.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Family {
     /// Rows that live for seconds, and our own bookkeeping. Kept apart, their tombstones die young
     /// instead of sinking through the levels of everything else.

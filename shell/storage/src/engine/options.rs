@@ -17,7 +17,7 @@ use crate::{Config, config::MIB};
 /// priority it would get nothing under load, until writes stalled.
 const COMPACTION_NICENESS: i32 = 5;
 /// Values from this size on are written once, beside the tables, and not at every compaction.
-const BLOB_BYTES: u64 = 1024;
+pub const BLOB_BYTES: u64 = 1024;
 /// A hash of a few kilobytes usually lies in one block of this size, and so takes one read.
 const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
 /// Outcomes and history are compressed in blocks of this size. Larger ones gain nothing more.

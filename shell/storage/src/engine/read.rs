@@ -6,7 +6,7 @@ use std::sync::{
     atomic::{AtomicU32, Ordering::Relaxed},
 };
 
-use rocksdb::{ReadOptions, ReadTier, Snapshot};
+use rocksdb::{PerfContext, PerfMetric, ReadOptions, ReadTier, Snapshot};
 use tallyport_model::{
     Blob, GroupId, codec,
     disk::Applied,
@@ -15,7 +15,7 @@ use tallyport_model::{
 
 use super::{
     Engine,
-    cursor::Cursor,
+    cursor::{Cursor, Span},
     keys::{self, Family, ROW_HEADER},
     reading,
     stage::Runs,
@@ -118,10 +118,11 @@ impl Engine {
                 let (source, families) =
                     (Source::Live(stage.runs_at_once()?), Family::under(prefix));
                 let mut row_buffer = RowBuffer::new(INLINE_BYTES);
-                let whole = self.walk(group, prefix, families, source, options, |rows| {
-                    rows.timeout = INLINE_SKIPS;
-                    row_buffer.reap(rows, prefix)
-                });
+                let whole =
+                    self.walk(group, Span::under(prefix), families, source, options, |rows| {
+                        rows.timeout = INLINE_SKIPS;
+                        row_buffer.reap(rows, prefix)
+                    });
                 whole.ok()?.then_some(row_buffer.rows)
             }),
         }
@@ -173,13 +174,30 @@ impl Engine {
                     [Family::Heads, ..] if range.heads => &[Family::Heads],
                     families => families,
                 };
-                self.walk(group, &range.prefix, families, source, options, |rows| page(rows, range))
+                let span = Span { prefix: &range.prefix, until: range.until.as_deref() };
+                let mut counters = PerfContext::default();
+                counters.reset();
+                let (page, staged) = self.walk(group, span, families, source, options, |rows| {
+                    (page(rows, range), u64::MAX - rows.timeout)
+                });
+                if let &[family] = families {
+                    let stored = counters.metric(PerfMetric::InternalDeleteSkippedCount);
+                    self.note_passed(group, family, staged + stored);
+                }
+                page
             }
             Query::Prefix(prefix) => {
                 let options = || for_whole_prefix(prefix, ReadOptions::default());
                 let mut row_buffer = RowBuffer::new(usize::MAX);
                 let reap = |rows: &mut Cursor| row_buffer.reap(rows, prefix);
-                self.walk(group, prefix, Family::under(prefix), source, options, reap)?;
+                self.walk(
+                    group,
+                    Span::under(prefix),
+                    Family::under(prefix),
+                    source,
+                    options,
+                    reap,
+                )?;
                 Ok(row_buffer.rows)
             }
         }
@@ -202,7 +220,7 @@ impl Engine {
         };
         for families in Family::IN_ORDER {
             let reap = |rows: &mut Cursor| row_buffer.reap(rows, &start);
-            if !self.walk(group, &[], families, Source::View(view), options, reap)? {
+            if !self.walk(group, Span::under(&[]), families, Source::View(view), options, reap)? {
                 return Ok((row_buffer.rows, false));
             }
         }
@@ -238,11 +256,11 @@ impl Engine {
         Ok(answer(self.db.get_pinned_cf_opt(family, keys::row(group, name), options)?.as_deref()))
     }
 
-    /// Gives `visit` a cursor over the rows whose names start with `prefix`, as of one moment.
+    /// Gives `visit` a cursor over the rows of a span, as of one moment.
     fn walk<T>(
         &self,
         group: GroupId,
-        prefix: &[u8],
+        span: Span,
         families: &[Family],
         source: Source,
         options: impl Fn() -> ReadOptions,
@@ -256,13 +274,13 @@ impl Engine {
             if let Some(moment) = &moment {
                 options.set_snapshot(moment);
             }
-            options.set_iterate_upper_bound(keys::after_rows(group, prefix));
+            options.set_iterate_upper_bound(span.end(group));
             self.db.raw_iterator_cf_opt(self.family(family), options)
         };
         let stored = families.iter().map(iterator).collect();
         // Only now that RocksDB's moment is fixed may the stage change.
         let runs = source.into_runs().map(|runs| runs.clone()).unwrap_or_default();
-        visit(&mut Cursor::new(group, prefix, stored, &runs))
+        visit(&mut Cursor::new(group, span, stored, &runs))
     }
 }
 
@@ -273,6 +291,9 @@ fn for_whole_prefix(prefix: &[u8], mut options: ReadOptions) -> ReadOptions {
 }
 
 fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, DiskError> {
+    if range.ends_before(&range.from) {
+        return Ok(Vec::new());
+    }
     cursor.seek(&range.from);
     let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
     while let Some((name, value)) = cursor.next()? {

@@ -5,6 +5,9 @@
 //! a full disk, this thread compacts the groups that were touched. It works in steps that fit in
 //! the disk's reserve, because a compaction frees its inputs only when it ends.
 //!
+//! Deleted rows also slow the scans that step over them. So a family is compacted too once its
+//! [clutter](super::activity::Clutter) is worth what that costs.
+//!
 //! Large values are in blob files, each of which has rows from all over the key space. Such a file
 //! is freed only once all its live values have been moved, so those steps go by age and not by key.
 //! Overwrites leave garbage there too, which no compaction but these collects.
@@ -29,10 +32,12 @@ use crate::{Config, config::MIB, error::DiskError};
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const BLOB_FAMILIES: [Family; 3] = [Family::Heads, Family::Contents, Family::Receipts];
 const TABLES_IN_A_STEP: usize = 4;
-/// It is a mass deletion when the engine has lost this fraction of its rows.
+/// It is a mass deletion when the engine has lost this fraction of its bytes.
 const MASS_DELETION_DIVISOR: u64 = 8;
 /// A smaller engine has too little to give back, unless its disk is full.
 const LEAST_ENGINE_BYTES: u64 = 8 * MIB;
+/// Less clutter than this, which is some thousands of rows, is not worth the syncs of a flush.
+const LEAST_CLUTTER: u64 = MIB / 2;
 /// After a mass deletion, blob files are collected until less than this share of them is garbage.
 const GARBAGE_PERCENT: u64 = 20;
 const GARBAGE_PERCENT_IF_FULL: u64 = 1;
@@ -52,8 +57,9 @@ struct Reclaimer<'a> {
     unflushed: u64,
     /// Deletions through this sequence number are in `owed`, or compacted, with no view in the way.
     reclaimed_through: u64,
-    /// The groups that are still to be compacted. The blob files are collected after them.
-    owed: Option<BTreeSet<GroupId>>,
+    /// What is still to be compacted, and whether the blob files are to be collected after that.
+    owed: BTreeSet<(GroupId, Family)>,
+    owes_blobs: bool,
     retry_at: Instant,
     retry_delay: Duration,
 }
@@ -79,7 +85,8 @@ pub(crate) fn run(engine: &Engine, config: &Config, stop: &Receiver<()>) -> Resu
         was_full: false,
         unflushed: 0,
         reclaimed_through: 0,
-        owed: None,
+        owed: BTreeSet::new(),
+        owes_blobs: false,
         retry_at: Instant::now(),
         retry_delay: RETRY_DELAYS[0],
     };
@@ -104,6 +111,7 @@ impl Reclaimer<'_> {
         } else if self.is_due(is_full) {
             self.owe(Vec::new());
         }
+        self.owe_clutter();
         if Instant::now() < self.retry_at {
             return Ok(());
         }
@@ -122,14 +130,14 @@ impl Reclaimer<'_> {
 
     fn is_due(&self, is_full: bool) -> bool {
         let engine = self.engine;
-        let Deletions { net_rows, sequence, has_removal, .. } = engine.activity().deletions;
+        let Deletions { net_bytes, sequence, has_removal, .. } = engine.activity().deletions;
         let is_mass_deletion = || {
-            net_rows >= engine.total(properties::ESTIMATE_NUM_KEYS) / MASS_DELETION_DIVISOR
+            net_bytes >= engine.live_bytes() / MASS_DELETION_DIVISOR
                 && engine.size() >= LEAST_ENGINE_BYTES
         };
         // A replica may have been removed for a damaged table, which would stop its successor too.
         sequence.min(self.oldest_visible()) > self.reclaimed_through
-            && (is_full || has_removal || net_rows > 0 && is_mass_deletion())
+            && (is_full || has_removal || net_bytes > 0 && is_mass_deletion())
     }
 
     /// The sequence number that the oldest view reads at. No later deletion can free anything.
@@ -143,23 +151,46 @@ impl Reclaimer<'_> {
     fn owe(&mut self, others: Vec<GroupId>) {
         let deletions = std::mem::take(&mut self.engine.activity().deletions);
         self.reclaimed_through = self.oldest_visible();
-        self.owed.get_or_insert_default().extend(deletions.groups.iter().copied().chain(others));
+        let groups = deletions.groups.iter().copied().chain(others);
+        self.owed.extend(groups.flat_map(|group| Family::ALL.map(|family| (group, family))));
+        self.owes_blobs = true;
         if deletions.sequence > self.reclaimed_through {
             self.engine.activity().deletions.merge(deletions);
         }
     }
 
+    fn owe_clutter(&mut self) {
+        let engine = self.engine;
+        for family in Family::ALL {
+            let worth = engine.activity().clutter[family as usize].worth;
+            if worth >= LEAST_CLUTTER && worth >= self.cost_of_compacting(family) {
+                let clutter = std::mem::take(&mut engine.activity().clutter[family as usize]);
+                self.owed.extend(clutter.groups.into_iter().map(|group| (group, family)));
+            }
+        }
+    }
+
+    /// In bytes. The flush that comes first also brings the other families' next compactions nearer.
+    fn cost_of_compacting(&self, family: Family) -> u64 {
+        let tables = properties::LIVE_SST_FILES_SIZE;
+        let others = self.engine.total(tables).min(self.config.write_buffer as u64) / 2;
+        self.engine.property(family, tables) + self.engine.unflushed() + others
+    }
+
     /// Does what is owed. Whatever fails stays owed.
     fn reclaim(&mut self) -> Result<(), Failure> {
-        let Some(groups) = self.owed.clone() else { return Ok(()) };
-        self.engine.flush()?;
-        for group in groups {
-            let range = [&keys::row(group, &[])[..], &keys::after_rows(group, &[])];
-            Family::ALL.into_iter().try_for_each(|family| self.compact(family, range, 0))?;
-            self.owed.get_or_insert_default().remove(&group);
+        if self.owed.is_empty() && !self.owes_blobs {
+            return Ok(());
         }
-        BLOB_FAMILIES.into_iter().try_for_each(|family| self.collect_blobs(family))?;
-        self.owed = None;
+        self.engine.flush()?;
+        while let Some(&(group, family)) = self.owed.first() {
+            self.compact(family, [&keys::row(group, &[]), &keys::after_rows(group, &[])], 0)?;
+            self.owed.pop_first();
+        }
+        if self.owes_blobs {
+            BLOB_FAMILIES.into_iter().try_for_each(|family| self.collect_blobs(family))?;
+            self.owes_blobs = false;
+        }
         Ok(())
     }
 

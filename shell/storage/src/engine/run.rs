@@ -13,6 +13,8 @@ use tallyport_model::{
     rows::{Change, Changes, names::Prefix},
 };
 
+use super::keys::Family;
+
 /// A value of this size has an allocation of its own, so that merging does not copy it.
 const LARGE_BYTES: usize = 512;
 
@@ -95,7 +97,8 @@ impl<'a> Outcome<'a> {
         self.name.len() + self.value().map(<[u8]>::len).filter(|&it| it < LARGE_BYTES).unwrap_or(0)
     }
 
-    fn matters(&self) -> bool {
+    /// False for a row that came and went.
+    pub fn matters(&self) -> bool {
         !(self.fresh && matches!(self.value, Value::Deleted))
     }
 }
@@ -211,7 +214,7 @@ impl Run {
     pub fn merged(runs: &[Arc<Run>]) -> Run {
         let rows = runs.iter().map(|run| run.rows()).sum();
         let bytes = runs.iter().map(|run| run.packed.len()).sum();
-        Run::gather(Outcomes::starting_at(runs, &[]), rows, bytes)
+        Run::gather(Outcomes::starting_at(runs, &[]).filter(Outcome::matters), rows, bytes)
     }
 
     fn gather<'a>(outcomes: impl Iterator<Item = Outcome<'a>>, rows: usize, bytes: usize) -> Run {
@@ -253,6 +256,12 @@ impl Run {
 
     pub fn rows(&self) -> usize {
         self.slots.len()
+    }
+
+    /// How many keys' own rows it deletes.
+    pub fn deleted_heads(&self) -> u64 {
+        let deleted = self.slots.iter().filter(|slot| matches!(slot.kind, Kind::Deleted));
+        deleted.filter(|slot| Family::of(self.split(slot).0) == Family::Heads).count() as u64
     }
 
     pub fn size(&self) -> usize {
@@ -393,14 +402,9 @@ impl<'a> Iterator for Outcomes<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Outcome<'a>> {
-        loop {
-            let outcome = match self.lowest()? {
-                (index, false) => self.take_front(index),
-                (index, true) => self.take_tied(self.fronts[index].head)?,
-            };
-            if outcome.matters() {
-                return Some(outcome);
-            }
+        match self.lowest()? {
+            (index, false) => Some(self.take_front(index)),
+            (index, true) => self.take_tied(self.fronts[index].head),
         }
     }
 }

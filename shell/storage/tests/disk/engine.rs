@@ -75,6 +75,7 @@ fn random_checkpoints_read_back_like_a_map() {
                     let whole = Range {
                         from: Blob::new(&name),
                         prefix: prefix.clone(),
+                        until: None,
                         limit: 9,
                         heads: false,
                     };
@@ -82,11 +83,22 @@ fn random_checkpoints_read_back_like_a_map() {
                         harness.load(group, Query::Range(Box::new(whole))),
                         page[..page.len().min(9)]
                     );
+                    let until = Some(Blob::new(&some_name(&mut random)));
+                    let (from, heads) = (Blob::new(&name), false);
+                    let part = Range { from, prefix: prefix.clone(), until, limit: 999, heads };
+                    let within = page.iter().filter(|row| Some(&row.name) < part.until.as_ref());
+                    let within: Vec<_> = within.cloned().collect();
+                    assert_eq!(harness.load(group, Query::Range(Box::new(part))), within);
                     page.retain(|row| !is_field(&row.name));
                     page.dedup_by(|row, before| row.name.starts_with(&before.name));
                     page.truncate(3);
-                    let range =
-                        Box::new(Range { from: Blob::new(&name), prefix, limit: 3, heads: true });
+                    let range = Box::new(Range {
+                        from: Blob::new(&name),
+                        prefix,
+                        until: None,
+                        limit: 3,
+                        heads: true,
+                    });
                     assert_eq!(harness.load(group, Query::Range(range)), page);
                 }
                 expected.retain(|row| *row.name == name);
@@ -362,7 +374,13 @@ fn large_pages_of_history_are_loaded_no_faster_than_they_are_taken() {
     let mut harness = Harness::open(dir.path());
     harness.append(0, Discard::Nothing, vec![]);
     harness.checkpoint(0, 1, vec![body([put(&[4, 1], &vec![7; 1 << 20])])]);
-    let range = Range { from: Blob::new(&[4]), prefix: Blob::new(&[4]), limit: 1, heads: false };
+    let range = Range {
+        from: Blob::new(&[4]),
+        prefix: Blob::new(&[4]),
+        until: None,
+        limit: 1,
+        heads: false,
+    };
     let began = std::time::Instant::now();
     for load in 0..3 {
         harness.tell(0, DiskOp::Load { load, query: Query::Range(Box::new(range.clone())) });

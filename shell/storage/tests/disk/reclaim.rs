@@ -8,13 +8,13 @@ use std::{
 };
 
 use tallyport_model::{
-    GroupId,
+    Blob, GroupId,
     disk::{Discard, DiskCompletion, DiskOp},
-    rows::{Change, Query},
+    rows::{Change, Query, Range},
 };
 use tallyport_storage::Config;
 
-use crate::harness::{Harness, applied, body, config, scratch};
+use crate::harness::{Harness, applied, body, config, files, scratch};
 
 const MIB: u64 = 1 << 20;
 /// What each test stores at first.
@@ -66,6 +66,118 @@ fn a_mass_deletion_frees_the_space_of_small_values_and_of_large_ones() {
         await_size(&harness, STORED / 2);
         let kept = harness.ask(0, DiskOp::Load { load: 1, query: Query::Row(name(4)[..].into()) });
         assert!(matches!(kept, DiskCompletion::Loaded { rows, .. } if rows.len() == 1));
+    }
+}
+
+/// The name of a key's head, and with a `field` that of one of its contents.
+fn key_row(key: u32, field: Option<u32>) -> Vec<u8> {
+    let cursor = key.wrapping_mul(0x9e37_79b9).to_be_bytes();
+    let head = [&[1][..], &cursor, &[0, 4], &key.to_be_bytes()].concat();
+    field.map_or(head.clone(), |field| [&head[..], &[0], &field.to_be_bytes()].concat())
+}
+
+/// Puts the rows, or deletes them if there is no value.
+fn change(harness: &mut Harness, names: impl Iterator<Item = Vec<u8>>, value: Option<&[u8]>) {
+    let names: Vec<_> = names.collect();
+    let change = |row| value.map_or(Change::Delete { row }, |value| Change::Put { row, value });
+    harness.checkpoint(0, 60, vec![body(names.iter().map(|row| change(&row[..])))]);
+}
+
+fn flush(harness: &mut Harness) {
+    harness.ask(0, DiskOp::Install { applied: applied(60) });
+}
+
+#[test]
+fn a_few_large_values_free_their_space_among_many_small_ones() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.append(0, Discard::Nothing, Vec::new());
+    change(&mut harness, (1000..51_000).map(|key| key_row(key, Some(0))), Some(b"7"));
+    let large = |keys: std::ops::Range<u32>| keys.map(|key| key_row(key, Some(0)));
+    (0..128).for_each(|key| change(&mut harness, large(key..key + 1), Some(&[7; 256 << 10])));
+    flush(&mut harness);
+    assert!(harness.disk.usage().engine_bytes >= STORED);
+    change(&mut harness, large(0..128), None);
+    await_size(&harness, STORED / 4);
+}
+
+#[test]
+fn a_deleted_range_counts_for_what_it_holds() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.append(0, Discard::Nothing, Vec::new());
+    let fields = |key, fields: std::ops::Range<u32>| fields.map(move |it| key_row(key, Some(it)));
+    let delete_all = |harness: &mut Harness, key| {
+        let prefix = &[key_row(key, None), vec![0]].concat();
+        harness.checkpoint(0, 60, vec![body([Change::DeleteAll { prefix }])]);
+    };
+    for part in 0..32 {
+        change(&mut harness, fields(0, 2048 * part..2048 * (part + 1)), Some(&[7; 512]));
+    }
+    (1..=30).for_each(|key| change(&mut harness, fields(key, 0..1100), Some(b"")));
+    flush(&mut harness);
+    let size = || harness.disk.usage().engine_bytes;
+    // The tables of the load may still be merging.
+    let mut before = 0;
+    while std::mem::replace(&mut before, size()) != before {
+        std::thread::sleep(Duration::from_secs(2));
+    }
+    let tables = files(dir.path(), "sst");
+    (1..=30).for_each(|key| delete_all(&mut harness, key));
+    std::thread::sleep(Duration::from_secs(3));
+    let written = files(dir.path(), "sst").into_iter().filter(|it| !tables.contains(it));
+    assert_eq!(written.count(), 0, "thirty small sets made the engine write tables");
+
+    delete_all(&mut harness, 0);
+    await_size(&harness, STORED / 4);
+}
+
+/// How many deleted rows a page of this range steps over.
+fn passed(harness: &mut Harness, prefix: &[u8], until: Option<&[u8]>) -> u64 {
+    let (before, prefix) = (harness.disk.usage().passed_rows, Blob::new(prefix));
+    let until = until.map(Blob::new);
+    let range = Range { from: prefix.clone(), prefix, until, limit: 10, heads: true };
+    harness.load(0, Query::Range(Box::new(range)));
+    harness.disk.usage().passed_rows - before
+}
+
+#[test]
+fn keys_that_come_and_go_are_cleared_out_of_the_way_of_scans() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.append(0, Discard::Nothing, Vec::new());
+    for round in 0..20 {
+        let jobs = || (10_000 * round..10_000 * (round + 1)).map(|key| key_row(key, None));
+        change(&mut harness, jobs(), Some(b"1"));
+        change(&mut harness, jobs(), None);
+    }
+    // No scan has yet asked for that.
+    await_size(&harness, MIB / 4);
+    assert!(passed(&mut harness, &[1], None) <= 10_000);
+}
+
+#[test]
+fn a_range_steps_over_no_deleted_row_beyond_its_end_and_those_within_it_are_cleared() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.append(0, Discard::Nothing, Vec::new());
+    let rows =
+        |times: std::ops::Range<u32>| times.map(|it| [&[3, 1][..], &it.to_be_bytes()].concat());
+    change(&mut harness, rows(0..2000), None);
+    harness.ask(0, DiskOp::OpenSnapshot { snapshot: 1 });
+    harness.tell(0, DiskOp::CloseSnapshot { snapshot: 1 });
+    // The first are in RocksDB's buffer. These are staged, and half of them cancel a run's new rows.
+    let created: Vec<_> = rows(2000..3000).collect();
+    let creates = created.iter().map(|row| Change::Create { row, value: b"" });
+    harness.checkpoint(0, 60, vec![body(creates)]);
+    change(&mut harness, rows(2000..4000), None);
+    assert_eq!(passed(&mut harness, &[3], Some(&[3, 1])), 0);
+    assert!((3000..=4000).contains(&passed(&mut harness, &[3], None)));
+
+    let began = Instant::now();
+    while passed(&mut harness, &[3], None) > 0 {
+        assert!(began.elapsed() < Duration::from_secs(60), "the deleted rows stay");
+        std::thread::sleep(Duration::from_millis(20));
     }
 }
 

@@ -1,0 +1,71 @@
+//! Estimates how many bytes a deletion frees, by looking at some of the rows just before they go.
+//!
+//! A deleted row may be ten bytes or ten megabytes, and neither the log nor RocksDB says which. A read
+//! that fails counts as nothing, since the estimate only decides when to compact.
+
+use std::time::{Duration, Instant};
+
+use rocksdb::{Range, ReadOptions};
+use tallyport_model::GroupId;
+
+use super::{
+    Engine,
+    keys::{self, Family},
+    options::BLOB_BYTES,
+};
+
+/// So many of a write's deleted rows are read, and one more for each `ROWS_PER_SAMPLE`.
+const LEAST_SAMPLES: usize = 16;
+const ROWS_PER_SAMPLE: usize = 256;
+/// Sampling ends after this long, so that a slow device does not hold up the write.
+const SAMPLING_TIME: Duration = Duration::from_millis(10);
+/// So much of a deleted range is read. The tables' indexes tell the rest.
+const RANGE_ROWS: usize = 32;
+const RANGE_BYTES: u64 = 256 << 10;
+/// About what a table holds for a row besides a short value, or for a row whose value is in a blob file.
+const TABLE_OVERHEAD: u64 = 24;
+
+impl Engine {
+    /// What these rows of one family take, of which there is at least one.
+    pub(super) fn size_of_rows(&self, group: GroupId, family: Family, names: &[&[u8]]) -> u64 {
+        let stride = names.len().div_ceil(LEAST_SAMPLES + names.len() / ROWS_PER_SAMPLE);
+        let (began, options) = (Instant::now(), uncached());
+        let (mut samples, mut bytes) = (0, 0);
+        for name in names.iter().step_by(stride) {
+            let found =
+                self.db.get_pinned_cf_opt(self.family(family), keys::row(group, name), &options);
+            bytes += found.ok().flatten().map_or(0, |value| name.len() + value.len()) as u64;
+            samples += 1;
+            if began.elapsed() > SAMPLING_TIME {
+                break;
+            }
+        }
+        bytes * names.len() as u64 / samples
+    }
+
+    /// What the rows of one family take whose keys lie in `first..end`.
+    pub(super) fn size_of_range(&self, family: Family, first: &[u8], end: &[u8]) -> u64 {
+        let (family, mut options) = (self.family(family), uncached());
+        options.set_iterate_upper_bound(end);
+        let mut cursor = self.db.raw_iterator_cf_opt(family, options);
+        cursor.seek(first);
+        let (mut bytes, mut in_tables) = (0, 0);
+        for _ in 0..RANGE_ROWS {
+            let Some(length) = cursor.value().map(|value| value.len() as u64) else { return bytes };
+            bytes += TABLE_OVERHEAD + length;
+            in_tables += TABLE_OVERHEAD + if length < BLOB_BYTES { length } else { 0 };
+            if bytes >= RANGE_BYTES {
+                break;
+            }
+            cursor.next();
+        }
+        let tables = self.db.get_approximate_sizes_cf(family, &[Range::new(first, end)])[0];
+        bytes.max(tables.saturating_mul(bytes) / in_tables)
+    }
+}
+
+fn uncached() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    options
+}
