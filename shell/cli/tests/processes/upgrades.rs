@@ -18,16 +18,19 @@ use tallyport_model::{
     codec,
     control::ControlRequest,
     rows::{Change, Changes},
+    version::{ClusterVersion, Version},
 };
 
 use self::fixture::{Fixture, NODES, answers, ask, expect_replies, unpack};
 use crate::{
-    harness::{Cluster, eventually, tallyport},
+    harness::{Cluster, Process, eventually, tallyport},
     session::Session,
 };
 
 /// The releases whose directories this build opens.
-const RELEASES: [&str; 3] = ["f4bd482c", MIGRATED[0], MIGRATED[1]];
+const RELEASES: [&str; 4] = [LATEST, "f4bd482c", MIGRATED[0], MIGRATED[1]];
+/// It was at cluster version 2, and the others at 1. Only it has lists, sorted sets, a split and a standby.
+const LATEST: &str = "b6749427";
 /// Those that have an older format. The second ran with `TALLYPORT_PARALLEL_COMMITS=never`.
 const MIGRATED: [&str; 2] = ["fd0a86f8", "dffd4bf"];
 /// The same with `always`.
@@ -104,13 +107,34 @@ fn both_kinds_of_backup_restore_whole() {
     }
 }
 
+#[test]
+fn a_standby_of_an_earlier_release_is_promoted_with_what_it_has_or_catches_up_first() {
+    for (catches_up, moment) in [(false, "until"), (true, "followed")] {
+        let mut fixture = Fixture::unpack(LATEST, "standby");
+        assert_eq!(fixture.start_standby()["version"], json!(ClusterVersion::at(Version::OLDEST)));
+        let log = fixture.path("follower.log");
+        let follower = catches_up.then(|| {
+            let mut command = fixture.as_admin("restore --from backups/followed --follow");
+            command.current_dir(fixture.path(""));
+            Process::start(command, &log)
+        });
+        let wait = if catches_up { "--wait 60s" } else { "--now" };
+        let output = fixture.as_admin(&format!("promote {wait}")).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        follower.into_iter().for_each(|mut it| assert_eq!(it.exit_code(), Some(0)));
+        expect_replies(&mut fixture.admin(1), &fixture.answers["backups"][moment]);
+    }
+}
+
 /// The kill came at a moment that nobody chose, so this shows that it caught what it was meant to.
 #[test]
 fn a_killed_fixture_has_unapplied_entries_and_open_intents() {
     const INTENT_ROWS: &[u8] = &[0, 1];
+    const RECORD_PAGES: &[u8] = &[0, 2];
     for release in RELEASES {
         let root = unpack(release);
         let (mut unapplied, mut intents) = (0, BTreeSet::new());
+        let mut pages = Vec::new();
         let replicas = contents::read(&root.path().join("killed/node1")).replicas;
         for (&group, replica) in replicas.range(..GroupId::MAP) {
             let entries =
@@ -122,12 +146,26 @@ fn a_killed_fixture_has_unapplied_entries_and_open_intents() {
                     Change::Create { row, .. } if row.starts_with(INTENT_ROWS) => {
                         intents.insert((group, row.to_vec()));
                     }
+                    Change::Create { row, value } | Change::Put { row, value }
+                        if row.starts_with(RECORD_PAGES) =>
+                    {
+                        pages.extend_from_slice(value)
+                    }
                     Change::Delete { row } => _ = intents.remove(&(group, row.to_vec())),
                     _ => {}
                 }
             }
         }
         assert!(unapplied > 100 && intents.len() > 3, "{unapplied} entries, {intents:?}");
+        // A row names its attempt by two big-endian numbers, and a transaction record by little-endian ones.
+        let is_decided = |row: &[u8]| {
+            let attempt =
+                Vec::from_iter(row[2..18].chunks(8).flat_map(|it| it.iter().rev().copied()));
+            pages.windows(16).any(|it| it == attempt)
+        };
+        let decided = intents.iter().filter(|(_, row)| is_decided(row)).count();
+        let has_both = decided >= 10 && intents.len() - decided >= 10;
+        assert!(has_both || release != LATEST, "{decided} of {} are decided", intents.len());
     }
 }
 
@@ -136,6 +174,7 @@ fn expect_whole_in_place(mut fixture: Fixture) {
     for _ in 0..2 {
         let status = fixture.start();
         assert_eq!(members(&status), members(&fixture.answers["status"]));
+        assert_eq!(status["version"], json!(ClusterVersion::at(Version::OLDEST)));
         expect_data(&fixture);
         expect_users(&fixture);
         expect_history(&fixture);

@@ -9,9 +9,12 @@ The archive holds:
     stopped/node1..3   the same after those were sent again, and the nodes were stopped with SIGTERM
     backups/once       a backup
     backups/followed   a continuous backup
+    standby            a stopped standby of one node, which has followed part of that
     answers.json       commands, each with the release's reply; one character stands for one byte
 
 A fixture is written once, by the release that it is named after, and is never written again.
+The kill comes at a random moment, so `a_killed_fixture_has_unapplied_entries_and_open_intents` must
+pass before a new one is kept. Earlier fixtures were written by earlier forms of this script, and hold less.
 """
 
 import json
@@ -38,10 +41,15 @@ Exchange = tuple[Request, Reply]
 
 HOSTS = ["127.77.0.1", "127.77.0.2", "127.77.0.3"]
 PORT, PEER_PORT = 21990, 21991
+STANDBY = f"{HOSTS[0]}:{PORT + 2}"
 CENTURY = 100 * 365 * 86400
 YEAR_2100 = "4102444800000"
 WALLETS = [f"wallet:{number}" for number in range(12)]
-SENDERS = 12
+SENDERS = 36
+# Scripts are given as single words, since requests are split at spaces.
+COUNT = "return{redis.call('INCRBY',KEYS[1],ARGV[1]),'text',{1,2}}"
+MOVE = "redis.call('TIME')redis.call('HSET',KEYS[2],'n',redis.call('INCR',KEYS[1]))return(1)"
+LOADED = "return(ARGV[1])"
 EVERY_BYTE = "".join(map(chr, range(256)))
 
 
@@ -102,9 +110,23 @@ class Client:
         reads = [request("DBSIZE")] + [[["PEEK", id_]] for id_ in ids]
         for key in keys:
             _, kind = self.ask([["TYPE", key]])
-            read = {"string": "GET", "hash": "HGETALL", "set": "SMEMBERS"}[str(kind)]
-            reads += [[["TYPE", key]], [[read, key]], [["PEXPIRETIME", key]]]
+            read = {
+                "string": ["GET", key],
+                "hash": ["HGETALL", key],
+                "set": ["SMEMBERS", key],
+                "zset": ["ZRANGE", key, "0", "-1", "WITHSCORES"],
+                "list": ["LRANGE", key, "0", "-1"],
+            }[str(kind)]
+            reads += [[["TYPE", key]], [read], [["PEXPIRETIME", key]]]
+        reads += [request("ZRANK cold:big-board m700"), request("LINDEX cold:big-queue 200")]
         return [self.ask(read) for read in reads]
+
+    def resend(self, settled: dict[str, Exchange]) -> list[Exchange]:
+        """Sends each request again, and then its ID with another body."""
+        assert all(self.ask(exchange[0]) == exchange for exchange in settled.values())
+        reused = [self.ask(f"TXN {id_} SET another body") for id_ in settled]
+        assert all(it in ({"error": "IDREUSED"}, ["aborted", "fenced", 0]) for _, it in reused)
+        return [*settled.values(), *reused]
 
 
 class Cluster:
@@ -142,6 +164,16 @@ class Cluster:
         ]
         time.sleep(3)
 
+    def start_standby(self) -> subprocess.Popen[bytes]:
+        host = HOSTS[0]
+        node = self.spawn(
+            f"node --dir standby --listen {STANDBY} --peer-listen {host}:{PEER_PORT + 2} "
+            f"--certs certs/nodes/{host} --run-dir {self.run_dir}/standby --threads 1 "
+            "--memory 256MiB --prefer-availability"
+        )
+        time.sleep(3)
+        return node
+
     def stop(self, how: signal.Signals) -> None:
         for node in self.nodes:
             node.send_signal(how)
@@ -170,6 +202,19 @@ def values(tag: str) -> Iterator[Request]:
     yield request(f"SET {tag}:lease v PXAT {YEAR_2100}; SET {tag}:lapsed v PX 1")
     yield request(f"HSET {tag}:hash-lease a 1; PEXPIREAT {tag}:hash-lease {YEAR_2100}")
     yield request(f"SADD {tag}:set-lease a; PEXPIREAT {tag}:set-lease {YEAR_2100}")
+    yield request(f"ZADD {tag}:board 1 a 2.5 b -inf c +inf d 0 e; RPUSH {tag}:queue a b c d")
+    yield request(f"LPUSH {tag}:queue z; ZADD {tag}:board-dropped 1 a; RPUSH {tag}:queue-dropped a")
+    scores = (word for n in range(1200) for word in (str(n % 97), f"m{n}"))
+    yield [["ZADD", f"{tag}:big-board", *scores], ["RPUSH", f"{tag}:queue", "q" * 70_000]]
+    yield [["RPUSH", f"{tag}:big-queue", *map(str, range(400))]]
+    yield [["SADD", f"{tag}:big-set", *map(str, range(400))]]
+    yield request(f"ZADD {tag}:board-lease 1 a; PEXPIREAT {tag}:board-lease {YEAR_2100}")
+    yield request(f"RPUSH {tag}:queue-lease a; PEXPIREAT {tag}:queue-lease {YEAR_2100}")
+
+
+def timed_id(number: int) -> str:
+    """A UUIDv7 from the first minutes of 2026."""
+    return f"019b76db-{number:04x}-7cc3-98c4-dc0c0c07398f"
 
 
 def outcomes(tag: str) -> dict[str, Request]:
@@ -182,12 +227,21 @@ def outcomes(tag: str) -> dict[str, Request]:
         f"{tag}-notinteger": f"HADD {tag}:hash b 1",
         f"{tag}-wrongtype": f"ADD {tag}:set 1",
         f"{tag}-toolarge": f"GET {tag}:long",
+        timed_id(0xF000 + ord(tag[0])): f"IF wallet:2 LT 0 SET {tag}:never 1",
+        f"{tag}-{EVERY_BYTE[161:255]}": f"SET {tag}:noted 1 NOTE a-gift",
+        f"{tag}-scores": f"ZIF {tag}:board b GE 2 ZINCRBY {tag}:board 1 b ZSCORE {tag}:board b "
+        f"SIF {tag}:set x EXISTS EVAL {COUNT} 1 {tag}:scripted 1 3",
     }
     blocks = {
         f"{tag}-block": f"INCR {tag}:n; APPEND {tag}:text ab; HGETALL {tag}:dropped; TYPE {tag}:n;"
         f"SMEMBERS {tag}:set; MGET {tag}:n nothing; SETBIT {tag}:bits 9 1; SUNION {tag}:set s;"
         f"LCS {tag}:text {tag}:text; HINCRBYFLOAT {tag}:hash f 0.5; EXISTS {tag}:n; PING;"
         f"SPOP {tag}:set; PEXPIRETIME {tag}:lease; HSCAN {tag}:dropped 0; ECHO e",
+        f"{tag}-ordered": f"ZRANGE {tag}:board 0 -1 WITHSCORES; ZPOPMIN {tag}:big-board 2;"
+        f"ZADD {tag}:board INCR 1 a; ZRANK {tag}:board a WITHSCORE; ZMSCORE {tag}:board a none;"
+        f"ZUNION 2 {tag}:board {tag}:board-lease WITHSCORES; LPOP {tag}:big-queue 2;"
+        f"LRANGE {tag}:queue 0 2; LPOS {tag}:queue b; LMOVE {tag}:queue {tag}:moved LEFT RIGHT;"
+        f"EVAL {COUNT} 1 {tag}:scripted 2; EVAL {MOVE} 2 {tag}:n {tag}:hash",
         f"{tag}-error": f"SET {tag}:never 1; INCR {tag}:hash",
     }
     return (
@@ -199,17 +253,31 @@ def outcomes(tag: str) -> dict[str, Request]:
 
 def trade(sender: int, number: int) -> tuple[str, Request]:
     """The trades commute, so the data does not depend on which of them a crash interrupted."""
-    id_ = f"trade-{sender}-{number}"
-    payer, payee = WALLETS[sender], WALLETS[(sender + 1 + number % 11) % len(WALLETS)]
-    if sender % 2:
-        return id_, request(
-            f"TXN {id_} IF {payer} GE 1 ADD {payer} -1 ADD {payee} 1 HIF bag:{id_} gem ABSENT "
-            f"HSET bag:{id_} gem {number} HADD tally {sender} 1 SET mark:{id_} 1 DEL nothing:{id_}"
-        )
-    return id_, request(
-        f"MULTI; TXID {id_}; SADD guild:{sender} {id_}; APPEND note:{id_} a; INCR count:{id_};"
-        f"SET pass:{id_} p PXAT {YEAR_2100}; SETRANGE range:{id_} 2 r; HSETNX bag:{id_} a b; EXEC"
-    )
+    id_ = f"trade-{sender}-{number}" if sender < SENDERS // 2 else timed_id(sender << 10 | number)
+    payer, payee = (WALLETS[it % len(WALLETS)] for it in (sender, sender + 1 + number % 11))
+    # Keys that name the sender are written by one trade at a time.
+    me = sender
+    transactions = [
+        f"IF {payer} GE 1 ADD {payer} -1 ADD {payee} 1 HIF bag:{id_} gem ABSENT "
+        f"HSET bag:{id_} gem {number} HADD tally {me} 1 SET mark:{me} {number} DEL nothing:{id_}",
+        f"IF {payer} GE 1 ADD {payer} -1 ADD {payee} 1 ZIF ranks:{me} {id_} ABSENT "
+        f"ZADD ranks:{me} {number} {id_} ZINCRBY leaders 1 {me} ZREM ranks:{me} none "
+        f"SADD seen:{me} {id_} SREM seen:{me} none PEXPIREAT seen:{me} {YEAR_2100} "
+        f"HSET chest:{me} {number} x HDEL chest:{me} {number - 1} GET mark:{me} NOTE a-sale",
+        f"EVAL {COUNT} 1 counted:{me} 1 2 ADD fees 1 SET mark:{me} {number} ADD spent:{me} 1",
+    ]
+    blocks = [
+        f"SADD guild:{me} {id_}; APPEND note:{me} a; INCR count:{me}; SETBIT bits:{me} {number} 1;"
+        f"SET pass:{id_} p PXAT {YEAR_2100}; SETRANGE range:{me} {number} r;"
+        f"HSETNX bag:{me} a{number} b; INCRBYFLOAT float:{me} 0.5; GETSET last:{me} {number}",
+        f"RPUSH inbox:{me} a{number} b{number}; LPOP inbox:{me}; LPUSH log:{me} {number};"
+        f"LTRIM log:{me} 0 2; ZADD bids:{me} {number} a{number} 9 b{number}; ZPOPMIN bids:{me};"
+        f"RPUSH jobs:{me} x; LSET jobs:{me} 0 {number}; HINCRBY stats:{me} n 1",
+        f"EVAL {MOVE} 2 turns:{me} state:{me}; SET mark:{me} {number}; ZADD best:{me} GT {number} a",
+    ]
+    kinds = [f"TXN {id_} {clauses}" for clauses in transactions]
+    kinds += [f"WATCH watched:{me}; MULTI; TXID {id_}; {body}; EXEC" for body in blocks]
+    return id_, request(kinds[sender % len(kinds)])
 
 
 def trade_until_killed(cluster: Cluster) -> tuple[dict[str, Exchange], dict[str, Request]]:
@@ -230,7 +298,7 @@ def trade_until_killed(cluster: Cluster) -> tuple[dict[str, Exchange], dict[str,
     senders = [threading.Thread(target=send, args=[sender]) for sender in range(SENDERS)]
     for sender in senders:
         sender.start()
-    while len(answered) < 60:
+    while len(answered) < 3 * SENDERS:
         time.sleep(0.001)
     cluster.stop(signal.SIGKILL)
     for sender in senders:
@@ -249,6 +317,8 @@ def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
     client.ask("ACL SETUSER keeper on >keeper-password ~* +@all")
     client.ask("ACL SETUSER shop on >sesame ~shop:* %R~wallet:* +@read +@write")
     client.ask("ACL SETUSER retired off >retired ~* +@read")
+    client.ask("ACL SETUSER herald on >herald &news:* +@read")
+    _, sha = client.ask(f"SCRIPT LOAD {LOADED}")
     client.ask("MSET " + " ".join(f"{wallet} 1000" for wallet in WALLETS))
     settled: dict[str, Exchange] = {}
 
@@ -260,23 +330,36 @@ def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
 
     # A restart moves what is written so far from the log to the engine's tables.
     fill("cold")
+    cluster.run("split --key wallet:7")
     cluster.stop(signal.SIGTERM)
     cluster.start()
     client = Client(root, HOSTS[0])
-    backups = {"once": client.read_everything(list(settled))}
+    backups = {"once": client.read_everything(list(settled)) + client.resend(settled)}
     cluster.run("backup --to backups/once")
 
     follower = cluster.spawn("backup --to backups/followed --follow")
     stack.callback(follower.kill)
     time.sleep(4)
+    standby = cluster.start_standby()
+    stack.callback(standby.kill)
+    cluster.run(f"init --host {STANDBY} --nodes 1 --shards 2")
+    restore = cluster.spawn(f"restore --host {STANDBY} --from backups/followed --follow")
+    stack.callback(restore.kill)
     fill("warm")
-    backups["until"] = client.read_everything(list(settled))
+    backups["until"] = client.read_everything(list(settled)) + client.resend(settled)
     until = datetime.now(UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
-    time.sleep(2)
+    time.sleep(4)
+    assert restore.poll() is None
+    for process in (restore, standby):
+        process.terminate()
+        process.wait()
+    (root / "standby/BALLAST").unlink()
     client.ask("DEL cold:big-dropped cold:dropped warm:big-dropped warm:dropped cold:medium")
+    client.ask("DEL cold:board-dropped cold:queue-dropped warm:big-board warm:big-queue")
+    client.ask("ZREMRANGEBYRANK cold:big-board 100 300; LTRIM cold:big-queue 5 -5")
     client.ask("HDEL cold:big f1 f2; APPEND cold:long tail; PERSIST cold:set-lease")
     client.ask("ACL SETUSER gone on >gone ~* +@all; ACL DELUSER gone")
-    backups["followed"] = client.read_everything(list(settled))
+    backups["followed"] = client.read_everything(list(settled)) + client.resend(settled)
     follower.terminate()
     assert follower.wait() == 0
 
@@ -295,17 +378,18 @@ def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
     settled |= answered
     interrupted = [client.ask(commands) for commands in unanswered.values()]
     time.sleep(3)
-    assert all(client.ask(commands) == (commands, reply) for commands, reply in settled.values())
+    resends = client.resend(settled)
     assert sum(map(int, client.strings("MGET " + " ".join(WALLETS)))) == 1000 * len(WALLETS)
     reads = client.read_everything([*settled, *unanswered])
     reads += [client.ask("RETENTION"), client.ask("ACL USERS"), client.ask("ACL GETUSER shop")]
+    reads += [client.ask("ACL GETUSER herald"), client.ask(f"EVALSHA {sha} 0 echo")]
     status = json.loads(cluster.run("status --json"))
     cluster.stop(signal.SIGTERM)
     cluster.keep("stopped")
     return {
         "status": status,
         "acknowledged": [peek_among(id_, reads) for id_ in settled],
-        "settled": list(settled.values()),
+        "settled": resends,
         "interrupted": interrupted,
         "reads": reads,
         "feed": feed,
@@ -330,7 +414,7 @@ def main(binary: Path, archive: Path) -> None:
         cluster = Cluster(str(binary), root, run_dir)
         stack.callback(cluster.stop, signal.SIGKILL)
         (root / "answers.json").write_text(json.dumps(write(cluster, stack)))
-        contents = ["answers.json", "backups", "killed", "stopped"]
+        contents = ["answers.json", "backups", "killed", "standby", "stopped"]
         pack = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -9e", "-cf"]
         subprocess.run([*pack, archive, *contents], cwd=root, check=True)
 

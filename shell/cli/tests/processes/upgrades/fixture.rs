@@ -29,7 +29,7 @@ pub struct Fixture {
     // Fields drop in order, so the nodes end before their files go and their addresses are free.
     running: Vec<Process>,
     pub answers: Value,
-    /// `killed` or `stopped`.
+    /// `killed`, `stopped` or `standby`.
     state: &'static str,
     network: &'static str,
     root: TempDir,
@@ -78,18 +78,23 @@ impl Fixture {
 
     pub fn node(&self, node: usize) -> Command {
         let Fixture { state, network, .. } = self;
+        let join = NODES.map(|peer| format!("{network}.{peer}:21991")).join(",");
+        self.node_with(node, &format!("--dir {state}/node{node} --join {join} --zone zone{node}"))
+    }
+
+    fn node_with(&self, node: usize, flags: &str) -> Command {
+        let (network, port) = (self.network, self.port());
         self.addresses.get_or_init(|| {
             let path = std::env::temp_dir().join(format!("tallyport-test-{network}.lock"));
             File::create(path).and_then(|file| file.lock().map(|()| file)).unwrap()
         });
-        let join = NODES.map(|peer| format!("{network}.{peer}:21991")).join(",");
         let mut command = tallyport(&format!(
-            "node --dir {state}/node{node} --listen {network}.{node}:21990 --join {join} \
-             --peer-listen {network}.{node}:21991 --certs certs/nodes/{HOME}.{node} \
-             --zone zone{node} --threads 1 --memory 256MiB"
+            "node {flags} --listen {network}.{node}:{port} --peer-listen {network}.{node}:{} \
+             --certs certs/nodes/{HOME}.{node} --threads 1 --memory 256MiB",
+            port + 1
         ));
         command.arg("--run-dir").arg(self.run_dirs.path().join(node.to_string()));
-        command.envs((*network == HOME).then(|| ("LD_PRELOAD", self.path("same_machine.so"))));
+        command.envs((network == HOME).then(|| ("LD_PRELOAD", self.path("same_machine.so"))));
         command.current_dir(&self.root);
         command
     }
@@ -98,11 +103,26 @@ impl Fixture {
     pub fn start(&mut self) -> Value {
         let start = |node| Process::start(self.node(node), &self.path(&format!("node{node}.log")));
         self.running = NODES.map(start).into();
+        self.await_calm()
+    }
+
+    fn await_calm(&self) -> Value {
         eventually("a calm cluster", || {
             let output = self.as_admin("status --json").output().unwrap();
             let status: Value = serde_json::from_slice(&output.stdout).ok()?;
             (status["healthy"] == true && status["intents"]["open"] == 0).then_some(status)
         })
+    }
+
+    /// Starts the standby's one node, and returns the status once it is healthy.
+    pub fn start_standby(&mut self) -> Value {
+        let command = self.node_with(1, "--dir standby --prefer-availability");
+        self.running = vec![Process::start(command, &self.path("node1.log"))];
+        self.await_calm()
+    }
+
+    fn port(&self) -> u16 {
+        if self.state == "standby" { 21992 } else { 21990 }
     }
 
     pub fn kill(&mut self) {
@@ -111,7 +131,8 @@ impl Fixture {
 
     /// `tallyport ARGUMENTS`, as an admin whom the earlier release stored.
     pub fn as_admin(&self, arguments: &str) -> Command {
-        let mut command = tallyport(&format!("{arguments} --host {}.1:21990", self.network));
+        let mut command =
+            tallyport(&format!("{arguments} --host {}.1:{}", self.network, self.port()));
         command.env("TALLYPORT_TLS_CA", self.path("certs/ca.crt"));
         command.envs([("TALLYPORT_USER", "keeper"), ("TALLYPORT_PASSWORD", "keeper-password")]);
         command
@@ -121,7 +142,7 @@ impl Fixture {
     pub fn connect(&self, node: usize) -> Session {
         let root_cert = Some(fs::read(self.path("certs/ca.crt")).unwrap());
         let certificates = redis::TlsCertificates { client_tls: None, root_cert };
-        let url = format!("rediss://{}.{node}:21990", self.network);
+        let url = format!("rediss://{}.{node}:{}", self.network, self.port());
         let client = redis::Client::build_with_tls(url, certificates).unwrap();
         Session(eventually("a connection", || client.get_connection().ok()))
     }
