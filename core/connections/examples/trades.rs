@@ -1,6 +1,6 @@
 //! What the core spends on a trade of `peak` and its five reads, with no kernel and no disk.
 //!
-//! Three nodes take turns on one thread, and their messages are encoded and decoded. Every run does
+//! Three nodes take turns on one thread, and their frames are copied as a link would copy them. Every run does
 //! the same work, so two builds can be compared by a profiler or by counting instructions.
 //!
 //!     cargo run --profile timing -p tallyport-connections --example trades -- [PLAYERS [TURNS]]
@@ -13,8 +13,9 @@ use tallyport_connections::{
     ClientLoad, Clients, Host, Inflow, NewConnection, Origin, Route, Stream,
 };
 use tallyport_model::{
-    Instant, NodeId, Timestamp, codec,
+    Instant, NodeId, Timestamp,
     disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest, Recovered},
+    frame::Frame,
     placement::AdminRequest,
     request::Ticket,
 };
@@ -101,6 +102,7 @@ struct Node {
     clients: Clients<Script>,
     script: Script,
     inputs: Vec<Input>,
+    spent: Vec<Frame>,
     sync_seq: u64,
 }
 
@@ -129,23 +131,19 @@ impl Node {
             is_cluster_mode: false,
             waited,
         });
-        Node { worker, clients, script, inputs: Vec::new(), sync_seq: 0 }
+        Node { worker, clients, script, inputs: Vec::new(), spent: Vec::new(), sync_seq: 0 }
     }
 
     #[inline(never)]
     fn turn(&mut self, index: usize, links: &mut [Vec<u8>], scratch: &mut [u8], now: Instant) {
-        let Node { worker, clients, inputs, sync_seq, .. } = self;
+        let Node { worker, clients, inputs, spent, sync_seq, .. } = self;
         worker.set_wall(now, Timestamp(EPOCH + now.0));
         let mut arrived = &links[index][..];
-        while !inputs.is_empty() || !arrived.is_empty() {
-            while inputs.len() < Worker::PREFETCH_INPUTS && !arrived.is_empty() {
-                inputs.push(Input::Envelope(codec::take(&mut arrived).unwrap()));
-            }
-            let mut inputs = inputs.drain(..);
-            while let count @ 1.. = worker.prefetch(inputs.as_slice().iter().map(Some)) {
-                inputs.by_ref().take(count).for_each(|input| worker.handle(now, input));
-            }
+        while !arrived.is_empty() {
+            inputs.push(Input::Frame(Frame::take(&mut arrived, worker.frame_pool()).unwrap()));
         }
+        inputs.drain(..).for_each(|input| worker.handle(now, input));
+        worker.take_frames(&mut |_, _| Some(Vec::new()));
         links[index].clear();
         self.script.presume_readable();
         clients.note_event(0, |_| false);
@@ -156,17 +154,19 @@ impl Node {
         for effect in worker.effects() {
             match effect {
                 Effect::Answer(ticket, answer) => clients.respond(ticket, Response::Answer(answer)),
-                Effect::Send(envelope) => {
-                    codec::encode_into(&envelope, &mut links[envelope.next_hop().0 as usize - 1])
+                Effect::Send(frame) => {
+                    links[frame.next_hop().0 as usize - 1].extend_from_slice(frame.as_bytes());
+                    spent.push(frame);
                 }
-                Effect::SendToAddress(to, envelope) => {
-                    codec::encode_into(&envelope, &mut links[to.parse::<usize>().unwrap()])
+                Effect::SendToAddress(to, frame) => {
+                    links[to.parse::<usize>().unwrap()].extend_from_slice(frame.as_bytes())
                 }
                 Effect::Disk(request) => inputs.extend(answer(request, *sync_seq).map(Input::Disk)),
                 Effect::Stop(stop) => panic!("{stop:?}"),
                 _ => {}
             }
         }
+        spent.drain(..).for_each(|frame| worker.frame_pool().put(frame));
         clients.flush(now);
         worker.end_turn(now, now);
     }

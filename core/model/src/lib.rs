@@ -31,8 +31,8 @@ pub use diagnostics::{activity, event, request_stage};
 pub use messages::{
     control,
     envelope::{Address, Endpoint, Envelope, Message},
-    health, leader_transfer, link, placement, protocol, pubsub, quorum_recovery, read_batch,
-    replication, room, split, transport,
+    frame, health, leader_transfer, link, placement, protocol, pubsub, quorum_recovery, read_batch,
+    records, replication, room, split, transport,
 };
 pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
 pub use txn::{key_scan, request, step};

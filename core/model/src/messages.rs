@@ -2,6 +2,7 @@
 
 pub mod control;
 pub mod envelope;
+pub mod frame;
 pub mod health;
 pub mod leader_transfer;
 pub mod link;
@@ -10,6 +11,7 @@ pub mod protocol;
 pub mod pubsub;
 pub mod quorum_recovery;
 pub mod read_batch;
+pub mod records;
 pub mod replication;
 pub mod room;
 pub mod split;

@@ -5,9 +5,10 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_coordinator as coordinator;
 use tallyport_model::{
-    Blob, ClusterId, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
+    Blob, ClusterId, GroupId, NodeId, ReplicaId, Timestamp,
     disk::{DiskEvent, DiskRequest, DiskUsage, ShardCuts, Stop},
     event::Event,
+    frame::Frame,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Participation, ShardMap},
     request::{Answer, Request, Ticket},
     request_stage::StageTimes,
@@ -95,8 +96,8 @@ pub enum Input {
     Locate(Ticket, Blob),
     /// For worker 0 only. Gets exactly one [`Effect::Admin`].
     Admin(Ticket, AdminRequest),
-    /// For the worker that owns `to.endpoint`. One that makes no sense there is dropped.
-    Envelope(Envelope),
+    /// For the worker to which it was [dealt](Frame::deal). A message that makes no sense there is dropped.
+    Frame(Frame),
     /// The driver could not connect to this peer, so the link to it should be tested.
     Unreachable(NodeId),
     /// A connection to this peer has stopped carrying what is written to it, so the link should be
@@ -148,11 +149,11 @@ pub enum Effect {
     Admin(Ticket, AdminAnswer),
     /// The answer to an [`Input::Locate`], which is `None` until the node belongs to a cluster.
     Located(Ticket, Option<Location>),
-    /// For its [next hop](Envelope::next_hop), which is another node or another worker of this one.
+    /// For its [next hop](Frame::next_hop), which is another node or another worker of this one.
     /// It may be lost, late or repeated.
-    Send(Envelope),
-    /// For worker 0 of whichever node is at this peer address. Its `to.node` means nothing.
-    SendToAddress(String, Envelope),
+    Send(Frame),
+    /// For worker 0 of whichever node is at this peer address. The node that it names means nothing.
+    SendToAddress(String, Frame),
     /// A turn's requests should reach the disk together, in order.
     Disk(DiskRequest),
     /// For this other worker of the node, which must get every such message, in order.
@@ -172,8 +173,8 @@ pub enum Effect {
     CompareQuarantined(ClusterId, ShardCuts),
     /// Erase the disk's [unchecked counts](tallyport_model::disk::Recovered::unchecked_counts).
     SyncCheckEnded,
-    /// A copy of an envelope that never left this worker, for an observer.
-    Delivered(Envelope),
+    /// A copy of a frame that never left this worker, for an observer.
+    Delivered(Frame),
     /// Drop this, on another thread if there is one: freeing a whole cache takes a long time.
     Dispose(Box<dyn std::any::Any + Send>),
     /// From any worker: stop them all.
@@ -236,13 +237,13 @@ pub struct Counters {
     pub turns: u64,
     /// The coordinator's counts.
     pub answers: coordinator::Counters,
-    /// Envelopes that left this worker.
+    /// Messages that left this worker.
     pub sent: u64,
-    /// Envelopes from one of its parts to another.
+    /// Messages from one of its parts to another.
     pub delivered: u64,
-    /// Envelopes that made no sense where they arrived.
+    /// Messages that made no sense where they arrived.
     pub dropped: u64,
-    /// Envelopes that were forwarded between two other nodes, whose own link is broken.
+    /// Messages that were forwarded between two other nodes, whose own link is broken.
     pub relayed: u64,
     /// Log entries proposed.
     pub entries: u64,

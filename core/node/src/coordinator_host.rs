@@ -11,6 +11,7 @@ use tallyport_model::{
     placement::ShardMap,
     protocol::{RequestId, ToCoordinator, ToShard},
     pubsub,
+    records::{Outgoing, Recipient, ToCoordinatorRef},
     request::{Answer, Request, Ticket},
     wall_time,
 };
@@ -227,6 +228,46 @@ impl CoordinatorHost {
     ) {
         // The reply has waited for this worker too.
         self.coordinator.receive(from, message, pressure.max(router.pressure), &mut router.clock);
+    }
+
+    /// The same for a flat message.
+    pub fn receive_ref(
+        &mut self,
+        from: Address,
+        reply: &ToCoordinatorRef,
+        pressure: Pressure,
+        router: &mut Router,
+    ) {
+        self.receive(from, (*reply).to_owned(), pressure, router);
+    }
+
+    /// Starts to fetch what a reply will use.
+    pub fn prefetch(&self, reply: &ToCoordinatorRef) {
+        let attempt = match reply {
+            ToCoordinatorRef::Prepared(it) => it.attempt,
+            ToCoordinatorRef::Decided(it) => it.attempt,
+            ToCoordinatorRef::ReceiptLogged(it) => it.attempt,
+            _ => return,
+        };
+        self.coordinator.prefetch(&ToCoordinator::ReceiptLogged { attempt });
+    }
+
+    /// Sends all that a shard has written. A message for another shard is dropped if no leader of that
+    /// is known, and the shard will send it again.
+    #[expect(dead_code, reason = "shards do not write records yet")]
+    pub fn post_for_shard(&mut self, from: GroupId, outgoing: &mut Outgoing, router: &mut Router) {
+        for (to, record) in outgoing.iter() {
+            let to = match to {
+                Recipient::At(address) => Some(address),
+                Recipient::Slot { slot, routine } => {
+                    self.coordinator.route(slot, routine, &router.clock)
+                }
+            };
+            if let Some(to) = to {
+                router.send_record(Endpoint::Group(from), to, &record);
+            }
+        }
+        outgoing.clear();
     }
 
     /// Sends one shard's message to another, whose leader only the coordinator keeps track of.

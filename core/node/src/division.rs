@@ -1,7 +1,7 @@
 //! Which division of the slots a worker routes by, and which splits its shards are to make.
 //!
 //! A cut takes effect in its parent's log, and the shard map hears of it only later. So that no key
-//! waits for the map, every envelope says how many shards its sender knows of. A worker that hears of
+//! waits for the map, every frame says how many shards its sender knows of. A worker that hears of
 //! more takes the next of its map's pending splits to have been cut.
 //!
 //! Replicas go by the map that the node has adopted. Requests go by the newest, so that they never wait
@@ -122,7 +122,7 @@ impl WorkerContext {
     /// A worker on this node, or one of this worker's own leaders, knows of so many shards.
     #[inline]
     pub fn hear_of_shards(&mut self, shards: u16, node: NodeId) {
-        if shards > self.router.shards {
+        if shards > self.router.terms().shards {
             self.catch_up_with(shards, node);
         }
     }
@@ -138,7 +138,7 @@ impl WorkerContext {
             division.next_ask = now + ASK_INTERVAL;
             self.router.tell_supervisor(WorkerReport::NewerMap(node));
         }
-        if self.router.shards < planned {
+        if self.router.terms().shards < planned {
             self.route_by(&map);
         }
     }
@@ -147,7 +147,7 @@ impl WorkerContext {
         // What the coordinator has already sent was addressed by the earlier division.
         self.coordinator_host.route_effects(&mut self.router);
         let slots = self.division.routed.as_of(self.division.heard.max(map.shards));
-        self.router.shards = slots.shard_count();
+        self.router.change_terms(|terms| terms.shards = slots.shard_count());
         self.coordinator_host.set_map(map, slots, self.router.now());
     }
 }

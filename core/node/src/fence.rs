@@ -6,9 +6,11 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Address, Endpoint, Envelope, Instant, Message, NodeId, coverage,
+    Address, Endpoint, Instant, Message, NodeId, coverage,
+    frame::Frame,
     placement::{self, Role, ShardMap},
     protocol::{Confirmation, ToShard},
+    records::Record,
 };
 
 use crate::{router::Router, worker_message::WorkerReport};
@@ -30,7 +32,8 @@ impl Fence {
     pub fn adopt(&mut self, map: &Arc<ShardMap>, router: &mut Router) {
         let lost = map.members.iter().filter(|(_, member)| member.role.is_lost());
         self.lost = lost.map(|(&node, _)| node).collect();
-        (self.map, router.history) = (Some(map.clone()), map.lineage.current());
+        self.map = Some(map.clone());
+        router.change_terms(|terms| terms.history = map.lineage.current());
         self.is_rebuilding = map.is_settling_a_loss();
     }
 
@@ -48,30 +51,36 @@ impl Fence {
     }
 
     /// A read's coordinator may not know that the follower which it has asked is lost.
-    pub fn distrust_lost_follower(&self, message: &mut ToShard) {
-        if let ToShard::Read { confirmation, .. } | ToShard::ReadBatch { confirmation, .. } =
-            message
-            && matches!(confirmation, Confirmation::FollowerAsked(node) if self.lost.contains(node))
-        {
+    #[inline]
+    pub fn distrust_lost_follower(&self, confirmation: &mut Confirmation) {
+        if matches!(confirmation, Confirmation::FollowerAsked(node) if self.lost.contains(node)) {
             *confirmation = Confirmation::ReadIndex;
         }
     }
 
-    /// Whether the envelope must be dropped. If so, its sender is told why.
+    /// Takes from a frame the messages that must be dropped, and tells their sender why. Says whether
+    /// any is left.
     #[inline]
-    pub fn rejects(&mut self, envelope: &Envelope, router: &mut Router) -> bool {
-        let is_lost = self.lost.binary_search(&envelope.from.node).is_ok();
+    pub fn screen(&mut self, frame: &mut Frame, router: &mut Router) -> bool {
+        let node = frame.route().from.node;
+        let is_lost = self.lost.binary_search(&node).is_ok();
         // mutant: other_history_unheeded
-        (is_lost || router.history.is_apart_from(envelope.history))
-            && self.turn_away(envelope, is_lost, router)
+        let is_suspect = is_lost || router.terms().history.is_apart_from(frame.stamp().history);
+        !is_suspect || frame.retain(|record| !self.turn_away(record, node, is_lost, router))
     }
 
     #[cold]
-    fn turn_away(&mut self, envelope: &Envelope, is_lost: bool, router: &mut Router) -> bool {
-        let (node, Some(map)) = (envelope.from.node, &self.map) else { return false };
+    fn turn_away(
+        &mut self,
+        record: Record,
+        node: NodeId,
+        is_lost: bool,
+        router: &mut Router,
+    ) -> bool {
+        let Some(map) = &self.map else { return false };
         // These are themselves what a fence sends, and two fences must not answer each other for ever.
-        let is_notice = matches!(&envelope.message, Message::Placement(message)
-            if matches!(**message, placement::Message::DeclaredLost { .. } | placement::Message::Map(_)));
+        let is_notice = matches!(record.message(), Ok(Message::Placement(message))
+            if matches!(*message, placement::Message::DeclaredLost { .. } | placement::Message::Map(_)));
         if is_notice {
             return is_lost;
         }
@@ -92,10 +101,7 @@ impl Fence {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{
-        GroupId, Timestamp,
-        protocol::{ReadPass, Status},
-    };
+    use tallyport_model::{GroupId, protocol::Status};
 
     use super::*;
 
@@ -113,16 +119,8 @@ mod tests {
     #[test]
     fn a_read_that_has_asked_a_lost_follower_gets_a_round() {
         let fence = Fence { lost: vec![NodeId(2)], ..Fence::default() };
-        let read = |confirmation| {
-            let (request_id, steps, time_left) = Default::default();
-            let (at, pass) = (Timestamp(0), ReadPass::First);
-            ToShard::Read { request_id, at, pass, large: false, confirmation, steps, time_left }
-        };
-        let mut reads = [2, 3].map(|node| read(Confirmation::FollowerAsked(NodeId(node))));
-        reads.iter_mut().for_each(|it| fence.distrust_lost_follower(it));
-        assert_eq!(
-            reads,
-            [Confirmation::ReadIndex, Confirmation::FollowerAsked(NodeId(3))].map(read)
-        );
+        let mut asked = [2, 3].map(|node| Confirmation::FollowerAsked(NodeId(node)));
+        asked.iter_mut().for_each(|it| fence.distrust_lost_follower(it));
+        assert_eq!(asked, [Confirmation::ReadIndex, Confirmation::FollowerAsked(NodeId(3))]);
     }
 }

@@ -18,6 +18,7 @@ use tallyport_model::{
     disk::{DiskCompletion, DiskCondition},
     placement::{Assignment, LeaderStatus, Participation, StallCause},
     protocol::{Attempt, Confirmation, ToCoordinator, ToShard},
+    records::ToShardRef,
     replication, verify,
 };
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
@@ -209,6 +210,18 @@ impl Replica {
                 if replica == self.id() && self.leader_state.view_opened(snapshot) => {}
             done => self.raft.disk_done(replica, done),
         }
+    }
+
+    /// As [`Replica::serve`], for a flat message.
+    pub fn serve_ref(
+        &mut self,
+        from: Address,
+        shards: u16,
+        request: &mut ToShardRef,
+        ctx: &mut WorkerContext,
+        _quick_load: &mut QuickLoad,
+    ) {
+        self.serve(from, shards, (*request).to_owned(), ctx);
     }
 
     /// Gives a request to the leader. If this replica does not lead, the request is redirected, or
@@ -534,6 +547,22 @@ impl Replica {
     }
 }
 
+/// Adds the keys of a request that this leader is about to be given.
+pub(crate) fn prefetch<'a>(
+    prefetch: &mut shard::Prefetch<'a>,
+    leader: &'a shard::Leader,
+    request: &ToShardRef,
+) {
+    let steps = match request {
+        ToShardRef::Prepare(it) => it.steps,
+        ToShardRef::Decide(it) => it.steps,
+        ToShardRef::Read(it) => it.steps,
+        ToShardRef::ReadBatch(it) => it.steps,
+        _ => return,
+    };
+    steps.iter().take(8).for_each(|step| prefetch.add_key(leader, step.key(), true));
+}
+
 /// Answers a message that reached a node which does not lead `shard`, naming the leader if it is
 /// known.
 pub(crate) fn redirect(
@@ -552,7 +581,7 @@ pub(crate) fn redirect(
     let from_another_shard = matches!(from.endpoint, Endpoint::Group(_)) && from.endpoint != here;
     // It would also claim to know of as many shards as this worker does.
     if from_another_shard
-        && shards >= router.shards
+        && shards >= router.terms().shards
         && let Some(node) = leader
     {
         router.send(here, Address { node, endpoint: here }, Message::Shard(message));

@@ -1,21 +1,42 @@
 //! The way out of every part of a worker, for messages and all other effects.
 //!
-//! Each envelope is stamped with the worker's clock here. An envelope for the same worker is queued
-//! locally, and never reaches the driver.
+//! Messages are gathered in frames, and each frame is stamped with the worker's state as it is sealed.
+//! A frame for the same worker is queued locally, and never reaches the driver.
+
+mod post;
 
 use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Address, Clock, Endpoint, Envelope, Instant, Message, NodeId, Pressure, event::Event,
-    link::RelayPath, placement::HistoryId, told_time::SentTimes, wall_time::Witnesses,
+    Address, Clock, Endpoint, Instant, Message, NodeId, Pressure, Probe,
+    event::Event,
+    frame::{Frame, FramePool, Stamp, WorkerId},
+    link::RelayPath,
+    placement::HistoryId,
+    records::{Encode, Outgoing, Recipient, Record},
+    told_time::SentTimes,
+    transport::Handling,
+    wall_time::Witnesses,
 };
 
+use self::post::Post;
 use crate::{
-    Config, Counters, Effect, Input, WorkerMessage,
+    Config, Counters, Effect, WorkerMessage,
     event_limiter::EventLimiter,
     health::{lateness::LatenessMeter, links::RelayTable},
     worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
 };
+
+/// What holds for every record of a frame, so that a change to it ends all open frames.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Terms {
+    /// The edition of the users to which this worker's clients are held.
+    pub users_edition: u64,
+    /// The history of the map that this worker goes by.
+    pub history: HistoryId,
+    /// How many shards this worker routes by.
+    pub shards: u16,
+}
 
 pub(crate) struct Router {
     pub node: NodeId,
@@ -25,17 +46,14 @@ pub(crate) struct Router {
     pub lateness_meter: LatenessMeter,
     /// This worker's pressure in this turn, which is reported to coordinators.
     pub pressure: Pressure,
-    /// The edition of the users to which this worker's clients are held.
-    pub users_edition: u64,
-    /// The history of the map that this worker goes by.
-    pub history: HistoryId,
-    /// How many shards this worker routes by.
-    pub shards: u16,
+    terms: Terms,
     index: u16,
     workers: u16,
     echo_local: bool,
-    /// What this worker has sent to itself. Each pass of a turn empties it, so it needs no cap.
-    local: VecDeque<Input>,
+    post: Post,
+    /// What this worker has sent to itself. Each pass of a turn empties them, so they need no cap.
+    local_frames: Vec<Frame>,
+    local_notes: VecDeque<WorkerMessage>,
     effects: Vec<Effect>,
     event_limiter: EventLimiter,
 }
@@ -52,13 +70,17 @@ impl Router {
             relay_table: RelayTable::new(config.tuning.links.silence_timeout),
             lateness_meter: LatenessMeter::default(),
             pressure: Pressure(0),
-            users_edition: 0,
-            history: HistoryId::NONE,
-            shards: 0,
+            terms: Terms::default(),
             index: config.index,
             workers: config.workers,
             echo_local: config.echo_local,
-            local: VecDeque::new(),
+            post: Post::new(WorkerId {
+                node: config.node,
+                index: config.index,
+                of: config.workers,
+            }),
+            local_frames: Vec::new(),
+            local_notes: VecDeque::new(),
             effects: Vec::new(),
             event_limiter: EventLimiter::default(),
         }
@@ -69,50 +91,131 @@ impl Router {
     }
 
     /// Whether `endpoint`, on this node, belongs to this worker.
+    #[inline]
     pub fn owns(&self, endpoint: Endpoint) -> bool {
         endpoint.worker(self.workers) == self.index
     }
 
-    pub fn envelope(&self, from: Endpoint, to: Address, message: Message) -> Envelope {
-        let from = Address { node: self.node, endpoint: from };
-        let envelope = Envelope::new(from, to, self.clock.reading(), message);
-        let wall = SentTimes::pack(self.clock.own_wall(), self.clock.told_time());
-        Envelope {
-            wall,
-            users_edition: self.users_edition,
-            history: self.history,
-            shards: self.shards,
-            ..envelope
-        }
+    #[inline]
+    pub fn terms(&self) -> Terms {
+        self.terms
+    }
+
+    /// What has been sent so far keeps the terms under which it was sent.
+    pub fn change_terms(&mut self, change: impl FnOnce(&mut Terms)) {
+        // mutant: terms_end_frames
+        self.seal_all();
+        change(&mut self.terms);
     }
 
     pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {
-        let mut envelope = self.envelope(from, to, message);
-        if let Endpoint::Coordinator(_) = to.endpoint {
-            envelope.pressure = self.pressure;
-        }
-        if to.node != self.node {
-            self.relay_table.route(&mut envelope, self.clock.now());
-            if envelope.relay.is_none() && !envelope.message.is_deferrable() {
-                envelope.probe = self.lateness_meter.probe(to.node, self.clock.now());
-            }
-        }
-        if to.node != self.node || !self.owns(to.endpoint) {
-            self.counters.sent += 1;
-            return self.emit(Effect::Send(envelope));
-        }
-        if self.echo_local {
-            self.emit(Effect::Delivered(envelope.clone()));
-        }
-        self.counters.delivered += 1;
-        self.local.push_back(Input::Envelope(envelope));
+        self.post.push(from, to, &message, message.handling());
+        self.seal_closed();
     }
 
-    /// An envelope has arrived for this node.
-    pub fn note_arrival(&mut self, envelope: &Envelope) {
-        self.relay_table.note_arrival(envelope);
-        if let Some(probe) = envelope.probe {
-            self.lateness_meter.receive(envelope.from.node, probe, self.clock.now());
+    /// Sends the view of a flat message.
+    #[inline]
+    pub fn send_flat(&mut self, from: Endpoint, to: Address, view: &impl Encode) {
+        self.post.push(from, to, view, Handling::empty());
+        self.seal_closed();
+    }
+
+    /// Sends a message that is a record already.
+    pub fn send_record(&mut self, from: Endpoint, to: Address, record: &Record) {
+        self.post.push(from, to, record, record.handling);
+        self.seal_closed();
+    }
+
+    /// Sends all that the coordinator has written. It names the node of every receiver.
+    #[expect(dead_code, reason = "the coordinator does not write records yet")]
+    pub fn post(&mut self, from: Endpoint, outgoing: &mut Outgoing) {
+        for (to, record) in outgoing.iter() {
+            let Recipient::At(to) = to else { unreachable!("only a shard names a slot") };
+            self.send_record(from, to, &record);
+        }
+        outgoing.clear();
+    }
+
+    /// Sends a message between agents by a path of the caller's choice.
+    pub fn send_through(&mut self, relays: Vec<NodeId>, node: NodeId, message: Message) {
+        let mut frame = self.frame_for_agent(node, message);
+        frame.set_relay_path(&RelayPath::through(relays));
+        self.emit(Effect::Send(frame));
+    }
+
+    /// Sends a message to the agent of whichever node is at this peer address.
+    pub fn send_to_address(&mut self, address: String, message: Message) {
+        let frame = self.frame_for_agent(NodeId(0), message);
+        self.emit(Effect::SendToAddress(address, frame));
+    }
+
+    fn frame_for_agent(&mut self, node: NodeId, message: Message) -> Frame {
+        let to = Address { node, endpoint: Endpoint::Agent };
+        self.post.lone(Endpoint::Agent, to, &message).seal(&self.stamp())
+    }
+
+    fn stamp(&self) -> Stamp {
+        let Terms { users_edition, history, shards } = self.terms;
+        let wall = SentTimes::pack(self.clock.own_wall(), self.clock.told_time());
+        let (clock, pressure) = (self.clock.reading(), self.pressure);
+        Stamp { clock, wall, probe: None, pressure, users_edition, history, shards }
+    }
+
+    fn seal_all(&mut self) {
+        self.post.close_local();
+        self.post.close_others();
+        self.seal_closed();
+    }
+
+    /// Stamps the frames that have been closed, and sends each on its way.
+    #[inline]
+    fn seal_closed(&mut self) {
+        if !self.post.closed.is_empty() {
+            self.seal();
+        }
+    }
+
+    fn seal(&mut self) {
+        let (stamp, now) = (self.stamp(), self.clock.now());
+        for open in self.post.closed.drain(..) {
+            let (to, handling) = (open.route().to, open.handling());
+            let mut frame = open.seal(&stamp);
+            let records = frame.record_count() as u64;
+            if to.node != self.node {
+                if let Some(relays) = self.relay_table.route(to.node, handling, now) {
+                    frame.set_relay_path(&RelayPath::through(relays.to_vec()));
+                } else if handling.contains(Handling::URGENT)
+                    && let probe @ Some(_) = self.lateness_meter.probe(to.node, now)
+                {
+                    frame.set_stamp(&Stamp { probe, ..stamp });
+                }
+            } else if to.index == self.index {
+                if self.echo_local {
+                    self.effects.push(Effect::Delivered(frame.clone()));
+                }
+                self.counters.delivered += records;
+                self.local_frames.push(frame);
+                continue;
+            }
+            self.counters.sent += records;
+            self.effects.push(Effect::Send(frame));
+        }
+    }
+
+    /// The buffers of the frames that this worker is done with.
+    #[inline]
+    pub fn frame_pool(&mut self) -> &mut FramePool {
+        &mut self.post.pool
+    }
+
+    /// A frame has arrived for this node from another.
+    #[inline]
+    pub fn note_arrival(&mut self, frame: &Frame, probe: Option<Probe>) {
+        let from = frame.route().from;
+        self.post.note_sender(from);
+        self.relay_table.note_arrival(frame);
+        if let Some(probe) = probe {
+            self.lateness_meter.receive(from.node, probe, self.clock.now());
         }
     }
 
@@ -121,26 +224,21 @@ impl Router {
         self.lateness_meter.grace(self.clock.now())
     }
 
-    /// Passes on an envelope for another node, if this node is its next relay. A ping is not passed
+    /// Passes on a frame for another node, if this node is its next relay. A ping is not passed
     /// to a link that is known to be broken, which might carry it and yet lose what is larger.
-    pub fn forward(&mut self, mut envelope: Envelope) {
-        match &mut envelope.relay {
-            Some(path)
-                if path.next_relay() == Some(self.node)
-                    && path.relays.len() <= RelayPath::MAX_RELAYS =>
-            {
-                path.forwarded += 1;
-                if matches!(envelope.message, Message::Link(_))
-                    && self.relay_table.is_relayed(envelope.next_hop())
-                {
-                    self.counters.dropped += 1;
-                    return;
-                }
-                self.counters.relayed += 1;
-                self.emit(Effect::Send(envelope));
+    #[cold]
+    pub fn forward(&mut self, mut frame: Frame) {
+        let (mut path, records) = (frame.relay_path(), frame.record_count() as u64);
+        if path.next_relay() == Some(self.node) {
+            path.forwarded += 1;
+            frame.set_relay_path(&path);
+            let is_ping = frame.handling().contains(Handling::PING);
+            if !(is_ping && self.relay_table.is_relayed(frame.next_hop())) {
+                self.counters.relayed += records;
+                return self.emit(Effect::Send(frame));
             }
-            _ => self.counters.dropped += 1,
         }
+        self.counters.dropped += records;
     }
 
     /// Tells the link monitor of every peer that has left this worker's messages unanswered.
@@ -173,13 +271,18 @@ impl Router {
 
     fn send_to_worker(&mut self, worker: u16, kind: WorkerMessageKind) {
         if worker == self.index {
-            self.local.push_back(Input::WorkerMessage(WorkerMessage(kind)));
+            self.local_notes.push_back(WorkerMessage(kind));
         } else {
             self.emit(Effect::WorkerMessage(worker, WorkerMessage(kind)));
         }
     }
 
+    #[inline]
     pub fn emit(&mut self, effect: Effect) {
+        // What follows a stop may never be carried out.
+        if let Effect::Stop(_) = effect {
+            self.seal_all();
+        }
         self.effects.push(effect);
     }
 
@@ -196,24 +299,24 @@ impl Router {
     }
 
     pub fn has_local(&self) -> bool {
-        !self.local.is_empty()
+        self.post.has_local() || !self.local_frames.is_empty() || !self.local_notes.is_empty()
     }
 
-    pub fn local(&self) -> impl Iterator<Item = &Input> {
-        self.local.iter()
+    pub fn next_local_note(&mut self) -> Option<WorkerMessage> {
+        self.local_notes.pop_front()
     }
 
-    pub fn next_local(&mut self) -> Option<Input> {
-        self.local.pop_front()
+    /// Moves the frames that the worker has sent to itself into an empty list.
+    pub fn take_local_frames(&mut self, frames: &mut Vec<Frame>) {
+        self.post.close_local();
+        self.seal_closed();
+        std::mem::swap(&mut self.local_frames, frames);
     }
 
-    /// A ring that has once grown long would otherwise go on to memory that has left the processor's cache.
-    pub fn rewind_local(&mut self) {
-        debug_assert!(self.local.is_empty());
-        self.local.clear();
-    }
-
+    /// Seals the frames for other workers, which come last.
     pub fn effects(&mut self) -> Drain<'_, Effect> {
+        self.post.close_others();
+        self.seal_closed();
         self.effects.drain(..)
     }
 }

@@ -12,8 +12,7 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskRequest, Recovered},
-    health,
-    link::{self, RelayPath},
+    health, link,
     placement::AdminAnswer,
     sync_clock,
 };
@@ -162,10 +161,7 @@ impl Supervisor {
         for effect in self.links.effects() {
             match effect {
                 LinkEffect::Send { to, relays, message } => {
-                    let to = Address { node: to, endpoint: Endpoint::Agent };
-                    let mut envelope = router.envelope(Endpoint::Agent, to, Message::Link(message));
-                    envelope.relay = (!relays.is_empty()).then(|| RelayPath::through(relays));
-                    router.emit(Effect::Send(envelope));
+                    router.send_through(relays, to, Message::Link(message));
                 }
                 LinkEffect::Event(event) => router.record(event),
                 LinkEffect::Reroute { peer, relays } => {
@@ -274,9 +270,7 @@ impl Supervisor {
                     );
                 }
                 placement::Effect::SendToAddress { address, message } => {
-                    let message = Message::Placement(Box::new(message));
-                    let envelope = router.envelope(Endpoint::Agent, agent_of(NodeId(0)), message);
-                    router.emit(Effect::SendToAddress(address, envelope));
+                    router.send_to_address(address, Message::Placement(Box::new(message)));
                 }
                 placement::Effect::SendToReplica { node, group, message } => {
                     let to = Address { node, endpoint: Endpoint::Group(group) };

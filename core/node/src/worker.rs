@@ -5,7 +5,6 @@
 
 mod commands;
 mod deliver;
-mod prefetch;
 
 use std::{time::Duration, vec::Drain};
 
@@ -14,6 +13,7 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskCompletion, DiskEvent, Recovered},
+    frame::{Frame, FramePool},
     health::PacketCount,
     placement::Topology,
     request::{Request, Ticket},
@@ -21,6 +21,7 @@ use tallyport_model::{
     wall_time::Interval,
 };
 
+use self::deliver::Bound;
 use crate::{
     Config, Counters, Effect, Input, QuickLoad, Report, Stop, WorkerMessage,
     admission::{backlog::Backlog, next_read::Part, pressure::PressureMeter},
@@ -63,6 +64,8 @@ pub struct Worker {
     pressure_meter: PressureMeter,
     packet_rate: PacketRate,
     backlog: Backlog,
+    /// The frames that have yet to be delivered.
+    arrived: Vec<Frame>,
     /// See [`Config::memory`].
     memory: usize,
     /// How much the leaders' caches may hold at present.
@@ -103,6 +106,7 @@ impl Worker {
             pressure_meter: PressureMeter::new(tuning.delay_target),
             packet_rate: PacketRate::default(),
             backlog: Backlog::default(),
+            arrived: Vec::new(),
             ctx: WorkerContext {
                 router,
                 coordinator_host,
@@ -127,12 +131,29 @@ impl Worker {
     /// Takes one input. Follow a batch of them with a [`turn`](Worker::turn).
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.ctx.router.clock.advance(now);
-        self.pressure_meter.note_input();
-        if self.backlog.admits(&input) {
-            self.dispatch(input);
-        } else if let Input::Envelope(envelope) = input {
-            self.backlog.hold(envelope, &mut self.ctx.router.counters);
+        let count = if let Input::Frame(frame) = &input { frame.record_count() } else { 1 };
+        (0..count).for_each(|_| self.pressure_meter.note_input());
+        self.dispatch(input);
+    }
+
+    /// Delivers the frames that have been [handled](Worker::handle), so that the keys of all of them
+    /// are fetched together. Otherwise the next turn begins with that.
+    pub fn take_frames(&mut self, quick_load: &mut QuickLoad) {
+        if !self.arrived.is_empty() {
+            self.deliver_arrived(Bound::Applies, quick_load);
         }
+    }
+
+    fn deliver_arrived(&mut self, bound: Bound, quick_load: &mut QuickLoad) {
+        let mut frames = std::mem::take(&mut self.arrived);
+        self.deliver(&mut frames, bound, quick_load);
+        self.arrived = frames;
+    }
+
+    /// The buffers from which frames for this worker should be made, and to which its own should
+    /// return once they have been written.
+    pub fn frame_pool(&mut self) -> &mut FramePool {
+        self.ctx.router.frame_pool()
     }
 
     /// Which shard owns which slots, once that is known.
@@ -188,10 +209,14 @@ impl Worker {
     /// Does everything that the inputs and the time call for, with at most one log entry and one
     /// ReadIndex round for each group.
     pub fn turn(&mut self, now: Instant, quick_load: &mut QuickLoad) {
+        self.take_frames(quick_load);
         self.ctx.router.clock.advance(now);
-        while let Some(envelope) = self.backlog.next_for_this_turn() {
-            self.pressure_meter.note_input();
-            self.deliver(envelope);
+        if !self.backlog.is_empty() {
+            while let Some(frame) = self.backlog.next_for_this_turn() {
+                self.pressure_meter.note_input();
+                self.arrived.push(frame);
+            }
+            self.deliver_arrived(Bound::Lifted, quick_load);
         }
         let ctx = &mut self.ctx;
         ctx.router.counters.turns += 1;
@@ -257,7 +282,8 @@ impl Worker {
         let WorkerContext { router, coordinator_host, supervisor, .. } = &self.ctx;
         let now = router.now();
         let deadlines = [
-            (router.has_local() || !self.backlog.is_empty()).then_some(now),
+            (router.has_local() || !self.arrived.is_empty() || !self.backlog.is_empty())
+                .then_some(now),
             router.relay_table.deadline(),
             coordinator_host.deadline(),
             supervisor.as_ref().map(|supervisor| supervisor.deadline(now)),
@@ -335,7 +361,7 @@ impl Worker {
         host.refuses_for_congestion(true) || host.coordinator.refuses_resent(keys, is_read, now)
     }
 
-    /// The driver has just written part of a [bulk](tallyport_model::Envelope::is_bulk) message. Its neighbours will
+    /// The driver has just written part of a [bulk](Frame::is_bulk) message. Its neighbours will
     /// not take this node for slow because that fills its link.
     pub fn note_bulk_transfer(&mut self) {
         self.ctx.metrics_sampler.note_bulk_transfer(self.ctx.router.now());
@@ -477,7 +503,18 @@ impl Worker {
             if !ctx.router.has_local() || pass == MAX_PASSES {
                 return;
             }
-            self.take_local_inputs();
+            self.take_local_inputs(quick_load);
+        }
+    }
+
+    /// Takes all that the worker has sent to itself.
+    fn take_local_inputs(&mut self, quick_load: &mut QuickLoad) {
+        while self.ctx.router.has_local() {
+            self.ctx.router.take_local_frames(&mut self.arrived);
+            self.deliver_arrived(Bound::Lifted, quick_load);
+            while let Some(note) = self.ctx.router.next_local_note() {
+                self.dispatch(Input::WorkerMessage(note));
+            }
         }
     }
 
@@ -510,7 +547,7 @@ impl Worker {
                 ctx.coordinator_host.locate(ticket, &key, follows, &mut ctx.router);
             }
             Input::Admin(ticket, request) => ctx.agent().admin(ticket, request, now),
-            Input::Envelope(envelope) => self.deliver(envelope),
+            Input::Frame(frame) => self.arrived.push(frame),
             Input::Unreachable(peer) => ctx.router.report_link(peer, WorkerReport::Silent),
             Input::Stalled(peer) => ctx.router.report_link(peer, WorkerReport::Stalled),
             Input::PeerExited(peer) => {

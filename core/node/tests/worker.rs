@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, ClusterId, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Timestamp,
+    Address, ClusterId, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Slot, Timestamp,
     disk::Recovered,
+    frame::{Frame, OpenFrame, Route, Stamp, WorkerId},
     key_scan::Scope,
     placement,
     protocol::{Attempt, ToCoordinator, ToShard},
@@ -43,7 +44,14 @@ fn turn(worker: &mut Worker, now: Instant, inputs: impl IntoIterator<Item = Inpu
 
 fn from_peer(from: Endpoint, to: Endpoint, clock: Timestamp, message: Message) -> Input {
     let (from, to) = (Address { node: PEER, endpoint: from }, Address { node: HERE, endpoint: to });
-    Input::Envelope(Envelope::new(from, to, clock, message))
+    Input::Frame(Envelope::new(from, to, clock, message).to_frame())
+}
+
+fn sent(effects: &[Effect]) -> impl Iterator<Item = Envelope> {
+    let frames = effects
+        .iter()
+        .filter_map(|it| if let Effect::Send(frame) = it { Some(frame) } else { None });
+    frames.flat_map(Frame::envelopes)
 }
 
 /// Passes on the notes among `effects`, and returns what the sibling then does.
@@ -85,24 +93,22 @@ fn a_missing_replica_says_so_with_a_clock_that_has_caught_up() {
     let leader_ping =
         from_peer(Endpoint::Coordinator(0), shard, ahead, Message::Shard(ToShard::LeaderPing));
     let effects = turn(&mut worker(1), START, [leader_ping]);
-    let Effect::Send(reply) = &effects[0] else { panic!("{effects:?}") };
-    assert!(reply.clock >= ahead);
+    let reply = sent(&effects).next().expect("it answers");
+    assert!(reply.stamp.clock >= ahead);
     assert!(matches!(reply.message, Message::Coordinator(ToCoordinator::NotLeading { .. })));
 }
 
 #[test]
 fn a_flood_of_messages_is_spread_over_turns_and_delays_no_answer() {
     let shard = Endpoint::Group(GroupId(1));
+    // These are all on one worker of the peer, so their answers share a frame and keep their order.
+    let coordinator = |number: u16| Endpoint::Coordinator(number % 10_000 * 2);
     let ping = |sender| {
         let message = Message::Shard(ToShard::LeaderPing);
-        from_peer(Endpoint::Coordinator(sender), shard, Timestamp(0), message)
+        from_peer(coordinator(sender), shard, Timestamp(0), message)
     };
-    let receivers = |effects: Vec<Effect>| {
-        Vec::from_iter(effects.into_iter().filter_map(|effect| match effect {
-            Effect::Send(reply) => Some(reply.to.endpoint),
-            _ => None,
-        }))
-    };
+    let receivers =
+        |effects: Vec<Effect>| Vec::from_iter(sent(&effects).map(|reply| reply.to.endpoint));
     let mut worker = worker(1);
     let request = Input::Request(Ticket(7), Request::Outcome { id: "order-17".into() });
     let effects = turn(&mut worker, START, (0..20_000).map(ping).chain([request]));
@@ -116,7 +122,7 @@ fn a_flood_of_messages_is_spread_over_turns_and_delays_no_answer() {
         assert!(replies.len() <= 4096);
         answered.extend(replies);
     }
-    assert!(answered.into_iter().eq((0..20_004).map(Endpoint::Coordinator)));
+    assert!(answered.into_iter().eq((0..20_004).map(coordinator)));
 
     // A flood that never ends takes only so much memory.
     turn(&mut worker, START, (0..200_000).map(|_| ping(0)));
@@ -127,9 +133,11 @@ fn a_flood_of_messages_is_spread_over_turns_and_delays_no_answer() {
 fn a_message_with_an_absurd_timestamp_is_dropped_and_raises_no_clock() {
     let (shard, absurd) = (Endpoint::Group(GroupId(1)), Timestamp((1 << 63) - 1));
     let attempt = Attempt { start_ts: absurd, incarnation: 1 };
-    for (clock, message) in
-        [(absurd, ToShard::LeaderPing), (Timestamp(0), ToShard::Release { attempt })]
-    {
+    for (clock, message) in [
+        (absurd, ToShard::LeaderPing),
+        (Timestamp(0), ToShard::Release { attempt }),
+        (Timestamp(0), ToShard::Resolved { attempt, participant: Slot(0) }),
+    ] {
         let mut worker = worker(1);
         turn(
             &mut worker,
@@ -185,15 +193,15 @@ fn a_node_that_goes_by_older_users_is_refused_and_reported_once_the_grace_has_en
     let read_under = |users_edition| {
         let message = ToShard::KeyScan { request_id: Default::default(), scope: Scope::Count };
         let (from, to) = (Endpoint::Coordinator(0), Endpoint::Group(GroupId(1)));
-        let Input::Envelope(envelope) = from_peer(from, to, Timestamp(0), Message::Shard(message))
+        let Input::Frame(mut frame) = from_peer(from, to, Timestamp(0), Message::Shard(message))
         else {
             unreachable!()
         };
-        [Input::Envelope(Envelope { users_edition, ..envelope })]
+        frame.set_stamp(&Stamp { users_edition, ..frame.stamp() });
+        [Input::Frame(frame)]
     };
-    let is_answered = |effects: &[Effect]| {
-        effects.iter().any(|it| matches!(it, Effect::Send(reply) if reply.users_edition == 5))
-    };
+    let is_answered =
+        |effects: &[Effect]| sent(effects).any(|reply| reply.stamp.users_edition == 5);
     let mut worker = worker(1);
     let enforced = |edition| Input::UsersEnforced { edition, allowed: Default::default() };
     turn(&mut worker, START, [4, 5].map(enforced));
@@ -202,6 +210,36 @@ fn a_node_that_goes_by_older_users_is_refused_and_reported_once_the_grace_has_en
     let effects = turn(&mut worker, START + EDITION_GRACE, read_under(4));
     assert!(!is_answered(&effects) && format!("{effects:?}").contains("OldUsers"));
     assert!(is_answered(&turn(&mut worker, START + EDITION_GRACE, read_under(5))));
+}
+
+#[test]
+fn a_change_of_users_ends_the_open_frames() {
+    let (from, to) = (Endpoint::Coordinator(0), Endpoint::Group(GroupId(1)));
+    let mut worker = worker(1);
+    for edition in [4, 5] {
+        worker.handle(START, Input::UsersEnforced { edition, allowed: Default::default() });
+        worker
+            .handle(START, from_peer(from, to, Timestamp(0), Message::Shard(ToShard::LeaderPing)));
+        worker.take_frames(&mut |_, _| None);
+    }
+    let effects = turn(&mut worker, START, []);
+    assert_eq!(Vec::from_iter(sent(&effects).map(|reply| reply.stamp.users_edition)), [4, 5]);
+}
+
+#[test]
+fn a_turn_sends_one_frame_to_each_worker_of_a_peer_once_it_knows_how_many_there_are() {
+    let here = WorkerId { node: HERE, index: 1, of: 2 };
+    let route = Route { from: WorkerId { node: PEER, index: 0, of: 3 }, to: here };
+    let mut frame = OpenFrame::new(route, Vec::new());
+    for sender in (0..9).map(Endpoint::Coordinator) {
+        frame.push(sender, Endpoint::Group(GroupId(1)), &ToShard::LeaderPing);
+    }
+    let effects = turn(&mut worker(1), START, [Input::Frame(frame.seal(&Stamp::default()))]);
+    let frames = effects.iter().filter_map(|effect| match effect {
+        Effect::Send(frame) => Some((frame.route().to, frame.record_count())),
+        _ => None,
+    });
+    assert!(frames.eq((0..3).map(|index| (WorkerId { node: PEER, index, of: 3 }, 3))));
 }
 
 #[test]

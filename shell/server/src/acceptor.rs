@@ -154,7 +154,7 @@ impl Acceptor {
             matches!(notice, Notice::Terminate | Notice::ShutDown | Notice::Interrupt)
         };
         self.notices.retain(is_signal);
-        self.mailbox().send_with(|waiting| waiting.retain(is_signal));
+        self.mailbox().send_with(|waiting, _| waiting.retain(is_signal));
     }
 
     /// Accepts connections until there is a notice, or until `deadline`.

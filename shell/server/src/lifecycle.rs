@@ -380,7 +380,7 @@ fn deliver_to(
             release_memory();
         }
         let mail = events.into_iter().map(|event| Mail::Input(Input::Disk(event)));
-        mailboxes[worker].send_with(|waiting| waiting.extend(mail));
+        mailboxes[worker].send_with(|waiting, _| waiting.extend(mail));
     }
 }
 

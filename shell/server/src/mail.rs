@@ -4,10 +4,12 @@ use std::time::Instant;
 
 use tallyport_connections::{Mover, spool::Progress};
 use tallyport_model::{
-    ClusterId, Envelope, NodeId,
+    ClusterId, NodeId,
     disk::ShardCuts,
     event::Event,
+    frame::Frame,
     request::{Answer, Request, Ticket},
+    transport::Handling,
 };
 use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
@@ -17,8 +19,8 @@ use crate::{
     peers::{AcceptedPeer, Carrier, Lane, Resolved},
 };
 
-/// With this much mail unread by a sibling, expendable envelopes are dropped; with the second, any
-/// envelope is. All other mail is bounded by its senders.
+/// With this many messages unread by a sibling, those that are not needed are dropped; with the second,
+/// any frame is. All other mail is bounded by its senders.
 pub const BUSY_MAILBOX: usize = 1 << 16;
 const FULL_MAILBOX: usize = 1 << 18;
 
@@ -28,10 +30,10 @@ pub enum Mail {
     Input(Input),
     /// A request from a client of another worker, which this one is to coordinate.
     Forwarded(Forwarded),
-    /// An envelope for a peer, on a lane that this worker owns.
-    Outgoing(Lane, Envelope),
-    /// An envelope of another lane, for a link that this worker holds.
-    Carried(Carrier, Box<Envelope>),
+    /// A frame for a peer, on a lane that this worker owns.
+    Outgoing(Lane, Frame),
+    /// A frame of another lane, for a link that this worker holds.
+    Carried(Carrier, Frame),
     /// A response from another worker or the authenticator, for a client of this worker.
     Response(Ticket, Box<Response>),
     /// A new connection.
@@ -63,19 +65,26 @@ pub enum Mail {
 }
 
 impl Mail {
-    pub fn is_worth_queueing_behind(&self, unread: usize) -> bool {
-        let envelope = match self {
-            Mail::Input(Input::Envelope(envelope)) | Mail::Outgoing(_, envelope) => envelope,
-            Mail::Carried(_, envelope) => envelope,
-            _ => return true,
-        };
-        unread < FULL_MAILBOX && !envelope.message.is_expendable()
+    fn frame(&mut self) -> Option<&mut Frame> {
+        match self {
+            Mail::Input(Input::Frame(frame))
+            | Mail::Outgoing(_, frame)
+            | Mail::Carried(_, frame) => Some(frame),
+            _ => None,
+        }
     }
-}
 
-impl Mail {
-    pub fn input(&self) -> Option<&Input> {
-        if let Mail::Input(input) = self { Some(input) } else { None }
+    /// How many messages it stands for.
+    pub fn weight(&mut self) -> usize {
+        self.frame().map_or(1, |frame| frame.record_count())
+    }
+
+    /// Drops what is not worth queueing in a busy mailbox, and says whether anything is left.
+    pub fn thin_out(&mut self, unread: usize) -> bool {
+        self.frame().is_none_or(|frame| {
+            unread < FULL_MAILBOX
+                && frame.retain(|record| record.handling.contains(Handling::NEEDED))
+        })
     }
 }
 

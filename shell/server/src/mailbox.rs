@@ -25,18 +25,21 @@ pub struct Mailbox<T> {
 
 struct State<T> {
     mail: Vec<T>,
+    /// What the senders that [count](Mailbox::send_with) their mail have counted.
+    weight: usize,
     asleep: bool,
 }
 
 impl<T> Mailbox<T> {
     pub fn send(&self, mail: T) {
-        self.send_with(|waiting| waiting.push(mail));
+        self.send_with(|waiting, _| waiting.push(mail));
     }
 
-    /// Lets `add` see what is waiting, and add to it.
-    pub fn send_with(&self, add: impl FnOnce(&mut Vec<T>)) {
+    /// Lets `add` add to what is waiting, and to its weight.
+    pub fn send_with(&self, add: impl FnOnce(&mut Vec<T>, &mut usize)) {
         let mut state = self.lock();
-        add(&mut state.mail);
+        let State { mail, weight, .. } = &mut *state;
+        add(mail, weight);
         let wake = std::mem::take(&mut state.asleep);
         drop(state);
         if wake {
@@ -59,7 +62,7 @@ impl<T> MailboxReceiver<T> {
     pub fn new() -> io::Result<MailboxReceiver<T>> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), MAIL)?;
-        let state = Mutex::new(State { mail: Vec::new(), asleep: false });
+        let state = Mutex::new(State { mail: Vec::new(), weight: 0, asleep: false });
         Ok(MailboxReceiver { poll, mailbox: Arc::new(Mailbox { state, waker }) })
     }
 
@@ -85,13 +88,15 @@ impl<T> MailboxReceiver<T> {
         }
 
         let mut state = self.mailbox.lock();
-        state.asleep = false;
+        (state.asleep, state.weight) = (false, 0);
         std::mem::swap(&mut state.mail, mail);
     }
 
     /// Collects mail, and neither waits nor looks at the sockets. `mail` must be empty.
     pub fn collect(&mut self, mail: &mut Vec<T>) {
-        std::mem::swap(&mut self.mailbox.lock().mail, mail);
+        let mut state = self.mailbox.lock();
+        state.weight = 0;
+        std::mem::swap(&mut state.mail, mail);
     }
 
     fn wait(&mut self, limit: Duration, events: &mut Events) -> io::Result<()> {

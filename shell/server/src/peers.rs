@@ -2,12 +2,12 @@
 //!
 //! Links open on demand and close when long idle, so a node pays only for the peers that it talks
 //! to. Each link is read at most once and written at most once a turn. Delivery is best effort:
-//! while a peer is unreachable its envelopes are dropped, and the core resends what still matters.
+//! while a peer is unreachable its frames are dropped, and the core resends what still matters.
 //!
 //! All of a node's redials are paid for from one [`DialBudget`], since they would otherwise keep a
 //! congested network congested.
 //!
-//! An envelope is assigned to one of the [`lanes`], waits in a [`link`]'s [`send_queue`], and travels
+//! A worker's frame is assigned to one of the [`lanes`], waits in a [`link`]'s [`send_queue`], and travels
 //! in a checksummed [`frame`]. Every link begins with a [`handshake`]. A lane whose link is in doubt also
 //! uses one of the [`carriers`].
 
@@ -43,7 +43,8 @@ use mio::{Registry, Token, event::Event, net::TcpStream};
 pub use names::resolve;
 use slab::Slab;
 use tallyport_model::{
-    Envelope, HashMap, Instant, NodeId,
+    HashMap, Instant, NodeId,
+    frame::{Frame, FramePool},
     health::PacketCount,
     transport::{DEFAULT_PACKET_RATE, TokenBucket},
     version::Version,
@@ -227,24 +228,29 @@ impl Peers {
         }
     }
 
-    /// Queues `envelope` until the next [`Peers::flush`].
-    pub fn send(&mut self, target: Target, lane: Lane, envelope: &Envelope, now: Instant) {
+    /// Queues `frame` until the next [`Peers::flush`], and gives it back if its buffer is not kept.
+    pub fn send(
+        &mut self,
+        target: Target,
+        lane: Lane,
+        frame: Frame,
+        now: Instant,
+    ) -> Option<Frame> {
         let route = (target, lane);
-        if let Some(key) = self.routes.get(&route).copied().or_else(|| self.dial(route, now)) {
-            self.links[key].send(envelope, &self.address_book, now);
-            self.list_to_flush(key);
-        }
+        let key = self.routes.get(&route).copied().or_else(|| self.dial(route, now))?;
+        self.list_to_flush(key);
+        self.links[key].send(frame, &self.address_book, now)
     }
 
-    /// The link on which `envelope` must be sent as well, if that of its own lane is in doubt.
+    /// The link on which `frame` must be sent as well, if that of its own lane is in doubt.
     #[inline]
-    pub fn carrier(&self, lane: Lane, envelope: &Envelope, now: Instant) -> Option<Carrier> {
+    pub fn carrier(&self, lane: Lane, frame: &Frame, now: Instant) -> Option<Carrier> {
         // A direct ping borrows nothing, so the link counts as broken and a relay is preferred.
-        if self.doubts.is_empty() || lane == Lane::PING && envelope.relay.is_none() {
+        if self.doubts.is_empty() || lane == Lane::PING && !frame.is_relayed() {
             return None;
         }
-        let doubt = self.doubts.get(&envelope.next_hop())?;
-        let route = (Target::Node(envelope.next_hop()), lane);
+        let doubt = self.doubts.get(&frame.next_hop())?;
+        let route = (Target::Node(frame.next_hop()), lane);
         let is_trusted = |link: &Link| match link.peer {
             Some(_) => link.last_heard >= doubt.since,
             None => now - link.last_heard < CHECK_INTERVAL && !self.backoffs.contains_key(&route.0),
@@ -253,11 +259,11 @@ impl Peers {
         doubt.carrier.filter(|_| !own.is_some_and(is_trusted))
     }
 
-    /// Queues `envelope` on a carrier that this worker holds, unless that has closed.
-    pub fn carry(&mut self, Carrier { key, .. }: Carrier, envelope: &Envelope, now: Instant) {
-        let link = self.links.get_mut(key).filter(|link| link.peer == Some(envelope.next_hop()));
+    /// Queues `frame` on a carrier that this worker holds, unless that has closed.
+    pub fn carry(&mut self, Carrier { key, .. }: Carrier, frame: Frame, now: Instant) {
+        let link = self.links.get_mut(key).filter(|link| link.peer == Some(frame.next_hop()));
         if let Some(link) = link {
-            link.send(envelope, &self.address_book, now);
+            link.send(frame, &self.address_book, now);
             self.list_to_flush(key);
         }
     }
@@ -316,7 +322,7 @@ impl Peers {
         self.exits.pop()
     }
 
-    /// Whether part of a [bulk](Envelope::is_bulk) message has been written since this was last asked.
+    /// Whether part of a [bulk](Frame::is_bulk) message has been written since this was last asked.
     pub fn take_sent_bulk(&mut self) -> bool {
         std::mem::take(&mut self.sent_bulk)
     }
@@ -348,8 +354,13 @@ impl Peers {
         }
     }
 
-    /// Reads once from each link that has something.
-    pub fn read(&mut self, scratch: &mut [u8], now: Instant, mut deliver: impl FnMut(Envelope)) {
+    /// Reads once from each link that has something, and adds the frames to `arrived`.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        now: Instant,
+        (arrived, pool): (&mut Vec<Frame>, &mut FramePool),
+    ) {
         let listed = self.to_read.len();
         for position in 0..listed {
             let key = self.to_read[position];
@@ -358,7 +369,7 @@ impl Peers {
             };
             link.listed_to_read = false;
             let was_greeted = link.peer.is_some();
-            match link.read(scratch, &self.address_book, now, &mut deliver) {
+            match link.read(scratch, &self.address_book, now, (arrived, pool)) {
                 Err(error) => self.close(key, error, now),
                 Ok(more) => {
                     if !was_greeted {

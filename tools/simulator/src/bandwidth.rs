@@ -4,9 +4,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Envelope, GroupId, coverage, transport::QueueLimits};
+use tallyport_model::{
+    GroupId, coverage,
+    transport::{Handling, QueueLimits},
+};
 
-use crate::rng::Time;
+use crate::{network::Piece, rng::Time};
 
 /// The speed of a link in one direction, and the limits of the queue in front of it.
 #[derive(Debug, Clone, Copy)]
@@ -62,24 +65,23 @@ impl LinkQueue {
     /// Queues a message and returns when its last byte leaves, unless it is dropped.
     pub fn enqueue(
         &mut self,
-        envelope: &Envelope,
-        encoded: &[u8],
+        Piece { frame, bytes, .. }: &Piece,
         capacity: Capacity,
         now: Time,
     ) -> Option<Time> {
-        let duration = capacity.time_for(encoded.len());
-        if envelope.message.is_control() {
+        let duration = capacity.time_for(*bytes);
+        if frame.handling().contains(Handling::CONTROL) {
             return Some(now);
         }
         while self.large.pop_front_if(|message| message.leaves <= now).is_some() {}
-        let append_stream = envelope.append_stream();
-        let is_large = encoded.len() > capacity.limits.large_message
+        let append_stream = frame.records().find_map(|record| record.append_stream());
+        let is_large = *bytes > capacity.limits.large_message
             || append_stream.is_some()
                 && self.large.iter().any(|message| message.append_stream == append_stream);
         let large_until = self.large.back().map_or(now, |message| message.leaves);
         let backlog =
             capacity.bytes_in(if is_large { large_until } else { self.small_until } - now);
-        if !capacity.limits.admits(&envelope.message, backlog) {
+        if !capacity.limits.admits(frame.handling(), backlog) {
             coverage::reached("network: a send queue is full");
             return None;
         }
@@ -89,7 +91,7 @@ impl LinkQueue {
             self.small_until = self.small_until.max(now) + duration * share;
             return Some(self.small_until);
         }
-        let fingerprint = envelope.fingerprint(encoded);
+        let fingerprint = frame.fingerprint();
         if self.large.iter().any(|message| message.fingerprint == fingerprint) {
             coverage::reached("network: a resend finds the original still queued");
             return None;

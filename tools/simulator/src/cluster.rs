@@ -11,9 +11,10 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, Envelope, GroupId, Message, NodeId, Threshold, Timestamp, codec,
+    Blob, Envelope, GroupId, Message, NodeId, Threshold, Timestamp,
     disk::{DiskCondition, DiskEvent, DiskOp, DiskRequest, EntryKind},
     event::Event,
+    frame::{Frame, Stamp},
     last_run::RebootTicket,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Role, ShardMap},
     protocol::{Refusal, ToCoordinator},
@@ -31,7 +32,7 @@ use crate::{
     disk::{Contents, Disk, DiskProfile},
     history::History,
     machine::{LocalClock, Machine, Process, Thread},
-    network::{Kind, Network},
+    network::{Kind, Network, Piece},
     promise::{Verdict, ensure},
     rng::{SeededRng, Time, wall_time},
     setup::{Setup, client_address, peer_address},
@@ -64,7 +65,7 @@ pub struct Packet {
     to: usize,
     /// Without one, it is for whichever node has the address.
     node: Option<NodeId>,
-    bytes: Vec<u8>,
+    frame: Frame,
     sync_counts: Vec<(NodeId, u64)>,
 }
 
@@ -532,7 +533,7 @@ impl Cluster {
         self.now + TURN + self.rng.up_to(self.setup.wake_up)
     }
 
-    fn deliver(&mut self, Packet { from, to, node, bytes, sync_counts }: Packet) {
+    fn deliver(&mut self, Packet { from, to, node, mut frame, sync_counts }: Packet) {
         let turn = self.soon();
         let machine = &mut self.machines[to];
         let Some(process) = &mut machine.process else { return };
@@ -540,39 +541,38 @@ impl Cluster {
             return;
         }
         machine.disk.hear(&sync_counts, self.now);
-        self.trace.absorb((self.now, from, to, &bytes));
-        let mut envelope: Envelope = codec::decode(&bytes).expect("what was encoded decodes");
+        self.trace.absorb((self.now, from, to, frame.as_bytes()));
         if self.network.storm.as_ref().is_some_and(|storm| storm.hides_clocks) {
-            envelope.clock = Timestamp(0);
+            frame.set_stamp(&Stamp { clock: Timestamp(0), ..frame.stamp() });
         }
-        let (source, target) = (envelope.from.endpoint, envelope.to.endpoint);
-        say!(self, "m{to} {target:?} <- m{from} {source:?} {:?}", envelope.message);
-        match &envelope.relay {
-            None => _ = process.callers.insert(envelope.from.node, from),
-            Some(path) => {
-                // A real node learns the address of whichever node has connected to it.
-                let last_relay = path.relays[..usize::from(path.forwarded)].last();
-                process.callers.insert(last_relay.copied().unwrap_or(envelope.from.node), from);
-                say!(self, "    from {:?} to {:?} by {path:?}", envelope.from, envelope.to)
-            }
+        let (route, path) = (frame.route(), frame.relay_path());
+        say!(self, "m{to} <- m{from} {}", describe(&frame));
+        if frame.is_relayed() {
+            say!(self, "    from {:?} to {:?} by {path:?}", route.from, route.to)
         }
-        process.post(process.owner(target), Input::Envelope(envelope), turn);
+        // A real node learns the address of whichever node has connected to it.
+        let last_relay = path.relays[..usize::from(path.forwarded)].last();
+        process.callers.insert(last_relay.copied().unwrap_or(route.from.node), from);
+        frame.deal(machine.node, process.workers(), |worker, frame| {
+            process.post(worker, Input::Frame(frame), turn)
+        });
     }
 
-    fn send(
+    fn send(&mut self, from: usize, to: usize, node: Option<NodeId>, frame: &Frame) -> Verdict {
+        Piece::cut(frame).iter().try_for_each(|piece| self.send_piece(from, to, node, piece))
+    }
+
+    fn send_piece(
         &mut self,
         from: usize,
         to: usize,
         node: Option<NodeId>,
-        envelope: &Envelope,
+        piece: &Piece,
     ) -> Verdict {
+        let &Piece { ref frame, ref envelope, bytes: size } = piece;
         let kind = self.observe(from, to, envelope);
-        let bytes = codec::encode(envelope);
-        let size = bytes.len();
         ensure!(size <= self.network.max_message, Recovers, "m{from} sends {size} bytes: {kind:?}");
-        if let Some(process) =
-            self.machines[from].process.as_mut().filter(|_| envelope.is_bulk(size))
-        {
+        if let Some(process) = self.machines[from].process.as_mut().filter(|_| frame.is_bulk()) {
             let owner = usize::from(process.owner(envelope.from.endpoint));
             process.threads[owner].worker.note_bulk_transfer();
         }
@@ -584,9 +584,8 @@ impl Cluster {
         if let Some(metered) = &mut self.network.metered {
             metered.send(
                 (from, to),
-                envelope,
-                size,
-                Packet { from, to, node, bytes, sync_counts },
+                piece,
+                Packet { from, to, node, frame: frame.clone(), sync_counts },
                 self.now,
             );
             return Ok(());
@@ -595,22 +594,23 @@ impl Cluster {
             && !matches!(envelope.message, Message::Link(_))
         {
             // A real connection would stall, and the server would say so.
-            self.post(from, 0, Input::Stalled(envelope.next_hop()));
+            self.post(from, 0, Input::Stalled(frame.next_hop()));
         }
-        let arrivals = self.network.carry((from, to), envelope, &bytes, self.now);
+        let arrivals = self.network.carry((from, to), piece, self.now);
         for arrival in arrivals.into_iter().flatten() {
             self.serial += 1;
             let packet =
-                Packet { from, to, node, bytes: bytes.clone(), sync_counts: sync_counts.clone() };
+                Packet { from, to, node, frame: frame.clone(), sync_counts: sync_counts.clone() };
             self.packets.insert((arrival, self.serial), packet);
         }
         Ok(())
     }
 
-    fn observe_within(&mut self, index: usize, envelope: &Envelope) {
-        let (source, target) = (envelope.from.endpoint, envelope.to.endpoint);
-        say!(self, "m{index} {target:?} <- m{index} {source:?} {:?}", envelope.message);
-        self.observe(index, index, envelope);
+    fn observe_within(&mut self, index: usize, frame: &Frame) {
+        say!(self, "m{index} <- m{index} {}", describe(frame));
+        for envelope in frame.envelopes() {
+            self.observe(index, index, &envelope);
+        }
     }
 
     fn observe(&mut self, from: usize, to: usize, envelope: &Envelope) -> Kind {
@@ -630,6 +630,12 @@ impl Cluster {
         }
         kind
     }
+}
+
+fn describe(frame: &Frame) -> String {
+    let line =
+        |it: Envelope| format!("{:?} <- {:?} {:?}", it.to.endpoint, it.from.endpoint, it.message);
+    frame.envelopes().map(line).collect::<Vec<_>>().join("\n    and ")
 }
 
 /// A checkpoint holds committed entries only, so the transaction records in it are facts. An append

@@ -35,6 +35,11 @@ impl TurnCost {
         self.add(price)
     }
 
+    /// Adds what the core has done since the last input.
+    pub fn charge_counted_work(&mut self) {
+        self.add(0);
+    }
+
     /// The length of the whole turn.
     pub fn end(mut self, effects: &[Effect]) -> Duration {
         self.add(effects.iter().map(price_of_effect).sum());
@@ -65,7 +70,7 @@ fn price_of(work: CpuCost) -> u64 {
 fn price_of_input(input: &Input) -> u64 {
     match input {
         Input::Request(..) => CLIENT_MESSAGE,
-        Input::Envelope(_) => PEER_MESSAGE,
+        Input::Frame(frame) => PEER_MESSAGE * frame.record_count() as u64,
         _ => ANYTHING_ELSE,
     }
 }
@@ -73,7 +78,9 @@ fn price_of_input(input: &Input) -> u64 {
 fn price_of_effect(effect: &Effect) -> u64 {
     match effect {
         Effect::Answer(..) => CLIENT_MESSAGE,
-        Effect::Send(_) | Effect::SendToAddress(..) | Effect::Delivered(_) => PEER_MESSAGE,
+        Effect::Send(frame) | Effect::SendToAddress(_, frame) | Effect::Delivered(frame) => {
+            PEER_MESSAGE * frame.record_count() as u64
+        }
         Effect::Joined(_) => 0,
         Effect::Disk(_) => DISK_REQUEST,
         _ => ANYTHING_ELSE,

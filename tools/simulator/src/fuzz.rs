@@ -10,6 +10,8 @@ mod node;
 use tallyport_model::{
     Address, Blob, Endpoint, Envelope, GroupId, Message, NodeId, codec,
     disk::{Applied, Entry, ReplicaRecord},
+    frame::{Frame, Stamp},
+    link::RelayPath,
     request::Request,
     rows::{Changes, Row},
 };
@@ -39,7 +41,8 @@ const CLAUSES: [&str; 10] = [
 /// Runs the case that these bytes encode. The first of them says who misbehaves.
 pub fn fuzz(input: &[u8]) {
     let (choices, node) = (&mut Choices(input), &mut Node::formed());
-    let mischief = choices.pick(&[client, forge_for_shards, forge_anything, spoil_disk]);
+    let mischief =
+        choices.pick(&[client, forge_for_shards, forge_anything, spoil_disk, spoil_frame]);
     while !choices.0.is_empty() {
         match choices.below(8) {
             0 => node.pass(millis(choices.pick(&[0, 1, 1, 30, 400, 3500]))),
@@ -85,8 +88,20 @@ fn forge_for_shards(node: &mut Node, choices: &mut Choices) {
 fn forge_anything(node: &mut Node, choices: &mut Choices) {
     let group = Endpoint::Group(choices.pick(&[GroupId(0), GroupId(1), GroupId::MAP]));
     let (place, message) = match choices.below(10) {
-        0 => return codec::decode(choices.bytes(200)).into_iter().for_each(|it| node.deliver(it)),
-        1 => return node.specimens.forge(choices).into_iter().for_each(|it| node.deliver(it)),
+        0 => return spoil_frame(node, choices),
+        1 => {
+            let Some((from, to, message)) = node.specimens.forge(choices) else { return };
+            let Some((clock, wall, probe, pressure, users_edition, history, shards)) =
+                node.specimens.forge(choices)
+            else {
+                return;
+            };
+            let stamp = Stamp { clock, wall, probe, pressure, users_edition, history, shards };
+            let mut frame = Envelope { from, to, stamp, message }.to_frame();
+            let relays = (0..choices.below(4)).map(|_| choices.pick(&[HERE, NodeId(2)])).collect();
+            frame.set_relay_path(&RelayPath::through(relays));
+            return node.deliver(frame);
+        }
         2..4 => (group, node.specimens.forge(choices).map(Message::Replication)),
         8 => (group, node.specimens.forge(choices).map(Message::LeaderTransfer)),
         9 => (Endpoint::Agent, node.specimens.forge(choices).map(Message::Link)),
@@ -104,8 +119,20 @@ fn deliver(
 ) {
     let from = Address { node: choices.pick(&[HERE, NodeId(2)]), endpoint: from };
     if let (Some(clock), Some(message)) = (node.specimens.forge(choices), it) {
-        node.deliver(Envelope::new(from, Address { node: HERE, endpoint: to }, clock, message));
+        node.deliver(
+            Envelope::new(from, Address { node: HERE, endpoint: to }, clock, message).to_frame(),
+        );
     }
+}
+
+/// Garbles a real frame, as if the checksums had missed it.
+fn spoil_frame(node: &mut Node, choices: &mut Choices) {
+    let mut bytes = node.last_frame.clone();
+    for _ in 0..=choices.below(3) {
+        let at = (choices.below(256) << 8 | choices.below(256)) % bytes.len();
+        bytes[at] = choices.pick(&[0, 1, 2, 0x40, 0x7f, 0xff, bytes[at].wrapping_add(1)]);
+    }
+    Frame::from_bytes(bytes).into_iter().for_each(|frame| node.deliver(frame));
 }
 
 /// Restarts the node with a row or its record garbled, as if the checksums had missed it.

@@ -8,9 +8,10 @@ use std::{
 
 use tallyport_model::{
     Endpoint, Envelope, GroupId, Message,
+    frame::{Frame, Stamp},
     protocol::{ToCoordinator, ToShard},
     split,
-    transport::MAX_DEFERRAL,
+    transport::{Handling, MAX_DEFERRAL},
     wall_time,
 };
 
@@ -19,6 +20,29 @@ use crate::{
     measure::metered_network::MeteredNetwork,
     rng::{SeededRng, Time, millis, seconds},
 };
+
+/// One message of a frame, in a frame of its own, so that the network can treat each differently.
+pub struct Piece {
+    pub frame: Frame,
+    pub envelope: Envelope,
+    /// Its share of the whole frame's bytes. The first piece pays for the head.
+    pub bytes: usize,
+}
+
+impl Piece {
+    pub fn cut(whole: &Frame) -> Vec<Piece> {
+        let mut head = whole.size() - whole.records().map(|record| record.size()).sum::<usize>();
+        let mut stamp = whole.stamp();
+        let pieces = whole.records().map(|record| {
+            let mut frame = whole.with_records([record]);
+            frame.set_stamp(&stamp);
+            stamp = Stamp { probe: None, ..stamp };
+            let envelope = frame.envelopes().next().expect("what was encoded decodes");
+            Piece { frame, envelope, bytes: std::mem::take(&mut head) + record.size() }
+        });
+        pieces.collect()
+    }
+}
 
 /// What a message is about. A storm can single a kind out, and a fault can lie in wait for one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -103,7 +127,7 @@ pub struct Storm {
     lateness: Duration,
     /// Every message of these kinds is lost.
     lost: &'static [Kind],
-    /// Envelopes arrive without the sender's clock. It keeps nodes so well in step that it would
+    /// Frames arrive without the sender's clock. It keeps nodes so well in step that it would
     /// hide a broken read-timestamp bound, and safety must never depend on it.
     pub hides_clocks: bool,
     /// What every link is slowed to, in place of [`Network::capacity`].
@@ -268,10 +292,10 @@ impl Network {
     pub fn carry(
         &mut self,
         (from, to): (usize, usize),
-        envelope: &Envelope,
-        encoded: &[u8],
+        piece: &Piece,
         now: Time,
     ) -> [Option<Time>; 2] {
+        let envelope = &piece.envelope;
         self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
         self.time_questions[from] += u64::from(matches!(
             envelope.message,
@@ -284,7 +308,7 @@ impl Network {
         };
         if self.cuts.contains(&(from, to))
             || self.isolated_replicas.iter().any(isolates)
-            || self.is_too_large((from, to), encoded.len())
+            || self.is_too_large((from, to), piece.bytes)
             || self.blocked.contains(&(to, Kind::of(&envelope.message)))
         {
             return [None; 2];
@@ -295,7 +319,7 @@ impl Network {
             Some(Impairment::Narrow(capacity)) => capacity,
             _ => congestion.unwrap_or(self.capacity),
         };
-        let Some(leaves) = self.queues[from][to].enqueue(envelope, encoded, capacity, now) else {
+        let Some(leaves) = self.queues[from][to].enqueue(piece, capacity, now) else {
             return [None; 2];
         };
         let cap = self.packet_cap.filter(|cap| from % cap.hosts != to % cap.hosts);
@@ -304,7 +328,7 @@ impl Network {
         }) else {
             return [None; 2];
         };
-        self.bytes_carried += encoded.len() as u64;
+        self.bytes_carried += piece.bytes as u64;
         let link = &mut self.busy_until[from][to];
         // What is sent in one turn travels in one packet.
         if *link < now + self.latency / 4 {
@@ -319,7 +343,7 @@ impl Network {
         if let Some(Impairment::Delay(delay)) = impairment {
             prompt = prompt + delay;
         }
-        if envelope.message.is_deferrable() {
+        if !piece.frame.handling().contains(Handling::URGENT) {
             prompt = prompt + self.rng.up_to(MAX_DEFERRAL);
         }
         let rng = &mut self.rng;

@@ -16,19 +16,6 @@ pub fn serialize<S: Serializer>(number: &u64, serializer: S) -> Result<S::Ok, S:
     }
 }
 
-/// The same, but read as a word too. It is not for stored types, whose golden samples are drawn from
-/// the way in which they are read.
-pub mod wire {
-    use serde::{Deserialize, Deserializer};
-
-    pub use super::serialize;
-
-    #[inline]
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-        f64::deserialize(deserializer).map(f64::to_bits)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use serde::{Deserialize, Serialize};
@@ -36,7 +23,7 @@ mod tests {
     use crate::codec;
 
     #[derive(Serialize, Deserialize)]
-    struct Word(#[serde(with = "super::wire")] u64);
+    struct Word(#[serde(with = "super")] u64);
 
     #[test]
     fn the_bits_of_every_kind_of_float_are_kept() {

@@ -1,11 +1,11 @@
-//! Addresses, and the envelope that carries a message from one to another.
+//! Addresses, the messages of all protocols, and one message with its addresses.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, NodeId, Pressure, Probe, Timestamp, health, leader_transfer,
-    link::{self, RelayPath},
-    placement,
+    GroupId, NodeId, Timestamp,
+    frame::{Frame, OpenFrame, Route, Stamp, WorkerId},
+    health, leader_transfer, link, placement,
     protocol::{ToCoordinator, ToShard},
     pubsub, replication, sync_clock, wall_time,
 };
@@ -19,19 +19,6 @@ pub struct Address {
     pub endpoint: Endpoint,
 }
 
-/// An address as an envelope encodes it. A node's ID is random, so a varint would save one byte at most.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Address")]
-struct FixedAddress {
-    #[serde(with = "FixedNodeId")]
-    node: NodeId,
-    endpoint: Endpoint,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "NodeId")]
-struct FixedNodeId(#[serde(with = "crate::codec::fixed::wire")] u64);
-
 /// Something inside a node that takes messages.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Endpoint {
@@ -44,73 +31,77 @@ pub enum Endpoint {
 }
 
 impl Endpoint {
+    /// In a record, the coordinators' numbers begin here. Those of shards are lower.
+    const FIRST_COORDINATOR: u16 = 0x8000;
+    const AGENT: u16 = GroupId::MAP.0 - 1;
+
     /// Which of a node's `workers` owns this endpoint.
+    #[inline]
     pub fn worker(self, workers: u16) -> u16 {
         match self {
             Endpoint::Agent | Endpoint::Group(GroupId::MAP) => 0,
             Endpoint::Group(GroupId(number)) | Endpoint::Coordinator(number) => number % workers,
         }
     }
-}
 
-/// A message with its addresses. It may be lost, delayed, reordered or delivered twice.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Envelope {
-    /// The sender, to which any reply goes.
-    #[serde(with = "FixedAddress")]
-    pub from: Address,
-    /// The final receiver, even if the envelope is being relayed.
-    #[serde(with = "FixedAddress")]
-    pub to: Address,
-    /// The sender's clock, which keeps the receiver's in step.
-    pub clock: Timestamp,
-    /// The sender's own wall clock, which shows a receiver that it may have slept, and the latest time
-    /// that a script has been told. They are [packed together](crate::told_time::SentTimes).
-    #[serde(with = "crate::codec::fixed::wire")]
-    pub wall: u64,
-    /// Times the round trip between the two nodes. A busy link's envelopes seldom have one.
-    pub probe: Option<Probe>,
-    /// The pressure of the worker that sent it. It is set only on a message for a coordinator.
-    pub pressure: Pressure,
-    /// The contents.
-    pub message: Message,
-    /// The path to take, which is set only while the direct link between the two nodes is broken.
-    pub relay: Option<Box<RelayPath>>,
-    /// The edition of the users that the sending worker enforces.
-    pub users_edition: u64,
-    /// The history that the sending worker is in.
-    pub history: placement::HistoryId,
-    /// How many shards the sending worker routes by, which names one division of the slots.
-    pub shards: u16,
-}
-
-#[cfg(test)]
-tallyport_golden::sent_types!(Envelope);
-
-impl Envelope {
-    /// An envelope that takes the direct link.
-    pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
-        let (wall, pressure, users_edition) = (0, Pressure(0), 0);
-        let history = placement::HistoryId::NONE;
-        Envelope {
-            from,
-            to,
-            clock,
-            wall,
-            probe: None,
-            pressure,
-            message,
-            relay: None,
-            users_edition,
-            history,
-            shards: 0,
+    #[inline(always)]
+    pub(crate) fn to_bits(self) -> u16 {
+        match self {
+            Endpoint::Group(group) => group.0,
+            Endpoint::Coordinator(number) => Endpoint::FIRST_COORDINATOR | number,
+            Endpoint::Agent => Endpoint::AGENT,
         }
     }
 
-    /// The node that the envelope must be carried to next: a relay, or its receiver.
-    #[inline]
-    pub fn next_hop(&self) -> NodeId {
-        self.relay.as_ref().and_then(|path| path.next_relay()).unwrap_or(self.to.node)
+    #[inline(always)]
+    pub(crate) fn from_bits(bits: u16) -> Endpoint {
+        match bits {
+            Endpoint::FIRST_COORDINATOR..Endpoint::AGENT => {
+                Endpoint::Coordinator(bits - Endpoint::FIRST_COORDINATOR)
+            }
+            Endpoint::AGENT => Endpoint::Agent,
+            _ => Endpoint::Group(GroupId(bits)),
+        }
+    }
+}
+
+/// One message of a [`Frame`], decoded. Only tests and observers see messages in this form.
+#[derive(Debug, Clone)]
+pub struct Envelope {
+    /// The sender, to which any reply goes.
+    pub from: Address,
+    /// The receiver.
+    pub to: Address,
+    /// The stamp of its frame.
+    pub stamp: Stamp,
+    /// The contents.
+    pub message: Message,
+}
+
+impl Envelope {
+    /// A message from a worker of which only the clock is known.
+    pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
+        Envelope { from, to, stamp: Stamp { clock, ..Stamp::default() }, message }
+    }
+
+    /// A frame of this message alone. It does not say how many workers either node has.
+    pub fn to_frame(&self) -> Frame {
+        let [from, to] = [self.from, self.to].map(|it| WorkerId { node: it.node, index: 0, of: 0 });
+        let mut open = OpenFrame::new(Route { from, to }, Vec::new());
+        open.push(self.from.endpoint, self.to.endpoint, &self.message);
+        open.seal(&self.stamp)
+    }
+}
+
+impl Frame {
+    /// Those of its messages that can be decoded.
+    pub fn envelopes(&self) -> impl Iterator<Item = Envelope> {
+        let (route, stamp) = (self.route(), self.stamp());
+        self.records().filter_map(move |record| {
+            let from = Address { node: route.from.node, endpoint: record.from };
+            let to = Address { node: route.to.node, endpoint: record.to };
+            Some(Envelope { from, to, stamp, message: record.message().ok()? })
+        })
     }
 }
 
@@ -139,14 +130,14 @@ pub enum Message {
     PubSub(Box<pubsub::Message>),
 }
 
-impl Envelope {
-    /// The latest timestamp to which it could raise its receiver's clock.
+impl Message {
+    /// The latest timestamp in it to which it could raise its receiver's clock.
     #[inline]
     pub fn latest_timestamp(&self) -> Timestamp {
-        match &self.message {
-            Message::Shard(message) => self.clock.max(message.latest_timestamp()),
-            Message::Coordinator(message) => self.clock.max(message.latest_timestamp()),
-            _ => self.clock,
+        match self {
+            Message::Shard(message) => message.latest_timestamp(),
+            Message::Coordinator(message) => message.latest_timestamp(),
+            _ => Timestamp(0),
         }
     }
 }

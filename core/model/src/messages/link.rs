@@ -44,12 +44,12 @@ pub enum Purpose {
     },
 }
 
-/// The nodes that an envelope passes through. Its sender chooses them all, so it cannot loop.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// The nodes that a frame passes through. Its sender chooses them all, so it cannot loop.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RelayPath {
     /// In order from the sender to the receiver, neither of which is listed.
     pub relays: Vec<NodeId>,
-    /// How many of the relays have forwarded the envelope so far.
+    /// How many of the relays have forwarded the frame so far.
     pub forwarded: u8,
 }
 
@@ -57,12 +57,12 @@ impl RelayPath {
     /// No path has more relays than this.
     pub const MAX_RELAYS: usize = 3;
 
-    /// A path on which no relay has yet forwarded the envelope.
-    pub fn through(relays: Vec<NodeId>) -> Box<RelayPath> {
-        Box::new(RelayPath { relays, forwarded: 0 })
+    /// A path on which no relay has yet forwarded the frame.
+    pub fn through(relays: Vec<NodeId>) -> RelayPath {
+        RelayPath { relays, forwarded: 0 }
     }
 
-    /// The relay that has yet to forward the envelope, if there is one.
+    /// The relay that has yet to forward the frame, if there is one.
     pub fn next_relay(&self) -> Option<NodeId> {
         self.relays.get(usize::from(self.forwarded)).copied()
     }

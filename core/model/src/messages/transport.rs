@@ -2,24 +2,24 @@
 //! simulator's network both follow them, so that the simulator delays and drops what the server
 //! would.
 //!
-//! - [Control messages](Message::is_control) travel on a connection of their own, so no amount of
+//! - [Control messages](Handling::CONTROL) travel on a connection of their own, so no amount of
 //!   data can delay them.
-//! - On the data connection, small messages overtake large ones. Only a Raft group's
-//!   [appends](Envelope::append_stream) always stay in order.
+//! - On the data connection, small frames overtake large ones. Only a Raft group's
+//!   [appends](Handling::APPEND) always stay in order. A large frame has one message.
 //! - A large message is dropped while a copy of it is still queued, and any message is dropped when
 //!   its queue is [full](QueueLimits::admits). None is ever dropped for its own size.
 //! - A busy link's writes are [spaced out](WritePacer), so that each packet carries more messages.
-//!   A [deferrable](Message::is_deferrable) message waits for a packet that is sent anyway.
+//!   A message that is not [urgent](Handling::URGENT) waits for a packet that is sent anyway.
+
+mod handling;
 
 use std::time::Duration;
 
-use crate::{
-    Endpoint, Envelope, GroupId, Instant, Message,
-    control::ControlResponse,
-    health,
-    protocol::{RequestId, ToCoordinator, ToShard},
-    replication::Body,
-};
+pub use self::handling::Handling;
+use crate::{Endpoint, GroupId, Instant, frame::Frame, records::Record};
+
+/// The body of a page of history begins with its variant and the ID of its query.
+const QUERY_BYTES: usize = 17;
 
 /// Twice the size at which a leader cuts an append.
 const BULK_MESSAGE: usize = 512 << 10;
@@ -57,7 +57,7 @@ pub fn patience(nodes: usize) -> Duration {
 pub struct QueueLimits {
     /// A message of more bytes than this is large.
     pub large_message: usize,
-    /// With this many bytes unsent, [expendable](Message::is_expendable) messages are dropped.
+    /// With this many bytes unsent, messages that are not [needed](Handling::NEEDED) are dropped.
     pub busy_backlog: usize,
     /// With this many bytes unsent, all messages are dropped.
     pub full_backlog: usize,
@@ -68,9 +68,23 @@ impl QueueLimits {
     pub const SERVER: QueueLimits =
         QueueLimits { large_message: 128 << 10, busy_backlog: 8 << 20, full_backlog: 64 << 20 };
 
-    /// Whether `message` may be queued behind `backlog` unsent bytes.
-    pub fn admits(&self, message: &Message, backlog: usize) -> bool {
-        backlog < self.busy_backlog || backlog < self.full_backlog && !message.is_expendable()
+    /// Whether a message may be queued behind `backlog` unsent bytes.
+    pub fn admits(&self, handling: Handling, backlog: usize) -> bool {
+        backlog < self.busy_backlog
+            || backlog < self.full_backlog && handling.contains(Handling::NEEDED)
+    }
+
+    /// What may be queued of `frame` behind that much.
+    #[inline]
+    pub fn admit(&self, frame: Frame, backlog: usize) -> Option<Frame> {
+        if backlog < self.busy_backlog {
+            return Some(frame);
+        }
+        match frame.record_count() {
+            _ if !self.admits(frame.handling(), backlog) => None,
+            1 => Some(frame),
+            _ => frame.select(|record| self.admits(record.handling, backlog)),
+        }
     }
 }
 
@@ -131,15 +145,15 @@ pub struct WritePacer {
     reserved_until: Instant,
     /// Whether there is a Raft message among what is unsent.
     carries_raft: bool,
-    /// While all that is unsent is [deferrable](Message::is_deferrable), until when it may wait.
+    /// While nothing that is unsent is [urgent](Handling::URGENT), until when it may wait.
     deferred_until: Option<Instant>,
 }
 
 impl WritePacer {
-    /// Notes a message that is about to be queued, on a link that has or has not anything unsent.
-    pub fn note_message(&mut self, message: &Message, has_backlog: bool, now: Instant) {
-        self.carries_raft |= matches!(message, Message::Replication(_));
-        if !message.is_deferrable() {
+    /// Notes a frame that is about to be queued, on a link that has or has not anything unsent.
+    pub fn note_frame(&mut self, handling: Handling, has_backlog: bool, now: Instant) {
+        self.carries_raft |= handling.contains(Handling::RAFT);
+        if handling.contains(Handling::URGENT) {
             self.deferred_until = None;
         } else if !has_backlog {
             self.deferred_until = Some(now + MAX_DEFERRAL);
@@ -171,59 +185,10 @@ impl WritePacer {
     }
 }
 
-impl Message {
-    /// Whether delaying this message could make a healthy node look dead. All such messages are
-    /// small, and a node sends only a few a second for each Raft group.
-    pub fn is_control(&self) -> bool {
-        match self {
-            Message::Replication(message) => matches!(
-                message.body,
-                Body::Heartbeat { .. }
-                    | Body::HeartbeatResponse
-                    | Body::RequestVote { .. }
-                    | Body::VoteResponse { .. }
-                    | Body::TimeoutNow
-                    | Body::Superseded
-                    | Body::Announce { .. }
-                    | Body::Announced { .. }
-                    | Body::RecoveryRequest { .. }
-                    | Body::RecoveryResponse { .. }
-            ),
-            Message::Link(_) | Message::WallTime(_) => true,
-            Message::Health(message) => matches!(**message, health::Message::SuspicionReport(_)),
-            _ => false,
-        }
-    }
-
-    /// Whether no request waits for this message, so that it is worth no packet of its own.
-    pub fn is_deferrable(&self) -> bool {
-        matches!(self, Message::Shard(ToShard::Resolved { .. }))
-    }
-
-    /// Whether dropping this message leaves nothing half done: its coordinator just tries again.
-    pub fn is_expendable(&self) -> bool {
-        match self {
-            Message::Shard(
-                ToShard::Prepare { .. }
-                | ToShard::Read { .. }
-                | ToShard::ReadBatch { .. }
-                | ToShard::LeaderAckRequest { .. }
-                | ToShard::KeyScan { .. },
-            ) => true,
-            // A slow link makes its reads be sent again, and each copy of a reply may be megabytes.
-            Message::Coordinator(ToCoordinator::Read { .. } | ToCoordinator::ReadBatch { .. }) => {
-                true
-            }
-            Message::PubSub(_) => true,
-            Message::Shard(ToShard::Decide(decide)) => decide.participants.is_empty(),
-            _ => false,
-        }
-    }
-}
-
-impl ToShard {
+impl crate::protocol::ToShard {
     /// Whether it asks for work on a client's behalf, as opposed to finishing or undoing some.
     pub fn needs_rights(&self) -> bool {
+        use crate::protocol::ToShard;
         matches!(
             self,
             ToShard::Prepare { .. }
@@ -237,59 +202,47 @@ impl ToShard {
     }
 }
 
-impl Envelope {
-    /// The group whose log this envelope appends to, if any. One group's appends must not overtake
+impl Record<'_> {
+    /// The group whose log this record appends to, if any. One group's appends must not overtake
     /// each other: the follower would reject the later one, and the leader would send both again.
     pub fn append_stream(&self) -> Option<GroupId> {
-        let Message::Replication(message) = &self.message else { return None };
-        let Endpoint::Group(group) = self.to.endpoint else { return None };
-        matches!(message.body, Body::Append { .. }).then_some(group)
+        let Endpoint::Group(group) = self.to else { return None };
+        self.handling.contains(Handling::APPEND).then_some(group)
+    }
+}
+
+impl Frame {
+    /// Whether it is part of a transfer that may fill a healthy link: a large value or a snapshot,
+    /// as opposed to a batch of ordinary requests.
+    pub fn is_bulk(&self) -> bool {
+        let is_chunk = self.handling().contains(Handling::SNAPSHOT_CHUNK);
+        self.size() > if is_chunk { QueueLimits::SERVER.large_message } else { BULK_MESSAGE }
     }
 
-    /// Whether this envelope, of so many encoded bytes, is part of a transfer that may fill a healthy
-    /// link: a large value or a snapshot, as opposed to a batch of ordinary requests.
-    pub fn is_bulk(&self, bytes: usize) -> bool {
-        let is_chunk = matches!(&self.message, Message::Replication(message)
-            if matches!(message.body, Body::SnapshotChunk { .. }));
-        bytes > if is_chunk { QueueLimits::SERVER.large_message } else { BULK_MESSAGE }
-    }
-
-    /// The query of history that this envelope answers, if it does.
-    pub fn history_query(&self) -> Option<RequestId> {
-        match &self.message {
-            Message::Coordinator(ToCoordinator::Control { request_id, response }) => {
-                matches!(**response, ControlResponse::History(_)).then_some(*request_id)
-            }
-            _ => None,
-        }
-    }
-
-    /// Whether it carries a page of a shard's contents for a backup.
-    pub fn is_exported_page(&self) -> bool {
-        matches!(&self.message, Message::Coordinator(ToCoordinator::Control { response, .. })
-            if matches!(**response, ControlResponse::Page(_) | ControlResponse::PagePiece(..)))
-    }
-
-    /// A hash of everything but the sender's clocks, which a message shares with its resends.
-    /// `encoded` is this envelope's encoding.
-    pub fn fingerprint(&self, encoded: &[u8]) -> u64 {
+    /// A hash of its messages and their addresses, which it shares with its resends.
+    pub fn fingerprint(&self) -> u64 {
         use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-        let addresses = crate::codec::encode(&(self.from, self.to));
-        // Two answers to one query of history differ in how far their shard had come, and either will do.
-        if let Some(request_id) = self.history_query() {
-            return xxh3_64_with_seed(&crate::codec::encode(&request_id), xxh3_64(&addresses));
-        }
-        // The two nodes and the two clocks take a word each.
-        let head = 4 * size_of::<u64>()
-            + crate::codec::encoded_size(&(self.from.endpoint, self.to.endpoint, self.probe));
-        xxh3_64_with_seed(&encoded[head..], xxh3_64(&addresses))
+        let nodes = (self.route().from.node, self.route().to.node);
+        self.records().fold(0, |hash, record| {
+            // Two answers to one query of history differ in how far their shard had come, and either will do.
+            let is_page = record.handling.contains(Handling::HISTORY_PAGE);
+            let body =
+                record.body().get(..QUERY_BYTES).filter(|_| is_page).unwrap_or(record.body());
+            let addresses = crate::codec::encode(&(hash, nodes, record.from, record.to));
+            xxh3_64_with_seed(body, xxh3_64(&addresses))
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Slot;
+    use crate::{
+        Envelope, Message, Slot,
+        control::ControlResponse,
+        protocol::{RequestId, ToCoordinator, ToShard},
+        records::Held,
+    };
 
     const FLEET: PacketBudget = PacketBudget { rate: DEFAULT_PACKET_RATE, links: 400 };
 
@@ -308,11 +261,11 @@ mod tests {
             let response = Box::new(ControlResponse::History(report.into()));
             let message = Message::Coordinator(ToCoordinator::Control { request_id, response });
             let address = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
-            let envelope = Envelope::new(address, address, Timestamp(0), message);
-            envelope.fingerprint(&crate::codec::encode(&envelope))
+            Envelope::new(address, address, Timestamp(head), message).to_frame().fingerprint()
         };
         assert_eq!(fingerprint(1, 5), fingerprint(1, 6));
         assert_ne!(fingerprint(1, 5), fingerprint(2, 5));
+        assert_ne!(fingerprint(1, 5), fingerprint(1 | 1 << 63, 5));
     }
 
     #[test]
@@ -325,16 +278,13 @@ mod tests {
     fn a_deferrable_message_leaves_with_the_next_one_and_delays_none() {
         let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
         let attempt = RequestId::default().to_attempt();
-        let resolved = Message::Shard(ToShard::Resolved { attempt, participant: Slot::of(b"a") });
-        write_pacer.note_message(&resolved, false, now);
-        write_pacer.note_message(&resolved, true, now + MAX_DEFERRAL / 2);
+        let handling = |message| Held::of(&message).record().handling;
+        let resolved = handling(ToShard::Resolved { attempt, participant: Slot::of(b"a") });
+        write_pacer.note_frame(resolved, false, now);
+        write_pacer.note_frame(resolved, true, now + MAX_DEFERRAL / 2);
         assert_eq!(write_pacer.due(FLEET), now + MAX_DEFERRAL);
-        write_pacer.note_message(
-            &Message::Shard(ToShard::LeaderPing),
-            true,
-            now + MAX_DEFERRAL / 2,
-        );
-        write_pacer.note_message(&resolved, true, now + MAX_DEFERRAL / 2);
+        write_pacer.note_frame(handling(ToShard::LeaderPing), true, now + MAX_DEFERRAL / 2);
+        write_pacer.note_frame(resolved, true, now + MAX_DEFERRAL / 2);
         assert!(write_pacer.admit(FLEET, now + MAX_DEFERRAL / 2));
     }
 }

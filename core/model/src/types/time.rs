@@ -78,11 +78,17 @@ const LIMITS: (u64, u64) = (5 << 60, 7 << 60);
 /// No clock comes near this bound, so only damage or forgery passes it. See [`Clock::accepts`].
 fn plausible<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     let nanoseconds = crate::codec::fixed::deserialize(deserializer)?;
-    let plausible = nanoseconds < 2 * LATEST_START.0;
-    plausible.then_some(nanoseconds).ok_or_else(|| de::Error::custom("an absurd timestamp"))
+    let checked = Timestamp::checked(nanoseconds).map(|it| it.0);
+    checked.ok_or_else(|| de::Error::custom("an absurd timestamp"))
 }
 
 impl Timestamp {
+    /// A timestamp that a peer or a disk has given, unless it is absurd.
+    #[inline]
+    pub fn checked(nanoseconds: u64) -> Option<Timestamp> {
+        (nanoseconds < 2 * LATEST_START.0).then_some(Timestamp(nanoseconds))
+    }
+
     /// This reading of a node's own wall clock, or the [agreed time](Interval::if_agreed) if that shows
     /// the reading to be wrong. Of two clocks that differ it takes the earlier, since a third may side with that.
     fn corrected(self, agreed: [UnixMillis; 2]) -> Timestamp {

@@ -6,9 +6,12 @@
 
 use std::collections::VecDeque;
 
-use tallyport_model::{Envelope, Message, codec};
+use tallyport_model::{
+    frame::{Frame, Stamp},
+    records::Record,
+};
 
-use crate::{Counters, Input};
+use crate::Counters;
 
 /// About 30 ms of work.
 const MESSAGES_IN_A_TURN: usize = 4096;
@@ -17,20 +20,17 @@ const MAX_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
-    /// Each message with its size.
-    waiting: VecDeque<(Envelope, usize)>,
+    /// Each has one message.
+    waiting: VecDeque<Frame>,
     bytes: usize,
     /// How many this turn has taken.
     taken: usize,
 }
 
 impl Backlog {
-    /// Whether the input is to be handled at once. If not, it must be [held](Backlog::hold).
+    /// Whether a message for a shard is to be handled at once. If not, it must be [held](Backlog::hold).
     #[inline]
-    pub fn admits(&mut self, input: &Input) -> bool {
-        let Input::Envelope(Envelope { message: Message::Shard(_), .. }) = input else {
-            return true;
-        };
+    pub fn admits(&mut self) -> bool {
         let has_room = self.waiting.is_empty() && self.taken < MESSAGES_IN_A_TURN;
         self.taken += usize::from(has_room);
         has_room
@@ -38,24 +38,27 @@ impl Backlog {
 
     /// Keeps a message for a later turn, if there is room.
     #[cold]
-    pub fn hold(&mut self, envelope: Envelope, counters: &mut Counters) {
-        let size = size_of::<Envelope>() + codec::encoded_size(&envelope);
+    pub fn hold(&mut self, frame: &Frame, record: Record, counters: &mut Counters) {
+        let mut held = frame.with_records([record]);
+        // Its round trip has been timed already.
+        held.set_stamp(&Stamp { probe: None, ..frame.stamp() });
+        let size = held.memory();
         if self.bytes + size <= MAX_BYTES {
             self.bytes += size;
-            self.waiting.push_back((envelope, size));
+            self.waiting.push_back(held);
         } else {
             counters.dropped += 1;
         }
     }
 
     /// The oldest message that waits, if this turn has room for it.
-    pub fn next_for_this_turn(&mut self) -> Option<Envelope> {
-        let (envelope, size) = self.waiting.pop_front_if(|_| self.taken < MESSAGES_IN_A_TURN)?;
-        (self.taken, self.bytes) = (self.taken + 1, self.bytes - size);
+    pub fn next_for_this_turn(&mut self) -> Option<Frame> {
+        let held = self.waiting.pop_front_if(|_| self.taken < MESSAGES_IN_A_TURN)?;
+        (self.taken, self.bytes) = (self.taken + 1, self.bytes - held.memory());
         if self.waiting.is_empty() {
             self.waiting.shrink_to_fit();
         }
-        Some(envelope)
+        Some(held)
     }
 
     pub fn end_turn(&mut self) {

@@ -181,7 +181,7 @@ impl Replica {
             return;
         }
         let HeldInspection { asker, run, inspection, .. } = *held;
-        let slots = ctx.division.slots_for(&inspection, ctx.router.shards);
+        let slots = ctx.division.slots_for(&inspection, ctx.router.terms().shards);
         let tag = ctx.seeds.u64(..);
         self.inspector = Some(Box::new(Inspector {
             asker,

@@ -1,73 +1,247 @@
 //! Which part of a worker each message goes to, and which messages are dropped.
+//!
+//! What holds for a whole frame is checked once. The flat records of all the frames that have arrived
+//! are then opened a few at a time, so that their keys can be [fetched](Prefetch) together.
 
+use smallvec::SmallVec;
 use tallyport_model::{
-    Endpoint, Envelope, GroupId, Message, placement,
-    protocol::{ToCoordinator, ToShard},
+    Address, Endpoint, GroupId, Message,
+    frame::Frame,
+    placement,
+    protocol::ToCoordinator,
+    records::{Ack, AckRequest, Record, ToCoordinatorRef, ToShardRef},
     told_time::SentTimes,
 };
+use tallyport_shard::Prefetch;
 
 use super::Worker;
-use crate::replica;
+use crate::{QuickLoad, replica, replica::Replica};
+
+/// The most records whose keys are fetched together.
+const LOOK_AHEAD: usize = 32;
+
+/// A record, with its view if it is flat.
+struct Opened<'a> {
+    frame: &'a Frame,
+    record: Record<'a>,
+    view: View<'a>,
+}
+
+enum View<'a> {
+    ToShard(ToShardRef<'a>),
+    ToCoordinator(ToCoordinatorRef<'a>),
+    None,
+}
+
+/// Whether messages for shards count against the turn's [bound](crate::admission::backlog).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Bound {
+    Applies,
+    Lifted,
+}
 
 impl Worker {
-    /// Gives a message to its receiver. Anything may arrive from the network, so only the
-    /// combinations of sender, receiver and protocol that are named here get through.
-    pub(super) fn deliver(&mut self, envelope: Envelope) {
-        let ctx = &mut self.ctx;
-        // Drop what a lost node or another history sends, and forward what is only passing through.
-        if self.fence.rejects(&envelope, &mut ctx.router) {
-            return;
-        }
-        // mutant: absurd_message
-        if !ctx.router.clock.accepts(envelope.latest_timestamp()) {
-            ctx.router.counters.dropped += 1;
-            return;
-        }
-        if envelope.relay.is_some() && envelope.to.node != ctx.router.node {
-            return ctx.router.forward(envelope);
-        }
-        ctx.router.note_arrival(&envelope);
-        if self.users_fence.rejects(&envelope, &mut ctx.router) {
-            ctx.router.counters.dropped += 1;
-            return;
-        }
-        let Envelope { from, to, clock, wall, pressure, message, relay, shards, .. } = envelope;
-        ctx.hear_of_shards(shards, from.node);
-        ctx.router.clock.observe(clock);
-        if from.node != ctx.router.node {
-            let SentTimes { own, told } = SentTimes::unpack(wall);
-            own.into_iter().for_each(|it| ctx.router.clock.hear_wall(it));
-            told.into_iter().for_each(|it| ctx.router.clock.hear_told_time(it));
-        }
-        self.client_routes.heard_from(from.node, ctx.router.now());
-        // A node that wants to join contacts the agent without knowing whose it is.
-        let for_this_node = to.node == ctx.router.node || to.endpoint == Endpoint::Agent;
-        if !for_this_node || !ctx.router.owns(to.endpoint) {
-            ctx.router.counters.dropped += 1;
-            return;
-        }
-        match (from.endpoint, to.endpoint, message) {
-            // The commit protocol and reads.
-            (
-                Endpoint::Coordinator(_),
-                Endpoint::Group(shard),
-                Message::Shard(ToShard::LeaderAckRequest { request_id }),
-            ) => {
-                let ack = self.replica_set.get(shard).and_then(|replica| replica.raft.leader_ack());
-                let reply = ToCoordinator::LeaderAck { request_id, ack };
-                ctx.router.send(to.endpoint, from, Message::Coordinator(reply));
+    /// Gives every message of these frames to its receiver, and leaves the list empty.
+    pub(super) fn deliver(
+        &mut self,
+        frames: &mut Vec<Frame>,
+        bound: Bound,
+        quick_load: &mut QuickLoad,
+    ) {
+        frames.retain_mut(|frame| self.admits(frame));
+        let mut opened = SmallVec::<[Opened; LOOK_AHEAD]>::new();
+        for frame in frames.iter() {
+            for record in frame.records() {
+                let view = if !record.is_for_shard() {
+                    record.to_coordinator().map_or(View::None, View::ToCoordinator)
+                } else if bound == Bound::Lifted || self.backlog.admits() {
+                    record.to_shard().map_or(View::None, View::ToShard)
+                } else {
+                    self.backlog.hold(frame, record, &mut self.ctx.router.counters);
+                    continue;
+                };
+                opened.push(Opened { frame, record, view });
+                if opened.len() == LOOK_AHEAD {
+                    self.deliver_opened(&mut opened, quick_load);
+                    opened.clear();
+                }
             }
+        }
+        self.deliver_opened(&mut opened, quick_load);
+        drop(opened);
+        frames.drain(..).for_each(|frame| self.ctx.router.frame_pool().put(frame));
+    }
+
+    /// Takes a frame's stamp. Says whether what is left of the frame is to be delivered here.
+    fn admits(&mut self, frame: &mut Frame) -> bool {
+        let (ctx, route, stamp) = (&mut self.ctx, frame.route(), frame.stamp());
+        let (router, sender) = (&mut ctx.router, route.from.node);
+        // Drop what a lost node or another history sends, and forward what is only passing through.
+        if !self.fence.screen(frame, router) {
+            return false;
+        }
+        // mutant: absurd_frame
+        if !router.clock.accepts(stamp.clock) {
+            router.counters.dropped += frame.record_count() as u64;
+            return false;
+        }
+        if frame.is_relayed() && route.to.node != router.node {
+            router.forward(frame.clone());
+            return false;
+        }
+        if sender != router.node {
+            router.note_arrival(frame, stamp.probe);
+        }
+        if !self.users_fence.screen(frame, router) {
+            return false;
+        }
+        router.clock.observe(stamp.clock);
+        if sender != router.node {
+            let SentTimes { own, told } = SentTimes::unpack(stamp.wall);
+            own.into_iter().for_each(|it| router.clock.hear_wall(it));
+            told.into_iter().for_each(|it| router.clock.hear_told_time(it));
+        }
+        self.client_routes.heard_from(sender, router.now());
+        ctx.hear_of_shards(stamp.shards, sender);
+        true
+    }
+
+    fn deliver_opened(&mut self, mut rest: &mut [Opened], quick_load: &mut QuickLoad) {
+        while !rest.is_empty() {
+            let count = self.prefetch(rest);
+            for Opened { frame, record, view } in
+                rest.split_off_mut(..count).expect("they were counted")
+            {
+                let route = frame.route();
+                let from = Address { node: route.from.node, endpoint: record.from };
+                let router = &self.ctx.router;
+                // A node that wants to join contacts the agent without knowing whose it is.
+                let is_for_here = (route.to.node == router.node || record.to == Endpoint::Agent)
+                    && router.owns(record.to);
+                let is_taken = is_for_here
+                    && match view {
+                        View::ToShard(view) => {
+                            self.deliver_request(frame, from, record.to, view, quick_load)
+                        }
+                        View::ToCoordinator(view) => {
+                            self.deliver_reply(frame, from, record.to, view)
+                        }
+                        View::None => self.deliver_other(frame, from, record),
+                    };
+                self.ctx.router.counters.dropped += u64::from(!is_taken);
+            }
+        }
+    }
+
+    /// Fetches what the first few records will use, and returns how many those are.
+    fn prefetch(&self, records: &[Opened]) -> usize {
+        let (mut prefetch, mut count) = (Prefetch::default(), 0);
+        for Opened { record, view, .. } in records {
+            count += 1;
+            match (record.to, view) {
+                (Endpoint::Group(shard), View::ToShard(request))
+                    if let Some(leader) =
+                        self.replica_set.get(shard).and_then(Replica::shard_leader) =>
+                {
+                    replica::prefetch(&mut prefetch, leader, request);
+                    if prefetch.is_full() {
+                        break;
+                    }
+                }
+                (_, View::ToCoordinator(reply)) => self.ctx.coordinator_host.prefetch(reply),
+                _ => {}
+            }
+        }
+        prefetch.run();
+        count
+    }
+
+    /// Gives a flat message to a shard. Anything may arrive from the network, so here and below only the
+    /// combinations of sender, receiver and protocol that are named get through. Each says whether it did.
+    #[inline]
+    fn deliver_request(
+        &mut self,
+        frame: &Frame,
+        from: Address,
+        to: Endpoint,
+        request: &mut ToShardRef,
+        quick_load: &mut QuickLoad,
+    ) -> bool {
+        let (ctx, Endpoint::Group(shard)) = (&mut self.ctx, to) else { return false };
+        // mutant: absurd_request
+        if !ctx.router.clock.accepts(request.latest_timestamp()) {
+            return false;
+        }
+        match (from.endpoint, &*request) {
+            (Endpoint::Coordinator(_), &ToShardRef::AckRequest(AckRequest { request_id })) => {
+                let ack = self.replica_set.get(shard).and_then(|replica| replica.raft.leader_ack());
+                ctx.router.send_flat(to, from, &Ack { request_id, ack });
+            }
+            (Endpoint::Coordinator(_) | Endpoint::Group(_), _) if shard != GroupId::MAP => {
+                if let Some(confirmation) = request.confirmation_mut() {
+                    self.fence.distrust_lost_follower(confirmation);
+                }
+                self.status_reporter.note_change();
+                ctx.metrics_sampler.note_request();
+                let shards = frame.stamp().shards;
+                match self.replica_set.touch(shard) {
+                    Some(replica) => replica.serve_ref(from, shards, request, ctx, quick_load),
+                    None => replica::redirect(
+                        shard,
+                        None,
+                        from,
+                        shards,
+                        request.to_owned(),
+                        &mut ctx.router,
+                    ),
+                }
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Gives a flat message to the coordinator.
+    #[inline]
+    fn deliver_reply(
+        &mut self,
+        frame: &Frame,
+        from: Address,
+        to: Endpoint,
+        reply: &ToCoordinatorRef,
+    ) -> bool {
+        let ctx = &mut self.ctx;
+        let is_sound = matches!((from.endpoint, to), (Endpoint::Group(shard), Endpoint::Coordinator(_))
+            if ctx.coordinator_host.is_shard(shard))
+            && ctx.router.clock.accepts(reply.latest_timestamp());
+        if is_sound {
+            ctx.coordinator_host.receive_ref(from, reply, frame.stamp().pressure, &mut ctx.router);
+        }
+        is_sound
+    }
+
+    /// Decodes any other message, and gives it to its receiver.
+    #[inline(never)]
+    fn deliver_other(&mut self, frame: &Frame, from: Address, record: &Record) -> bool {
+        let (ctx, to, stamp) = (&mut self.ctx, record.to, frame.stamp());
+        let Ok(message) = record.message() else { return false };
+        // mutant: absurd_message
+        if !ctx.router.clock.accepts(message.latest_timestamp()) {
+            return false;
+        }
+        match (from.endpoint, to, message) {
+            // The rest of the commit protocol.
             (
                 Endpoint::Coordinator(_) | Endpoint::Group(_),
                 Endpoint::Group(shard),
-                Message::Shard(mut message),
+                Message::Shard(message),
             ) if shard != GroupId::MAP => {
                 if self.fence.overrules(from.endpoint, &message) {
-                    return;
+                    return true;
                 }
-                self.fence.distrust_lost_follower(&mut message);
                 self.status_reporter.note_change();
                 ctx.metrics_sampler.note_request();
+                let shards = stamp.shards;
                 match self.replica_set.touch(shard) {
                     Some(replica) => replica.serve(from, shards, message, ctx),
                     None => replica::redirect(shard, None, from, shards, message, &mut ctx.router),
@@ -80,7 +254,7 @@ impl Worker {
                 Endpoint::Group(_),
                 Message::Coordinator(message @ ToCoordinator::NotLeading { .. }),
             ) if ctx.coordinator_host.is_shard(shard) => {
-                ctx.coordinator_host.receive(from, message, pressure, &mut ctx.router);
+                ctx.coordinator_host.receive(from, message, stamp.pressure, &mut ctx.router);
             }
             // Between the replicas of one group.
             (Endpoint::Group(sender), Endpoint::Group(group), Message::Replication(message))
@@ -113,7 +287,7 @@ impl Worker {
                 let attempts =
                     doubts.iter().map(|&it| (it.attempt, coordinator.give_up(it))).collect();
                 let answer = Box::new(placement::Message::GivenUp { run, attempts });
-                ctx.router.send(to.endpoint, from, Message::Placement(answer));
+                ctx.router.send(to, from, Message::Placement(answer));
             }
             (Endpoint::Agent, Endpoint::Coordinator(_), Message::Placement(ref message))
                 if let placement::Message::CommitsQuery { run, ref intents } = **message =>
@@ -123,7 +297,7 @@ impl Worker {
                     Some((shard, intent.attempt, coordinator.known_commit(intent)?))
                 });
                 let answer = placement::Message::KnownCommits { run, intents: ended.collect() };
-                ctx.router.send(to.endpoint, from, Message::Placement(Box::new(answer)));
+                ctx.router.send(to, from, Message::Placement(Box::new(answer)));
             }
             (Endpoint::Coordinator(_), Endpoint::Coordinator(_), Message::PubSub(message)) => {
                 ctx.coordinator_host.receive_pubsub(from, *message, &mut ctx.router);
@@ -142,7 +316,7 @@ impl Worker {
                 ctx.agent().receive(from.node, *message, now);
             }
             (Endpoint::Agent, Endpoint::Agent, Message::Link(message)) => {
-                let return_path = relay.map(|path| path.reversed()).unwrap_or_default();
+                let return_path = frame.relay_path().reversed();
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.receive_link_message(from.node, return_path, message, router);
             }
@@ -160,12 +334,13 @@ impl Worker {
                 Message::WallTime(message),
             ) => {
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.wall_clocks.receive(from, clock, message, router);
+                supervisor.wall_clocks.receive(from, stamp.clock, message, router);
             }
             (Endpoint::Agent, Endpoint::Coordinator(_), Message::WallTime(message)) => {
                 ctx.coordinator_host.receive_time(message, &mut ctx.router);
             }
-            _ => ctx.router.counters.dropped += 1,
+            _ => return false,
         }
+        true
     }
 }

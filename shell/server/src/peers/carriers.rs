@@ -3,7 +3,7 @@
 //! A firewall or an expired certificate can end some of two nodes' connections, and forbid new ones, while
 //! others go on. If those carry heartbeats, no leader changes, so they must carry everything else too.
 //!
-//! Once a connection to a peer has failed, the peer is in *doubt*. An envelope whose own link has not been
+//! Once a connection to a peer has failed, the peer is in *doubt*. A frame whose own link has not been
 //! heard since is then also sent on the *carrier*, which is the link to that peer that any worker heard last.
 //! A peer that is dead has no carrier.
 

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::{Envelope, Instant, Message, health::NodeMetrics, replication::Body};
+use tallyport_model::{Instant, frame::Frame, health::NodeMetrics, transport::Handling};
 
 /// What would have to wait longer is dropped, and its copy asks again.
 const MAX_DELAY: Duration = Duration::from_secs(2);
@@ -60,14 +60,11 @@ impl CopyBudget {
         (GENTLE_RATE << doublings).min(self.bytes_per_second)
     }
 
-    /// Reserves bandwidth for `envelope`. Returns when it may leave, or `None` if it must be dropped.
-    fn reserve(&self, envelope: &Envelope, now: Instant) -> Option<Instant> {
-        let Message::Replication(message) = &envelope.message else { return Some(now) };
-        let (taken, bytes) = match &message.body {
-            Body::SnapshotFetch { .. } => (&self.receiving, self.chunk_bytes),
-            Body::SnapshotChunk { rows, .. } => {
-                (&self.sending, rows.iter().map(|row| row.name.len() + row.value.len()).sum())
-            }
+    /// Reserves bandwidth for `frame`. Returns when it may leave, or `None` if it must be dropped.
+    fn reserve(&self, frame: &Frame, now: Instant) -> Option<Instant> {
+        let (taken, bytes) = match frame.handling() {
+            it if it.contains(Handling::SNAPSHOT_FETCH) => (&self.receiving, self.chunk_bytes),
+            it if it.contains(Handling::SNAPSHOT_CHUNK) => (&self.sending, frame.size()),
             _ => return Some(now),
         };
         let length = bytes as u64 * 1_000_000_000 / self.rate(now);
@@ -76,31 +73,26 @@ impl CopyBudget {
     }
 }
 
-/// One worker's envelopes that wait for their share of the budget.
+/// One worker's frames that wait for their share of the budget.
 #[derive(Default)]
 pub struct CopyThrottle {
-    waiting: BTreeMap<(Instant, u64), Envelope>,
+    waiting: BTreeMap<(Instant, u64), Frame>,
     serial: u64,
 }
 
 impl CopyThrottle {
-    /// Gives the envelope back if it may leave now.
-    pub fn admit(
-        &mut self,
-        envelope: Envelope,
-        budget: &CopyBudget,
-        now: Instant,
-    ) -> Option<Envelope> {
-        let due = budget.reserve(&envelope, now)?;
+    /// Gives the frame back if it may leave now.
+    pub fn admit(&mut self, frame: Frame, budget: &CopyBudget, now: Instant) -> Option<Frame> {
+        let due = budget.reserve(&frame, now)?;
         if due <= now {
-            return Some(envelope);
+            return Some(frame);
         }
         self.serial += 1;
-        self.waiting.insert((due, self.serial), envelope);
+        self.waiting.insert((due, self.serial), frame);
         None
     }
 
-    pub fn take_due(&mut self, now: Instant) -> Option<Envelope> {
+    pub fn take_due(&mut self, now: Instant) -> Option<Frame> {
         Some(self.waiting.first_entry().filter(|first| first.key().0 <= now)?.remove())
     }
 

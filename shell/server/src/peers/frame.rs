@@ -173,30 +173,16 @@ impl Outbound {
 
     /// Adds a small message to the open frame.
     pub fn push(&mut self, message: &impl Serialize, cluster: Option<ClusterId>) {
-        self.encode(message);
+        self.open_frame();
+        codec::encode_into(message, &mut self.bytes);
         self.seal_if_full(cluster);
     }
 
-    /// Adds a message to the open frame, and returns its length. `()` adds nothing, but does make a
-    /// frame. If the message is large, the caller must [take it back](Outbound::take_back).
-    pub fn encode(&mut self, message: &impl Serialize) -> usize {
+    /// Adds bytes to the open frame. Even none make a frame.
+    pub fn push_bytes(&mut self, bytes: &[u8], cluster: Option<ClusterId>) {
         self.open_frame();
-        let before = self.bytes.len();
-        codec::encode_into(message, &mut self.bytes);
-        self.bytes.len() - before
-    }
-
-    /// Removes the message that was just encoded.
-    pub fn take_back(&mut self, length: usize) -> Vec<u8> {
-        let start = self.bytes.len() - length;
-        if length <= start {
-            return self.bytes.split_off(start);
-        }
-        // The buffer has grown to hold this message, so the message keeps the buffer.
-        let earlier = self.bytes.drain(..start).collect();
-        let mut message = std::mem::replace(&mut self.bytes, earlier);
-        message.shrink_to_fit();
-        message
+        self.bytes.extend_from_slice(bytes);
+        self.seal_if_full(cluster);
     }
 
     /// Adds a frame that holds the next piece of a large message.
@@ -207,14 +193,15 @@ impl Outbound {
         self.seal_as(if is_last { Kind::LastFragment } else { Kind::Fragment }, cluster);
     }
 
-    fn open_frame(&mut self) {
+    /// Makes sure that there is a frame, if only an empty one.
+    pub fn open_frame(&mut self) {
         if self.open.is_none() {
             self.open = Some(self.bytes.len());
             self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
         }
     }
 
-    pub fn seal_if_full(&mut self, cluster: Option<ClusterId>) {
+    fn seal_if_full(&mut self, cluster: Option<ClusterId>) {
         if self
             .open
             .is_some_and(|start| self.bytes.len() - start - HEADER_BYTES >= FULL_FRAME_BYTES)

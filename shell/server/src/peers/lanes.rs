@@ -1,16 +1,19 @@
-//! Which of a node's workers carries an envelope to a peer, and how often a link may be written.
+//! Which of a node's workers carries a frame to a peer, and how often a link may be written.
 //!
 //! Between machines a packet costs more than the work that it carries, so a node's packets must not
 //! multiply with its peers or its threads. Two nodes share a few *lanes*, each one connection, and
-//! an envelope takes the lane of its shard. In a cluster of three there is a lane for each worker,
-//! so a shard's traffic goes from owner to owner. In a larger one there are only enough to give
+//! a frame takes the lane of its sender. In a cluster of three there is a lane for each worker,
+//! so each writes its own frames. In a larger one there are only enough to give
 //! every worker a link, and a busy link is written the less often the more links there are.
 //!
 //! Each lane for data has a twin for heartbeats and votes, which no backlog of data can delay. While
 //! entries flow, a leader sends no heartbeats, so the twin adds no packets to a busy node's work.
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Endpoint, Envelope, Message, transport::PacketBudget};
+use tallyport_model::{
+    frame::Frame,
+    transport::{Handling, PacketBudget},
+};
 
 /// Up to this many peers, every worker has links of its own and writes to them on every turn.
 const FEW_PEERS: usize = 2;
@@ -30,29 +33,26 @@ enum Class {
 }
 
 impl Lane {
-    /// For a link to whoever is at an address. No envelope for a known node takes it.
+    /// For a link to whoever is at an address. No frame for a known node takes it.
     pub const FOR_UNKNOWN_NODE: Lane = Lane { number: 0, of: 0, class: Class::Data };
 
     /// For the link monitor's pings and pongs. Each node sends these only on a connection that it
     /// dialled itself, so a firewall that stops one node from dialling counts as a broken link.
     pub const PING: Lane = Lane { number: 0, of: 1, class: Class::Ping };
 
-    /// The lane for `envelope` on a node that has `workers` threads and knows `peers` others.
-    pub fn of(envelope: &Envelope, workers: u16, peers: usize) -> Lane {
-        let class = match &envelope.message {
-            Message::Link(_) => return Lane::PING,
-            message if message.is_control() => Class::Control,
+    /// The lane for `frame` on a node that has `workers` threads and knows `peers` others.
+    #[inline]
+    pub fn of(frame: &Frame, workers: u16, peers: usize) -> Lane {
+        let class = match frame.handling() {
+            handling if handling.contains(Handling::PING) => return Lane::PING,
+            handling if handling.contains(Handling::CONTROL) => Class::Control,
             _ => Class::Data,
-        };
-        let endpoint = match (envelope.from.endpoint, envelope.to.endpoint) {
-            (shard @ Endpoint::Group(_), Endpoint::Coordinator(_)) => shard,
-            (_, endpoint) => endpoint,
         };
         let of = match peers <= FEW_PEERS {
             true => workers,
             false => (usize::from(workers) / peers).max(1) as u16,
         };
-        Lane { number: endpoint.worker(workers) % of, of, class }
+        Lane { number: frame.route().from.index % of, of, class }
     }
 
     /// The worker that holds this end of the lane to the peer of this rank. Links are dealt out
@@ -71,33 +71,33 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use tallyport_model::{
-        Address, GroupId, HashSet, Instant, NodeId, Timestamp, protocol::ToShard,
+        Endpoint, HashSet, Instant, NodeId,
+        frame::{OpenFrame, Route, Stamp, WorkerId},
+        protocol::ToShard,
         transport::WritePacer,
     };
 
     use super::*;
 
-    fn lane(from: Endpoint, to: Endpoint, peers: usize) -> Lane {
-        let (from, to) = (
-            Address { node: NodeId(1), endpoint: from },
-            Address { node: NodeId(13), endpoint: to },
-        );
-        let message = Message::Shard(ToShard::LeaderPing);
-        Lane::of(&Envelope::new(from, to, Timestamp(0), message), 8, peers)
+    fn lane(from: u16, to: u16, peers: usize) -> Lane {
+        let [from, to] = [(1, from), (13, to)].map(|(node, index)| WorkerId {
+            node: NodeId(node),
+            index,
+            of: 8,
+        });
+        let mut frame = OpenFrame::new(Route { from, to }, Vec::new());
+        frame.push(Endpoint::Agent, Endpoint::Agent, &ToShard::LeaderPing);
+        Lane::of(&frame.seal(&Stamp::default()), 8, peers)
     }
 
     fn lanes(peers: usize) -> HashSet<Lane> {
-        let shards = (0..64).map(|number| Endpoint::Group(GroupId(number)));
-        shards.map(|shard| lane(shard, shard, peers)).collect()
+        (0..8).map(|worker| lane(worker, worker, peers)).collect()
     }
 
     #[test]
-    fn among_few_peers_a_shards_traffic_stays_with_its_owner() {
-        let coordinator = Endpoint::Coordinator(3);
-        for shard in (0..64).map(|number| Endpoint::Group(GroupId(number))) {
-            for (from, to) in [(shard, shard), (shard, coordinator), (coordinator, shard)] {
-                assert_eq!(lane(from, to, 2).owner(1, 8), shard.worker(8));
-            }
+    fn among_few_peers_each_worker_writes_its_own_frames() {
+        for (from, to) in (0..8).flat_map(|from| (0..8).map(move |to| (from, to))) {
+            assert_eq!(lane(from, to, 2).owner(1, 8), from);
         }
     }
 

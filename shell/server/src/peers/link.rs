@@ -7,9 +7,10 @@
 use std::{net::SocketAddr, time::Duration};
 
 use tallyport_model::{
-    Envelope, Instant, Message, NodeId, codec,
+    Instant, NodeId,
+    frame::{Frame, FramePool},
     health::PacketCount,
-    transport::{WritePacer, patience},
+    transport::{Handling, WritePacer, patience},
 };
 
 use super::{
@@ -130,16 +131,22 @@ impl Link {
         }
     }
 
-    pub fn send(&mut self, envelope: &Envelope, address_book: &AddressBook, now: Instant) {
-        self.write_pacer.note_message(&envelope.message, self.has_backlog(), now);
-        self.outbound.push(envelope, address_book.cluster());
+    /// Queues a frame, and gives it back if its buffer is not kept.
+    pub fn send(
+        &mut self,
+        frame: Frame,
+        address_book: &AddressBook,
+        now: Instant,
+    ) -> Option<Frame> {
+        let handling = frame.handling();
+        self.write_pacer.note_frame(handling, self.has_backlog(), now);
         self.waiting_since.get_or_insert(now);
-        // Every node reports to the planner, so its lateness must not have them all complain.
-        if !matches!(envelope.message, Message::Placement(_)) {
+        if handling.contains(Handling::WATCHED) {
             self.last_sent = now;
         }
-        self.has_carried_raft |= matches!(envelope.message, Message::Replication(_));
+        self.has_carried_raft |= handling.contains(Handling::RAFT);
         self.unacknowledged_since = None;
+        self.outbound.push(frame, address_book.cluster())
     }
 
     /// When what is unsent should be written.
@@ -183,7 +190,7 @@ impl Link {
         scratch: &mut [u8],
         address_book: &AddressBook,
         now: Instant,
-        deliver: &mut impl FnMut(Envelope),
+        (arrived, pool): (&mut Vec<Frame>, &mut FramePool),
     ) -> Result<bool, LinkError> {
         let Some(socket) = &mut self.socket else { return Ok(false) };
         let fresh = socket.read(scratch)?;
@@ -203,13 +210,14 @@ impl Link {
                     && let Some(encoded) = self.fragments.finish()
                     && !frame.payload.is_empty()
                 {
-                    deliver(codec::decode(&encoded).map_err(|_| LinkError::Malformed)?);
+                    arrived.push(Frame::from_bytes(encoded).map_err(|_| LinkError::Malformed)?);
                 }
                 delivered = true;
                 return Ok(());
             }
             while !frame.payload.is_empty() {
-                deliver(codec::take(&mut frame.payload).map_err(|_| LinkError::Malformed)?);
+                arrived
+                    .push(Frame::take(&mut frame.payload, pool).map_err(|_| LinkError::Malformed)?);
                 delivered = true;
             }
             Ok(())

@@ -11,7 +11,12 @@
 
 use std::{collections::VecDeque, io, time::Duration};
 
-use tallyport_model::{ClusterId, Envelope, GroupId, Instant, Timestamp, transport::QueueLimits};
+use tallyport_model::{
+    ClusterId, GroupId, Instant, Timestamp,
+    frame::Frame,
+    records::Record,
+    transport::{Handling, QueueLimits},
+};
 
 use super::{
     frame::{FRAGMENT_BYTES, Outbound},
@@ -33,7 +38,7 @@ pub struct SendQueue {
     large_backlog: usize,
     /// How many more bytes must be written before the last fragment has been.
     until_last_fragment: usize,
-    /// Whether part of a [bulk](Envelope::is_bulk) message has been framed since this was last taken.
+    /// Whether part of a [bulk](Frame::is_bulk) message has been framed since this was last taken.
     pub sent_bulk: bool,
     page_budget: ReceiveBudget,
     /// Set while the link takes no huge page, because it has lately been too slow for one.
@@ -69,23 +74,24 @@ impl SendQueue {
         }
     }
 
-    /// Queues `envelope`, unless its queue is full or already holds a copy of it.
-    pub fn push(&mut self, envelope: &Envelope, cluster: Option<ClusterId>) {
-        let small_backlog = self.frames.backlog();
-        let length = self.frames.encode(envelope);
-        if length > LIMITS.large_message || self.must_follow_large(envelope) {
-            let encoded = self.frames.take_back(length);
-            self.push_large(envelope, encoded);
-        } else if LIMITS.admits(&envelope.message, small_backlog) {
-            self.frames.seal_if_full(cluster);
-        } else {
-            self.frames.take_back(length);
+    /// Queues what the queue has room for of `frame`, unless it already holds a copy. Gives the frame
+    /// back if its buffer is not kept.
+    pub fn push(&mut self, mut frame: Frame, cluster: Option<ClusterId>) -> Option<Frame> {
+        if frame.size() > LIMITS.large_message {
+            self.push_large(frame);
+            return None;
         }
+        if !self.large.is_empty() && frame.records().any(|record| self.must_follow_large(record)) {
+            frame = self.hold_back_appends(&frame)?;
+        }
+        let frame = LIMITS.admit(frame, self.frames.backlog())?;
+        self.frames.push_bytes(frame.as_bytes(), cluster);
+        Some(frame)
     }
 
     /// Makes sure that a frame is sent, if only an empty one.
     pub fn push_empty(&mut self) {
-        self.frames.encode(&());
+        self.frames.open_frame();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -137,32 +143,48 @@ impl SendQueue {
         });
     }
 
-    fn must_follow_large(&self, envelope: &Envelope) -> bool {
+    fn must_follow_large(&self, record: Record) -> bool {
         let same_stream =
             |stream| self.large.iter().any(|queued| queued.append_stream == Some(stream));
-        !self.large.is_empty() && envelope.append_stream().is_some_and(same_stream)
+        record.append_stream().is_some_and(same_stream)
     }
 
-    fn push_large(&mut self, envelope: &Envelope, encoded: Vec<u8>) {
-        if !LIMITS.admits(&envelope.message, self.large_backlog) {
+    /// Queues each append that must follow a large one, and returns the rest of the frame.
+    #[cold]
+    fn hold_back_appends(&mut self, frame: &Frame) -> Option<Frame> {
+        frame.select(|record| {
+            let must_follow = self.must_follow_large(record);
+            if must_follow {
+                self.push_large(frame.with_records([record]));
+            }
+            !must_follow
+        })
+    }
+
+    fn push_large(&mut self, frame: Frame) {
+        let (handling, clock, size) = (frame.handling(), frame.stamp().clock, frame.size());
+        if !LIMITS.admits(handling, self.large_backlog) {
             return;
         }
-        let fingerprint = envelope.fingerprint(&encoded);
+        let fingerprint = frame.fingerprint();
         if self.large.iter().all(|queued| queued.fingerprint != fingerprint) {
             let mut page = None;
-            if envelope.history_query().is_some() || envelope.is_exported_page() {
-                let needs_room = encoded.len() > HUGE_PAGE_BYTES || envelope.is_exported_page();
+            if handling.intersects(Handling::HISTORY_PAGE | Handling::EXPORTED_PAGE) {
+                let needs_room =
+                    size > HUGE_PAGE_BYTES || handling.contains(Handling::EXPORTED_PAGE);
                 if needs_room && self.pages_refused_until.is_some() {
                     return;
                 }
-                self.drop_old_pages(envelope.clock);
-                let room = if needs_room { encoded.len() } else { 0 };
+                self.drop_old_pages(clock);
+                let room = if needs_room { size } else { 0 };
                 let Some(reservation) = self.page_budget.reserve(room) else { return };
-                page = Some((envelope.clock, reservation));
+                page = Some((clock, reservation));
             }
-            self.large_backlog += encoded.len();
-            let append_stream = envelope.append_stream();
-            let is_bulk = envelope.is_bulk(encoded.len());
+            self.large_backlog += size;
+            let append_stream = frame.records().find_map(|record| record.append_stream());
+            let is_bulk = frame.is_bulk();
+            let mut encoded = frame.into_bytes();
+            encoded.shrink_to_fit();
             self.large.push_back(LargeMessage {
                 encoded,
                 framed: 0,
@@ -212,7 +234,7 @@ impl SendQueue {
 #[cfg(test)]
 mod tests {
     use tallyport_model::{
-        Address, Blob, Endpoint, Message, NodeId,
+        Address, Blob, Endpoint, Envelope, Message, NodeId,
         control::{ControlResponse, Page},
         history::{ChangeRecord, KeyChanges, Position, QueryResult, ShardReport, Transaction},
         protocol::{RequestId, ToCoordinator},
@@ -223,11 +245,11 @@ mod tests {
     const PAGE_BYTES: usize = 7 << 20;
 
     /// A huge page that is sent at this second.
-    fn page(second: u64) -> Envelope {
+    fn page(second: u64) -> Frame {
         page_of(PAGE_BYTES, second)
     }
 
-    fn page_of(bytes: usize, second: u64) -> Envelope {
+    fn page_of(bytes: usize, second: u64) -> Frame {
         let (key, position) = (Blob::new(&vec![0; bytes]), Position::default());
         let keys = vec![KeyChanges { key, changes: Vec::new(), expiry: None, previous: 0 }];
         let part = Transaction { position, time: 0, receipt: None, keys };
@@ -239,19 +261,19 @@ mod tests {
         answer(response, second)
     }
 
-    fn answer(response: ControlResponse, second: u64) -> Envelope {
+    fn answer(response: ControlResponse, second: u64) -> Frame {
         let request_id = RequestId { incarnation: second, ..RequestId::default() };
         let message = ToCoordinator::Control { request_id, response: response.into() };
         let address = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
         let clock = Timestamp(0) + Duration::from_secs(second);
-        Envelope::new(address, address, clock, Message::Coordinator(message))
+        Envelope::new(address, address, clock, Message::Coordinator(message)).to_frame()
     }
 
     #[test]
     fn all_links_together_hold_only_so_many_huge_pages() {
         let budget = ReceiveBudget::for_pages(256 << 20);
         let mut queues = [(); 20].map(|()| SendQueue::new(Outbound::default(), budget.clone()));
-        queues.iter_mut().for_each(|queue| queue.push(&page(0), None));
+        queues.iter_mut().for_each(|queue| _ = queue.push(page(0), None));
         let queued: usize = queues.iter().map(|queue| queue.large_backlog).sum();
         assert!((PAGE_BYTES..=32 << 20).contains(&queued));
         drop(queues);
@@ -265,7 +287,7 @@ mod tests {
         let page = ControlResponse::Page(Page { at, entries, next, retention_cutoff, seal });
         let budget = ReceiveBudget::for_pages(256 << 20);
         let mut queues = [(); 50].map(|()| SendQueue::new(Outbound::default(), budget.clone()));
-        queues.iter_mut().for_each(|queue| queue.push(&answer(page.clone(), 0), None));
+        queues.iter_mut().for_each(|queue| _ = queue.push(answer(page.clone(), 0), None));
         assert_eq!(queues.iter().map(|queue| queue.large_backlog).sum::<usize>() >> 20, 31);
     }
 
@@ -274,7 +296,7 @@ mod tests {
         let budget = ReceiveBudget::for_pages(256 << 20);
         let _all = budget.reserve(usize::MAX);
         let mut queue = SendQueue::new(Outbound::default(), budget);
-        (0..9).for_each(|number| queue.push(&page_of(1 << 20, 2 * number), None));
+        (0..9).for_each(|number| _ = queue.push(page_of(1 << 20, 2 * number), None));
         assert_eq!(queue.large_backlog >> 20, 2);
     }
 
@@ -287,23 +309,23 @@ mod tests {
         for second in [0, 2, 4] {
             for queue in &mut slow {
                 queue.abandon_late_pages(None, at(second));
-                queue.push(&page(second), None);
+                queue.push(page(second), None);
                 queue.flush(None, |_| Ok(0)).unwrap();
                 queue.abandon_late_pages(None, at(second));
             }
-            fast.push(&page(second), None);
+            fast.push(page(second), None);
             assert_eq!(fast.large_backlog / PAGE_BYTES, usize::from(second == 4));
         }
         assert!(slow.iter().all(|queue| queue.large_backlog == 0));
         slow[0].abandon_late_pages(None, at(7));
-        slow[0].push(&page(7), None);
+        slow[0].push(page(7), None);
         assert_eq!(slow[0].large_backlog / PAGE_BYTES, 1);
     }
 
     #[test]
     fn a_slow_link_keeps_no_page_that_nobody_awaits() {
         let mut queue = SendQueue::new(Outbound::default(), ReceiveBudget::for_pages(256 << 20));
-        (0..9).for_each(|number| queue.push(&page(2 * number), None));
+        (0..9).for_each(|number| _ = queue.push(page(2 * number), None));
         assert_eq!(queue.large_backlog / PAGE_BYTES, 2);
     }
 }

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 
 use mio::{Events, Poll};
 use tallyport_model::{
-    Address, ClusterId, Endpoint, GroupId, Message, ReplicaId, Timestamp,
+    Address, ClusterId, Endpoint, Envelope, GroupId, Message, ReplicaId, Timestamp,
     disk::{Entry, EntryKind, Position},
     link,
     protocol::ToShard,
@@ -62,17 +62,15 @@ impl End {
     }
 
     fn send(&mut self, to: u64, number: u64) {
-        let envelope = self.envelope(to, number);
-        self.peers.send(Target::Node(NodeId(to)), Lane::of(&envelope, 1, 1), &envelope, self.now);
+        self.send_envelope(&self.envelope(to, number));
     }
 
     fn send_envelope(&mut self, envelope: &Envelope) {
-        self.peers.send(
-            Target::Node(envelope.to.node),
-            Lane::of(envelope, 1, 1),
-            envelope,
-            self.now,
-        );
+        self.send_frame(envelope.to_frame());
+    }
+
+    fn send_frame(&mut self, frame: Frame) {
+        self.peers.send(Target::Node(frame.next_hop()), Lane::of(&frame, 1, 1), frame, self.now);
     }
 
     /// A Raft message of this group for node 2.
@@ -86,11 +84,16 @@ impl End {
 
     fn greet(&mut self, address: String) {
         let envelope = self.envelope(0, 0);
-        self.peers.send(Target::Address(address), Lane::FOR_UNKNOWN_NODE, &envelope, self.now);
+        self.peers.send(
+            Target::Address(address),
+            Lane::FOR_UNKNOWN_NODE,
+            envelope.to_frame(),
+            self.now,
+        );
     }
 
     fn sends_on_its_own_link(&self, to: u64) -> bool {
-        let route = (Target::Node(NodeId(to)), Lane::of(&self.envelope(to, 0), 1, 1));
+        let route = (Target::Node(NodeId(to)), Lane::of(&self.envelope(to, 0).to_frame(), 1, 1));
         self.peers.links[self.peers.routes[&route]].dialled.is_some()
     }
 
@@ -120,7 +123,9 @@ impl End {
             }
         }
         let scratch = &mut vec![0; self.read_size];
-        self.peers.read(scratch, self.now, |envelope| self.received.push(envelope.clock.0));
+        let mut arrived = Vec::new();
+        self.peers.read(scratch, self.now, (&mut arrived, &mut FramePool::default()));
+        self.received.extend(arrived.iter().flat_map(Frame::envelopes).map(|it| it.stamp.clock.0));
         self.peers.flush(self.now);
     }
 }
@@ -346,10 +351,10 @@ fn all_of_a_nodes_copies_share_one_rate_and_nothing_else_waits() {
     let (from, to) = (ReplicaId::new(NodeId(1), 0), ReplicaId::new(NodeId(2), 0));
     let body = Body::SnapshotFetch { index: 1, after: None };
     let pull = replication::Message::new(from, to, 1, Health::Empty, body);
-    let pull = Envelope { message: Message::Replication(pull), ..end.envelope(2, 0) };
+    let pull = Envelope { message: Message::Replication(pull), ..end.envelope(2, 0) }.to_frame();
     let at_once = (0..100).filter_map(|nth| workers[nth % 2].admit(pull.clone(), &budget, end.now));
     assert_eq!(at_once.count(), 1);
-    assert!(workers[0].admit(end.envelope(2, 0), &budget, end.now).is_some());
+    assert!(workers[0].admit(end.envelope(2, 0).to_frame(), &budget, end.now).is_some());
 
     let mut due_by = |now| -> usize {
         workers.iter_mut().map(|copies| std::iter::from_fn(|| copies.take_due(now)).count()).sum()
@@ -375,6 +380,17 @@ fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
     run_until(&mut a, &mut b, |_, b| b.received.len() == 5);
     assert_eq!(b.received, [0, 3, 4, 1, 2]);
     assert!(a.peers.take_sent_bulk() && !b.peers.take_sent_bulk());
+}
+
+#[test]
+fn an_append_leaves_its_frame_to_stay_behind_a_large_one() {
+    let (mut a, mut b) = linked();
+    b.read_size = 1 << 20;
+    a.send_envelope(&a.raft(0, 1, append(20 << 20)));
+    let appends = [0, 1].map(|group| a.raft(group, 2, append(10)).to_frame());
+    a.send_frame(appends[0].with_records(appends.iter().flat_map(Frame::records)));
+    run_until(&mut a, &mut b, |_, b| b.received.len() == 4);
+    assert_eq!(b.received, [0, 2, 1, 2]);
 }
 
 #[test]
@@ -451,12 +467,13 @@ fn a_lane_that_cannot_be_dialled_borrows_a_link_for_as_long_as_that_is_heard() {
     let (mut a, mut b) = linked();
     b.address_book.learn(NodeId(1), "127.0.0.1:1");
     let message = Message::Link(link::Message::Pong { sent: 0, padding: Default::default() });
-    let direct = Envelope { message, ..b.envelope(1, 5) };
+    let direct = Envelope { message, ..b.envelope(1, 5) }.to_frame();
     let path = link::RelayPath { relays: vec![NodeId(2)], forwarded: 1 };
-    let forwarded = Envelope { relay: Some(path.into()), ..direct.clone() };
-    let carrier = |b: &End, it: &Envelope| b.peers.carrier(Lane::of(it, 1, 1), it, b.now);
+    let mut forwarded = direct.clone();
+    forwarded.set_relay_path(&path);
+    let carrier = |b: &End, it: &Frame| b.peers.carrier(Lane::of(it, 1, 1), it, b.now);
     let fail_to_dial = |a: &mut End, b: &mut End| {
-        b.send_envelope(&forwarded);
+        b.send_frame(forwarded.clone());
         run_until(a, b, |_, b| b.peers.links.len() == 1);
         b.peers.check(b.now);
     };
@@ -464,8 +481,8 @@ fn a_lane_that_cannot_be_dialled_borrows_a_link_for_as_long_as_that_is_heard() {
     assert_eq!(carrier(&b, &forwarded), None);
 
     fail_to_dial(&mut a, &mut b);
-    assert_eq!((carrier(&b, &direct), carrier(&b, &b.envelope(1, 6))), (None, None));
-    b.peers.carry(carrier(&b, &forwarded).unwrap(), &forwarded, b.now);
+    assert_eq!((carrier(&b, &direct), carrier(&b, &b.envelope(1, 6).to_frame())), (None, None));
+    b.peers.carry(carrier(&b, &forwarded).unwrap(), forwarded.clone(), b.now);
     run_until(&mut a, &mut b, |a, _| a.received.contains(&5));
 
     b.now = b.now + Duration::from_secs(2);
@@ -511,7 +528,7 @@ fn a_message_that_outgrows_the_nodes_budget_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(50, |outbound| {
             outbound.push_fragment(&[0], true, None);
-            outbound.push(&next, None);
+            outbound.push_bytes(next.to_frame().as_bytes(), None);
         }),
     );
     let mut other = End::new(3, 7);
@@ -530,7 +547,7 @@ fn a_message_that_its_sender_gives_up_is_dropped_and_its_link_goes_on() {
         &mut end,
         fragments(1, |outbound| {
             outbound.push_fragment(&[], true, None);
-            outbound.push(&next, None);
+            outbound.push_bytes(next.to_frame().as_bytes(), None);
         }),
     );
     run_until(&mut end, &mut End::new(3, 7), |end, _| end.received == [9]);

@@ -15,8 +15,9 @@ use std::{
 use mio::Events;
 use tallyport_connections::{Clients, Host, Origin, Route, tickets};
 use tallyport_model::{
-    ClusterId, Envelope, HashMap, Instant, NodeId,
+    ClusterId, HashMap, Instant, NodeId,
     disk::{DiskRequest, Stop},
+    frame::Frame,
     placement::ShardMap,
     request::{Request, Ticket},
 };
@@ -53,8 +54,8 @@ pub struct Driver {
     dispatcher: Dispatcher,
     scratch: Vec<u8>,
     mail: Vec<Mail>,
-    /// A few messages from peers, between being decoded and being handled.
-    arrived: Vec<Input>,
+    /// The frames from peers, between being read and being dealt out.
+    arrived: Vec<Frame>,
     pacer: Pacer,
     intake: IntakeBudget,
     closing_clients: bool,
@@ -74,6 +75,8 @@ struct Dispatcher {
     ranks: HashMap<NodeId, usize>,
     for_siblings: Vec<Vec<Mail>>,
     for_disk: Vec<DiskRequest>,
+    /// The frames that links have copied, until their buffers go back to the worker.
+    spent: Vec<Frame>,
     /// The last map whose addresses were learnt.
     map: Option<Arc<ShardMap>>,
 }
@@ -107,6 +110,7 @@ impl Driver {
                 copy_throttle: CopyThrottle::default(),
                 ranks: HashMap::default(),
                 for_disk: Vec::new(),
+                spent: Vec::new(),
                 map: None,
                 node,
                 index,
@@ -226,6 +230,7 @@ impl Driver {
         let fixed_rate = self.dispatcher.node.config.packet_rate;
         self.dispatcher.peers.packet_rate = fixed_rate.unwrap_or(self.worker.packet_rate());
         self.dispatcher.flush(now);
+        self.dispatcher.spent.drain(..).for_each(|frame| self.worker.frame_pool().put(frame));
         if self.dispatcher.peers.take_sent_bulk() {
             self.worker.note_bulk_transfer();
         }
@@ -282,26 +287,17 @@ impl Driver {
 
     fn read_peers(&mut self, now: Instant) {
         let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
-        let mut handle = |arrived: &mut Vec<Input>| {
-            self.worker.notice_standstill(node.now());
-            self.worker.set_wall_after_input(system::wall_time());
-            let mut inputs = arrived.drain(..);
-            while let count @ 1.. = self.worker.prefetch(inputs.as_slice().iter().map(Some)) {
-                inputs.by_ref().take(count).for_each(|input| self.worker.handle(now, input));
-            }
-        };
-        peers.read(&mut self.scratch, now, |envelope| {
-            let owner = envelope.to.endpoint.worker(node.config.threads);
-            if owner == *index {
-                self.arrived.push(Input::Envelope(envelope));
-                if self.arrived.len() == Worker::PREFETCH_INPUTS {
-                    handle(&mut self.arrived);
+        peers.read(&mut self.scratch, now, (&mut self.arrived, self.worker.frame_pool()));
+        for frame in self.arrived.drain(..) {
+            frame.deal(node.address_book.node, node.config.threads, |owner, frame| {
+                match owner == *index {
+                    true => self.worker.handle(now, Input::Frame(frame)),
+                    false => {
+                        for_siblings[usize::from(owner)].push(Mail::Input(Input::Frame(frame)))
+                    }
                 }
-            } else {
-                for_siblings[usize::from(owner)].push(Mail::Input(Input::Envelope(envelope)));
-            }
-        });
-        handle(&mut self.arrived);
+            });
+        }
     }
 
     /// Sends the other workers their mail, and handles this one's. Says whether there was any.
@@ -317,13 +313,7 @@ impl Driver {
         self.pacer.count(self.mail.len());
         self.worker.notice_standstill(self.dispatcher.node.now());
         self.worker.set_wall_after_input(system::wall_time());
-        let (mut rest, mut fetched) = (self.mail.drain(..), 0);
-        while rest.len() > 0 {
-            if fetched == 0 {
-                fetched = self.worker.prefetch(rest.as_slice().iter().map(Mail::input));
-            }
-            fetched -= 1;
-            let mail = rest.next().expect("some is left");
+        for mail in self.mail.drain(..) {
             match mail {
                 Mail::Input(input) => {
                     if let Input::Disk(event) = &input {
@@ -341,12 +331,8 @@ impl Driver {
                         }
                     }
                 }
-                Mail::Outgoing(lane, envelope) => {
-                    self.dispatcher.send_to_peer(lane, &envelope, now)
-                }
-                Mail::Carried(carrier, envelope) => {
-                    self.dispatcher.peers.carry(carrier, &envelope, now)
-                }
+                Mail::Outgoing(lane, frame) => self.dispatcher.send_to_peer(lane, frame, now),
+                Mail::Carried(carrier, frame) => self.dispatcher.peers.carry(carrier, frame, now),
                 Mail::Response(ticket, response) => {
                     if let Response::Answer(answer) = &*response {
                         self.dispatcher.times.finish(ticket, answer, now);
@@ -393,6 +379,8 @@ impl Driver {
                 Mail::Exit => self.exiting = true,
             }
         }
+        let disk = &self.dispatcher.node.disk;
+        self.worker.take_frames(&mut |group, query| disk.try_load(group, query));
     }
 
     /// Reads clients and starts their requests, while the turn's budget lasts. Says whether the
@@ -509,14 +497,13 @@ impl Dispatcher {
                 let response = Box::new(Response::Admin(Ok(admin_commands::render(&answer))));
                 self.send_to_worker(tickets::worker_of(ticket), Mail::Response(ticket, response));
             }
-            Effect::Send(envelope) => {
-                if let Some(envelope) = self.copy_throttle.admit(envelope, &self.node.copying, now)
-                {
-                    self.send(envelope, now);
+            Effect::Send(frame) => {
+                if let Some(frame) = self.copy_throttle.admit(frame, &self.node.copying, now) {
+                    self.send(frame, now);
                 }
             }
-            Effect::SendToAddress(address, envelope) => {
-                self.peers.send(Target::Address(address), Lane::FOR_UNKNOWN_NODE, &envelope, now);
+            Effect::SendToAddress(address, frame) => {
+                self.peers.send(Target::Address(address), Lane::FOR_UNKNOWN_NODE, frame, now);
             }
             Effect::Disk(request) => self.for_disk.push(request),
             Effect::WorkerMessage(worker, message) => {
@@ -557,16 +544,16 @@ impl Dispatcher {
         }
     }
 
-    /// Queues an envelope for its owner on this node, or for the worker that owns its lane.
+    /// Queues a frame for its owner on this node, or for the worker that owns its lane.
     #[inline]
-    fn send(&mut self, envelope: Envelope, now: Instant) {
+    fn send(&mut self, frame: Frame, now: Instant) {
         let (address_book, workers) = (&self.node.address_book, self.node.config.threads);
-        let next_hop = envelope.next_hop();
+        let next_hop = frame.next_hop();
         if next_hop == address_book.node {
-            let owner = envelope.to.endpoint.worker(workers);
-            return self.send_to_worker(owner, Mail::Input(Input::Envelope(envelope)));
+            let owner = frame.route().to.index % workers;
+            return self.send_to_worker(owner, Mail::Input(Input::Frame(frame)));
         }
-        let lane = Lane::of(&envelope, workers, address_book.peers());
+        let lane = Lane::of(&frame, workers, address_book.peers());
         let rank = match self.ranks.entry(next_hop) {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(new) => {
@@ -574,19 +561,19 @@ impl Dispatcher {
             }
         };
         match lane.owner(rank, workers) {
-            owner if owner == self.index => self.send_to_peer(lane, &envelope, now),
-            owner => self.send_to_worker(owner, Mail::Outgoing(lane, envelope)),
+            owner if owner == self.index => self.send_to_peer(lane, frame, now),
+            owner => self.send_to_worker(owner, Mail::Outgoing(lane, frame)),
         }
     }
 
-    /// Encodes an envelope while it is still in the processor's cache. It is written when the turn ends.
-    fn send_to_peer(&mut self, lane: Lane, envelope: &Envelope, now: Instant) {
-        self.peers.send(Target::Node(envelope.next_hop()), lane, envelope, now);
-        match self.peers.carrier(lane, envelope, now) {
-            Some(it) if it.worker == self.index => self.peers.carry(it, envelope, now),
-            Some(it) => self.send_to_worker(it.worker, Mail::Carried(it, envelope.clone().into())),
+    /// Queues a frame on one of this worker's links. It is written when the turn ends.
+    fn send_to_peer(&mut self, lane: Lane, frame: Frame, now: Instant) {
+        match self.peers.carrier(lane, &frame, now) {
+            Some(it) if it.worker == self.index => self.peers.carry(it, frame.clone(), now),
+            Some(it) => self.send_to_worker(it.worker, Mail::Carried(it, frame.clone())),
             None => {}
         }
+        self.spent.extend(self.peers.send(Target::Node(frame.next_hop()), lane, frame, now));
     }
 
     fn answer_later(&self, ticket: Ticket) -> auth::OnResponse {
@@ -614,8 +601,8 @@ impl Dispatcher {
     /// Sends the turn's output, the slowest destination first: the disk, other workers, the
     /// network.
     fn flush(&mut self, now: Instant) {
-        while let Some(envelope) = self.copy_throttle.take_due(now) {
-            self.send(envelope, now);
+        while let Some(frame) = self.copy_throttle.take_due(now) {
+            self.send(frame, now);
         }
         if !self.for_disk.is_empty() {
             self.node.disk.submit(self.for_disk.drain(..));
@@ -641,11 +628,11 @@ impl Dispatcher {
     fn flush_siblings(&mut self) {
         for (mailbox, batch) in self.node.mailboxes.iter().zip(&mut self.for_siblings) {
             if !batch.is_empty() {
-                mailbox.send_with(|waiting| {
-                    let unread = waiting.len();
-                    if unread >= BUSY_MAILBOX {
-                        batch.retain(|mail| mail.is_worth_queueing_behind(unread));
+                mailbox.send_with(|waiting, unread| {
+                    if *unread >= BUSY_MAILBOX {
+                        batch.retain_mut(|mail| mail.thin_out(*unread));
                     }
+                    *unread += batch.iter_mut().map(Mail::weight).sum::<usize>();
                     waiting.append(batch);
                 });
             }

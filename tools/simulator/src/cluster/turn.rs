@@ -63,7 +63,9 @@ impl Cluster {
             let mut cost = TurnCost::begin(self.setup.slowdown);
             let woke = Time(self.now.0.saturating_sub(self.setup.wake_up.as_nanos() as u64));
             let woke = process.clock.read(woke.max(thread.stuck_until).min(self.now));
-            thread.hand_over_inputs(woke, now, &mut cost);
+            thread.hand_over_inputs(woke, now, &mut cost, &mut |group, query| {
+                disk.try_load(group, query)
+            });
             let Thread { worker, intake, unsent, restless_turns, .. } = thread;
             worker.turn(now, &mut |group, query| disk.try_load(group, query));
             self.history.saw_clock(worker.clock(now));
@@ -141,23 +143,23 @@ impl Cluster {
                 say!(self, "m{index} admin answer {answer:?}");
                 self.notices.push_back(Notice::Admin(ticket, answer));
             }
-            Effect::Send(envelope) if envelope.next_hop() == machine.node => {
-                let worker = process.owner(envelope.to.endpoint);
-                self.observe_within(index, &envelope);
-                self.post(index, worker, Input::Envelope(envelope));
+            Effect::Send(frame) if frame.next_hop() == machine.node => {
+                let worker = frame.route().to.index;
+                self.observe_within(index, &frame);
+                self.post(index, worker, Input::Frame(frame));
             }
-            Effect::Send(envelope) => {
-                let next_hop = envelope.next_hop();
+            Effect::Send(frame) => {
+                let next_hop = frame.next_hop();
                 if let Some(to) = self.route(index, next_hop) {
-                    self.send(index, to, Some(next_hop), &envelope)?;
+                    self.send(index, to, Some(next_hop), &frame)?;
                 }
             }
-            Effect::SendToAddress(address, envelope) => {
+            Effect::SendToAddress(address, frame) => {
                 if let Some(to) = self.machine_at(index, &address) {
-                    self.send(index, to, None, &envelope)?;
+                    self.send(index, to, None, &frame)?;
                 }
             }
-            Effect::Delivered(envelope) => self.observe_within(index, &envelope),
+            Effect::Delivered(frame) => self.observe_within(index, &frame),
             Effect::Disk(request) => {
                 say!(self, "m{index} disk asked {request:?}");
                 if let DiskRequest::Replica { group, work: DiskOp::Ingest { rows, .. }, .. } =

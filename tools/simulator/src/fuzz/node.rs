@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Envelope, GroupId, HashMap, Instant, Message, NodeId, Slot, Timestamp,
+    GroupId, HashMap, Instant, Message, NodeId, Slot, Timestamp,
+    frame::Frame,
     placement::AdminRequest,
     protocol::{Attempt, RequestId, ToShard},
     request::{Request, Ticket},
@@ -35,6 +36,8 @@ pub struct Node {
     pub specimens: Specimens,
     /// Every name in the command table.
     pub commands: Vec<String>,
+    /// The last frame that the worker has sent to itself.
+    pub last_frame: Vec<u8>,
     tickets: u64,
     /// The disk before it was last spoiled, for when the node rightly refuses to run on it.
     backup: Contents,
@@ -68,6 +71,7 @@ impl Node {
             sessions,
             specimens,
             commands,
+            last_frame: Vec::new(),
             tickets: 3,
             backup,
         };
@@ -127,8 +131,8 @@ impl Node {
         self.take(Input::Request(Ticket(self.tickets), request));
     }
 
-    pub fn deliver(&mut self, envelope: Envelope) {
-        self.take(Input::Envelope(envelope));
+    pub fn deliver(&mut self, frame: Frame) {
+        frame.deal(HERE, 1, |_, frame| self.take(Input::Frame(frame)));
     }
 
     fn take(&mut self, input: Input) {
@@ -187,23 +191,30 @@ impl Node {
                 }
             }
             Effect::Disk(request) => self.disk.submit(request, self.now),
-            Effect::SendToAddress(peer, envelope) if peer == "a" => self.deliver(envelope),
+            Effect::SendToAddress(peer, frame) if peer == "a" => self.deliver(frame),
             Effect::Stop(_) => self.worker = None,
             Effect::Map(map) => {
                 specimens.add(map.cluster);
                 map.replicas_on(HERE).for_each(|(_, replica)| specimens.add(replica));
             }
-            Effect::Delivered(Envelope { message: Message::Shard(message), .. }) => {
-                let id = match message {
-                    ToShard::Prepare { txn_meta, .. } => txn_meta.attempt.into(),
-                    ToShard::Decide(decide) => decide.txn_meta.attempt.into(),
-                    ToShard::Read { request_id, .. }
-                    | ToShard::FinalizeOutcome { request_id, .. } => request_id,
-                    _ => return,
-                };
-                // A forged message may use an attempt's name for a request, or the reverse.
-                specimens.add(id);
-                specimens.add(id.to_attempt());
+            Effect::Delivered(frame) => {
+                for envelope in frame.envelopes() {
+                    let id = match envelope.message {
+                        Message::Shard(ToShard::Prepare { txn_meta, .. }) => {
+                            txn_meta.attempt.into()
+                        }
+                        Message::Shard(ToShard::Decide(decide)) => decide.txn_meta.attempt.into(),
+                        Message::Shard(
+                            ToShard::Read { request_id, .. }
+                            | ToShard::FinalizeOutcome { request_id, .. },
+                        ) => request_id,
+                        _ => continue,
+                    };
+                    // A forged message may use an attempt's name for a request, or the reverse.
+                    specimens.add(id);
+                    specimens.add(id.to_attempt());
+                }
+                self.last_frame = frame.into_bytes();
             }
             _ => {}
         }

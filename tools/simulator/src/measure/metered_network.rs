@@ -8,13 +8,13 @@ use std::{
 };
 
 use tallyport_model::{
-    Envelope, HashMap, HashSet, Instant, Message,
+    HashMap, HashSet, Instant, Message,
     protocol::{ToCoordinator, ToShard},
     replication::Body,
-    transport::{PacketBudget, WritePacer},
+    transport::{Handling, PacketBudget, WritePacer},
 };
 
-use crate::{cluster::Packet, rng::Time};
+use crate::{cluster::Packet, network::Piece, rng::Time};
 
 /// Whether two nodes hold a shard together.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -68,12 +68,11 @@ impl MeteredNetwork {
         MeteredNetwork { budget, latency, neighbours, links, writes, counts }
     }
 
-    /// Counts a message of this many bytes, and queues it on its link.
+    /// Counts a message, and queues it on its link.
     pub fn send(
         &mut self,
         (from, to): (usize, usize),
-        envelope: &Envelope,
-        bytes: usize,
+        &Piece { ref frame, ref envelope, bytes }: &Piece,
         packet: Packet,
         now: Time,
     ) {
@@ -86,9 +85,9 @@ impl MeteredNetwork {
         let (_, count) = self.counts.entry(kind).or_insert_with(new_count);
         count.add(Count { messages: 1, packets: 0, bytes: bytes as u64 });
 
-        let id = (from, to, envelope.message.is_control());
+        let id = (from, to, frame.handling().contains(Handling::CONTROL));
         let link = self.links.entry(id).or_default();
-        link.pacer.note_message(&envelope.message, !link.unsent.is_empty(), Instant(now.0));
+        link.pacer.note_frame(frame.handling(), !link.unsent.is_empty(), Instant(now.0));
         link.unsent.push(packet);
         let is_due_now = { link.pacer }.admit(self.budget, Instant(now.0));
         let due = if is_due_now { now } else { Time(link.pacer.due(self.budget).0) };

@@ -177,7 +177,11 @@ fn a_disk_from_before_a_recovery_does_not_carry_it_out_again_for_a_peer_with_an_
     let [from, to] = [source, peer]
         .map(|it| Address { node: run.cluster.machines[it].node, endpoint: Endpoint::Agent });
     let offer = Message::Placement(Box::new(placement::Message::Map(map)));
-    run.cluster.post(peer, 0, Input::Envelope(Envelope::new(from, to, Timestamp(0), offer)));
+    run.cluster.post(
+        peer,
+        0,
+        Input::Frame(Envelope::new(from, to, Timestamp(0), offer).to_frame()),
+    );
     run.pass_until(seconds(1), |run| has_the_instruction(run, peer)).unwrap();
     run.cluster.crash(peer);
     run.cluster.network.cuts.clear();
@@ -268,7 +272,7 @@ fn forge(run: &mut Run, machine: usize, from: Endpoint, to: Endpoint, message: M
     run.cluster.post(
         machine,
         worker,
-        Input::Envelope(Envelope::new(from, to, Timestamp(0), message)),
+        Input::Frame(Envelope::new(from, to, Timestamp(0), message).to_frame()),
     );
 }
 

@@ -338,7 +338,7 @@ fn takes_late_copy(delay: Duration) -> bool {
     let deadline = run.cluster.now + seconds(5);
     while term_of_copy(run, stranded) == term - 1 {
         assert!(run.cluster.now < deadline, "the child takes neither the chunk nor the handover");
-        run.cluster.post(stranded, to.endpoint.worker(2), Input::Envelope(late.clone()));
+        run.cluster.post(stranded, to.endpoint.worker(2), Input::Frame(late.to_frame()));
         run.pass(STEP).unwrap();
     }
     let is_taken = term_of_copy(run, stranded) >= term;

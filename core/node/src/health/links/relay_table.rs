@@ -5,10 +5,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::{
-    Envelope, HashMap, Instant, Message, NodeId, link::RelayPath, placement, protocol::ToShard,
-    replication::Body,
-};
+use tallyport_model::{HashMap, Instant, NodeId, frame::Frame, transport::Handling};
 
 /// The transport repeats a complaint about a link within this time, if the trouble lasts.
 const COMPLAINT_TTL: Duration = Duration::from_secs(4);
@@ -47,21 +44,20 @@ impl RelayTable {
         }
     }
 
-    /// Gives an envelope for another node its relays, if it needs any.
-    pub fn route(&mut self, envelope: &mut Envelope, now: Instant) {
-        let peer = envelope.to.node;
-        if let Some(relays) = self.relays.get(&peer) {
-            envelope.relay = Some(RelayPath::through(relays.clone()));
-        }
-        if expects_reply(&envelope.message) && !self.is_patient(peer, &envelope.message, now) {
+    /// Notes that a frame is being sent to another node, and returns its relays if it needs any.
+    #[inline]
+    pub fn route(&mut self, peer: NodeId, handling: Handling, now: Instant) -> Option<&[NodeId]> {
+        let asks = handling.intersects(Handling::ASKS | Handling::ASKS_PLACEMENT);
+        if handling.contains(Handling::ASKS_RAFT) || asks && !self.is_patient(peer, handling, now) {
             self.awaited_since.entry(peer).or_insert(now);
             self.next_check.get_or_insert(now + self.silence_timeout);
         }
+        self.relays.get(&peer).map(Vec::as_slice)
     }
 
-    /// Notes a message that expects a reply, and says whether that reply may fail to come unremarked.
-    fn is_patient(&mut self, peer: NodeId, message: &Message, now: Instant) -> bool {
-        if self.patience.is_zero() || matches!(message, Message::Replication(_)) {
+    /// Notes a frame that expects a reply, and says whether that reply may fail to come unremarked.
+    fn is_patient(&mut self, peer: NodeId, handling: Handling, now: Instant) -> bool {
+        if self.patience.is_zero() {
             return false;
         }
         let (first, last) = self.unanswered.entry(peer).or_insert((now, now));
@@ -69,17 +65,16 @@ impl RelayTable {
             *first = now;
         }
         let (times, most) = PLACEMENT_PATIENCE;
-        let is_placement = matches!(message, Message::Placement(_));
+        let is_placement = !handling.contains(Handling::ASKS);
         now - *first < if is_placement { most.min(self.patience * times) } else { self.patience }
     }
 
-    /// An envelope has arrived for this node. If it was relayed, it says nothing for the direct link.
-    /// Measurements of speed and of time are sent whether or not they are heard, so they say nothing
-    /// of the other direction.
-    pub fn note_arrival(&mut self, envelope: &Envelope) {
-        let peer = envelope.from.node;
-        if !matches!(envelope.message, Message::Health(_) | Message::WallTime(_))
-            && (envelope.relay.is_none() || self.is_relayed(peer))
+    /// A frame has arrived for this node. If it was relayed, it says nothing for the direct link.
+    #[inline]
+    pub fn note_arrival(&mut self, frame: &Frame) {
+        let peer = frame.route().from.node;
+        if frame.handling().contains(Handling::SHOWS_LINK)
+            && (!frame.is_relayed() || self.is_relayed(peer))
         {
             self.stop_awaiting(peer);
         }
@@ -134,47 +129,5 @@ impl RelayTable {
 
     pub fn deadline(&self) -> Option<Instant> {
         self.next_check
-    }
-}
-
-/// Whether a working peer soon sends something back. A lost reply is noticed by the node that waits
-/// for it, so replies start no timer, and a node that only answers never pings.
-fn expects_reply(message: &Message) -> bool {
-    use placement::Message::{
-        Changes, DeclaredLost, GivenUp, Inspected, Invite, KnownCommits, Map, RoomNeeded, Started,
-        StatusResponse,
-    };
-    match message {
-        Message::Coordinator(_) => false,
-        Message::Shard(message) => !matches!(
-            message,
-            ToShard::Release { .. }
-                | ToShard::Resolved { .. }
-                | ToShard::KeepCommit { .. }
-                | ToShard::Status { .. }
-        ),
-        Message::Replication(message) => !matches!(
-            message.body,
-            Body::AppendAccepted { .. }
-                | Body::AppendRejected { .. }
-                | Body::HeartbeatResponse
-                | Body::ReadIndexResponse { .. }
-        ),
-        Message::Placement(message) => !matches!(
-            **message,
-            Changes { .. }
-                | StatusResponse { .. }
-                | Map(_)
-                | Invite
-                | RoomNeeded
-                | Started
-                | Inspected { .. }
-                | GivenUp { .. }
-                | KnownCommits { .. }
-                | DeclaredLost { .. }
-        ),
-        // The slow-node detector's traffic alone is not worth a relay.
-        Message::Health(_) | Message::WallTime(_) | Message::SyncCheck(_) => false,
-        _ => true,
     }
 }

@@ -448,15 +448,14 @@ fn a_node_learns_from_its_peers_upkeep_that_small_pongs_do_not_mend_their_link()
 
 /// When a worker among so many nodes finds a peer silent, if it asks at these times in vain. All are in ms.
 fn found_silent_at(nodes: usize, sends: &[u64]) -> Option<u64> {
-    use tallyport_model::{Address, Endpoint, Envelope, Message, protocol::ToShard, transport};
+    use tallyport_model::{Message, protocol::ToShard, transport};
     let mut table = RelayTable::new(LinkTuning::default().silence_timeout);
     table.patience = transport::patience(nodes);
-    let [from, to] = [0, 1].map(|node| Address { node: id(node), endpoint: Endpoint::Agent });
-    let mut ping = Envelope::new(from, to, Default::default(), Message::Shard(ToShard::LeaderPing));
+    let ping = Message::Shard(ToShard::LeaderPing).handling();
     (0..20_000).step_by(50).find(|ms| {
         let now = Instant(0) + Duration::from_millis(*ms);
         if sends.contains(ms) {
-            table.route(&mut ping, now);
+            table.route(id(1), ping, now);
         }
         !table.take_silent(Duration::ZERO, now).is_empty()
     })
@@ -472,15 +471,14 @@ fn among_a_thousand_nodes_a_peer_is_searched_for_only_if_it_is_still_wanted_afte
 
 #[test]
 fn among_a_thousand_nodes_a_late_planner_is_searched_for_only_after_half_a_minute() {
-    use tallyport_model::{Address, Endpoint, Envelope, Message, placement, transport};
+    use tallyport_model::{Message, placement, transport};
     let mut table = RelayTable::new(LinkTuning::default().silence_timeout);
     table.patience = transport::patience(1000);
-    let [from, to] = [0, 1].map(|node| Address { node: id(node), endpoint: Endpoint::Agent });
     let question = placement::Message::GiveUp { run: Default::default(), doubts: Vec::new() };
-    let mut sent = Envelope::new(from, to, Default::default(), Message::Placement(question.into()));
+    let sent = Message::Placement(question.into()).handling();
     let found = (0..60).find(|&second| {
         let now = Instant(0) + Duration::from_secs(second);
-        table.route(&mut sent, now);
+        table.route(id(1), sent, now);
         !table.take_silent(Duration::ZERO, now).is_empty()
     });
     assert_eq!(found, Some(31));

@@ -99,6 +99,13 @@ fn a_listing_for_which_a_node_is_late_is_refused() {
     assert_eq!(harness.result(), Some(Answer::Unavailable));
 }
 
+fn sent(router: &mut Router) -> Vec<tallyport_model::Envelope> {
+    let sent = |effect| {
+        if let Effect::Send(frame) = effect { frame.envelopes().collect() } else { Vec::new() }
+    };
+    router.effects().flat_map(sent).collect()
+}
+
 #[test]
 fn a_silent_node_is_sent_little_but_probes_however_much_is_published() {
     let (mut harness, mut bytes, mut probes) = (Harness::new(), 0, 0);
@@ -108,9 +115,8 @@ fn a_silent_node_is_sent_little_but_probes_however_much_is_published() {
         }
         harness.answer(1..NODES, |_| Output::Integer(0));
         harness.pass(1, 10);
-        for effect in harness.router.effects() {
-            if let Effect::Send(envelope) = effect
-                && envelope.to.node == NodeId(0)
+        for envelope in sent(&mut harness.router) {
+            if envelope.to.node == NodeId(0)
                 && let tallyport_model::Message::PubSub(message) = envelope.message
                 && let Message::Round { ops, .. } = *message
             {
@@ -150,12 +156,11 @@ fn every_node_is_told_that_it_has_missed_the_messages_of_a_transaction_in_doubt(
         publisher.submit(Ticket(2), request, router.now(), router);
         publisher.answer(Ticket(2), answer, router);
         harness.pass(1, 1);
-        let tells_of_gap = |effect: &Effect| {
-            matches!(effect, Effect::Send(envelope)
-                if matches!(&envelope.message, tallyport_model::Message::PubSub(message)
-                    if matches!(**message, Message::Round { unconfirmed: Some((number, _)), .. } if number > served)))
+        let tells_of_gap = |envelope: &&tallyport_model::Envelope| {
+            matches!(&envelope.message, tallyport_model::Message::PubSub(message)
+                if matches!(**message, Message::Round { unconfirmed: Some((number, _)), .. } if number > served))
         };
-        assert_eq!(harness.router.effects().filter(tells_of_gap).count(), expected);
+        assert_eq!(sent(&mut harness.router).iter().filter(tells_of_gap).count(), expected);
     }
 }
 

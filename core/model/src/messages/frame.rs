@@ -1,0 +1,524 @@
+//! A frame: what one worker says to another in one turn.
+//!
+//! ```text
+//! route | stamp | records | relays
+//! ```
+//!
+//! The [`Route`] is all that a transport needs, so threads and relays pass a frame on unopened. The
+//! [`Stamp`] is what the sending worker says of itself, and the receiver checks it once. Each
+//! [record](crate::records) is one message. A frame has the same form within a worker, between the
+//! workers of a node and between nodes. It may be lost, delayed, reordered or delivered twice, as a
+//! whole or record by record.
+
+use std::fmt;
+
+use crate::{
+    Endpoint, NodeId, Pressure, Probe, Timestamp,
+    codec::Malformed,
+    link::RelayPath,
+    placement::HistoryId,
+    records::{Encode, Record, Records},
+    transport::Handling,
+};
+
+/// Where each field of a frame's head begins. All numbers are little-endian.
+mod at {
+    pub const LENGTH: usize = 0;
+    pub const HANDLING: usize = 4;
+    pub const RECORDS: usize = 6;
+    pub const FROM_NODE: usize = 8;
+    pub const TO_NODE: usize = 16;
+    pub const FROM_WORKER: usize = 24;
+    pub const TO_WORKER: usize = 28;
+    pub const RELAYS: usize = 32;
+    pub const FORWARDED: usize = 33;
+    pub const SHARDS: usize = 34;
+    pub const PRESSURE: usize = 36;
+    /// Zero without a probe, one for a probe without an echo, and two for one with.
+    pub const PROBE_FORM: usize = 38;
+    pub const PROBE: usize = 39;
+    pub const CLOCK: usize = 49;
+    pub const WALL: usize = 57;
+    pub const USERS_EDITION: usize = 65;
+    pub const HISTORY: usize = 73;
+    pub const END: usize = 81;
+}
+
+/// The size of a frame that has no records and no relays.
+pub const HEAD_BYTES: usize = at::END;
+const RELAY_BYTES: usize = size_of::<NodeId>();
+
+/// One of a node's workers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct WorkerId {
+    /// The node.
+    pub node: NodeId,
+    /// Which of the node's workers.
+    pub index: u16,
+    /// How many workers the node has. The sender of a frame may have [guessed](Frame::deal) that of
+    /// its receiver.
+    pub of: u16,
+}
+
+/// The two ends of a frame's way.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Route {
+    /// The sender.
+    pub from: WorkerId,
+    /// The final receiver, even if the frame is being relayed.
+    pub to: WorkerId,
+}
+
+/// The state of the sending worker when it sealed a frame.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Stamp {
+    /// Its clock, which keeps the receiver's in step.
+    pub clock: Timestamp,
+    /// Its own wall clock, which shows a receiver that it may have slept, and the latest time that a
+    /// script has been told. They are [packed together](crate::told_time::SentTimes).
+    pub wall: u64,
+    /// Times the round trip between the two nodes. A busy link's frames seldom have one.
+    pub probe: Option<Probe>,
+    /// Its pressure, which only coordinators heed.
+    pub pressure: Pressure,
+    /// The edition of the users under which all the frame's requests were let in.
+    pub users_edition: u64,
+    /// The history that it is in.
+    pub history: HistoryId,
+    /// How many shards it routed all the frame's records by, which names one division of the slots.
+    pub shards: u16,
+}
+
+/// A sealed frame. Its head is known to be sound, and its records are checked as they are read.
+#[derive(Clone)]
+pub struct Frame(Vec<u8>);
+
+impl Frame {
+    /// Takes one frame from the front of `bytes`, and copies it into a buffer from `pool`.
+    pub fn take(bytes: &mut &[u8], pool: &mut FramePool) -> Result<Frame, Malformed> {
+        let length = bytes.first_chunk().map_or(0, |&length| u32::from_le_bytes(length));
+        let mut buffer = pool.take();
+        buffer.extend_from_slice(bytes.split_off(..length as usize).unwrap_or_default());
+        Frame::from_bytes(buffer)
+    }
+
+    /// The frame that fills `bytes` exactly.
+    pub fn from_bytes(bytes: Vec<u8>) -> Result<Frame, Malformed> {
+        let frame = Frame(bytes);
+        let is_sound = frame.0.len() >= HEAD_BYTES && {
+            let (relays, forwarded) = (frame.relay_count(), frame.head()[at::FORWARDED]);
+            u32::from_le_bytes(frame.field(at::LENGTH)) as usize == frame.0.len()
+                && relays <= RelayPath::MAX_RELAYS
+                && usize::from(forwarded) <= relays
+                && HEAD_BYTES + relays * RELAY_BYTES <= frame.0.len()
+                && Timestamp::checked(frame.word(at::CLOCK)).is_some()
+        };
+        if is_sound { Ok(frame) } else { Err(Malformed::new("a frame's head makes no sense")) }
+    }
+
+    /// All of it, as it travels.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// The same, without a copy.
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.0
+    }
+
+    /// Its length in bytes.
+    #[inline]
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The memory that it holds.
+    pub fn memory(&self) -> usize {
+        size_of::<Frame>() + self.0.capacity()
+    }
+
+    /// Who sent it, and to whom.
+    #[inline]
+    pub fn route(&self) -> Route {
+        let worker = |node, at| WorkerId {
+            node: NodeId(self.word(node)),
+            index: self.short(at),
+            of: self.short(at + 2),
+        };
+        Route {
+            from: worker(at::FROM_NODE, at::FROM_WORKER),
+            to: worker(at::TO_NODE, at::TO_WORKER),
+        }
+    }
+
+    /// All that any of its records asks of the transport.
+    #[inline]
+    pub fn handling(&self) -> Handling {
+        Handling::from_bits_retain(self.short(at::HANDLING))
+    }
+
+    /// How many records its sender says that it has.
+    #[inline]
+    pub fn record_count(&self) -> usize {
+        self.short(at::RECORDS).into()
+    }
+
+    /// What its sender says of itself.
+    #[inline]
+    pub fn stamp(&self) -> Stamp {
+        let (form, probe) =
+            (self.head()[at::PROBE_FORM], |nth: usize| self.short(at::PROBE + 2 * nth));
+        Stamp {
+            clock: Timestamp(self.word(at::CLOCK)),
+            wall: self.word(at::WALL),
+            probe: (form > 0).then(|| Probe {
+                sent: probe(0),
+                echo: (form > 1).then(|| probe(1)),
+                held_ms: probe(2),
+                turn_delay_ms: probe(3),
+                lateness_ms: probe(4),
+            }),
+            pressure: Pressure(self.short(at::PRESSURE)),
+            users_edition: self.word(at::USERS_EDITION),
+            history: HistoryId(self.word(at::HISTORY)),
+            shards: self.short(at::SHARDS),
+        }
+    }
+
+    /// Replaces what its sender has said of itself.
+    #[inline]
+    pub fn set_stamp(&mut self, stamp: &Stamp) {
+        self.set(at::CLOCK, stamp.clock.0.to_le_bytes());
+        self.set(at::WALL, stamp.wall.to_le_bytes());
+        self.set(at::PRESSURE, stamp.pressure.0.to_le_bytes());
+        self.set(at::USERS_EDITION, stamp.users_edition.to_le_bytes());
+        self.set(at::HISTORY, stamp.history.0.to_le_bytes());
+        self.set(at::SHARDS, stamp.shards.to_le_bytes());
+        self.set(at::PROBE_FORM, [stamp.probe.map_or(0, |it| 1 + u8::from(it.echo.is_some()))]);
+        if let Some(Probe { sent, echo, held_ms, turn_delay_ms, lateness_ms }) = stamp.probe {
+            let fields = [sent, echo.unwrap_or(0), held_ms, turn_delay_ms, lateness_ms];
+            for (nth, field) in fields.into_iter().enumerate() {
+                self.set(at::PROBE + 2 * nth, field.to_le_bytes());
+            }
+        }
+    }
+
+    /// Its records, in the order in which they were sent. They end early at one that is cut short.
+    #[inline]
+    pub fn records(&self) -> Records<'_> {
+        Records(&self.0[HEAD_BYTES..self.relays_start()])
+    }
+
+    /// Whether it goes around a broken link.
+    #[inline]
+    pub fn is_relayed(&self) -> bool {
+        self.relay_count() > 0
+    }
+
+    /// The nodes that it passes through, if the direct link is broken.
+    pub fn relay_path(&self) -> RelayPath {
+        let (relays, _) = self.0[self.relays_start()..].as_chunks();
+        let relays = relays.iter().map(|&id| NodeId(u64::from_le_bytes(id))).collect();
+        RelayPath { relays, forwarded: self.head()[at::FORWARDED] }
+    }
+
+    /// Sends it by another path.
+    pub fn set_relay_path(&mut self, RelayPath { relays, forwarded }: &RelayPath) {
+        assert!(relays.len() <= RelayPath::MAX_RELAYS && usize::from(*forwarded) <= relays.len());
+        self.0.truncate(self.relays_start());
+        self.0.extend(relays.iter().flat_map(|relay| relay.0.to_le_bytes()));
+        self.set(at::RELAYS, [relays.len() as u8, *forwarded]);
+        self.set_length();
+    }
+
+    /// The node that it must be carried to next: a relay, or its receiver.
+    #[inline]
+    pub fn next_hop(&self) -> NodeId {
+        let relay = if self.is_relayed() { self.relay_path().next_relay() } else { None };
+        relay.unwrap_or(NodeId(self.word(at::TO_NODE)))
+    }
+
+    /// Hands a frame that has reached `node` to the right ones of its `workers`.
+    ///
+    /// A sender that has yet to hear from a node supposes that it has as many workers as its own.
+    /// Only if that was wrong is the frame opened, and divided.
+    #[inline]
+    pub fn deal(self, node: NodeId, workers: u16, mut give: impl FnMut(u16, Frame)) {
+        let to = self.route().to;
+        if to.of == workers || to.node != node {
+            return give(to.index % workers, self);
+        }
+        for index in 0..workers {
+            if let Some(mut part) = self.select(|record| record.to.worker(workers) == index) {
+                part.set_worker(at::TO_WORKER, WorkerId { node, index, of: workers });
+                give(index, part);
+            }
+        }
+    }
+
+    /// A frame with the same head and only the records that are `wanted`, unless none is.
+    #[cold]
+    pub fn select(&self, mut wanted: impl FnMut(Record) -> bool) -> Option<Frame> {
+        let part = self.with_records(self.records().filter(|&record| wanted(record)));
+        (part.record_count() > 0).then_some(part)
+    }
+
+    /// Keeps only the records that are `wanted`, and says whether any is.
+    #[cold]
+    pub fn retain(&mut self, wanted: impl FnMut(Record) -> bool) -> bool {
+        self.select(wanted).map(|part| *self = part).is_some()
+    }
+
+    /// A frame with the same head and these records.
+    #[cold]
+    pub fn with_records<'a>(&self, records: impl IntoIterator<Item = Record<'a>>) -> Frame {
+        let mut open = OpenFrame::new(self.route(), Vec::new());
+        records.into_iter().for_each(|record| open.push(record.from, record.to, &record));
+        let mut part = open.seal(&self.stamp());
+        part.set_relay_path(&self.relay_path());
+        part
+    }
+
+    #[inline]
+    fn head(&self) -> &[u8; HEAD_BYTES] {
+        self.0.first_chunk().expect("a frame has a head")
+    }
+
+    #[inline]
+    fn field<const N: usize>(&self, at: usize) -> [u8; N] {
+        *self.head()[at..].first_chunk().expect("a field is in the head")
+    }
+
+    #[inline]
+    fn word(&self, at: usize) -> u64 {
+        u64::from_le_bytes(self.field(at))
+    }
+
+    #[inline]
+    fn short(&self, at: usize) -> u16 {
+        u16::from_le_bytes(self.field(at))
+    }
+
+    #[inline]
+    fn set<const N: usize>(&mut self, at: usize, field: [u8; N]) {
+        self.0[..HEAD_BYTES][at..at + N].copy_from_slice(&field);
+    }
+
+    #[inline]
+    fn set_worker(&mut self, at: usize, worker: WorkerId) {
+        self.set(at, worker.index.to_le_bytes());
+        self.set(at + 2, worker.of.to_le_bytes());
+    }
+
+    #[inline]
+    fn set_length(&mut self) {
+        let length = u32::try_from(self.0.len()).expect("no message comes near 4 GiB");
+        self.set(at::LENGTH, length.to_le_bytes());
+    }
+
+    #[inline]
+    fn relay_count(&self) -> usize {
+        self.head()[at::RELAYS].into()
+    }
+
+    #[inline]
+    fn relays_start(&self) -> usize {
+        self.0.len() - self.relay_count() * RELAY_BYTES
+    }
+}
+
+impl fmt::Debug for Frame {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_list().entries(self.envelopes()).finish()
+    }
+}
+
+/// A frame that is still taking records.
+pub struct OpenFrame {
+    route: Route,
+    bytes: Vec<u8>,
+    records: u16,
+    handling: Handling,
+}
+
+impl OpenFrame {
+    /// An empty one, in a buffer whose contents are discarded.
+    #[inline]
+    pub fn new(route: Route, mut bytes: Vec<u8>) -> OpenFrame {
+        bytes.clear();
+        bytes.extend_from_slice(&[0; HEAD_BYTES]);
+        OpenFrame { route, bytes, records: 0, handling: Handling::empty() }
+    }
+
+    /// Who sends it, and to whom.
+    #[inline]
+    pub fn route(&self) -> Route {
+        self.route
+    }
+
+    /// All that any of its records asks of the transport.
+    #[inline]
+    pub fn handling(&self) -> Handling {
+        self.handling
+    }
+
+    /// Its length in bytes.
+    #[inline]
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Whether it has no record.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.records == 0
+    }
+
+    /// Adds a message.
+    #[inline]
+    pub fn push(&mut self, from: Endpoint, to: Endpoint, message: &(impl Encode + ?Sized)) {
+        self.handling |= message.write(from, to, &mut self.bytes);
+        self.records = self.records.saturating_add(1);
+    }
+
+    /// Adds a message. If that takes it past `most` bytes, it keeps only that message, and returns a
+    /// frame of the earlier ones.
+    #[inline]
+    pub fn push_within(
+        &mut self,
+        most: usize,
+        from: Endpoint,
+        to: Endpoint,
+        message: &(impl Encode + ?Sized),
+    ) -> Option<OpenFrame> {
+        let start = self.bytes.len();
+        let handling = message.write(from, to, &mut self.bytes);
+        if self.bytes.len() > most && !self.is_empty() {
+            return Some(self.give_up_earlier(start, handling));
+        }
+        (self.handling, self.records) = (self.handling | handling, self.records.saturating_add(1));
+        None
+    }
+
+    /// The buffer has grown to hold the last record, so that record keeps the buffer.
+    #[cold]
+    fn give_up_earlier(&mut self, start: usize, handling: Handling) -> OpenFrame {
+        let earlier = OpenFrame { bytes: self.bytes[..start].to_vec(), ..*self };
+        self.bytes.drain(HEAD_BYTES..start);
+        (self.handling, self.records) = (handling, 1);
+        earlier
+    }
+
+    /// Closes it, for the direct link.
+    #[inline]
+    pub fn seal(self, stamp: &Stamp) -> Frame {
+        let (Route { from, to }, mut frame) = (self.route, Frame(self.bytes));
+        frame.set_length();
+        frame.set(at::HANDLING, self.handling.bits().to_le_bytes());
+        frame.set(at::RECORDS, self.records.to_le_bytes());
+        frame.set(at::FROM_NODE, from.node.0.to_le_bytes());
+        frame.set(at::TO_NODE, to.node.0.to_le_bytes());
+        frame.set_worker(at::FROM_WORKER, from);
+        frame.set_worker(at::TO_WORKER, to);
+        frame.set_stamp(stamp);
+        frame
+    }
+}
+
+/// The buffers of frames that have been read or written, for the next ones to use.
+#[derive(Default)]
+pub struct FramePool(Vec<Vec<u8>>);
+
+impl FramePool {
+    /// A pool holds at most this many buffers, of up to this size.
+    const LIMITS: (usize, usize) = (64, 32 << 10);
+    const NEW_BUFFER_BYTES: usize = 512;
+
+    /// An empty buffer. The one that was used last is the likeliest to be in the processor's cache.
+    #[inline]
+    pub fn take(&mut self) -> Vec<u8> {
+        self.0.pop().unwrap_or_else(|| Vec::with_capacity(FramePool::NEW_BUFFER_BYTES))
+    }
+
+    /// Takes a frame that is done with.
+    #[inline]
+    pub fn put(&mut self, Frame(mut bytes): Frame) {
+        if self.0.len() < FramePool::LIMITS.0 && bytes.capacity() <= FramePool::LIMITS.1 {
+            bytes.clear();
+            self.0.push(bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GroupId, protocol::ToShard};
+
+    const ROUTE: Route = Route {
+        from: WorkerId { node: NodeId(1), index: 1, of: 2 },
+        to: WorkerId { node: NodeId(2), index: 0, of: 2 },
+    };
+
+    fn pings(shards: &[u16], stamp: &Stamp) -> Frame {
+        let mut open = OpenFrame::new(ROUTE, Vec::new());
+        for &shard in shards {
+            let to = Endpoint::Group(GroupId(shard));
+            open.push(Endpoint::Coordinator(1), to, &ToShard::LeaderPing);
+        }
+        open.seal(stamp)
+    }
+
+    #[test]
+    fn a_frame_arrives_with_its_route_its_stamp_and_its_path() {
+        let probe = Probe { sent: 1, echo: Some(2), held_ms: 3, turn_delay_ms: 4, lateness_ms: 5 };
+        for probe in [None, Some(probe), Some(Probe { echo: None, ..probe })] {
+            let (clock, pressure, history) = (Timestamp(6), Pressure(7), HistoryId(8));
+            let stamp =
+                Stamp { clock, wall: 9, probe, pressure, users_edition: 10, history, shards: 11 };
+            let path = RelayPath { relays: vec![NodeId(3), NodeId(4)], forwarded: 1 };
+            let mut sent = pings(&[0, 2], &stamp);
+            sent.set_relay_path(&path);
+            let stream = [sent.as_bytes(), b"next"].concat();
+            let mut rest = &stream[..];
+            let frame = Frame::take(&mut rest, &mut FramePool::default()).unwrap();
+            assert_eq!((frame.route(), frame.stamp(), frame.relay_path()), (ROUTE, stamp, path));
+            assert_eq!(
+                (frame.next_hop(), frame.records().count(), rest),
+                (NodeId(4), 2, &b"next"[..])
+            );
+        }
+    }
+
+    #[test]
+    fn a_frame_for_the_wrong_number_of_workers_is_divided_in_order() {
+        let dealt = |node, workers| {
+            let mut dealt = Vec::new();
+            pings(&[0, 2, 4, 6], &Stamp::default()).deal(NodeId(node), workers, |worker, frame| {
+                let shards = frame.records().map(|record| record.to.worker(u16::MAX));
+                dealt.push((worker, Vec::from_iter(shards)));
+            });
+            dealt
+        };
+        assert_eq!(dealt(2, 2), [(0, vec![0, 2, 4, 6])]);
+        assert_eq!(dealt(2, 3), [(0, vec![0, 6]), (1, vec![4]), (2, vec![2])]);
+        assert_eq!(dealt(5, 3), [(0, vec![0, 2, 4, 6])], "a relay does not open it");
+    }
+
+    #[test]
+    fn no_damage_to_a_frame_makes_reading_it_panic() {
+        let whole = pings(&[0, 1], &Stamp::default()).into_bytes();
+        let mut read = 0;
+        for (at, byte) in (0..whole.len()).flat_map(|at| [0, 1, 4, 0x80, 0xff].map(|it| (at, it))) {
+            assert!(Frame::take(&mut &whole[..at], &mut FramePool::default()).is_err());
+            let mut damaged = whole.clone();
+            damaged[at] = byte;
+            if let Ok(frame) = Frame::from_bytes(damaged) {
+                frame.next_hop();
+                frame.deal(NodeId(2), 3, |_, part| read += part.envelopes().count());
+            }
+        }
+        assert!(read > 0);
+    }
+}
