@@ -224,6 +224,10 @@ pub struct Options {
     /// check: ask about one acknowledged ID in this many, chosen at random, and say so
     #[arg(long, help_heading = "Measuring", value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub sample: u32,
+    /// check peak: look only for the listings that the recorded runs tried to make, and say so. It
+    /// saves reading one key for each item, and needs the whole record of every run
+    #[arg(long, help_heading = "Measuring", requires = "rendezvous")]
+    pub recorded_listings: bool,
     /// Server processes on this machine whose CPU, memory and disk writes to report (Linux)
     #[arg(long, help_heading = "Measuring", value_name = "PID", value_delimiter = ',')]
     pub server_pids: Vec<u32>,
@@ -288,6 +292,11 @@ impl Share {
 
     pub fn has(self, number: u32) -> bool {
         number % self.of == self.index
+    }
+
+    /// Its numbers among those below `count`.
+    pub fn of_all(self, count: u32) -> impl Iterator<Item = u32> + Send {
+        (self.index..count).step_by(self.of as usize)
     }
 
     pub fn is_apart_from(self, other: Share) -> bool {

@@ -28,15 +28,18 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
     let mut ids = IdCounts::default();
     // IDs come first, since asking settles those in doubt: nothing can land while the rest is read.
     findings.add("IDs", ask_outcomes(cluster, &dataset, options, &mut promises, &mut ids));
+    let listed = std::mem::take(&mut promises.listed);
     if let Some(mut rendezvous) = Rendezvous::new(cluster, options, "promises") {
         promises = Promises::merge(rendezvous.gather(&promises)?.unwrap_or_default());
     }
+    if let Some(coins) = sum_all_coins(&economy, cluster, options).transpose() {
+        findings.add("coins", coins.and_then(conserved));
+    }
     // What is small enough for one generator falls to the first of those who share a check.
     if options.share.index == 0 {
-        findings.add("coins", sum_coins(&economy, cluster).and_then(conserved));
         economy.audit(cluster, promises, &mut findings);
     }
-    economy.audit_bulk(cluster, options, &mut findings);
+    economy.audit_bulk(cluster, options, listed, &mut findings);
 
     let failure = findings.list.iter().find(|finding| !finding.ok);
     if options.json {
@@ -53,6 +56,20 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
         Some(Finding { subject, detail, .. }) => bail!("the check failed on {subject}: {detail}"),
         None => Ok(()),
     }
+}
+
+/// Only share 0 gets the sums. With a rendezvous, every generator counts some of the purses.
+fn sum_all_coins(
+    economy: &impl Economy,
+    cluster: &Cluster,
+    options: &Options,
+) -> Result<Option<(i64, i64)>> {
+    let Some(mut rendezvous) = Rendezvous::new(cluster, options, "coins") else {
+        let is_first = options.share.index == 0;
+        return is_first.then(|| sum_coins(economy, cluster, Share::WHOLE)).transpose();
+    };
+    let parts = rendezvous.gather_results(sum_coins(economy, cluster, options.share))?;
+    Ok(parts.map(|parts| parts.iter().fold((0, 0), |sum, part| (sum.0 + part.0, sum.1 + part.1))))
 }
 
 /// Counts every coin with a single `MGET`.
@@ -130,6 +147,10 @@ fn ask_outcomes(
             }
             Entry::InDoubt(id) => (id, Expected::Anything),
             Entry::Refused(id) => (id, Expected::Aborted),
+            Entry::Listed { item } => {
+                promises.listed.push(item);
+                return None;
+            }
             Entry::SoldOut { product } => {
                 promises.sold_out.insert(product);
                 return None;

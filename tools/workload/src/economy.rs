@@ -76,8 +76,8 @@ pub trait Economy: Sized + Sync {
 
     /// Checks what one generator can check alone, apart from the coins and the IDs, on a cluster at rest.
     fn audit(&self, _: &Cluster, _: Promises, _: &mut Findings) {}
-    /// Checks this generator's share of the rest.
-    fn audit_bulk(&self, _: &Cluster, _: &Options, _: &mut Findings) {}
+    /// Checks this generator's share of the rest. `listed` has the items that its runs tried to list.
+    fn audit_bulk(&self, _: &Cluster, _: &Options, _listed: Vec<u32>, _: &mut Findings) {}
 }
 
 #[derive(Clone, Copy)]
@@ -193,12 +193,13 @@ fn balance(reply: &mut Reply) -> Result<i64> {
     Ok(balance)
 }
 
-/// Counts a cluster's coins at rest, a few purses at a time. Returns what it found and what was loaded.
-pub fn sum_coins(economy: &impl Economy, cluster: &Cluster) -> Result<(i64, i64)> {
+/// Counts a share of a cluster's coins at rest, a few purses at a time. Returns what it found and what was loaded.
+pub fn sum_coins(economy: &impl Economy, cluster: &Cluster, share: Share) -> Result<(i64, i64)> {
     const PURSES_PER_READ: usize = 64;
     let (found, loaded) = (AtomicI64::new(0), AtomicI64::new(0));
-    let mut purses = economy.purses();
-    let reads = purses.size_hint().0.div_ceil(PURSES_PER_READ);
+    let count = economy.purses().size_hint().0 as u32;
+    let mut purses = economy.purses().skip(share.index as usize).step_by(share.of as usize);
+    let reads = share.of_all(count).count().div_ceil(PURSES_PER_READ);
     let batches = (0..reads).map(|_| purses.by_ref().take(PURSES_PER_READ).collect::<Vec<_>>());
     let ask = |batch: &Vec<Purse>| Command::mget(batch.iter().map(|purse| purse.key.clone()));
     cluster.sweep("counting coins", Kind::Read, batches, ask, |batch, mut reply| {

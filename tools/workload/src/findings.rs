@@ -13,6 +13,9 @@ pub struct Promises {
     /// Products and their serial numbers.
     pub serials: Vec<(u32, u32)>,
     pub sold_out: BTreeSet<u32>,
+    /// The items that the runs tried to list. Each generator looks for its own.
+    #[serde(skip)]
+    pub listed: Vec<u32>,
 }
 
 impl Promises {

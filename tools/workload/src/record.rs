@@ -51,6 +51,10 @@ pub enum Entry {
     },
     /// Every copy was answered with an error that means "no effect". Only a sample is recorded.
     Refused(Id),
+    /// The generator is about to ask for this item to be listed.
+    Listed {
+        item: u32,
+    },
 }
 
 impl Series {

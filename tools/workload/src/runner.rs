@@ -29,6 +29,8 @@ const LATE_AFTER: Duration = Duration::from_millis(5);
 const TIME_TO_CONNECT: Duration = Duration::from_millis(500);
 /// The time from when the last generator is ready until all start. The others must hear of it first.
 const RENDEZVOUS_SECONDS: u64 = 2;
+/// Among more generators, the slowest takes longer to hear and to connect.
+const GENERATORS_PER_SECOND_OF_LEAD: u32 = 100;
 
 pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -> Result<Run> {
     ensure!(options.duration() > 0, "give a --duration of at least one second");
@@ -207,9 +209,8 @@ fn planned_start(cluster: &Cluster, options: &Options) -> Result<Option<u64>> {
     let Some(mut rendezvous) = Rendezvous::new(cluster, options, "run") else {
         return Ok(options.start_at);
     };
-    rendezvous.post(&SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
-    let last_ready = rendezvous.collect::<u64>()?.into_iter().max();
-    Ok(last_ready.map(|time| time + RENDEZVOUS_SECONDS))
+    let lead = RENDEZVOUS_SECONDS + u64::from(options.share.of / GENERATORS_PER_SECOND_OF_LEAD);
+    rendezvous.agree(|| Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + lead)).map(Some)
 }
 
 /// Runs start on a whole second of the wall clock, so that several generators' seconds line up.

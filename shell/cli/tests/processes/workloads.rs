@@ -140,6 +140,26 @@ fn a_shared_check_catches_an_item_that_two_generators_both_find_or_that_neither_
 }
 
 #[test]
+fn a_shared_check_counts_every_coin_and_finds_the_recorded_listings() {
+    let cluster = Cluster::start(1);
+    succeeds(cluster.workload("load peak --players 20"));
+    let [first, second] = [0, 1]
+        .map(|share| format!("peak --rate 300 --duration 1 --rendezvous a --share {share}/2"));
+    run_together(&cluster, &[&first, &second]);
+    let options = |name: &str| format!("peak --recorded-listings --rendezvous {name}");
+    let check = check_together(&cluster, &options("whole"), succeeds);
+    assert!(check.to_string().contains("each of 800 is in exactly one place"), "{check}");
+
+    // The two generators count alternate wallets.
+    let mut client = tallyport_client::Client::new(cluster.hosts());
+    for (wallet, surplus) in [("wallet:{p2}", "(+1)"), ("wallet:{p3}", "(+2)")] {
+        client.insist::<()>(redis::cmd("INCR").arg(wallet)).unwrap();
+        let complaint = check_together(&cluster, &options(wallet), fails);
+        assert!(complaint.contains(surplus), "{complaint}");
+    }
+}
+
+#[test]
 fn the_check_of_peak_catches_each_kind_of_damage() {
     let cluster = Cluster::start(3);
     succeeds(cluster.workload("load peak --players 20"));

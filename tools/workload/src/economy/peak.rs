@@ -7,6 +7,7 @@
 //! the payouts and snapshots therefore go to *circles*: four wallets that only ever pay each other.
 
 mod item_search;
+mod item_sums;
 mod market;
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +20,7 @@ use crate::{
     args::{Options, Share},
     dataset::Dataset,
     findings::Findings,
+    record::Entry,
     tag::Tag,
     wire::{Cluster, Command, Ending, Reply, Word, number, parse},
 };
@@ -122,18 +124,18 @@ impl Economy for Peak {
         if disturbed {
             return self.find_items(cluster, share);
         }
-        for player in Tag::all(PLAYER, self.dataset.players) {
-            let ours = self.first_items(player.number).filter(|&item| share.has(item));
-            ours.for_each(|item| self.market.put(item, Endpoint::Held(player)));
+        for item in share.of_all(self.items()) {
+            self.market.put(item, Endpoint::Held(Tag::new(PLAYER, item / self.dataset.items)));
         }
         Ok(())
     }
 
     /// Items whose moves were left in doubt are in no known place. Once they are many, it is worth
-    /// a survey to find them.
+    /// a survey to find them. Each generator's survey reads every inventory, so the more generators
+    /// there are, the more items they do without.
     fn checkpoint(&self, share: Share) -> Option<Vec<u8>> {
-        let nearly_all = (self.items() / share.of) as usize * 99 / 100;
-        (self.market.len() >= nearly_all).then(|| self.market.encode())
+        let enough = (self.items() / share.of) as usize * (100 - share.of.min(50) as usize) / 100;
+        (self.market.len() >= enough).then(|| self.market.encode())
     }
 
     fn resume(&self, checkpoint: &[u8]) -> bool {
@@ -212,8 +214,14 @@ impl Economy for Peak {
         }
     }
 
-    fn audit_bulk(&self, cluster: &Cluster, options: &Options, findings: &mut Findings) {
-        if let Some(verdict) = self.count_items(cluster, options).transpose() {
+    fn audit_bulk(
+        &self,
+        cluster: &Cluster,
+        options: &Options,
+        listed: Vec<u32>,
+        findings: &mut Findings,
+    ) {
+        if let Some(verdict) = self.count_items(cluster, options, listed).transpose() {
             findings.add("items", verdict);
         }
         findings.add("filler", self.compare_filler(cluster, options.share));
@@ -241,6 +249,8 @@ impl Peak {
             let seller = self.players.draw(&mut lane.rng);
             Some((self.market.take_from(seller, &mut lane.rng)?, seller))
         })?;
+        // If the record cannot be written, its next flush ends the run.
+        lane.recorder.note(&Entry::Listed { item }).ok()?;
         Some(self.movement(lane, seller, item, Endpoint::Held(seller), Endpoint::Listed(seller)))
     }
 

@@ -2,11 +2,9 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Result, bail, ensure};
-use serde::{Deserialize, Serialize};
+use anyhow::{Result, bail};
 
 /// The set of numbered items that an audit has seen, as a bitmap.
-#[derive(Serialize, Deserialize)]
 pub struct SeenItems {
     count: u64,
     seen: Vec<AtomicU64>,
@@ -25,20 +23,6 @@ impl SeenItems {
 
     pub fn has(&self, item: u64) -> bool {
         self.seen[(item / 64) as usize].load(Relaxed) & (1 << (item % 64)) != 0
-    }
-
-    /// Adds the items that were seen in other places.
-    pub fn add_disjoint(&self, other: &SeenItems) -> Result<()> {
-        for (nth, (ours, theirs)) in (0_u64..).zip(self.seen.iter().zip(&other.seen)) {
-            let theirs = theirs.load(Relaxed);
-            let twice = ours.fetch_or(theirs, Relaxed) & theirs;
-            ensure!(
-                twice == 0,
-                "item {} is in two places",
-                nth * 64 + u64::from(twice.trailing_zeros())
-            );
-        }
-        Ok(())
     }
 
     pub fn all_present(&self) -> Result<String> {

@@ -1,8 +1,13 @@
 //! Looks in every place where one of `peak`'s items could be.
 
-use anyhow::{Context, Error, Result, ensure};
+use std::{collections::BTreeSet, iter, sync::Mutex};
 
-use super::{Endpoint, ITEM_BYTES, LISTINGS_PER_TAG, PLAYER, Peak, filler_key, listing_key};
+use anyhow::{Context, Result, anyhow, ensure};
+
+use super::{
+    Endpoint, ITEM_BYTES, LISTINGS_PER_TAG, PLAYER, Peak, filler_key, item_sums::ItemSums,
+    listing_key,
+};
 use crate::{
     args::{Options, Share},
     economy::seen_items::SeenItems,
@@ -22,30 +27,39 @@ impl Peak {
             Ok(())
         };
         self.search_inventories(cluster, Share::WHOLE, found)?;
-        self.search_listings(cluster, |item| share.has(item) && !seen_items.has(item.into()), found)
+        let unseen = share.of_all(self.items()).filter(|&item| !seen_items.has(item.into()));
+        self.search_listings(cluster, unseen, found)
     }
 
     /// Only share 0 gives a verdict. With a rendezvous, every generator searches some of the places.
+    /// `listed` has the items that this generator's runs have tried to list.
     pub(super) fn count_items(
         &self,
         cluster: &Cluster,
         options: &Options,
+        listed: Vec<u32>,
     ) -> Result<Option<String>> {
         let Some(mut rendezvous) = Rendezvous::new(cluster, options, "items") else {
-            let count_all = || self.items_in(cluster, Share::WHOLE)?.all_present();
-            return (options.share.index == 0).then(count_all).transpose();
+            return (options.share.index == 0).then(|| self.count_alone(cluster)).transpose();
         };
-        let found = self.items_in(cluster, options.share).map_err(|error| format!("{error:#}"));
-        let Some(parts) = rendezvous.gather(&found)? else { return Ok(None) };
-        let all = SeenItems::new(self.items().into());
-        for part in parts {
-            all.add_disjoint(&part.map_err(Error::msg)?)?;
+        let found = self.search_share(cluster, options, listed);
+        let Some(parts) = rendezvous.gather_results(found)? else { return Ok(None) };
+        // Runs of different shares may have listed one item, and each has then found its listing.
+        let (all, mut listings) = (ItemSums::new(), BTreeSet::new());
+        for (sums, listed) in parts {
+            all.absorb(&sums);
+            listings.extend(listed);
         }
-        all.all_present().map(Some)
+        listings.into_iter().for_each(|item| all.note_found(item));
+        let scope = match options.recorded_listings {
+            true => "; only the RECORDED listings were looked for",
+            false => "",
+        };
+        all.balance().map_err(|error| anyhow!("{error}{scope}"))?;
+        Ok(Some(format!("each of {} is in exactly one place{scope}", self.items())))
     }
 
-    /// The items in a share of the inventories and of the listings.
-    fn items_in(&self, cluster: &Cluster, places: Share) -> Result<SeenItems> {
+    fn count_alone(&self, cluster: &Cluster) -> Result<String> {
         let seen_items = SeenItems::new(self.items().into());
         let found = |item: u32, place: Endpoint| {
             ensure!(
@@ -55,15 +69,46 @@ impl Peak {
             );
             Ok(())
         };
-        self.search_inventories(cluster, places, found)?;
-        self.search_listings(cluster, |item| places.has(item / LISTINGS_PER_TAG), found)?;
-        Ok(seen_items)
+        self.search_inventories(cluster, Share::WHOLE, found)?;
+        self.search_listings(cluster, 0..self.items(), found)?;
+        seen_items.all_present()
+    }
+
+    /// The sums of a share of the inventories, and the items that are in a share of the listings.
+    fn search_share(
+        &self,
+        cluster: &Cluster,
+        options: &Options,
+        mut listed: Vec<u32>,
+    ) -> Result<(ItemSums, Vec<u32>)> {
+        let (share, sums, listings) = (options.share, ItemSums::new(), Mutex::new(Vec::new()));
+        let loaded = share.of_all(self.dataset.players).flat_map(|it| self.first_items(it));
+        loaded.for_each(|item| sums.note_loaded(item));
+        let found = |item, place| {
+            match place {
+                Endpoint::Held(_) => sums.note_found(item),
+                Endpoint::Listed(_) => listings.lock().expect("no holder panics").push(item),
+            }
+            Ok(())
+        };
+        self.search_inventories(cluster, share, found)?;
+        if options.recorded_listings {
+            listed.sort_unstable();
+            listed.dedup();
+            self.search_listings(cluster, listed.into_iter(), found)?;
+        } else {
+            let tags = share.of_all(self.items().div_ceil(LISTINGS_PER_TAG));
+            let items =
+                tags.flat_map(|tag| (tag * LISTINGS_PER_TAG..).take(LISTINGS_PER_TAG as usize));
+            self.search_listings(cluster, items.filter(|&item| item < self.items()), found)?;
+        }
+        Ok((sums, listings.into_inner().expect("no holder panics")))
     }
 
     pub(super) fn compare_filler(&self, cluster: &Cluster, share: Share) -> Result<String> {
         let keys = self.dataset.filler;
         let players = if keys > 0 { self.dataset.players } else { 0 };
-        let players = || Tag::all(PLAYER, players).filter(|player| share.has(player.number));
+        let players = || share.of_all(players).map(|number| Tag::new(PLAYER, number));
         let ask = |&player: &Tag| Command::mget((0..keys).map(|nth| filler_key(player, nth)));
         cluster.sweep("reading filler", Kind::Read, players(), ask, |player, mut reply| {
             reply.array_of(keys as usize)?;
@@ -78,24 +123,26 @@ impl Peak {
         share: Share,
         found: impl Fn(u32, Endpoint) -> Result<()> + Sync,
     ) -> Result<()> {
-        let players = Tag::all(PLAYER, self.dataset.players).filter(|it| share.has(it.number));
+        let players = share.of_all(self.dataset.players).map(|number| Tag::new(PLAYER, number));
         let ask = |player: &Tag| Command::new(&[b"HGETALL", &player.inventory()]);
         cluster.sweep("reading inventories", Kind::Read, players, ask, |player, reply| {
             self.read_inventory(reply, |item| found(item, Endpoint::Held(player)))
         })
     }
 
+    /// Items that follow each other in `sought` and share a hash tag are read together.
     fn search_listings(
         &self,
         cluster: &Cluster,
-        sought: impl Fn(u32) -> bool + Sync,
+        sought: impl Iterator<Item = u32> + Send,
         found: impl Fn(u32, Endpoint) -> Result<()> + Sync,
     ) -> Result<()> {
-        let batches = (0..self.items())
-            .step_by(LISTINGS_PER_TAG as usize)
-            .map(|first| first..self.items().min(first + LISTINGS_PER_TAG))
-            .map(|items| items.filter(|&item| sought(item)).collect::<Vec<_>>())
-            .filter(|items| !items.is_empty());
+        let mut sought = sought.peekable();
+        let batches = iter::from_fn(move || {
+            let first = sought.next()?;
+            let shares_tag = |item: &u32| item / LISTINGS_PER_TAG == first / LISTINGS_PER_TAG;
+            Some(iter::once(first).chain(iter::from_fn(|| sought.next_if(shares_tag))).collect())
+        });
         let ask = |items: &Vec<u32>| Command::mget(items.iter().copied().map(listing_key));
         cluster.sweep("reading listings", Kind::Read, batches, ask, |items, mut reply| {
             reply.array_of(items.len())?;
