@@ -148,6 +148,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [placement](decisions/placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [messages-and-packets](decisions/messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [fleet](decisions/fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
+| [where-the-time-goes](decisions/where-the-time-goes.md) | The main job on 40 and 400 machines, beside its limit: what the machines did, and which were last. |
+| [quick-loops](decisions/quick-loops.md) | Counting a trade's instructions, builds for timing, and mutants that move with their rules. |
 | [fleet-runs](decisions/fleet-runs.md) | The peak on 60 machines, and the storm that 1,000 nodes had to be cured of. |
 | [background traffic](decisions/background-traffic.md) | Why 1,000 nodes stayed down when their load had gone, and the limits on what they now send. |
 | [fleet-generator](decisions/fleet-generator.md) | How generators start together, share a check and time the bare network. |

@@ -2,6 +2,7 @@
 
 import statistics
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import Any
 
 Sample = dict[str, Any]
@@ -51,7 +52,7 @@ def rates(samples: list[Sample]) -> Rates:
     """What one machine did each second. A total that starts again, as after a restart, counts from there."""
 
     def rate(totals: list[tuple[int, int]]) -> float:
-        growth = sum(max(later[1] - earlier[1], 0) for earlier, later in zip(totals, totals[1:]))
+        growth = sum(max(later[1] - earlier[1], 0) for earlier, later in pairwise(totals))
         return growth / max(totals[-1][0] - totals[0][0], 1)
 
     found: Rates = {}

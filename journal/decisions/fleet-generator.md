@@ -54,3 +54,20 @@ The probe does share the generator's own network card. A generator that saturate
 ## What has not been run
 
 The script's steps made every run on real machines, but they were started by other means than ssh. Its driver has run only on loopback addresses.
+
+## Hundreds of generators, and 40 million players
+
+Among 400 generators only 195 started together, and no check of 40 million players finished. The causes were read from the code.
+
+| what | why it could not work | now |
+|---|---|---|
+| the start | Each generator read all 400 posts, one request at a time, with 2 seconds to do it. | Share 0 posts the time, and each other generator reads that one key. The lead grows by a second for each hundred generators. |
+| items | Each generator posted a bitmap of 1.6 billion items, which is 200 MB, through the cluster. | Each posts 256 counts, sums and sums of hashes. One wrong item in a bucket is still named. |
+| listings | One key was read for every item, which is 1.6 billion misses. | `--recorded-listings` reads those that the runs tried to list. Without the option, all are still read. |
+| coins | Share 0 read all 40 million wallets. | Each generator reads its share. |
+| the next run | A generator with 1% of its items in doubt read every inventory again, and so did the other 399. | It does without one more percent for each generator, up to half. |
+
+Finding the listings by `SCAN` was not built, since its cost grows with the filler, which is nearly all of the data.
+
+With 400 generators as processes on four cores, the old build started 228 in one second and 172 in the next. The new one started all 400 together, and their shared check took 5 seconds.
+On three nodes with 60,000 players, a check took 1 second with `--recorded-listings` and 9 without.

@@ -1,0 +1,107 @@
+# Where the time goes
+
+This entry has one set of tables for each build that was run at full size, beside the least that the same machines could need.
+
+## At `b6749427`
+
+**Tallyport does not carry Brindlewick's peak, either on 400 machines or on 40.** There are four causes.
+
+1. **It computes eight times as much as it needs to,** and twelve times as much at a fleet's load for each machine.
+2. **Among 400 nodes, messages share no packets.** The same messages, sent through a grid, carry the peak on the same machines.
+3. **The weakest machine sets the tail,** and the remedies for it make more work than they save.
+4. **Bulk work is unbounded or passes through one node.** Loading 40 million players failed twice.
+
+### The questions
+
+These were written before any machine was borrowed. One machine of 32 cores commits about 130,000 trades a second, has no network, and cannot hold 40 million players three times.
+
+1. With all 40 million players on 40 machines of 8 cores, taken as they come, what is the highest rate? Do the machines compute, send, use the disk or wait, and who is last?
+2. Does the brief's own fleet of 400 machines carry the peak? No such cluster had been run. What sets its limit?
+3. What is the least that the same machines could need, as measured by programs that do only the necessary work?
+
+### Method
+
+The runs were on 2027-01-10, with a release build that had no compiler's profile, three zones, and no TLS, history or backup. **Each row is one run of 8 to 20 seconds,** of `peak` with `ASYNC` and clients that resend. Latencies are the median / p99 in ms. *Failed* includes requests that took over 2 s.
+The machines were virtual and differed twofold in speed. Their hosts took up to five cores away, and their network was a tunnel on their own cores. The generators lost cores too, so by the generator's own rule most runs are void: 1 to 12% of arrivals were over 5 ms late. At 600,000 on 40 machines a generator's thread was full, so that ceiling may be partly the generators'.
+The disks held 24 GB, so 4 TB could not be loaded. Every thread was sampled each second, as `scripts/fleet` now does by itself. Cores are those of the median machine.
+
+Two prototypes, which are not in this repository, measure the limit. `limit` is the same protocol's fault-free path, in 3,500 lines with real syncs, driven and checked by the same generator. On one machine it spends 20 µs, 45,000 instructions and 290 instruction-cache misses on a trade and its five reads, where `b6749427` spends 170, 277,000 and 9,500. `fabric` plays only the messages. [E] marks an estimate.
+
+### Four hundred machines of 4 cores
+
+There were 4 million players and 2,400 shards. Each machine also made its share of the load, and sent it to its own node unless it was routed.
+
+| trades a second | committed | trade | read | failed | cores: Tallyport; tunnel and kernel; idle; stolen | workers waiting for a core | thousands of packets, and MB, out |
+|--:|--:|--:|--:|--:|---|--:|--:|
+| 60,000 | 60,000 | 23 / 222 | 10 / 113 | 0.1% | 0.9; 1.2; 1.5; 0.2 | 0.8 | 12; 7.8 |
+| 200,000 | 195,000 | 102 / 3,375 | 43 / 3,342 | 2.1% | 1.1; 1.5; 1.2; 0.2 | 1.3 | 20; 16 |
+| 200,000, routed | 170,000 | 150 / 4,751 | 64 / 4,751 | 12% | 1.0; 1.6; 1.1; 0.2 | 1.3 | 23; 13 |
+| **600,000** | **385,000** | 2,425 / 5,014 | 2,474 / 5,014 | **45%** | 1.3; 1.6; 0.7; 0.4 | 1.3 | 25; 20 |
+
+The generators did not all start together. The last row's latencies are of the 195 that did. A routed run at 600,000 gave no result within 50 s. Afterwards a sample of 1.8 million acknowledged IDs was all committed. The count of coins and items did not finish in 70 s.
+
+**The limit, on the same machines, at 600,000.** *Loaded* adds a real log, the clock of synced writes, 0.8 of a core of made-up work and the clients' packets. The clients' own hop is left out, and each row lasted 3.5 s.
+
+| `fabric` | trade | read | lost | bare round trip | thousands of packets out |
+|---|--:|--:|--:|--:|--:|
+| the present mesh, routed | 53 / 687 | 12 / 365 | 0.15% | 16 / 149 | 24 |
+| the present mesh, not routed | 974 / lost | 390 / lost | 16% | 92 / 475 | 35 |
+| the present mesh, routed and loaded | 548 / lost | 167 / lost | 4.4% | 76 / 323 | 29 |
+| the mesh over UDP, routed | 19 / 366 | 5 / 118 | 0.02% | 5 / 99 | 18 |
+| a grid of 20 × 20, with echo, routed | 19 / 79 | 3 / 44 | none | 3 / 25 | 13 |
+| **a grid of 10 × 7 × 6, with echo, routed** | **18 / 63** | 3 / 37 | none | 2 / 17 | 10 |
+| the same, loaded | 49 / 335 | 6 / 142 | 0.01% | 4 / 84 | 14 |
+| **the same, loaded and not routed** | **51 / 193** | 21 / 111 | none | 3 / 37 | 9 |
+
+- **The machines were sending.** The tunnel was full near 25,000 packets a second, and took more processor time than Tallyport. At 200,000 the median trade spent 51 ms preparing and 40 deciding, and the slowest fiftieth also waited 178 ms for a leader.
+- **A trade's cost grows with the cluster.** At 150 trades a second, a node sent 52 KB and wrote 130 KB for each, made 1,000 syncs and 9,700 turns a second, and used 0.9 of a core. The clock of synced writes, which has a count for every node, is the likely cause of the bytes. That was not confirmed by switching it off.
+- **The last ones were weak machines.** At 60,000, the median read took 9 ms through half of the nodes, 16 through nine in ten, and 153 through the last. The three slowest had lost one or two of their four cores. They led nothing, and still served clients.
+
+### Forty machines of 8 cores
+
+Clients were routed. The first four rows had all 40 million players, no filler, and `--memory 20GiB`. The rest had 2 million players on 40 other machines, where the two programs ran one after the other.
+
+| | trades a second | committed | trade | read | failed | cores: its own; tunnel and kernel; idle; stolen | µs a trade |
+|---|--:|--:|--:|--:|--:|---|--:|
+| 40 million players | 60,000 | 60,000 | 80 / 696 | 32 / 614 | 0.7% | 3.1; 1.3; 2.1; 1.0 | 2,080 |
+| | 200,000 | 200,000 | 149 / 4,014 | 57 / 3,981 | 1.9% | 4.1; 1.3; 1.8; 0.5 | 820 |
+| | 400,000 | 386,000 | 365 / 3,605 | 148 / 3,703 | 10% | 5.5; 1.0; 1.0; 0.3 | 570 |
+| | **600,000** | **465,000** | 971 / 4,063 | 1,450 / 4,162 | **49%** | 6.2; 0.9; 0.6; 0.2 | 530 |
+| 2 million players | 60,000 | 60,000 | 90 / 10,289 | 36 / 10,289 | 6.4% | 2.3; 1.3; 2.6; 1.6 | 1,520 |
+| | 200,000 | 200,000 | 139 / 8,716 | 58 / 6,488 | 2.7% | 3.1; 1.2; 1.9; 1.5 | 610 |
+| | 400,000 | 393,000 | 293 / 7,995 | 132 / 6,717 | 5.3% | 4.5; 1.1; 1.3; 1.0 | 450 |
+| | 600,000 | 470,000 | 709 / 10,355 | 746 / 10,355 | 36% | 5.7; 1.0; 0.7; 0.6 | 490 |
+| **`limit`,** with one worker and turns of 6 ms | 60,000 | 60,000 | 72 / 241 | 31 / 173 | none | 0.2; 1.2; 5.3; 1.4 | **130** |
+| | 200,000 | 200,000 | 90 / 387 | 42 / 326 | none | 0.4; 1.2; 4.8; 1.7 | **70** |
+| | 400,000 | 391,000 | 133 / 3,359 | 73 / 5,210 | 6.6% | 0.6; 1.2; 4.8; 1.6 | **60** |
+| | 600,000 | 239,000 | collapses | | 81% | | |
+
+`limit` has no flow control and cannot spare a weak machine. With turns of 2 ms it collapsed at 600,000 too. With no clients, `fabric` carried 600,000 at 35 / 218 ms, and in a repeat at 46 / 1,177 with 0.4% lost. With a real log it took 64 / 527. The bare round trip's p99 was 60 to 220 ms in all of these runs, so no program could meet a p99 of 50 ms there.
+A grid gained nothing at this size, though it sent a third of the packets. The run with 2 million players checked clean: every coin, every item and one ID in 20. The checks of 40 million players and of `limit` did not finish in time.
+
+**Where the median machine's time went, with 40 million players:**
+
+| cores running, and waiting for a core | 60,000 | 400,000 |
+|---|--:|--:|
+| workers | 1.95; 2.2 | 4.0; 1.7 |
+| threads that load keys | 0.35; 0.8 | 0.9; 3.4 |
+| the engine, its flushes and compaction | 0.6; 0.8 | 0.6; 1.7 |
+| the log | 0.2; 0.2 | 0.1; 0.1 |
+| the disk was busy for | 44% | 21% |
+| turns; syncs; messages, in thousands a second | 12.7; 1.3; 58 | 3.5; 0.6; 227 |
+| the median trade's ms: preparing; deciding; the rest | 44; 24; 9 | 186; 101; 18 |
+| the slowest fiftieth: preparing; deciding; admission; finding a leader | 176; 30; 0; 6 | 440; 137; 137; 57 |
+| the median read through half of the nodes; nine in ten; the last | 17; 36; 268 | 106; 200; 275 |
+
+- **At a tenth of the peak, the machines were computing and waking up.** Six workers took 12,700 turns a second for 1,500 trades, and waited for a core longer than they ran, though two cores were idle. One worker with long turns did the same job on a twelfth of the time, and sooner.
+- **The cache was cold though the data fitted.** A trade took about one slow load, at 100 µs, and almost none of those reached the disk. A node used 7 of its 20 GiB. The likely cause is that leaders kept changing. A new one warms its cache only briefly.
+- **The last machines were those whose hosts took most cores,** up to five. At a third of the peak, two or three of them each refused 8,000 to 42,000 requests a second, one of them while it led no shard. The p99 was then seconds long. `limit` did not notice such machines up to that rate, since it needs so little.
+
+### Loading 40 million players on 40 machines
+
+| try | the 20 loaders | what happened |
+|---|---|---|
+| 13 GB for each disk of 24 | Two finished, at 216 and 229 s. | The logs of weak nodes grew to 6 to 12 GB, where the others kept 1.5. Their disks filled, their replicas were moved, and that filled more. Fifteen shards took no writes, and 168 lacked a replica. |
+| about 9 GB for each disk | Half had finished at 165 s, 14 at 173 s, and the fifteenth at 257 s. | Five stopped because one request had been refused for a minute, and took 82 to 166 s more when run again. Two disks filled again, and nodes ended with 18 to 44 replicas. Ten minutes later replicas were still moving. |
+
+The network could have carried the second load in about 75 s [E]. In its 435 s, **leaders changed about 7,100 times among 480 shards, with no node down.** The median machine wrote 78 GB to keep 11, and compaction took as much processor time as the workers.
