@@ -34,6 +34,7 @@
 | [stranger-files](stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |
 | [timed-write-needs-read-right](timed-write-needs-read-right.md) | A script that called `TIME` and set a write-only key got `NOPERM` when it met another. |
+| [tls-ends-unannounced](tls-ends-unannounced.md) | A node ended TLS connections with no close_notify, which strict clients report as an error. |
 | [unaudited-flush](unaudited-flush.md) | A transaction that both flushed and published left no `flush` line, and the audit log now looks inside it. |
 | [unaudited-guesses](unaudited-guesses.md) | A login whose connection closed before the verdict left no line, and it now counts as failed. |
 | [user-edit-acts-twice](user-edit-acts-twice.md) | A node that passed over the edition which it had proposed made its edit again, and it now does so only if it knows that the edit lost. |

@@ -173,6 +173,13 @@ impl Tunnel {
         }
     }
 
+    /// Tells the other end that it has been sent everything, if the socket has room for that. Without
+    /// this close_notify it cannot tell the end of the stream from an attacker's cut.
+    pub fn close(&mut self, socket: &mut impl Write) -> io::Result<()> {
+        self.connection.send_close_notify();
+        self.flush(socket)
+    }
+
     /// Reads the socket at most once, which may bring no plain text yet. Its end is an error.
     pub fn read<'a>(
         &mut self,

@@ -120,7 +120,10 @@ fn exchange(
     };
     let text = reply.render();
     match &mut tunnel {
-        Some(tunnel) => tunnel.write(text.as_bytes(), &mut stream).map(drop),
+        Some(tunnel) => match tunnel.write(text.as_bytes(), &mut stream)? {
+            written if written == text.len() => tunnel.close(&mut stream),
+            _ => Err(ErrorKind::TimedOut.into()),
+        },
         None => stream.write_all(text.as_bytes()),
     }
 }

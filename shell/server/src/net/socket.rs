@@ -262,7 +262,10 @@ impl Stream for Socket {
     }
 
     fn end_output(&mut self) {
-        // This fails only on a broken connection, which the next read reports.
+        // These fail only on a broken connection, which the next read reports.
+        if let Some(tunnel) = &mut self.tunnel {
+            _ = tunnel.close(&mut self.stream);
+        }
         _ = self.stream.shutdown(std::net::Shutdown::Write);
     }
 }
