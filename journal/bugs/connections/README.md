@@ -117,6 +117,7 @@
 | [tls-pipeline-paid-twice](tls-pipeline-paid-twice.md) | After a pause, the segments of a TLS record passed for the commands of many callers, so the node hung up and redis-py repeated its writes. |
 | [unlisted-library-pays-twice](unlisted-library-pays-twice.md) | A node that was cut off trusted every library but two to resend only what was unanswered, and it now trusts only those that it knows. |
 | [unsubscribe-drops-messages](unsubscribe-drops-messages.md) | A subscriber that unsubscribed lost the messages that its worker had yet to deliver, although `PUBLISH` had counted it for each. |
+| [vanished-clients-stay](vanished-clients-stay.md) | A client whose machine had vanished stayed for 16 minutes, since the keepalive's probes were left to the kernel. |
 | [waiter-behind-lost-shard](waiter-behind-lost-shard.md) | Pops that also named a lost shard were refused one after another, so a pop behind 600 of them left a job on a healthy shard for 20 seconds. |
 | [waiter-gets-wrong-type](waiter-gets-wrong-type.md) | A pop that waited for two lists got `WRONGTYPE` if the first became a string and the second got an element. |
 | [waiters-overtaken](waiters-overtaken.md) | A pop of several keys, or one near its timeout, took an element for which another client of its node had waited longer. |

@@ -8,8 +8,11 @@ use socket2::{Domain, TcpKeepalive, Type};
 use crate::{config::Config, peers, system::retry_while_held};
 
 const BACKLOG: i32 = 16_384;
-/// A client whose machine has vanished is noticed some time after this.
-const KEEPALIVE: Duration = Duration::from_secs(300);
+/// As on Redis, a client whose machine has vanished is dropped after ten minutes.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(300))
+    .with_interval(Duration::from_secs(100))
+    .with_retries(3);
 
 /// Refuses addresses that would expose the node, or that nobody could dial.
 pub fn check(config: &Config) -> Result<()> {
@@ -71,7 +74,7 @@ pub fn reopen(address: SocketAddr) -> std::io::Result<mio::net::TcpListener> {
 fn take(address: SocketAddr, listens: bool) -> std::io::Result<std::net::TcpListener> {
     let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
     socket.bind(&address.into())?;
     if listens {
         socket.listen(BACKLOG)?;
@@ -99,4 +102,20 @@ fn check_advertised(option: &str, address: &str) -> Result<()> {
     let is_wildcard = address.parse().is_ok_and(|found: SocketAddr| found.ip().is_unspecified());
     ensure!(!is_wildcard, "nobody can dial {address}; give {option} this machine's own address");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_is_dropped_after_ten_silent_minutes_whatever_the_kernels_defaults() {
+        let listener = take(([127, 0, 0, 1], 0).into(), true).unwrap();
+        let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let accepted = socket2::Socket::from(listener.accept().unwrap().0);
+        let probes =
+            accepted.tcp_keepalive_interval().unwrap() * accepted.tcp_keepalive_retries().unwrap();
+        assert!(accepted.keepalive().unwrap());
+        assert_eq!(accepted.tcp_keepalive_time().unwrap() + probes, Duration::from_secs(600));
+    }
 }
