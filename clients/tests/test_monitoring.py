@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import urllib.request
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -52,6 +53,15 @@ def test_metrics_give_the_release_and_the_latency_of_syncs_even_to_a_parser_of_t
     assert found["tallyport_sync_duration_seconds_sum"].value > 0
     older = older_parser.text_string_to_metric_families(cluster.get("metrics")[1])
     assert {sample.name for family in older for sample in family.samples} >= set(found)
+
+
+def test_a_scraper_that_accepts_only_the_older_format_finds_a_type_for_every_metric(cluster):
+    request = urllib.request.Request(cluster.consoles[0] + "metrics", headers={"Accept": "text/plain;version=0.0.4"})
+    with urllib.request.urlopen(request) as response:
+        assert response.headers["Content-Type"].startswith("text/plain; version=0.0.4")
+        families = list(older_parser.text_string_to_metric_families(response.read().decode()))
+    assert {family.type for family in families} == {"counter", "gauge", "histogram"}
+    assert {sample.name for family in families for sample in family.samples} == {it.name for it in scrape(cluster)}
 
 
 def test_the_guide_names_every_metric(cluster):

@@ -16,6 +16,7 @@
 | [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [late-snapshot-lost](late-snapshot-lost.md) | This bug is open: a move for balance waits for snapshots for 30 seconds in all, so one that begins near the end of that time is lost. |
 | [many-broken-links](many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
+| [metrics-ignore-accept](metrics-ignore-accept.md) | `/metrics` was in OpenMetrics even for a scraper that accepted only the older format. |
 | [misread-settings](misread-settings.md) | `Rack1` and `rack1` were two zones, which put a majority of some shards in one rack, and `5M` was five months. |
 | [no-replica-is-down](no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
 | [peer-port-firewalled](peer-port-firewalled.md) | A node whose peer port was blocked kept its leaders over the connections that it had dialled, but no ping could reach it, so nobody relayed to it. |

@@ -61,7 +61,7 @@ pub fn serve(listener: TcpListener, config: &Config) -> io::Result<Arc<NodeHandl
     let begin_tls = move || security.as_ref().map(accept).transpose();
     http::serve(listener, begin_tls, move |request| {
         let page = authorize(request, &config, &node)
-            .and_then(|()| page(request.url, &config, &node, &cache, &room));
+            .and_then(|()| page(request, &config, &node, &cache, &room));
         page.unwrap_or_else(|refusal| refusal)
     })?;
     probes::watch_readiness(node_handle.clone())?;
@@ -109,13 +109,13 @@ fn is_own_host(header: &[u8], config: &Config) -> bool {
 
 /// `/can-stop` and the pages under `/api` may take a few seconds.
 fn page(
-    url: &str,
+    request: &Request,
     config: &Config,
     node_handle: &NodeHandle,
     cache: &OverviewCache,
     room: &PageRoom,
 ) -> Result<Reply, Reply> {
-    let (path, query) = url.split_once('?').unwrap_or((url, ""));
+    let (path, query) = request.url.split_once('?').unwrap_or((request.url, ""));
     match path {
         "/" => Ok(Reply::found("text/html; charset=utf-8", INDEX)),
         "/console.css" => Ok(Reply::found("text/css; charset=utf-8", STYLE)),
@@ -126,8 +126,7 @@ fn page(
         "/serving" => probes::serving(node_handle),
         "/ready" => probes::ready(node_handle),
         "/can-stop" => can_stop::can_stop(node_handle, query, &config.advertise),
-        "/metrics" => node_handle
-            .with_node(|node| Reply::found(prometheus::CONTENT_TYPE, prometheus::page(node))),
+        "/metrics" => node_handle.with_node(|node| prometheus::page(node, request.accept)),
         "/api/overview" => console::overview(node_handle, cache),
         "/api/history" => console::history(node_handle, query, room),
         "/api/transaction" => console::transaction(node_handle, query),

@@ -27,6 +27,8 @@ pub struct Request<'a> {
     pub authorization: Option<&'a str>,
     /// The `Host` header.
     pub host: Option<&'a [u8]>,
+    /// The `Accept` header.
+    pub accept: &'a str,
     pub caller: Caller,
 }
 
@@ -139,10 +141,11 @@ fn reply_to(received: &[u8], caller: Caller, respond: impl Fn(&Request) -> Reply
                 let mut headers = request.headers.iter();
                 Some(headers.find(|header| header.name.eq_ignore_ascii_case(name))?.value)
             };
-            let authorization = header("authorization").and_then(|it| str::from_utf8(it).ok());
+            let text = |name| str::from_utf8(header(name)?).ok();
             Some(respond(&Request {
                 url: request.path?,
-                authorization,
+                authorization: text("authorization"),
+                accept: text("accept").unwrap_or_default(),
                 host: header("host"),
                 caller,
             }))

@@ -7,7 +7,7 @@ use std::{fmt, time::SystemTime};
 
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text},
+    encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, prometheus_text, text},
     metrics::MetricType,
     registry::Registry,
 };
@@ -16,9 +16,10 @@ use tallyport_node::Latency;
 
 use self::help::help;
 use super::node_metrics::node_metrics;
-use crate::{observe::metrics::WorkerMetrics, shared::Shared};
+use crate::{net::http::Reply, observe::metrics::WorkerMetrics, shared::Shared};
 
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const OLDER_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// The workers count by themselves, so the registry is given one reading of them all.
 #[derive(Debug)]
@@ -28,7 +29,8 @@ struct Reading {
     workers: Vec<WorkerMetrics>,
 }
 
-pub fn page(node: &Shared) -> String {
+/// The page is in OpenMetrics, unless the caller accepts Prometheus's older format and does not name that one.
+pub fn page(node: &Shared, accept: &str) -> Reply {
     let cluster = node.address_book.cluster().map(|cluster| format!("{:016x}", cluster.0));
     let identity = [
         ("version", node.config.release.clone()),
@@ -44,8 +46,13 @@ pub fn page(node: &Shared) -> String {
     // The registry ends the sentence itself.
     registry.register(syncs, help(syncs).trim_end_matches('.'), node.disk.sync_durations());
     registry.register_collector(Box::new(reading));
-    text::encode(&mut page, &registry).expect("a string takes any text");
-    page
+    let (content_type, written) =
+        match accept.contains("text/plain") && !accept.contains("openmetrics") {
+            true => (OLDER_TEXT, prometheus_text::encode(&mut page, &registry)),
+            false => (OPEN_METRICS, text::encode(&mut page, &registry)),
+        };
+    written.expect("a string takes any text");
+    Reply::found(content_type, page)
 }
 
 impl Collector for Reading {
