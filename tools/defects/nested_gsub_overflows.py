@@ -1,7 +1,7 @@
 """A script expands a template that refers to another, 120 deep, through `gsub` with a function. Redis and the last release
-serve it, and it is within every stated limit (N6). Now it gets "C stack overflow". The control is 60 deep.
+serve it, and it is within every stated limit (N6). It got "C stack overflow". The control is 60 deep.
 
-Cause: `replacement` (core/lua/src/library/adapted.rs) calls the script's function with `lua_call`, so each level takes two
+Cause: `replacement` (core/lua/src/library/adapted.rs) called the script's function with `lua_call`, so each level took two
 of Luau's 200 nested calls from C."""
 
 from rig import CONTROL, Cluster, judge, require

@@ -21,15 +21,6 @@ local function length(value)
   return (kind == "string" or kind == "table") and rawlen(value) or 0
 end
 
--- Lua 5.1 writes a number with 14 digits, and Luau with as many as it has.
-local function text(value)
-  if type(value) == "number" and not (value % 1 == 0 and value < 1e14 and value > -1e14) then
-    charge(30)
-    return (string.format("%.14g", value))
-  end
-  return value
-end
-
 local MAX_INT = 2 ^ 31 - 1
 
 -- Of a number that is too large for an `int`, Redis keeps the lowest bits of 64, and Luau none.
@@ -101,14 +92,14 @@ end
 ---------------------------------------------------------------------------------------------------- base
 
 function globals.tostring(value)
-  return value == native.cjson.null and "userdata: (nil)" or tostring(text(value))
+  return value == native.cjson.null and "userdata: (nil)" or tostring(value)
 end
 
 function globals.tonumber(value, base)
   if type(value) == "string" and #value > 32 then
     charge(#value)
   end
-  return tonumber(base and base + 0 ~= 10 and text(value) or value, base)
+  return tonumber(value, base)
 end
 
 function globals.unpack(list, first, last)
@@ -133,7 +124,7 @@ for _, name in { "lower", "reverse", "upper" } do
   local change = string[name]
   strings[name] = function(subject)
     charge(length(subject) / 4)
-    return change(text(subject))
+    return change(subject)
   end
 end
 
@@ -141,7 +132,7 @@ end
 function strings.sub(subject, first, last)
   first = first and first + 0 > MAX_INT and first + 0 < 2 ^ 63 and MAX_INT or first
   last = last and last + 0 > MAX_INT and last + 0 < 2 ^ 63 and MAX_INT or last
-  local part = string.sub(text(subject), first, last)
+  local part = string.sub(subject, first, last)
   if #part > 256 then
     charge(#part / 16)
   end
@@ -158,7 +149,7 @@ function strings.byte(subject, first, last)
 end
 
 function strings.rep(unit, count)
-  local repeated = string.rep(text(unit), int(count))
+  local repeated = string.rep(unit, int(count))
   charge(#repeated / 32)
   return repeated
 end
@@ -169,9 +160,7 @@ local function screen_format(template, values)
   for options, letter in string.gmatch(template, "%%([^%a%%]*)(.)") do
     place += letter == "%" and 0 or 1
     local value = values[place]
-    if letter == "q" then
-      values[place] = text(value)
-    elseif letter == "c" and math.modf(value) % 256 == 0 then
+    if letter == "c" and math.modf(value) % 256 == 0 then
       error("Redis drops a zero byte that is formatted with %c; use string.char")
     elseif letter == "s" and type(value) == "string" and (#value < 100 or string.find(options, ".", 1, true)) then
       local most = tonumber(string.match(options, "%.(%d+)")) or 100
@@ -180,11 +169,9 @@ local function screen_format(template, values)
       end
     end
   end
-  return string.format(template, unpack(values, 1, values.n))
 end
 
 function strings.format(template, ...)
-  template = type(template) == "number" and text(template) or template
   local values, work = table.pack(...), length(template) / 2
   for place = 1, values.n do
     local value = values[place]
@@ -192,8 +179,8 @@ function strings.format(template, ...)
   end
   charge(work)
   local result = string.format(template, ...)
-  if string.find(result, "\0", 1, true) or string.find(template, "%q", 1, true) then
-    return screen_format(template, values)
+  if string.find(result, "\0", 1, true) then
+    screen_format(template, values)
   end
   return result
 end
@@ -213,7 +200,6 @@ local function paid(pattern, first, last, ...)
 end
 
 local function find(subject, pattern, start, is_plain)
-  subject, pattern = text(subject), text(pattern)
   local first, last = native.find_literal(subject, pattern, start, is_plain)
   if first then
     return first, last
@@ -235,13 +221,13 @@ end
 
 function strings.match(subject, pattern, start)
   screen_pattern(pattern)
-  return matched(text(subject), find(subject, pattern, start))
+  return matched(subject, find(subject, pattern, start))
 end
 
 function strings.gmatch(subject, pattern)
   screen_pattern(pattern)
   charge(scanning(length(subject), pattern))
-  return string.gmatch(text(subject), text(pattern))
+  return string.gmatch(subject, pattern)
 end
 
 function strings.gsub(subject, pattern, with, most)
@@ -254,7 +240,7 @@ function strings.gsub(subject, pattern, with, most)
   -- Each match goes through all of the template, even if that adds nothing.
   local affordable = afford(0) // (template + 1) + 1
   most = most and math.min(int(most), affordable) or affordable
-  local result, count = string.gsub(text(subject), text(pattern), text(with), most)
+  local result, count = string.gsub(subject, pattern, with, most)
   charge(count * (template + 1) + 1 + template / 32)
   return result, count
 end
@@ -394,7 +380,7 @@ local function uncaught(problem)
   line = native.line()
   problem = caught(problem)
   if type(problem) ~= "table" then
-    return "ERR " .. tostring(text(problem))
+    return "ERR " .. tostring(problem)
   end
   local err = rawget(problem, "err")
   return type(err) == "string" and err or "ERR unknown error"

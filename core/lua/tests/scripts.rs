@@ -102,6 +102,23 @@ fn a_run_rests_on_chance_only_if_it_has_drawn_or_an_address_may_have_shown() {
     }
 }
 
+proptest::proptest! {
+    /// `string.format` goes through the C library, as all of Redis's numbers do.
+    #[test]
+    fn every_number_becomes_the_text_that_c_gives_it(bits: u64, small in -1e4..1e4, power in -12..18) {
+        let script = "local n = struct.unpack('<d', ARGV[1]) local c = string.format('%.14g', n)
+            for _, it in ipairs({n .. '', '' .. n, table.concat({n}), ('%s'):format(n), tostring(n)}) do
+                assert(it == c, it .. ' is not ' .. c)
+            end";
+        let scale = 10f64.powi(power);
+        for number in [f64::from_bits(bits), small * scale, f64::round(small) * scale] {
+            let arguments = [Blob::new(&number.to_le_bytes())];
+            let reply = run_with(script.as_bytes(), &arguments, &mut Counter::default());
+            assert!(reply.is_ok(), "{reply:?}");
+        }
+    }
+}
+
 fn work_of(source: &str) -> u64 {
     let mut left = MAX_SCRIPT_WORK;
     let reply =
@@ -260,7 +277,7 @@ fn every_bit_of_a_seed_counts() {
 fn a_small_seed_gives_the_numbers_that_luau_gives() {
     for seed in ["0", "42", "-7", "1.9", "2^31 - 1"] {
         let source = format!(
-            "math.randomseed({seed}) return math.random() .. math.random(6) .. math.random(-1e9, 2e9)"
+            "math.randomseed({seed}) return ('%.17g %d %d'):format(math.random(), math.random(6), math.random(-1e9, 2e9))"
         );
         let expected: String = mlua::Lua::new().load(&source).eval().unwrap();
         assert_eq!(run(&source), format!("${} {expected}", expected.len()));

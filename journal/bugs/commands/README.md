@@ -29,7 +29,8 @@
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [long-chain-of-reads-refused](long-chain-of-reads-refused.md) | This bug is open: a script on its client's node gets an error beyond about 150 reads that each depend on the last, though it is within the limit on commands. |
 | [deep-gsub-costs-work](deep-gsub-costs-work.md) | A fix for nested calls of `gsub` made every deep one dearer, and has been undone. |
-| [nested-gsub-overflows](nested-gsub-overflows.md) | This bug is open, and is a cost of writing replaced numbers as Redis does. |
+| [lua-differs-silently](lua-differs-silently.md) | This bug is open: most such corners now give Redis's answer or an error, but those that come from Luau's tables, compiler and generator do not. |
+| [nested-gsub-overflows](nested-gsub-overflows.md) | A wrapper that wrote replaced numbers as Redis does halved how deep `gsub` could nest. |
 | [one-lister-for-all](one-lister-for-all.md) | After `6d7ae844`, redis-py and clients named `all-keys` could be led to a dead node, or refused in a healthy cluster. |
 | [one-read-waits-for-script](one-read-waits-for-script.md) | This bug is open: an endless script adds under 10 ms to the p99 of other requests, but can delay a single one by more. |
 | [one-write-refuses-long-script](one-write-refuses-long-script.md) | Runs that another writer had wasted counted towards the limit on dependent commands, whose `ERR` told the caller not to try again. |
@@ -61,7 +62,6 @@
 | [uncompiled-script-is-refused](uncompiled-script-is-refused.md) | A script on one key was sent to its session when its leader had compiled too much in that turn, and failed there. |
 | [upgrade-refuses-resend](upgrade-refuses-resend.md) | A resend got an error instead of its first reply if the previous release had committed a script that this one refuses. |
 | [upgrade-refuses-resent-load](upgrade-refuses-resent-load.md) | A committed ID got an error after an upgrade if its block loaded a source with a zero byte, or if its script named `arg` beside 200 locals. |
-| [lua-differs-silently](lua-differs-silently.md) | This bug is open: most such corners now give Redis's answer or an error, but those that come from the layout of Luau's tables, or that the last release promised, do not. |
 | [blind-call-gets-other-error](blind-call-gets-other-error.md) | A call whose reply a script ignored failed only at the commit, which knew neither the command nor its line. |
 | [many-scripts-exist](many-scripts-exist.md) | It went through all of its names again after each question to a shard, and now goes on from where it was. |
 | [expired-restore-breaks-watch](expired-restore-breaks-watch.md) | `RESTORE ... ABSTTL` with a past time made the key and deleted it, and now makes nothing. |

@@ -1,6 +1,6 @@
 # Some corners of Lua silently give other answers than in Redis
 
-This bug is open: most such corners now give Redis's answer or an error, but those that come from the layout of Luau's tables, or that the last release promised, do not.
+This bug is open: most such corners now give Redis's answer or an error, but those that come from the layout of Luau's tables, or from its compiler and its generator, do not.
 
 **Who found it.** Two independent models' comparisons with Redis, and then 260 small scripts that were run beside Redis 7.0.15.
 
@@ -19,12 +19,14 @@ The assignments are turned round in the source (`assignments.rs`). That [leaves 
 
 **The tests.** `what_luau_would_take_otherwise_than_redis_is_refused`, and the last cases of `as_in_redis.txt`, whose replies are a real Redis's.
 
+The digits of `..` have [a fix of their own](concatenation-has-other-digits.md).
+
 ## What is left
 
 `tools/defects/lua_differs_silently.py` is expected to fail.
 
 - **The order of `pairs`, and `#` of a table with holes,** depend on the sizes and hashes inside a table. An error for every hole would refuse `unpack({1, nil, 3})`, on which the two agree, and finding holes would make each `#` go through its table.
-- **`..`, `%s` and `table.concat` write all of a number's digits.** The manual of 0.2.0 promised that, so keys that users have stored may hold 16 digits. The seeds of `math.random` are kept for the like reason.
+- **The seeds of `math.random`** give Luau's numbers, on which stored results may rest.
 - **A few oddities of Lua 5.1's compiler,** which the [manual](../../../docs/reference/scripts.md#the-language) lists.
 
 Only Lua 5.1 itself would end the first and the last. It [has no hook](../../decisions/lua-interpreter.md) inside a pattern, so the sandbox would have to be built again.

@@ -9,86 +9,18 @@ use std::ffi::c_int;
 use mlua::{Lua, Result, Table, ffi};
 
 use crate::{
-    meter, number,
+    number,
     stepping::{call_wrapped, wrap},
 };
 
-const WORK_PER_SPELLING: usize = 30;
-
 /// Puts each in the place of Luau's own.
 pub fn install(lua: &Lua) -> Result<()> {
-    let wrappers: [(_, _, ffi::lua_CFunction); _] = [
-        ("string", c"len", of_text),
-        ("string", c"byte", of_text),
-        ("string", c"gsub", gsub),
-        ("math", c"log", log),
-        ("math", c"ldexp", ldexp),
-    ];
-    for (library, name, call) in wrappers {
-        let library: Table = lua.globals().get(library)?;
-        library.raw_set(name, wrap(lua, name, library.get(name)?, call)?)?;
+    let math: Table = lua.globals().get("math")?;
+    let wrappers: [(_, ffi::lua_CFunction); _] = [(c"log", log), (c"ldexp", ldexp)];
+    for (name, call) in wrappers {
+        math.raw_set(name, wrap(lua, name, math.get(name)?, call)?)?;
     }
     Ok(())
-}
-
-/// Writes a number as Redis does, if one is in this place. Luau writes a short integer alike.
-///
-/// # Safety
-/// The state must be running, with room in its frame for one more value, and the place must be positive.
-unsafe fn spell(state: *mut ffi::lua_State, place: c_int) {
-    // SAFETY: The caller promises all but that the format has its number.
-    unsafe {
-        if ffi::lua_type(state, place) != ffi::LUA_TNUMBER {
-            return;
-        }
-        let number = ffi::lua_tonumber(state, place);
-        if number.fract() != 0.0 || number.abs() >= 1e14 {
-            // A run that is out of work ends at its next interrupt.
-            _ = meter::charge(WORK_PER_SPELLING);
-            ffi::lua_pushfstring(state, c"%.14g".as_ptr(), number);
-            ffi::lua_replace(state, place);
-        }
-    }
-}
-
-/// For a function whose first argument is a text.
-unsafe extern "C-unwind" fn of_text(state: *mut ffi::lua_State) -> c_int {
-    // SAFETY: A new frame has room, and this is a wrapper.
-    unsafe {
-        spell(state, 1);
-        call_wrapped(state)
-    }
-}
-
-/// The numbers that a table or a function of replacements gives are written as in Redis.
-unsafe extern "C-unwind" fn gsub(state: *mut ffi::lua_State) -> c_int {
-    // SAFETY: A new frame has room, the closure takes the value that was pushed, and this is a wrapper.
-    unsafe {
-        if matches!(ffi::lua_type(state, 3), ffi::LUA_TTABLE | ffi::LUA_TFUNCTION) {
-            ffi::lua_pushvalue(state, 3);
-            ffi::lua_pushcclosured(state, replacement, c"gsub".as_ptr(), 1);
-            ffi::lua_replace(state, 3);
-        }
-        call_wrapped(state)
-    }
-}
-
-/// Takes a match's captures, and asks the table or the function that is its upvalue.
-unsafe extern "C-unwind" fn replacement(state: *mut ffi::lua_State) -> c_int {
-    // SAFETY: A new frame has room, and each branch leaves just one value in it.
-    unsafe {
-        let with = ffi::lua_upvalueindex(1);
-        if ffi::lua_type(state, with) == ffi::LUA_TTABLE {
-            ffi::lua_settop(state, 1);
-            ffi::lua_gettable(state, with);
-        } else {
-            ffi::lua_pushvalue(state, with);
-            ffi::lua_insert(state, 1);
-            ffi::lua_call(state, ffi::lua_gettop(state) - 1, 1);
-        }
-        spell(state, 1);
-    }
-    1
 }
 
 unsafe extern "C-unwind" fn log(state: *mut ffi::lua_State) -> c_int {

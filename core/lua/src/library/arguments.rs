@@ -44,7 +44,9 @@ impl Arguments {
     pub fn string(&self, lua: &Lua, place: usize) -> Result<LuaString> {
         match self.get(place) {
             Value::String(text) => Ok(text.clone()),
-            other if let Some(it) = number_in(other) => lua.create_string(number::spell(it, 14)?),
+            other if let Some(it) = number_in(other) => {
+                lua.create_string(number::spell(it, 14)?.as_bytes())
+            }
             _ => Err(self.wrong_type(place, "string")),
         }
     }
