@@ -26,7 +26,7 @@ use tallyport_model::{
     quorum_recovery::{Doubt, RevivedIntent},
     request::{Answer, Outages, Outcome, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
-    step::{Op, ReadOp, Step, Test, weigh},
+    step::{Step, Steps},
 };
 
 use self::{
@@ -662,20 +662,15 @@ fn bulk_of(request: &Request) -> usize {
 }
 
 /// Steps hold what they compare, as well as what they write.
-fn memory_of(steps: &[Step]) -> usize {
-    let compared = |step: &Step| match &step.op {
-        Op::Guard { test: Test::Equal(bytes) | Test::NotEqual(bytes), .. }
-        | Op::ReadOp(ReadOp::IsMember(bytes)) => bytes.len(),
-        _ => 0,
-    };
-    size_of_val(steps) + weigh(steps) + steps.iter().map(compared).sum::<usize>()
+fn memory_of(steps: &Steps) -> usize {
+    steps.len() * size_of::<Step>() + steps.weight().max(steps.as_bytes().len() - 16 * steps.len())
 }
 
 #[cfg(test)]
 mod tests {
     use tallyport_model::{
         request::IdempotencyKey,
-        step::{Reason, StepError},
+        step::{Op, ReadOp, Reason, StepError, Test},
     };
 
     use super::*;
@@ -688,10 +683,19 @@ mod tests {
         let key = IdempotencyKey { id: "id".into(), fingerprint: 0, memo: long.clone() };
         let fault = StepError { reason: Reason::TooLarge, position: 0 };
         let requests = [
-            Request::Write { steps: guard(Test::Equal(long.clone())), idempotency_key: None },
-            Request::Write { steps: guard(Test::NotEqual(long.clone())), idempotency_key: None },
-            Request::Read(steps(Op::ReadOp(ReadOp::IsMember(long.clone())))),
-            Request::Write { steps: guard(Test::Exists), idempotency_key: Some(key.clone()) },
+            Request::Write {
+                steps: guard(Test::Equal(long.clone())).into(),
+                idempotency_key: None,
+            },
+            Request::Write {
+                steps: guard(Test::NotEqual(long.clone())).into(),
+                idempotency_key: None,
+            },
+            Request::Read(steps(Op::ReadOp(ReadOp::IsMember(long.clone()))).into()),
+            Request::Write {
+                steps: guard(Test::Exists).into(),
+                idempotency_key: Some(key.clone()),
+            },
             Request::Abort { idempotency_key: key, fault },
         ];
         assert_eq!(requests.map(|request| bulk_of(&request) >= long.len()), [true; 5]);

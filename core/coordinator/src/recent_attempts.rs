@@ -14,7 +14,6 @@ use tallyport_model::{
     GroupId, Instant, Slot, Timestamp, coverage,
     protocol::{Attempt, Commit, Decide, Refusal, Relay, Status, WriteResult},
     request::{Outcome, Receipt},
-    step::Output,
 };
 
 use crate::{Tuning, routes::Routes, shard_batches::ShardBatch};
@@ -66,7 +65,8 @@ impl RecentAttempts {
     /// The Decide is about to be sent. Its answer counts even if it comes after the request has ended.
     pub fn note_deciding(&mut self, decide: &Decide, batches: &[ShardBatch], now: Instant) {
         let receipt = decide.receipt_at.zip(decide.idempotency_key.as_ref()).map(|(to, key)| {
-            let outcome = Outcome::Committed { outputs: Vec::new(), memo: key.memo.clone() };
+            let outcome =
+                Outcome::Committed { outputs: Default::default(), memo: key.memo.clone() };
             let receipt = Receipt { fingerprint: key.fingerprint, outcome };
             Box::new(OwedReceipt { to, receipt, relay: Relay::to_others(to, &decide.participants) })
         });
@@ -200,8 +200,8 @@ impl Entry {
                 let relay = relay
                     .as_ref()
                     .map_or(0, |it| size_of::<Relay>() + size_of_val(&it.participants[..]));
-                let contents: usize = outputs.iter().map(Output::size).sum();
-                size_of::<OwedReceipt>() + size_of_val(&outputs[..]) + contents + memo.len() + relay
+                let contents = outputs.memory();
+                size_of::<OwedReceipt>() + contents + memo.len() + relay
             }
             _ => 0,
         };

@@ -52,15 +52,17 @@ impl Task {
     pub fn new(request: Request, context: &TaskContext, now: Instant) -> Task {
         let (slots, tuning) = (&context.routes.slots, &context.tuning);
         match request {
-            Request::Read(steps) => Task::Read(Read::new(steps, slots, tuning.max_reply_bytes)),
+            Request::Read(steps) => {
+                Task::Read(Read::new(steps.to_vec(), slots, tuning.max_reply_bytes))
+            }
             Request::MergedRead(steps) => {
-                Task::Read(Read::new(steps, slots, tuning.large_bytes_limit))
+                Task::Read(Read::new(steps.to_vec(), slots, tuning.large_bytes_limit))
             }
             Request::Write { steps, idempotency_key } => {
-                Task::Write(Write::new(steps, idempotency_key, slots, now))
+                Task::Write(Write::new(steps.to_vec(), idempotency_key, slots, now))
             }
             Request::MergedWrite { steps, ties } => {
-                Task::Write(Write::new(steps, None, slots, now).into_batch(ties))
+                Task::Write(Write::new(steps.to_vec(), None, slots, now).into_batch(ties))
             }
             Request::Abort { idempotency_key, fault } => {
                 Task::finalize(OutcomeRequest::for_transaction(
@@ -84,7 +86,7 @@ impl Task {
             }
             Request::Pin => Task::Broadcast(Broadcast::pin(slots).into()),
             Request::ReadPinned(pin, steps) => {
-                Task::Broadcast(Broadcast::read(pin, steps, slots).into())
+                Task::Broadcast(Broadcast::read(pin, steps.to_vec(), slots).into())
             }
             Request::Control { shard, control } => {
                 Task::Broadcast(Broadcast::relay(control, shard, slots).into())

@@ -37,7 +37,7 @@ fn serve_burst(trickle: u64) -> (u64, u64) {
     let (mut tickets, mut served, mut refused) = (0.., 0, 0);
     for step in 0..200 {
         for ticket in tickets.by_ref().take(if step == 0 { BURST } else { trickle } as usize) {
-            coordinator.submit(Ticket(ticket), Request::Read(vec![get.clone()]), &mut clock);
+            coordinator.submit(Ticket(ticket), Request::Read([get.clone()].into()), &mut clock);
         }
         clock.advance(clock.now() + Duration::from_millis(10));
         coordinator.tick(&mut clock);
@@ -48,7 +48,7 @@ fn serve_burst(trickle: u64) -> (u64, u64) {
                         lifetimes: Default::default(),
                         at,
                         newest: Timestamp(0),
-                        outputs: Some(Vec::new()),
+                        outputs: Some(Default::default()),
                         required_ack: None,
                     };
                     let reply = ToCoordinator::Read { request_id, result: Ok(reading) };

@@ -36,7 +36,7 @@ fn reply_to(message: ToShard) -> ToCoordinator {
             ToCoordinator::LeaderAck { request_id, ack: Some(ACK) }
         }
         ToShard::Read { request_id, at, .. } => {
-            let outputs = Some(vec![Output::Nil]);
+            let outputs = Some([Output::Nil].into());
             let reading = ReadResult {
                 at,
                 newest: at,
@@ -60,7 +60,11 @@ fn the_read_that_checks_a_failed_writes_watches_waits_for_no_timeout() {
 
     let op = Op::Watch { since: Timestamp(0) };
     let steps = vec![Step { key: "a".into(), op, position: 0, answered: false }];
-    coordinator.submit(Ticket(1), Request::Write { steps, idempotency_key: None }, &mut clock);
+    coordinator.submit(
+        Ticket(1),
+        Request::Write { steps: steps.into(), idempotency_key: None },
+        &mut clock,
+    );
     let mut answers = Vec::new();
     while let effects = coordinator.effects().collect::<Vec<_>>()
         && !effects.is_empty()

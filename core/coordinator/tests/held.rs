@@ -112,7 +112,7 @@ fn is_late_write_sent(late_answers: u64) -> bool {
         coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
     }
     let steps = vec![Step { key: "foo".into(), op: Op::Count, position: 1, answered: true }];
-    let request = Box::new(Request::Write { steps, idempotency_key: None });
+    let request = Box::new(Request::Write { steps: steps.into(), idempotency_key: None });
     let request = Request::Continuation { begun: at(700), is_pipelined: false, request };
     coordinator.submit(Ticket(0), request, &mut clock);
     coordinator.effects().any(|it| matches!(it, Effect::Send { message: ToShard::Decide(_), .. }))
@@ -259,7 +259,7 @@ fn a_decide_that_leaves_at_the_last_moment_is_seen_through_a_change_of_leader() 
     let leader = Address { node: NodeId(2), endpoint: Endpoint::Group(GroupId(1)) };
     coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
     let steps = vec![Step { key: "foo".into(), op: Op::Count, position: 1, answered: true }];
-    let request = Box::new(Request::Write { steps, idempotency_key: None });
+    let request = Box::new(Request::Write { steps: steps.into(), idempotency_key: None });
     let request = Request::Continuation { begun: at(0), is_pipelined: true, request };
     coordinator.submit(Ticket(0), request, &mut clock);
     let mut decides = 0;

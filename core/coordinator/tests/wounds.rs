@@ -84,7 +84,7 @@ fn gives_way_told(
 
     clock.advance(Instant(0) + took);
     let outputs = Vec::from_iter(answered.then_some(Output::Integer(1)));
-    let result = Ok(WriteResult { at: attempt.start_ts, outputs });
+    let result = Ok(WriteResult { at: attempt.start_ts, outputs: outputs.into() });
     hear(
         coordinator,
         0,
@@ -197,7 +197,7 @@ fn an_attempt_that_learns_that_it_waits_out_of_order_gives_way_unwounded() {
     let attempt = attempt.expect("the key that is not known to be hot is prepared first");
 
     hear(coordinator, 1, hot(KEYS[1]), clock);
-    let result = Ok(WriteResult { at: attempt.start_ts, outputs: Vec::new() });
+    let result = Ok(WriteResult { at: attempt.start_ts, outputs: Default::default() });
     let lifetimes = Default::default();
     hear(
         coordinator,

@@ -15,7 +15,7 @@ use tallyport_model::{
     Address, Clock, Endpoint, Instant, Message, Slot, SlotMap, Timestamp, coverage,
     placement::ShardMap,
     request::{Answer, Request, Ticket},
-    step::{Lifetime, Op, ReadOp, Step, UnixMillis, WriteOp},
+    step::{Lifetime, Op, ReadOp, Step, Traits, UnixMillis, WriteOp},
     wall_time::{self, Witnesses},
 };
 
@@ -92,6 +92,10 @@ impl LifetimeCheck {
         else {
             return Some(request);
         };
+        if !steps.has(Traits::RARE) {
+            return Some(request);
+        }
+        let steps: Vec<_> = steps.iter().filter(|it| it.is_rare()).map(|it| it.to_step()).collect();
         let needs_check = |step: &&Step| match lifetime_of(step) {
             Lifetime::Until(_) => true,
             Lifetime::Over(at) => at > clock.wall_reached(),

@@ -58,10 +58,10 @@ fn answer(request: Request) -> Answer {
     let value = Output::String("70".into());
     match request {
         Request::Read(steps) | Request::MergedRead(steps) => {
-            Answer::Snapshot { at: Timestamp(1), outputs: vec![value; steps.len()] }
+            Answer::Snapshot { at: Timestamp(1), outputs: vec![value; steps.len()].into() }
         }
         Request::Write { steps, idempotency_key } => Answer::Final(Outcome::Committed {
-            outputs: vec![value; steps.iter().filter(|step| step.answered).count()],
+            outputs: vec![value; steps.iter().filter(|step| step.answered()).count()].into(),
             memo: idempotency_key
                 .map_or_else(Blob::default, |idempotency_key| idempotency_key.memo),
         }),

@@ -8,7 +8,6 @@ pub mod channels;
 pub mod rules;
 
 use std::{
-    cell::LazyCell,
     collections::BTreeMap,
     fmt,
     sync::{Arc, LazyLock, Mutex},
@@ -17,7 +16,7 @@ use std::{
 use tallyport_model::{
     history::HistoryRequest,
     request::Request,
-    step::{Op, Script, ScriptOp, Step, WriteOp},
+    step::{Op, OpRef, Script, ScriptOp, Step, StepRef, Steps, Traits, WriteOp},
     users::{DEFAULT_USER, KeyPattern, User, Users},
 };
 
@@ -167,7 +166,7 @@ impl Rights {
     }
 
     pub fn may_take(&self, step: &Step) -> Result {
-        self.0.may_take(step)
+        self.0.may_take(Steps::from(std::slice::from_ref(step)).first().expect("there is one"))
     }
 
     /// See [`Access::screen`].
@@ -249,18 +248,29 @@ impl Access {
     pub fn lend_rights(&self, request: &mut Request) {
         match request {
             Request::Publishing(_, request) => self.lend_rights(request),
-            Request::Write { steps, .. } => {
-                let user = LazyCell::new(|| self.restricted_user());
-                for step in steps {
-                    if let Op::Script(op) = &mut step.op
-                        && let ScriptOp::Run(script) = &mut **op
-                    {
-                        script.user.clone_from(&user);
-                    }
-                }
+            Request::Write { steps, .. } if steps.has(Traits::SCRIPT) => {
+                self.lend_to_scripts(steps)
             }
             _ => {}
         }
+    }
+
+    #[inline(never)]
+    fn lend_to_scripts(&self, steps: &mut Steps) {
+        let (user, mut lent) = (self.restricted_user(), Steps::with_capacity(steps.memory()));
+        for step in &*steps {
+            if let Some(Op::Script(mut op)) = step.rare_op()
+                && let ScriptOp::Run(script) = &mut *op
+                && script.user != user
+            {
+                script.user.clone_from(&user);
+                let op = Op::Script(op);
+                lent.push_op(step.slot(), step.key(), &op, step.position(), step.answered());
+            } else {
+                lent.push_ref(step);
+            }
+        }
+        *steps = lent;
     }
 
     pub fn sender(&self) -> Result<Sender> {
@@ -320,8 +330,8 @@ impl Access {
             _ if is_for_library(request) => Ok(()),
             Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
                 // A write that is only tried gives away no more than one that is made.
-                let may_try = |step| {
-                    login.may_on(Right::Read, step).or_else(|denial| match step.op.writes() {
+                let may_try = |step: StepRef| {
+                    login.may_on(Right::Read, step).or_else(|denial| match step.writes() {
                         true => login.may_take(step).or(Err(denial)),
                         false => Err(denial),
                     })
@@ -331,9 +341,7 @@ impl Access {
             Request::Write { steps, idempotency_key } => {
                 match idempotency_key {
                     Some(idempotency_key) => login.may_settle(&idempotency_key.id)?,
-                    None if self.policy.require_ids
-                        && steps.iter().any(|step| step.op.writes()) =>
-                    {
+                    None if self.policy.require_ids && steps.has(Traits::WRITES) => {
                         return Err(NO_ID.into());
                     }
                     None => {}
@@ -389,39 +397,43 @@ impl Login {
     }
 
     /// A step needs the right to read unless it is known to give nothing away.
-    fn may_take(&self, step: &Step) -> Result {
+    fn may_take(&self, step: StepRef) -> Result {
+        let rare_op = step.rare_op();
         // A script's own steps use no key. Those of its calls are checked wherever it runs.
-        if step.script_op().is_some() {
+        if let Some(Op::Script(_)) = rare_op {
             return Ok(());
         }
-        if !step.op.writes() {
+        if !step.writes() {
             return self.may_on(Right::Read, step);
         }
         self.may_on(Right::Write, step)?;
         // An answer says whether the key, the field or the member was there, and the last two are a
         // key's contents. An add is never blind, since whether it overflows depends on the value.
-        let is_blind = match &step.op {
-            Op::Set { field, .. } | Op::Delete { field } => field.is_none() || !step.answered,
-            Op::WriteOp { field, edit } => match **edit {
-                WriteOp::Store { .. } => field.is_none() || !step.answered,
-                WriteOp::Insert(_) | WriteOp::Remove(_) => !step.answered,
+        let shows_no_contents = step.field().is_none() || !step.answered();
+        let is_blind = match (step.op(), rare_op) {
+            (OpRef::Set { .. } | OpRef::Delete { .. }, _) => shows_no_contents,
+            (_, Some(Op::WriteOp { edit, .. })) => match *edit {
+                WriteOp::Store { .. } => shows_no_contents,
+                WriteOp::Insert(_) | WriteOp::Remove(_) => !step.answered(),
                 _ => false,
             },
             _ => false,
         };
-        if is_blind { Ok(()) } else { self.may(Right::Read, &step.key) }
+        if is_blind { Ok(()) } else { self.may(Right::Read, step.key()) }
     }
 
-    fn may_on(&self, right: Right, step: &Step) -> Result {
-        match step.op {
-            Op::Keyspace(_) if !reaches_all(&self.user, right) => {
+    fn may_on(&self, right: Right, step: StepRef) -> Result {
+        match step.rare_op() {
+            Some(Op::Keyspace(_)) if !reaches_all(&self.user, right) => {
                 Err(self.lacks("access all keys"))
             }
             // It only orders a write, and no client is told its output.
-            Op::Unchanged { .. } | Op::Reserve(_) if self.may(Right::Write, &step.key).is_ok() => {
+            Some(Op::Unchanged { .. } | Op::Reserve(_))
+                if self.may(Right::Write, step.key()).is_ok() =>
+            {
                 Ok(())
             }
-            _ => self.may(right, &step.key),
+            _ => self.may(right, step.key()),
         }
     }
 

@@ -18,7 +18,7 @@ use tallyport_model::{
     control::{ControlRequest, Pin},
     pubsub::Topic,
     request::{Outcome, Request},
-    step::{Op, Writes},
+    step::{Op, Outputs, Writes},
 };
 
 use crate::{
@@ -287,7 +287,8 @@ impl Client {
                 self.request(request, Awaited::Exec(reply_formats))
             }
             Exec::Trivial(reply_formats) => {
-                let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
+                let outcome =
+                    Outcome::Committed { outputs: Outputs::new(), memo: Default::default() };
                 outcome::reply_to_exec(&reply_formats, &outcome, &mut self.replies)
             }
             Exec::WatchFailed => {
@@ -313,8 +314,8 @@ fn confine(request: Request, pin: Pin) -> Result<Request> {
         _ if is_for_library(&request) => Ok(request),
         // A block that has read first only asks that its keys be unchanged, and in a snapshot they are.
         Request::Write { steps, idempotency_key: None }
-            if steps.iter().any(|step| matches!(step.op, Op::Unchanged { .. }))
-                && !steps.iter().any(|step| step.op.writes() || step.is_condition()) =>
+            if steps.iter().any(|step| matches!(step.rare_op(), Some(Op::Unchanged { .. })))
+                && !steps.iter().any(|step| step.writes() || step.is_condition()) =>
         {
             Ok(Request::ReadPinned(pin, steps))
         }

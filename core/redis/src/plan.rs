@@ -7,8 +7,8 @@ pub mod scripts;
 pub mod seed;
 
 use tallyport_model::{
-    Blob,
-    step::{Op, Step},
+    Blob, Slot,
+    step::{Op, OpRef, Step, Steps},
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -27,6 +27,9 @@ pub type Compile = fn(Arguments, &mut Plan) -> Result<ReplyFormat>;
 /// Steps being collected from one or more commands or clauses.
 #[derive(Default)]
 pub struct Plan {
+    /// The steps, unless there is a read phase.
+    pub flat: Steps,
+    /// The steps, if there is one. Its questions and its scripts look back at them, and rework them.
     pub steps: Vec<Step>,
     /// Whom to blame for the steps that come next.
     pub position: u32,
@@ -38,23 +41,78 @@ pub struct Plan {
     pub read_phase: Option<Box<ReadPhase>>,
 }
 
+/// An operation that a plan can take. The common ones are borrowed from their command's words.
+pub trait Operation {
+    fn field(&self) -> Option<&[u8]>;
+    fn into_op(self) -> Op;
+    fn push_to(self, steps: &mut Steps, key: &[u8], position: u32, answered: bool);
+}
+
+impl Operation for Op {
+    fn field(&self) -> Option<&[u8]> {
+        Op::field(self).map(|field| &**field)
+    }
+
+    fn into_op(self) -> Op {
+        self
+    }
+
+    fn push_to(self, steps: &mut Steps, key: &[u8], position: u32, answered: bool) {
+        steps.push_op(Slot::of(key), key, &self, position, answered);
+    }
+}
+
+impl Operation for OpRef<'_> {
+    #[inline(always)]
+    fn field(&self) -> Option<&[u8]> {
+        match *self {
+            OpRef::Guard { field, .. }
+            | OpRef::Get { field }
+            | OpRef::Exists { field }
+            | OpRef::Set { field, .. }
+            | OpRef::Delete { field }
+            | OpRef::Add { field, .. } => field,
+            OpRef::GetIfString | OpRef::Count | OpRef::Fields | OpRef::Rare(_) => None,
+        }
+    }
+
+    fn into_op(self) -> Op {
+        self.to_op()
+    }
+
+    #[inline(always)]
+    fn push_to(self, steps: &mut Steps, key: &[u8], position: u32, answered: bool) {
+        steps.push(key, self, position, answered);
+    }
+}
+
 impl Plan {
+    /// For one command outside any block. A step is seldom longer than its key's word was, and ten bytes.
+    #[inline]
+    pub fn of_one(arguments: Arguments) -> Plan {
+        let flat = Steps::with_capacity(arguments.size().bytes + 10 * arguments.len());
+        Plan { flat, position: 1, ..Plan::default() }
+    }
+
     /// Adds a step whose output the reply needs.
-    pub fn ask(&mut self, key: &[u8], op: Op) -> Result {
+    #[inline]
+    pub fn ask(&mut self, key: &[u8], op: impl Operation) -> Result {
         self.push(key, op, true)
     }
 
     /// Adds a step whose output the reply does not need.
-    pub fn apply(&mut self, key: &[u8], op: Op) -> Result {
+    #[inline]
+    pub fn apply(&mut self, key: &[u8], op: impl Operation) -> Result {
         self.push(key, op, false)
     }
 
     pub fn memory(&self) -> usize {
-        self.steps.capacity() * size_of::<Step>()
+        self.flat.memory() + self.steps.capacity() * size_of::<Step>()
     }
 
-    #[inline]
-    fn push(&mut self, key: &[u8], op: Op, answered: bool) -> Result {
+    /// There is one copy of this for each type of operation, so that all commands share it in the cache.
+    #[inline(never)]
+    fn push(&mut self, key: &[u8], op: impl Operation, answered: bool) -> Result {
         if key.len() > MAX_KEY_BYTES {
             return Err(Limit::Key.into());
         }
@@ -65,11 +123,19 @@ impl Plan {
         if self.key_bytes > MAX_REQUEST_BYTES {
             return Err(Limit::Request.into());
         }
+        match self.read_phase {
+            None => op.push_to(&mut self.flat, key, self.position, answered),
+            Some(_) => self.push_owned(key, op.into_op(), answered),
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn push_owned(&mut self, key: &[u8], op: Op, answered: bool) {
         // Here those steps share the key, so a block holds no more of it than the client has sent.
         let same = self.steps.last().filter(|last| last.key.heap_bytes() > 0 && *last.key == *key);
         let key = same.map_or_else(|| key.into(), |last| last.key.clone());
         self.steps.push(Step { key, op, position: self.position, answered });
-        Ok(())
     }
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, collections,
     request::MAX_RECEIPT_BYTES,
-    step::{self, Kind, Output, Reason, UnixMillis},
+    step::{self, Kind, Output, OutputRef, OutputsRef, Reason, UnixMillis},
 };
 
 pub use self::{
@@ -174,23 +174,43 @@ impl ReplyFormat {
     }
 
     /// Writes one reply from exactly [`ReplyFormat::width`] outputs.
-    pub fn reply(&self, outputs: &[Output], replies: &mut Replies) {
-        if let Some(reason) = failure(outputs) {
+    #[inline]
+    pub fn reply(&self, outputs: OutputsRef, replies: &mut Replies) {
+        if let Some(reason) = failure_among(outputs) {
             return replies.error(self.error(reason));
         }
         match self {
             ReplyFormat::Ok | ReplyFormat::Restored => replies.ok(),
-            ReplyFormat::Pong => replies.status("PONG"),
-            ReplyFormat::Echo(text) => replies.bulk(&**text),
             ReplyFormat::Value
             | ReplyFormat::FieldSum
             | ReplyFormat::FloatSum { .. }
-            | ReplyFormat::Fields => value(&outputs[0], replies),
+            | ReplyFormat::Fields => values(outputs, replies),
             ReplyFormat::Values(count) => {
                 replies.array(*count);
-                outputs.iter().for_each(|output| value(output, replies));
+                values(outputs, replies);
             }
-            ReplyFormat::Total(_) => replies.integer(ones(outputs)),
+            ReplyFormat::Total(_) => {
+                let is_one = |output: &OutputRef| matches!(output, OutputRef::Integer(1));
+                replies.integer(outputs.iter().filter(is_one).count() as i64);
+            }
+            _ => self.work_out_reply(&outputs.to_vec(), replies),
+        }
+    }
+
+    /// The reply of a format that does more than copy or count its outputs, none of which has failed.
+    #[inline(never)]
+    fn work_out_reply(&self, outputs: &[Output], replies: &mut Replies) {
+        match self {
+            ReplyFormat::Ok
+            | ReplyFormat::Restored
+            | ReplyFormat::Value
+            | ReplyFormat::FieldSum
+            | ReplyFormat::FloatSum { .. }
+            | ReplyFormat::Fields
+            | ReplyFormat::Values(_)
+            | ReplyFormat::Total(_) => unreachable!("{self:?} needs no working out"),
+            ReplyFormat::Pong => replies.status("PONG"),
+            ReplyFormat::Echo(text) => replies.bulk(&**text),
             ReplyFormat::Length => replies.integer(text(&outputs[0]).len() as i64),
             ReplyFormat::Substring(first, last) => {
                 replies.bulk(step::substring(text(&outputs[0]), *first, *last));
@@ -223,7 +243,7 @@ impl ReplyFormat {
                 replies.bulk_or_nil(pairs(&outputs[0]).next().map(|(name, _)| name))
             }
             ReplyFormat::FieldPairs if replies.protocol == Protocol::Resp2 => {
-                value(&outputs[0], replies)
+                value(outputs[0].view(), replies)
             }
             ReplyFormat::FieldPairs => {
                 replies.array(pairs(&outputs[0]).count());
@@ -320,34 +340,47 @@ impl ReplyFormat {
 /// Deals the outputs out to the reply formats, in order.
 pub fn deal<'a>(
     reply_formats: &'a [ReplyFormat],
-    mut outputs: &'a [Output],
-) -> impl Iterator<Item = (&'a ReplyFormat, &'a [Output])> {
+    mut outputs: OutputsRef<'a>,
+) -> impl Iterator<Item = (&'a ReplyFormat, OutputsRef<'a>)> {
     reply_formats.iter().map(move |reply_format| {
-        let own = outputs.split_off(..reply_format.width());
-        (reply_format, own.expect("there is an output for each answered step"))
+        let own = outputs.take_first(reply_format.width());
+        assert_eq!(own.len(), reply_format.width(), "there is an output for each answered step");
+        (reply_format, own)
     })
 }
 
 /// Why the first of these outputs to fail did so.
 pub fn failure(outputs: &[Output]) -> Option<Reason> {
+    outputs.iter().find_map(|it| if let Output::Failed(reason) = it { Some(*reason) } else { None })
+}
+
+/// The same for flat outputs.
+#[inline]
+pub fn failure_among(outputs: OutputsRef) -> Option<Reason> {
     outputs.iter().find_map(|output| match output {
-        Output::Failed(reason) => Some(*reason),
+        OutputRef::Failed(reason) => Some(reason),
         _ => None,
     })
 }
 
-fn value(output: &Output, replies: &mut Replies) {
+fn values(outputs: OutputsRef, replies: &mut Replies) {
+    outputs.iter().for_each(|output| value(output, replies));
+}
+
+#[inline]
+fn value(output: OutputRef, replies: &mut Replies) {
     match output {
-        Output::Nil | Output::Failed(_) => replies.nil(),
-        Output::Integer(integer) => replies.integer(*integer),
-        Output::String(text) => replies.bulk(&**text),
-        Output::Fields(pairs) => {
+        OutputRef::Nil | OutputRef::Failed(_) => replies.nil(),
+        OutputRef::Integer(integer) => replies.integer(integer),
+        OutputRef::String(text) => replies.bulk(text),
+        OutputRef::Fields(pairs) => {
             replies.map(pairs.len());
-            pairs.prefetch();
             replies.entries(pairs.iter());
         }
-        Output::Reply(reply) => replies.transcribe(reply),
-        Output::Delegated(_) | Output::Gap => replies.error("ERR a shard gave an unfinished value"),
+        OutputRef::Reply(reply) => replies.transcribe(reply),
+        OutputRef::Delegated(_) | OutputRef::Gap => {
+            replies.error("ERR a shard gave an unfinished value")
+        }
     }
 }
 
@@ -419,7 +452,8 @@ mod tests {
                 extremes.map(Output::Integer).into_iter().chain([Output::String(7.into())])
             {
                 for format in &reply_formats {
-                    format.reply(&vec![output.clone(); format.width()], &mut Replies::default());
+                    let outputs = step::Outputs::from(vec![output.clone(); format.width()]);
+                    format.reply(outputs.view(), &mut Replies::default());
                 }
             }
         }

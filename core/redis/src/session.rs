@@ -53,7 +53,7 @@ use crate::{
 /// session.receive(b"GET wallet\r\n", Instant(0));
 /// let Some((id, Call::Request(_))) = session.poll(Instant(0)) else { panic!() };
 ///
-/// let outputs = vec![Output::String("70".into())];
+/// let outputs = [Output::String("70".into())].into();
 /// session.respond(id, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
 /// assert_eq!(session.poll(Instant(0)), None);
 /// assert_eq!(session.output(), b"$2\r\n70\r\n");

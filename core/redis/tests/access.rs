@@ -251,8 +251,8 @@ fn a_forbidden_command_in_a_pipeline_fails_alone_and_none_of_it_reaches_the_node
     harness.session.receive(commands.replace('|', "\r\n").as_bytes(), NOW);
     let mut written = Vec::new();
     while let Some((id, Call::Request(Request::Write { steps, .. }))) = harness.session.poll(NOW) {
-        written.extend(steps.iter().map(|step| String::from_utf8_lossy(&step.key).into_owned()));
-        let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
+        written.extend(steps.iter().map(|step| String::from_utf8_lossy(step.key()).into_owned()));
+        let outcome = Outcome::Committed { outputs: Default::default(), memo: Default::default() };
         harness.session.respond(id, Response::Answer(Answer::Final(outcome)));
     }
     assert_eq!(written, ["mine1", "mine2", "mine3", "mine4"]);

@@ -42,13 +42,16 @@ impl Waiter {
                     self.looks += 1;
                     let outputs =
                         vec![Output::Integer(i64::from(is_filled) * List::KIND.type_code())];
-                    Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs })
+                    Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() })
                 }
                 _ => {
                     self.writes += 1;
                     let job = Output::Fields([(&b"job"[..], &[][..])].into_iter().collect());
                     let outputs = vec![if is_filled { job } else { Output::Nil }];
-                    Response::Answer(Answer::Final(Outcome::Committed { outputs, memo: "".into() }))
+                    Response::Answer(Answer::Final(Outcome::Committed {
+                        outputs: outputs.into(),
+                        memo: "".into(),
+                    }))
                 }
             };
             self.session.respond(id, response);
@@ -126,22 +129,23 @@ fn keys_used(command: &str, kinds: [i64; 2], standing: &Standing, seconds: u64) 
                 request = *inner;
             }
             let (Request::Read(steps) | Request::Write { steps, .. }) = &request else { panic!() };
-            let mut keys = Vec::from_iter(steps.iter().map(|step| match step.op {
-                Op::Unchanged { .. } => char::from(step.key[0].to_ascii_uppercase()),
-                _ => char::from(step.key[0]),
+            let mut keys = Vec::from_iter(steps.iter().map(|step| match step.op().to_op() {
+                Op::Unchanged { .. } => char::from(step.key()[0].to_ascii_uppercase()),
+                _ => char::from(step.key()[0]),
             }));
             keys.dedup();
             let keys = String::from_iter(keys);
-            if steps.iter().any(|step| step.op.writes()) {
+            if steps.iter().any(|step| step.writes()) {
                 used.push(format!("write {keys}"));
                 if now > Instant(0) {
                     return used;
                 }
-                let outcome = Outcome::Committed { outputs: vec![Output::Nil], memo: "".into() };
+                let outcome = Outcome::Committed { outputs: [Output::Nil].into(), memo: "".into() };
                 session.respond(id, Response::Answer(Answer::Final(outcome)));
                 continue;
             }
             used.push(format!("look {keys}"));
+            let steps = steps.to_vec();
             let answered = steps.iter().filter(|step| step.answered);
             let kind = |step: &Step| Output::Integer(kinds[usize::from(step.key[0] - b'a')]);
             let outputs = answered.map(kind).collect();

@@ -67,11 +67,14 @@ fn is_key_scan(request: &Request) -> bool {
 fn answer(request: Request) -> Answer {
     match request {
         Request::Read(steps) | Request::MergedRead(steps) => {
-            Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil; steps.len()] }
+            Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil; steps.len()].into() }
         }
         Request::Peek { .. } => Answer::NoOutcome,
         Request::Continuation { request, .. } => answer(*request),
-        _ => Answer::Final(Outcome::Committed { outputs: Vec::new(), memo: Default::default() }),
+        _ => Answer::Final(Outcome::Committed {
+            outputs: Default::default(),
+            memo: Default::default(),
+        }),
     }
 }
 

@@ -72,10 +72,13 @@ fn success(request: &Request) -> Answer {
     };
     match request {
         Request::Read(steps) | Request::MergedRead(steps) => {
-            Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) }
+            Answer::Snapshot { at: Timestamp(1), outputs: outputs(&steps.to_vec()).into() }
         }
         Request::Write { steps, .. } | Request::MergedWrite { steps, .. } => {
-            Answer::Final(Outcome::Committed { outputs: outputs(steps), memo: Default::default() })
+            Answer::Final(Outcome::Committed {
+                outputs: outputs(&steps.to_vec()).into(),
+                memo: Default::default(),
+            })
         }
         other => panic!("{other:?}"),
     }
@@ -129,7 +132,7 @@ fn commands_that_succeed_beside_a_slow_key_give_those_that_wait_for_it_no_extra_
 fn time_does_not_run_while_the_client_leaves_its_replies_untaken() {
     let mut harness = Harness::new("GET a|GET b|");
     let outputs = vec![Output::String("v".repeat(MAX_VALUE_BYTES)[..].into())];
-    harness.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
+    harness.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() });
     harness.session.written(10);
     assert!(harness.poll().is_none());
     harness.now = 60_000;
@@ -200,7 +203,7 @@ fn a_small_command_is_not_taken_for_a_large_one_because_of_the_unparsed_input_be
     // Refusing this MULTI for want of memory would have the commands of its block run one by one.
     let mut harness = Harness::new("GET a|*1|$5|MU");
     let outputs = vec![Output::String("v".repeat(MAX_VALUE_BYTES)[..].into())];
-    harness.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs });
+    harness.answer(1, |_| Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() });
     harness.send(&format!("LTI|{}", "PING|".repeat(10_000)));
     assert!(harness.poll().is_none());
     assert_eq!(harness.session.large_command(), None);
@@ -231,7 +234,10 @@ fn a_lifetime_does_not_run_while_the_client_leaves_its_replies_untaken() {
     let moment = Moment { now, wall: Timestamp(now.0), told: Timestamp(now.0), agreed, serial: 0 };
     harness.session.respond(clock, Response::Moment(moment));
     let outputs = vec![Output::String("v".repeat(MAX_VALUE_BYTES)[..].into())];
-    harness.session.respond(read, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
+    harness.session.respond(
+        read,
+        Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() }),
+    );
     harness.session.written(10);
     harness.now = 60_000;
     harness.take_replies();
@@ -351,7 +357,7 @@ fn a_short_pipeline_shares_no_transaction_for_which_a_lost_shard_could_hold_keys
     while let Some((id, request, _)) = harness.poll() {
         if let Request::Write { steps, .. } | Request::MergedWrite { steps, .. } = &request {
             let commands = harness.session.commands_of(id).len();
-            let mut shards = steps.iter().map(|step| Slot::of(&step.key).shard(16));
+            let mut shards = steps.iter().map(|step| Slot::of(step.key()).shard(16));
             let first = shards.next();
             let is_loose = matches!(&request, Request::MergedWrite { ties, .. } if tied_keys(ties, 16).is_empty())
                 && steps.len() == commands;

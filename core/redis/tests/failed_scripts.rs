@@ -10,7 +10,7 @@ use tallyport_redis::{Call, Moment, Response, Session};
 fn steps_of(request: Request) -> Vec<Step> {
     match request {
         Request::Continuation { request, .. } => steps_of(*request),
-        Request::Write { steps, .. } => steps,
+        Request::Write { steps, .. } => steps.to_vec(),
         _ => Vec::new(),
     }
 }

@@ -10,8 +10,10 @@ use tallyport_redis::{Call, Moment, Response, Session};
 
 /// A shard leaves a script that publishes to its session.
 fn answer(request: Request, published: &mut String) -> Answer {
-    let snapshot =
-        |count| Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Integer(0); count] };
+    let snapshot = |count| Answer::Snapshot {
+        at: Timestamp(1),
+        outputs: vec![Output::Integer(0); count].into(),
+    };
     match request {
         Request::Continuation { request, .. } => answer(*request, published),
         Request::Publishing(ops, _) => {
@@ -19,13 +21,13 @@ fn answer(request: Request, published: &mut String) -> Answer {
             published.push(message[0].into());
             Answer::Unknown
         }
-        Request::Write { steps, .. } if steps.iter().any(|it| it.script().is_some()) => {
+        Request::Write { steps, .. } if steps.iter().any(|it| it.to_step().script().is_some()) => {
             Answer::Outdated
         }
         Request::Write { .. } => {
-            Answer::Final(Outcome::Committed { outputs: Vec::new(), memo: "".into() })
+            Answer::Final(Outcome::Committed { outputs: Default::default(), memo: "".into() })
         }
-        Request::Read(steps) => snapshot(steps.iter().filter(|it| it.answered).count()),
+        Request::Read(steps) => snapshot(steps.iter().filter(|it| it.answered()).count()),
         Request::PubSub(ops) => snapshot(ops.len()),
         _ => snapshot(0),
     }

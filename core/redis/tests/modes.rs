@@ -9,7 +9,10 @@ fn converse(session: &mut Session, commands: &str) -> String {
     let calls = Vec::from_iter(std::iter::from_fn(|| session.poll(Instant(0))));
     for (id, _) in calls.into_iter().rev() {
         let outputs = vec![Output::String("v".into())];
-        session.respond(id, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
+        session.respond(
+            id,
+            Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() }),
+        );
     }
     String::from_utf8(session.take_output()).unwrap().replace("\r\n", " ")
 }

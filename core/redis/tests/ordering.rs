@@ -187,7 +187,7 @@ impl Model {
                 Request::Read(steps) | Request::MergedRead(steps) | Request::Write { steps, .. },
             ) => {
                 let number = |step: &Step| str::from_utf8(step.op.field()?).ok()?.parse().ok();
-                steps.iter().map(|step| number(step).unwrap()).collect()
+                steps.to_vec().iter().map(|step| number(step).unwrap()).collect()
             }
             other => panic!("no command makes {other:?}"),
         };
@@ -245,7 +245,9 @@ impl Model {
             panic!("{call:?} is no batch")
         };
         let is_silent = |step: &Step| outages.include(&step.key) || outages.may_include(&step.key);
-        if !is_write && (is_overloaded || error == "OVERLOADED" && !steps.iter().any(is_silent)) {
+        if !is_write
+            && (is_overloaded || error == "OVERLOADED" && !steps.to_vec().iter().any(is_silent))
+        {
             for n in commands {
                 self.expected[n] = Some(self.commands[n].replies(n, Some("OVERLOADED")));
             }
@@ -253,8 +255,8 @@ impl Model {
         if is_overloaded {
             return self.session.respond(id, failure("OVERLOADED"));
         }
-        for step in steps.into_iter().filter(|step| outages.include(&step.key)) {
-            let n = self.commands_in(&Call::Request(Request::Read(vec![step])))[0];
+        for step in steps.into_iter().filter(|step| outages.include(step.key())) {
+            let n = self.commands_in(&Call::Request(Request::Read([step.to_step()].into())))[0];
             self.expected[n] = Some(self.commands[n].replies(n, Some("UNAVAILABLE")));
         }
         self.session.respond(id, Response::Answer(Answer::Outages(outages)));
@@ -274,12 +276,12 @@ fn success(call: Call) -> Response {
     Response::Answer(match call {
         Call::Admin { mut arguments, .. } => return Response::Admin(Ok(arguments.remove(0))),
         Call::Request(Request::Read(steps) | Request::MergedRead(steps)) => {
-            Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) }
+            Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps.to_vec()) }
         }
         Call::Request(Request::Write { steps, idempotency_key }) => {
             let memo =
                 idempotency_key.map_or_else(Blob::default, |idempotency_key| idempotency_key.memo);
-            Answer::Final(Outcome::Committed { outputs: outputs(steps), memo })
+            Answer::Final(Outcome::Committed { outputs: outputs(steps.to_vec()), memo })
         }
         _ => Answer::NoOutcome,
     })
@@ -350,9 +352,9 @@ fn a_key_is_not_forgotten_while_its_command_is_in_flight() {
         );
         while let Some((id, Call::Request(request))) = session.poll(NOW) {
             let Request::Write { steps, .. } = &request else { panic!("{request:?}") };
-            assert!(in_flight.iter().all(|(_, key)| *key != steps[0].key), "{request:?}");
+            assert!(in_flight.iter().all(|(_, key)| *key != steps.to_vec()[0].key), "{request:?}");
             started += 1;
-            in_flight.push_back((id, steps[0].key.clone()));
+            in_flight.push_back((id, steps.to_vec()[0].key.clone()));
         }
         while in_flight.len() > 8 {
             session.respond(in_flight.pop_front().unwrap().0, failure("UNKNOWN"));

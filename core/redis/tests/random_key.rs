@@ -21,7 +21,7 @@ fn answer(request: Request, keys: &[(Cursor, Blob)]) -> Answer {
             Answer::KeyScan(KeyScan { names, next, ..KeyScan::default() })
         }
         Request::Read(steps) | Request::MergedRead(steps) => {
-            let outputs = steps.iter().filter(|step| step.answered).map(|_| Output::Integer(1));
+            let outputs = steps.iter().filter(|step| step.answered()).map(|_| Output::Integer(1));
             Answer::Snapshot { at: Timestamp(1), outputs: outputs.collect() }
         }
         Request::Continuation { request, .. } => answer(*request, keys),

@@ -78,7 +78,7 @@ fn many_keys_and_long_keys_are_cut_short() {
 #[test]
 fn a_count_of_all_keys_names_no_key() {
     let (key, op) = (Slot(7).some_key(), Op::Keyspace(KeyspaceOp::Count));
-    let request = Request::Read(vec![Step { key, op, position: 1, answered: true }]);
+    let request = Request::Read([Step { key, op, position: 1, answered: true }].into());
     let summary = Session::new(1).summarize(&request, None);
     assert!(summary.names.iter().all(Option::is_none) && !summary.has_more_keys);
 }

@@ -88,17 +88,16 @@ impl Harness {
         let answer = match &request {
             Request::Read(steps) | Request::MergedRead(steps) => {
                 assert!(
-                    !steps.is_empty()
-                        && !steps.iter().any(|step| step.op.writes() && step.answered)
+                    !steps.is_empty() && !steps.iter().any(|step| step.writes() && step.answered())
                 );
                 self.widest_read = self.widest_read.max(steps.len());
-                if steps.iter().any(|step| *step.key == *b"dead") {
+                if steps.iter().any(|step| *step.key() == *b"dead") {
                     return Answer::Unavailable;
                 }
-                return Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) };
+                return Answer::Snapshot { at: Timestamp(1), outputs: outputs(&steps.to_vec()) };
             }
             Request::Write { steps, idempotency_key: None }
-                if steps.iter().any(|it| *it.key == *b"dead") =>
+                if steps.iter().any(|it| *it.key() == *b"dead") =>
             {
                 return Answer::Unavailable;
             }
@@ -107,7 +106,7 @@ impl Harness {
                     .as_ref()
                     .map(|idempotency_key| idempotency_key.memo.clone())
                     .unwrap_or_default();
-                Answer::Final(Outcome::Committed { outputs: outputs(steps), memo })
+                Answer::Final(Outcome::Committed { outputs: outputs(&steps.to_vec()), memo })
             }
             Request::Abort { fault, .. } => Answer::Final(Outcome::Aborted(*fault)),
             Request::Outcome { .. } => Answer::Unknown,
@@ -131,7 +130,7 @@ impl Harness {
             Request::PubSub(ops) => {
                 return Answer::Snapshot {
                     at: Timestamp(0),
-                    outputs: vec![Output::Integer(0); ops.len()],
+                    outputs: vec![Output::Integer(0); ops.len()].into(),
                 };
             }
             Request::Continuation { request, .. } | Request::Publishing(_, request) => {
@@ -144,13 +143,18 @@ impl Harness {
 
     /// The writes, regardless of how they were batched or overlapped: the steps of those without an
     /// ID in order, and then all the other requests in no order. `ordering.rs` checks theirs.
-    fn effects(&self) -> (Vec<&Step>, Vec<String>) {
+    fn effects(&self) -> (Vec<Step>, Vec<String>) {
         let (mut plain, mut others) = (Vec::new(), Vec::new());
         for request in &self.writes {
             match request {
                 Request::Write { steps, idempotency_key: None } => {
                     // A plain read may join a batch of writes, but a guard or a watch is always there.
-                    plain.extend(steps.iter().filter(|step| step.op.writes() || !step.answered));
+                    plain.extend(
+                        steps
+                            .iter()
+                            .filter(|step| step.writes() || !step.answered())
+                            .map(|it| it.to_step()),
+                    );
                 }
                 other => others.push(format!("{other:?}")),
             }
@@ -297,7 +301,7 @@ proptest! {
             Step { key: words[1][..].into(), answered: matches!(op, Op::Get { .. }), op, position }
         });
         let [Request::Write { steps, .. }] = &harness.writes[..] else { panic!("{}", harness.text()) };
-        prop_assert_eq!(steps, &expected.collect::<Vec<_>>());
+        prop_assert_eq!(steps.to_vec(), expected.collect::<Vec<_>>());
     }
 }
 
@@ -454,7 +458,10 @@ fn replies_that_wait_behind_a_slow_command_are_bounded() {
     let (slow, _) = session.poll(NOW).unwrap();
     let large = || {
         let outputs = vec![Output::String(Blob::new(&[b'v'; 60 << 10]))];
-        Response::Answer(Answer::Final(Outcome::Committed { outputs, memo: Blob::default() }))
+        Response::Answer(Answer::Final(Outcome::Committed {
+            outputs: outputs.into(),
+            memo: Blob::default(),
+        }))
     };
     while let Some((id, _)) = session.poll(NOW) {
         session.respond(id, large());
@@ -526,18 +533,28 @@ fn the_memos_of_earlier_releases_still_give_their_replies() {
     let mut session = Session::new(1);
     session.receive(b"OUTCOME t\r\n", NOW);
     let (id, _) = session.poll(NOW).expect("it asks for the outcome");
-    session.respond(id, Response::Answer(Answer::Final(Outcome::Committed { outputs, memo })));
+    session.respond(
+        id,
+        Response::Answer(Answer::Final(Outcome::Committed { outputs: outputs.into(), memo })),
+    );
     let reply = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
     assert_eq!(reply, "*2 $9 committed *3 :5 $2 sw *2 $10 2147483648 *1 $1 m ");
 }
 
 #[test]
-fn the_steps_of_one_command_share_their_long_key() {
-    let mut session = Session::new(1);
-    session
-        .receive(format!("MULTI\r\nHMGET {} a b c\r\nEXEC\r\n", "k".repeat(4096)).as_bytes(), NOW);
-    let Some((_, Call::Request(Request::Read(steps)))) = session.poll(NOW) else { panic!() };
-    assert!(steps.len() == 3 && steps.iter().all(|it| it.key.as_ptr() == steps[0].key.as_ptr()));
+fn the_copies_of_a_long_key_count_as_its_blocks_memory() {
+    let command = format!("HMGET {}{}\r\n", "k".repeat(4096), " f".repeat(100));
+    let queue = |room| {
+        let mut session = Session::new(1);
+        session.limit_block_growth(room);
+        session.receive(format!("MULTI\r\n{command}").as_bytes(), NOW);
+        assert_eq!(session.poll(NOW), None);
+        session
+    };
+    let (roomy, cramped) = (queue(8 << 20), queue(100 << 10));
+    assert!(roomy.output().ends_with(b"+QUEUED\r\n") && roomy.buffered_bytes() > 100 * 4096);
+    assert!(cramped.output().starts_with(b"+OK\r\n-OVERLOADED"));
+    assert!(cramped.buffered_bytes() < 100 << 10);
 }
 
 #[test]

@@ -103,13 +103,13 @@ impl Node {
         self.asked_about = None;
         let text = match call {
             Call::Request(Request::Read(steps) | Request::MergedRead(steps)) => {
-                format!("read {}", show_steps(&steps))
+                format!("read {}", show_steps(&steps.to_vec()))
             }
             Call::Request(Request::Write { steps, idempotency_key }) => {
                 let idempotency_key = idempotency_key
                     .map(|idempotency_key| self.show_label(idempotency_key))
                     .unwrap_or_default();
-                format!("write {idempotency_key}{}", show_steps(&steps))
+                format!("write {idempotency_key}{}", show_steps(&steps.to_vec()))
             }
             Call::Request(Request::Abort { idempotency_key, fault }) => {
                 format!(
@@ -125,7 +125,7 @@ impl Node {
             Call::Request(Request::KeyScan(scope)) => format!("key_scan {scope:?}"),
             Call::Request(Request::KeyScanPinned(_, scope)) => format!("pinned key_scan {scope:?}"),
             Call::Request(Request::ReadPinned(_, steps)) => {
-                format!("pinned read {}", show_steps(&steps))
+                format!("pinned read {}", show_steps(&steps.to_vec()))
             }
             Call::Request(Request::Unpin(_)) => "unpin".into(),
             other => format!("{other:?}"),

@@ -270,7 +270,7 @@ impl Leader {
         match message {
             ToShard::Prepare { txn_meta, participant, steps, id, far_id, tied, time_left } => {
                 let prepare = Prepare { txn_meta, participant, far_id, tied };
-                self.prepare(requester(time_left), prepare, steps, id, clock)
+                self.prepare(requester(time_left), prepare, steps.to_vec(), id, clock)
             }
             ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
             ToShard::FinalizeOutcome { request_id, id, receipt, time_left } => {
@@ -280,10 +280,10 @@ impl Leader {
                 let deadline = time_left.deadline(now);
                 let request =
                     ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
-                self.read_in_order(request, steps, clock);
+                self.read_in_order(request, steps.to_vec(), clock);
             }
             ToShard::ReadBatch { request_id, confirmation, members, steps } => {
-                self.read_batch((from, request_id), confirmation, (members, steps), clock);
+                self.read_batch((from, request_id), confirmation, (members, steps.to_vec()), clock);
             }
             // The worker answers this for any replica.
             ToShard::LeaderAckRequest { .. } => {}

@@ -192,7 +192,7 @@ pub fn page(number: u64) -> RowName {
 }
 
 /// No client may send a key too long for its length here, whose rows could pass for another's.
-pub fn can_name(key: &Blob) -> bool {
+pub fn can_name(key: &[u8]) -> bool {
     key.len() <= usize::from(u16::MAX)
 }
 
@@ -200,21 +200,21 @@ pub fn can_name(key: &Blob) -> bool {
 pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
     let can_hold = |key: &Blob| can_name(key) && range.contains(Slot::of(key));
     let (steps, id) = match message {
-        ToShard::Prepare { steps, id, .. } => (&steps[..], id.as_ref()),
+        ToShard::Prepare { steps, id, .. } => (steps.view(), id.as_ref()),
         ToShard::Decide(decide) => {
             let id = decide.idempotency_key.as_ref().map(|it| &it.id);
-            if !id.is_none_or(can_name) {
+            if !id.is_none_or(|id| can_name(id)) {
                 return false;
             }
-            (&decide.steps[..], id.filter(|_| decide.receipt_at.is_none()))
+            (decide.steps.view(), id.filter(|_| decide.receipt_at.is_none()))
         }
-        ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. } => (&steps[..], None),
+        ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. } => (steps.view(), None),
         ToShard::FinalizeOutcome { id, .. } | ToShard::CheckReceipt { id, .. } => {
-            (&[][..], Some(id))
+            (Default::default(), Some(id))
         }
         ToShard::Control { control, .. } => match &**control {
             ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
-                (&steps[..], None)
+                return steps.iter().all(|step| can_hold(&step.key));
             }
             ControlRequest::Restore(_, phase) => return phase.names().all(can_hold),
             ControlRequest::History(ShardQuery::Key(query)) => return can_hold(&query.key),
@@ -222,7 +222,8 @@ pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
         },
         _ => return true,
     };
-    steps.chunk_by(|a, b| a.key == b.key).map(|run| &run[0].key).chain(id).all(can_hold)
+    id.is_none_or(can_hold)
+        && steps.iter().all(|step| can_name(step.key()) && range.contains(step.slot()))
 }
 
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {

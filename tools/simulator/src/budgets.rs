@@ -36,7 +36,7 @@ impl Run {
         let key = "flood:{0}".into();
         let overwrite = |letter: u8, length| {
             let steps = vec![set(&key, None, vec![letter; length][..].into())];
-            Request::Write { steps, idempotency_key: None }
+            Request::Write { steps: steps.into(), idempotency_key: None }
         };
         for letter in b'a'..=b't' {
             self.retry_until_final(overwrite(letter, MAX_VALUE_BYTES))?;

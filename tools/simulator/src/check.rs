@@ -25,7 +25,7 @@ use tallyport_model::{
     Blob, HashMap, Slot, Timestamp, coverage,
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Outcome, Request},
-    step::{Op, Output, Reason, Step, StepError, WriteOp},
+    step::{Op, Output, OutputRef, Reason, Step, StepError, WriteOp},
 };
 
 pub use self::strict::ClockLeaps;
@@ -63,10 +63,10 @@ pub fn check(history: &History) -> Verdict {
         crate::campaign::heartbeat();
         replay.judge(number, call)?;
         if let Some((answered, Answer::Snapshot { at, .. })) = call.heard
-            && let Request::Read(steps) = &call.request
+            && let Request::Read(_) = &call.request
             && !is_refused_as_large(call)
         {
-            let accesses = steps.iter().map(|step| (step, Access::Read)).collect();
+            let accesses = call.steps().iter().map(|step| (step, Access::Read)).collect();
             replay.events.push(Event { at, is_snapshot: true, call: number, answered, accesses });
         }
     }
@@ -168,11 +168,11 @@ impl<'a> Replay<'a> {
                 let told = match (receipt, call.answer()) {
                     (Some(told), _)
                     | (_, Some(Answer::Final(Outcome::Committed { outputs: told, .. }))) => {
-                        told.get(outputs.len())
+                        told.iter().nth(outputs.len()).map(OutputRef::to_output)
                     }
                     _ => None,
                 };
-                outputs.extend(step.answered.then(|| told.cloned().unwrap_or(Output::Nil)));
+                outputs.extend(step.answered.then(|| told.unwrap_or(Output::Nil)));
                 continue;
             }
             if self.history.was_dropped(attempt, &step.key) {
@@ -223,14 +223,16 @@ impl<'a> Replay<'a> {
             let is_set_bit = matches!(&step.op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::SetBit { .. }));
             let is_compared = is_set_bit || matches!(step.op, Op::Collection(_));
             let before = is_compared.then(|| version.value.clone());
-            let told = receipt.and_then(|told| told.get(outputs.len()));
-            let output = version.value.apply_as_told(&step.op, told).map_err(|reason| {
-                Promise::Serializable.broken(format!(
+            let told =
+                receipt.and_then(|told| told.iter().nth(outputs.len()).map(OutputRef::to_output));
+            let output =
+                version.value.apply_as_told(&step.op, told.as_ref()).map_err(|reason| {
+                    Promise::Serializable.broken(format!(
                     "call {number} committed at {at:?} as {attempt:?}, where {step:?} fails with \
                      {reason:?} after {:?}",
                     timeline.later_than(Timestamp(0)).last()
                 ))
-            })?;
+                })?;
             let may_idle = match &step.op {
                 Op::WriteOp { edit, .. } => !matches!(**edit, WriteOp::Splice { .. }),
                 op => matches!(op, Op::Delete { .. }),
@@ -271,8 +273,9 @@ impl<'a> Replay<'a> {
         match (answer, &call.request) {
             _ if is_refused_as_large(call) => Ok(()),
             (Answer::Snapshot { .. }, Request::ScriptTime { .. } | Request::PubSub(_)) => Ok(()),
-            (Answer::Snapshot { at, outputs }, Request::Read(steps)) => {
-                self.moment_of_read(number, steps, *at, outputs)?;
+            (Answer::Snapshot { at, outputs }, Request::Read(_)) => {
+                let steps = call.steps();
+                self.moment_of_read(number, steps, *at, &outputs.to_vec())?;
                 self.check_keyspace_recency(number, *at)?;
                 self.check_recency(number, steps.iter(), *at)
             }
@@ -578,7 +581,7 @@ impl<'a> Replay<'a> {
 /// Whether a read has failed as a whole, as it asked to if it was large.
 fn is_refused_as_large(call: &Call) -> bool {
     let Some(Answer::Snapshot { outputs, .. }) = call.answer() else { return false };
-    call.may_be_too_large && outputs.iter().all(|it| *it == Output::Failed(Reason::TooLarge))
+    call.may_be_too_large && outputs.iter().all(|it| it == OutputRef::Failed(Reason::TooLarge))
 }
 
 fn same_body(one: &Call, other: &Call) -> bool {

@@ -359,7 +359,10 @@ impl Disaster<'_> {
                 }
                 let key = Blob::from(self.run.rng.bits() as i64);
                 let steps = vec![set(&key, None, "x".into())];
-                self.run.cluster.request(machine, Request::Write { steps, idempotency_key: None });
+                self.run.cluster.request(
+                    machine,
+                    Request::Write { steps: steps.into(), idempotency_key: None },
+                );
             }
             self.run.pass(millis(50))?;
         }
@@ -535,7 +538,7 @@ impl Disaster<'_> {
         self.run.retry_until_final(Request::Read(steps))?;
         match self.run.cluster.history.calls.last().and_then(|call| call.answer()) {
             Some(Answer::Snapshot { outputs, .. }) => {
-                Ok(outputs.iter().map(|output| *output != Output::Nil).collect())
+                Ok(outputs.to_vec().iter().map(|output| *output != Output::Nil).collect())
             }
             other => unreachable!("a read that is served is answered by a snapshot: {other:?}"),
         }
@@ -586,7 +589,10 @@ impl Disaster<'_> {
         let idempotency_key =
             Some(IdempotencyKey { id: id.clone(), fingerprint: 1, memo: Blob::default() });
         let machine = self.run.rng.pick(&self.run.cluster.running());
-        let call = self.run.cluster.request(machine, Request::Write { steps, idempotency_key });
+        let call = self
+            .run
+            .cluster
+            .request(machine, Request::Write { steps: steps.into(), idempotency_key });
         self.trades.push(Trade { call, id, keys });
     }
 

@@ -13,7 +13,7 @@ use tallyport_model::{
     Blob, GroupId, HashMap, Timestamp,
     protocol::{Attempt, ToShard},
     request::{Answer, IdempotencyKey, Outcome, Request, Ties},
-    step::{Op, ScriptOp, Step, UnixMillis},
+    step::{Op, ScriptOp, Step, Steps, UnixMillis},
 };
 
 use crate::{
@@ -52,6 +52,8 @@ pub struct Call {
     pub ties: Option<Ties>,
     /// If it has committed with scripts: its steps, with those replaced by what they mean.
     pub expanded: OnceCell<Vec<Step>>,
+    /// Its request's steps as owned values, once a check has wanted them.
+    pub asked: OnceCell<Vec<Step>>,
     /// Whether its coordinator has reported that it met another transaction.
     pub is_contended: bool,
     /// What its label held before it was marked.
@@ -63,7 +65,7 @@ impl Call {
         match &self.request {
             _ if let Some(steps) = self.expanded.get() => steps,
             Request::Read(steps) | Request::ReadPinned(_, steps) | Request::Write { steps, .. } => {
-                steps
+                self.asked.get_or_init(|| steps.to_vec())
             }
             _ => &[],
         }
@@ -262,7 +264,11 @@ impl History {
         | Request::Write { steps, .. }
         | Request::MergedWrite { steps, .. } = request
         {
-            steps.iter_mut().zip(1..).for_each(|(step, position)| step.position = position);
+            *steps = steps
+                .iter()
+                .zip(1..)
+                .map(|(it, position)| Step { position, ..it.to_step() })
+                .collect();
         }
         if let Request::Abort { fault, .. } = request {
             fault.position = 1;
@@ -284,6 +290,11 @@ impl History {
             assert!(*position < positions);
             *position += call as u32 * positions;
         };
+        let mark_all = |flat: &mut Steps| {
+            let mut steps = flat.to_vec();
+            steps.iter_mut().for_each(|step| mark(&mut step.position));
+            *flat = steps.into();
+        };
         let (mut memo, may_be_too_large) =
             (Blob::default(), matches!(request, Request::MergedRead(_)));
         match request {
@@ -293,10 +304,10 @@ impl History {
             Request::Read(steps)
             | Request::MergedRead(steps)
             | Request::MergedWrite { steps, .. } => {
-                steps.iter_mut().for_each(|step| mark(&mut step.position));
+                mark_all(steps);
             }
             Request::Write { steps, idempotency_key } => {
-                steps.iter_mut().for_each(|step| mark(&mut step.position));
+                mark_all(steps);
                 if let Some(idempotency_key) = idempotency_key {
                     memo = std::mem::replace(&mut idempotency_key.memo, memo_of(call));
                 }
@@ -313,7 +324,8 @@ impl History {
         };
         let mut reserves_other_keys = false;
         // A reservation neither reads nor writes its key.
-        if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
+        if let Request::Read(flat) | Request::Write { steps: flat, .. } = &mut request {
+            let mut steps = flat.to_vec();
             let reserved =
                 Vec::from_iter(steps.extract_if(.., |it| matches!(it.op, Op::Reserve(_))));
             reserves_other_keys =
@@ -325,6 +337,7 @@ impl History {
                 Some(Step { key, op, position: step.position, answered: false })
             });
             steps.extend(undeclared.collect::<Vec<_>>());
+            *flat = steps.into();
         }
         exchanges.iter().for_each(|&exchange| self.exchanges[exchange].calls.push(call));
         let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
@@ -343,6 +356,7 @@ impl History {
             reserves_other_keys,
             ties,
             expanded: OnceCell::new(),
+            asked: OnceCell::new(),
             memo,
         });
         call
@@ -389,12 +403,12 @@ impl History {
             tallyport_model::integer(memo).expect("a memo is a call's number") as usize
         };
         if let ToShard::Prepare { txn_meta, steps, tied: Some(_), .. } = message {
-            self.attempts.insert(txn_meta.attempt, self.call_at(steps[0].position));
+            self.attempts.insert(txn_meta.attempt, self.call_at(steps.to_vec()[0].position));
         }
         let ToShard::Decide(decide) = message else { return };
         let call = match &decide.idempotency_key {
             Some(key) => number(&key.memo),
-            None => self.call_at(decide.steps[0].position),
+            None => self.call_at(decide.steps.to_vec()[0].position),
         };
         self.attempts.insert(decide.txn_meta.attempt, call);
     }
@@ -412,8 +426,11 @@ impl History {
         let attempt = Attempt { start_ts: at, incarnation };
         if !self.attempts.contains_key(&attempt) {
             let steps = vec![step(key, Op::Delete { field: None })];
-            let call =
-                self.send(Request::Write { steps, idempotency_key: None }, now, Timestamp(0));
+            let call = self.send(
+                Request::Write { steps: steps.into(), idempotency_key: None },
+                now,
+                Timestamp(0),
+            );
             self.calls[call].expiry = Some(wall);
             self.attempts.insert(attempt, call);
         }

@@ -406,7 +406,7 @@ mod tests {
         if has_false_answer {
             let (history, now) = (&mut overload.run.cluster.history, Time::default());
             let steps = vec![add(&"lost".into(), None, 1)];
-            let write = Request::Write { steps, idempotency_key: None };
+            let write = Request::Write { steps: steps.into(), idempotency_key: None };
             let call = history.send(write, now, Timestamp(0));
             let (outputs, memo) = Default::default();
             let outcome = Outcome::Committed { outputs, memo };

@@ -143,7 +143,10 @@ impl Workload {
         }
         let mut parts: Vec<_> = steps.chunks(Setup::FEW_WRITE_KEYS).map(<[Step]>::to_vec).collect();
         parts.extend(self.is_large().then(|| self.large_opening()));
-        parts.into_iter().map(|steps| Request::Write { steps, idempotency_key: None }).collect()
+        parts
+            .into_iter()
+            .map(|steps| Request::Write { steps: steps.into(), idempotency_key: None })
+            .collect()
     }
 
     /// One request, and those that race it from other nodes under the same ID.
@@ -178,7 +181,9 @@ impl Workload {
             requests.push(match self.rng.below(8) {
                 0..=3 => Request::Write { steps, idempotency_key: Some(idempotency_key) },
                 4 | 5 => Request::Outcome { id: idempotency_key.id },
-                6 => Request::Write { steps: self.draw_steps(), idempotency_key: Some(other) },
+                6 => {
+                    Request::Write { steps: self.draw_steps().into(), idempotency_key: Some(other) }
+                }
                 _ => {
                     let fault = StepError { reason: Reason::Error, position: 0 };
                     Request::Abort { idempotency_key: other, fault }
@@ -196,7 +201,7 @@ impl Workload {
         let renamed = call.steps().iter().find(|step| step.op == Op::ReadOp(ReadOp::Contents));
         match call.answer() {
             Some(Answer::Snapshot { at, outputs }) if let Some(source) = renamed => {
-                Some(self.rename(&source.key, outputs, *at))
+                Some(self.rename(&source.key, &outputs.to_vec(), *at))
             }
             Some(Answer::KeyScan(key_scan)) => Some(self.listing(key_scan.next?)),
             Some(Answer::Snapshot { at, .. }) if self.rng.chance(self.watch_share) => {
@@ -229,7 +234,12 @@ impl Workload {
         let whole = |key| looks.clone().map(|op| answered(key, op));
         let steps: Vec<_> = self.keys.iter().flat_map(whole).collect();
         let sorted = self.keys.iter().map(sorted_sets::audit).filter(|steps| !steps.is_empty());
-        steps.chunks(200).map(<[Step]>::to_vec).chain(sorted).map(Request::Read).collect()
+        steps
+            .chunks(200)
+            .map(<[Step]>::to_vec)
+            .chain(sorted)
+            .map(|it| Request::Read(it.into()))
+            .collect()
     }
 
     fn write(&mut self, steps: Vec<Step>) -> Request {
@@ -244,7 +254,7 @@ impl Workload {
             {
                 let share = self.rng.pick(&[0.0, 0.4]);
                 let tied = steps.iter().filter(|_| self.rng.chance(share));
-                let ties = Ties::of([Vec::from_iter(tied.map(|step| &step.key))]);
+                let ties = Ties::of([Vec::from_iter(tied.map(|step| step.key()))]);
                 Request::MergedWrite { steps, ties }
             }
             request => request,
@@ -265,7 +275,7 @@ impl Workload {
         });
         let steps =
             if idempotency_key.is_some() && self.rng.chance(0.01) { Vec::new() } else { steps };
-        Request::Write { steps, idempotency_key }
+        Request::Write { steps: steps.into(), idempotency_key }
     }
 
     fn read(&mut self) -> Request {

@@ -62,7 +62,7 @@ impl KeyCount {
         if let Response::Answer(Answer::Snapshot { outputs, .. }) = response {
             let count =
                 |it: &Output| if let Output::Integer(count) = it { Some(*count) } else { None };
-            self.latest = self.due_at.zip(outputs.iter().map(count).sum()).or(self.latest);
+            self.latest = self.due_at.zip(outputs.to_vec().iter().map(count).sum()).or(self.latest);
         }
         self.held = self.held.map(|(info, _)| (info, Instant(0)));
     }

@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use tallyport_model::{
     Threshold, coverage,
     request::{Answer, Outcome, Ticket},
-    step::Output,
 };
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
 
@@ -78,7 +77,7 @@ impl<S: Stream> Clients<S> {
             }
             _ => return response,
         };
-        if self.load.held() > room && outputs.iter().map(Output::size).sum::<usize>() > spared {
+        if self.load.held() > room && outputs.size() > spared {
             return Response::Answer(Answer::Overloaded);
         }
         response

@@ -128,7 +128,7 @@ fn what_is_read_is_soon_run_however_many_connections_send_bursts() {
             let Some((ticket, _)) = node.next_call(Instant(calls)) else { break };
             let waited = calls - node.clients.connections[key_of(ticket)].session.read_at().0;
             assert!(waited < 200_000, "a command was run {waited} calls after it was read");
-            let answer = Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil] };
+            let answer = Answer::Snapshot { at: Timestamp(1), outputs: [Output::Nil].into() };
             node.clients.respond(ticket, Response::Answer(answer));
             calls += 1;
         }
@@ -185,7 +185,7 @@ fn the_replies_of_one_turn_cannot_take_many_times_the_clients_memory() {
     let calls = std::iter::repeat_with(|| node.turn(Instant(0))).flatten();
     let outputs = vec![Output::String("v".repeat(100_000)[..].into())];
     for ticket in calls.take(100).collect::<Vec<_>>() {
-        let answer = Answer::Snapshot { at: Timestamp(1), outputs: outputs.clone() };
+        let answer = Answer::Snapshot { at: Timestamp(1), outputs: outputs.clone().into() };
         node.clients.respond(ticket, Response::Answer(answer));
         let mut connections = node.clients.connections.iter();
         assert!(connections.all(|(_, it)| it.session.buffered_bytes() < 3 << 20));
@@ -358,9 +358,10 @@ fn a_block_that_outgrows_the_clients_memory_after_exec_is_refused_too() {
                 Request::KeyScan(_) => {
                     Answer::KeyScan(KeyScan { names: names.clone(), ..Default::default() })
                 }
-                Request::Read(steps) => {
-                    Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil; steps.len()] }
-                }
+                Request::Read(steps) => Answer::Snapshot {
+                    at: Timestamp(1),
+                    outputs: vec![Output::Nil; steps.len()].into(),
+                },
                 _ => panic!("the block was run"),
             };
             node.clients.respond(ticket, Response::Answer(answer));

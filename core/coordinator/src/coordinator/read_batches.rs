@@ -232,6 +232,7 @@ impl Coordinator {
             Request::MergedRead(steps) => (steps, tuning.large_bytes_limit),
             _ => return Some(request),
         };
+        let steps = &mut steps.to_vec();
         let Some(shards) = self.shards_for_batch(steps, submitted, now) else {
             return Some(request);
         };
@@ -338,7 +339,8 @@ impl Coordinator {
             let follower = Asked::ask(shard, request_id, context, now);
             let confirmation =
                 follower.map_or(Confirmation::ReadIndex, |it| Confirmation::FollowerAsked(it.node));
-            let message = ToShard::ReadBatch { request_id, confirmation, members, steps };
+            let message =
+                ToShard::ReadBatch { request_id, confirmation, members, steps: steps.into() };
             let sent = context.send(shard, message, now);
             wave.batches.push(Batch { shard, sent, follower, held: None, has_reply: false });
         }
@@ -444,7 +446,9 @@ impl Coordinator {
                 break;
             }
             read.outputs.resize_with(read.steps.len(), || Output::Nil);
-            places(own).zip(outputs).for_each(|(step, output)| read.outputs[step] = output);
+            places(own)
+                .zip(outputs)
+                .for_each(|(step, output)| read.outputs[step] = output.to_output());
             (read.unanswered, read.expired) = (read.unanswered & !own, read.expired.max(expired));
             if let Some(held) = read.permits.iter().position(|it| it.limiter == limiter) {
                 let tuning = &self.context.tuning;
@@ -463,7 +467,7 @@ impl Coordinator {
                 }
                 let outputs = std::mem::take(&mut read.outputs);
                 self.context.counters.read_latency.record(age);
-                self.context.answer(ticket, Answer::Snapshot { at, outputs });
+                self.context.answer(ticket, Answer::Snapshot { at, outputs: outputs.into() });
                 self.read_batches.finish(wave, number);
             }
         }

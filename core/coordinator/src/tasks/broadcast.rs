@@ -481,7 +481,10 @@ impl Broadcast {
                 }
                 if measured > context.tuning.max_reply_bytes {
                     let outputs = vec![Output::Failed(Reason::TooLarge); shard_batches.answered()];
-                    return Progress::Done(Answer::Snapshot { at: pin.at, outputs });
+                    return Progress::Done(Answer::Snapshot {
+                        at: pin.at,
+                        outputs: outputs.into(),
+                    });
                 }
                 if !self.awaited.is_empty() {
                     (*large_bytes, self.request_id) = (Some(measured), None);

@@ -116,7 +116,7 @@ impl Read {
             self.large_bytes = Some(self.sizes.iter().map(|(_, bytes)| bytes).sum());
             if self.large_bytes > Some(self.max_large_bytes) {
                 let outputs = vec![Output::Failed(Reason::TooLarge); self.shard_batches.answered()];
-                return Progress::Done(Answer::Snapshot { at: self.at, outputs });
+                return Progress::Done(Answer::Snapshot { at: self.at, outputs: outputs.into() });
             }
         }
         if self.large_bytes.is_some() && !has_permit {
@@ -159,8 +159,15 @@ impl Read {
             };
             let (large, steps) = (self.large_bytes.is_some(), batch.steps.clone());
             let (at, time_left) = (self.at, deadline.time_left(now));
-            let message =
-                ToShard::Read { request_id, at, pass, large, confirmation, steps, time_left };
+            let message = ToShard::Read {
+                request_id,
+                at,
+                pass,
+                large,
+                confirmation,
+                steps: steps.into(),
+                time_left,
+            };
             batch.sent = context.send(batch.shard, message, now);
         }
         self.finish().unwrap_or(Progress::Waiting)
@@ -214,7 +221,8 @@ impl Read {
         self.newest = self.newest.max(reading.newest);
         self.lifetimes.merge(reading.lifetimes);
         self.too_old |= reading.outputs.is_none();
-        self.shard_batches.batches[index].outputs = Some(reading.outputs.unwrap_or_default());
+        self.shard_batches.batches[index].outputs =
+            Some(reading.outputs.unwrap_or_default().to_vec());
         clock.observe(self.at.max(self.newest));
 
         if self.is_complete()

@@ -343,7 +343,8 @@ impl Write {
                 !self.awaits_first_answer && context.is_due(anchor.shard, anchor.sent, now);
             if is_due && context.reach(anchor.shard, now) {
                 let (steps, time_left) = (anchor.steps.clone(), deadline.time_left(now));
-                let decide = Box::new(Decide { steps, time_left, ..(**decide).clone() });
+                let decide =
+                    Box::new(Decide { steps: steps.into(), time_left, ..(**decide).clone() });
                 anchor.sent = context.send(anchor.shard, ToShard::Decide(decide), now);
             }
         }
@@ -409,7 +410,7 @@ impl Write {
 
     fn committed(&mut self, outputs: Vec<Output>) -> Progress {
         let memo = self.idempotency_key.take().map(|key| key.memo).unwrap_or_default();
-        Progress::Done(Answer::Final(Outcome::Committed { outputs, memo }))
+        Progress::Done(Answer::Final(Outcome::Committed { outputs: outputs.into(), memo }))
     }
 }
 

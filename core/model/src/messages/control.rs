@@ -393,8 +393,8 @@ impl Entry {
                     outcome: Outcome::Committed { outputs, memo }, ..
                 }) => {
                     memo.len() <= MAX_RECEIPT_BYTES
-                        && outputs.iter().map(Output::size).sum::<usize>() <= MAX_VALUE_BYTES
-                        && outputs.iter().all(is_whole)
+                        && outputs.size() <= MAX_VALUE_BYTES
+                        && outputs.to_vec().iter().all(is_whole)
                 }
                 Content::Receipt(_)
                 | Content::Collection { .. }

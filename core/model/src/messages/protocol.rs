@@ -28,7 +28,7 @@ use crate::{
     key_scan::{KeyScan, Scope},
     read_batch::{BatchResult, Member},
     room::{Demand, LockName, Room},
-    step::{Lifetimes, Output, Step, StepError, UnixMillis},
+    step::{Lifetimes, Outputs, StepError, Steps, UnixMillis},
     txn::receipt::{IdempotencyKey, Receipt},
 };
 
@@ -43,7 +43,7 @@ pub enum ToShard {
         /// The slot by which the anchor will know this shard.
         participant: Slot,
         /// The transaction's steps on this shard.
-        steps: Vec<Step>,
+        steps: Steps,
         /// The client's ID, if its receipt belongs on this shard.
         id: Option<Blob>,
         /// The client's ID, if its receipt belongs on another shard. That may be the anchor, since a split
@@ -121,7 +121,7 @@ pub enum ToShard {
         /// How it is shown that the leader still leads.
         confirmation: Confirmation,
         /// The read's steps on this shard.
-        steps: Vec<Step>,
+        steps: Steps,
         /// How long the coordinator will still wait.
         time_left: TimeLeft,
     },
@@ -134,7 +134,7 @@ pub enum ToShard {
         /// The reads.
         members: Vec<Member>,
         /// Their steps on this shard.
-        steps: Vec<Step>,
+        steps: Steps,
     },
     /// To a follower, at the same moment as a `Read` goes to its leader. Any node answers with a
     /// [`ToCoordinator::LeaderAck`].
@@ -282,9 +282,9 @@ pub struct Decide {
     /// The attempt, its priority and its anchor.
     pub txn_meta: TxnMeta,
     /// The anchor's own steps.
-    pub steps: Vec<Step>,
-    /// The transaction's outputs, with a gap for each answered step of the anchor's.
-    pub outputs: Vec<Option<Output>>,
+    pub steps: Steps,
+    /// The transaction's outputs, with a [gap](crate::step::Output::Gap) for each answered step of the anchor's.
+    pub outputs: Outputs,
     /// The client's ID and the request's fingerprint, if it gave an ID.
     pub idempotency_key: Option<IdempotencyKey>,
     /// The participant that has locked the receipt. If the transaction has an ID and this is
@@ -553,7 +553,7 @@ pub struct WriteResult {
     pub at: Timestamp,
     /// A participant's own outputs, or from the anchor all of them. A transaction record keeps no more
     /// than a receipt could, so a repeated `Decide` may get none.
-    pub outputs: Vec<Output>,
+    pub outputs: Outputs,
 }
 
 /// One shard's part of a snapshot read.
@@ -564,7 +564,7 @@ pub struct ReadResult {
     /// The newest commit on the keys that were read.
     pub newest: Timestamp,
     /// Missing if the versions at `at` are no longer kept.
-    pub outputs: Option<Vec<Output>>,
+    pub outputs: Option<Outputs>,
     /// What the steps have seen of expiry.
     pub lifetimes: Lifetimes,
     /// If the leader has not confirmed that it still leads, the ack without which all this may be stale.

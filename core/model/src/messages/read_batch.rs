@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     TimeLeft,
     protocol::{LeaderAck, RequestId},
-    step::{Op, Output, Step, UnixMillis},
+    step::{Op, Outputs, Step, UnixMillis},
 };
 
 /// A member's number goes in these bits of the random part of its batch's ID.
@@ -35,7 +35,7 @@ pub struct BatchResult {
     /// The members that are answered.
     pub members: Vec<Member>,
     /// One for each of their steps.
-    pub outputs: Vec<Output>,
+    pub outputs: Outputs,
     /// See [`Lifetimes::expired`](crate::step::Lifetimes::expired).
     pub expired: Option<UnixMillis>,
     /// If the leader has not confirmed that it still leads, the ack without which all this may be stale.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob,
-    step::{MAX_WRITE_REPLY_BYTES, Output, StepError, Stop},
+    step::{MAX_WRITE_REPLY_BYTES, Outputs, StepError, Stop},
 };
 
 /// The most that a transaction with an ID may return, since it is kept for ever.
@@ -33,7 +33,7 @@ pub enum Outcome {
     /// Every step took effect.
     Committed {
         /// One output for each answered step.
-        outputs: Vec<Output>,
+        outputs: Outputs,
         /// The [`IdempotencyKey::memo`], or empty if the transaction had no ID.
         memo: Blob,
     },

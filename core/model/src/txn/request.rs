@@ -12,7 +12,7 @@ use crate::{
     history::{HistoryAnswer, HistoryRequest},
     key_scan::{KeyScan, Scope},
     pubsub::PubSubOp,
-    step::{Output, Step, StepError},
+    step::{Outputs, StepError, Steps},
 };
 
 /// Chosen by the caller to match an [`Answer`] to its [`Request`]; unique among those in flight.
@@ -24,11 +24,11 @@ pub struct Ticket(pub u64);
 pub enum Request {
     /// Steps all run on one snapshot. Writes are only evaluated: later steps see them, and then
     /// they are forgotten.
-    Read(Vec<Step>),
+    Read(Steps),
     /// Steps that take effect together or not at all.
     Write {
         /// The steps, in the order in which they run.
-        steps: Vec<Step>,
+        steps: Steps,
         /// With this, the outcome is stored under an ID, and a resend cannot run twice.
         idempotency_key: Option<IdempotencyKey>,
     },
@@ -58,7 +58,7 @@ pub enum Request {
     /// Releases a pin.
     Unpin(Pin),
     /// As `Read`, on a pinned snapshot.
-    ReadPinned(Pin, Vec<Step>),
+    ReadPinned(Pin, Steps),
     /// As `KeyScan`, on a pinned snapshot.
     KeyScanPinned(Pin, Scope),
     /// An operator's control request, for one shard or else for all.
@@ -75,12 +75,12 @@ pub enum Request {
     History(Box<HistoryRequest>),
     /// A read that fails if it is large, because it can then be made in another way. Several merged
     /// commands can go one by one, and an intersection can look members up.
-    MergedRead(Vec<Step>),
+    MergedRead(Steps),
     /// The steps of several commands without IDs, which take effect at one moment. It is answered
     /// as a `Write` is, but if the answer is `Unknown` or never comes, it may have taken effect in part.
     MergedWrite {
         /// The steps, in the order in which they run.
-        steps: Vec<Step>,
+        steps: Steps,
         /// The keys that are written together or not at all, even then.
         ties: Ties,
     },
@@ -117,7 +117,7 @@ pub enum Answer {
         /// The snapshot's timestamp.
         at: Timestamp,
         /// The outputs, in the order of the steps.
-        outputs: Vec<Output>,
+        outputs: Outputs,
     },
     /// Durable, and the same for ever.
     Final(Outcome),

@@ -73,5 +73,8 @@ impl ScriptTime {
 }
 
 fn grant(ticket: Ticket, router: &mut Router) {
-    router.emit(Effect::Answer(ticket, Answer::Snapshot { at: Timestamp(0), outputs: Vec::new() }));
+    router.emit(Effect::Answer(
+        ticket,
+        Answer::Snapshot { at: Timestamp(0), outputs: Default::default() },
+    ));
 }

@@ -237,7 +237,15 @@ mod tests {
         let (request_id, at, steps) = (request(number), Timestamp(0), vec![step; keys]);
         let (pass, time_left) = (ReadPass::First, TimeLeft(1000));
         let confirmation = Confirmation::ReadIndex;
-        ToShard::Read { request_id, at, pass, large: false, confirmation, steps, time_left }
+        ToShard::Read {
+            request_id,
+            at,
+            pass,
+            large: false,
+            confirmation,
+            steps: steps.into(),
+            time_left,
+        }
     }
 
     fn turn_away(limiter: &mut StepLimiter, number: u64, shard: u16, now: Instant) {

@@ -36,8 +36,8 @@ impl Doubts {
     /// A key that tells of this request's end. Its ID is placed like a key, and is written even if nothing else is.
     pub fn key_of(request: &Request) -> Option<Blob> {
         let Request::Write { steps, idempotency_key } = request else { return None };
-        let written = steps.iter().find(|step| step.op.writes()).map(|step| &step.key);
-        written.or(idempotency_key.as_ref().map(|it| &it.id)).cloned()
+        let written = steps.iter().find(|step| step.writes()).map(|step| step.key());
+        written.or(idempotency_key.as_ref().map(|it| &*it.id)).map(Blob::new)
     }
 
     /// Whether this ticket is one of these reads', and no client's.
@@ -70,7 +70,7 @@ impl Doubts {
             let ticket = Ticket(FIRST_TICKET + u64::from(self.serial));
             self.reading.insert(ticket, key.clone());
             let step = Step { key, op: Op::Exists { field: None }, position: 0, answered: true };
-            (ticket, Request::Read(vec![step]))
+            (ticket, Request::Read([step].into()))
         };
         self.waiting.extract_if(.., |(due, _)| *due <= now).map(read).collect()
     }

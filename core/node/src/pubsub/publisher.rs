@@ -14,7 +14,7 @@ use tallyport_model::{
     placement::ShardMap,
     pubsub::{Message, PubSubOp, RoundId},
     request::{Answer, Outcome, Request, Ticket},
-    step::Output,
+    step::{Output, OutputRef},
 };
 
 use super::{Doubts, heartbeat_interval, tally::Tally};
@@ -240,7 +240,7 @@ impl Publisher {
                 // mutant: publish_once
                 Answer::Final(Outcome::Committed { memo, .. }) => *memo == own,
                 Answer::Snapshot { outputs, .. } => {
-                    !outputs.iter().any(|it| matches!(it, Output::Failed(_)))
+                    !outputs.iter().any(|it| matches!(it, OutputRef::Failed(_)))
                 }
                 _ => false,
             };
@@ -487,7 +487,7 @@ fn size(ops: &[PubSubOp]) -> usize {
 }
 
 fn snapshot(outputs: Vec<Output>) -> Answer {
-    Answer::Snapshot { at: Timestamp(0), outputs }
+    Answer::Snapshot { at: Timestamp(0), outputs: outputs.into() }
 }
 
 #[cfg(test)]

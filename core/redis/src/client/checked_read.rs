@@ -5,7 +5,7 @@
 
 use tallyport_model::{
     request::{Answer, Outcome, Request},
-    step::{Op, Output, Reason, Step, StepError},
+    step::{Op, Output, Reason, Step, StepError, Traits},
 };
 
 /// What each output of the read is for.
@@ -23,15 +23,17 @@ impl CheckedRead {
     /// Turns a transaction into a read, if it can be one.
     pub fn replace(request: &mut Request) -> Option<CheckedRead> {
         let Request::Write { steps, idempotency_key: None } = request else { return None };
-        let needs_commit = |step: &Step| {
-            step.op.writes()
-                || matches!(step.op, Op::Watch { .. } | Op::Script(_)) && !step.validates()
-        };
+        if steps.has(Traits::WRITES) {
+            return None;
+        }
+        let steps = steps.to_vec();
+        let needs_commit =
+            |step: &Step| matches!(step.op, Op::Watch { .. } | Op::Script(_)) && !step.validates();
         if steps.iter().any(needs_commit) {
             return None;
         }
         let (mut reads, mut roles) = (Vec::new(), Vec::new());
-        for step in steps.drain(..) {
+        for step in steps {
             if let Some(output) = step.expected_output() {
                 *roles.last_mut().expect("a check follows its step") =
                     Role::Expected(output.clone());
@@ -44,7 +46,7 @@ impl CheckedRead {
                 reads.push(Step { answered: true, ..step });
             }
         }
-        *request = Request::Read(reads);
+        *request = Request::Read(reads.into());
         Some(CheckedRead(roles))
     }
 
@@ -52,7 +54,7 @@ impl CheckedRead {
     pub fn check(self, answer: Answer) -> Answer {
         let Answer::Snapshot { at, outputs } = answer else { return answer };
         let (mut replies, mut fault) = (Vec::new(), None);
-        for (role, output) in self.0.into_iter().zip(outputs) {
+        for (role, output) in self.0.into_iter().zip(outputs.to_vec()) {
             match (role, output) {
                 (_, Output::Failed(Reason::Outdated)) => return Answer::Outdated,
                 (Role::Reply, output) => replies.push(output),
@@ -66,7 +68,7 @@ impl CheckedRead {
                 _ => {}
             }
         }
-        fault.map_or(Answer::Snapshot { at, outputs: replies }, |it| {
+        fault.map_or(Answer::Snapshot { at, outputs: replies.into() }, |it| {
             Answer::Final(Outcome::Aborted(it))
         })
     }

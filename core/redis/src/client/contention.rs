@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallyport_model::{
     Instant, Slot, Timestamp,
     request::Request,
-    step::{Claimant, Op, Reservation, Step},
+    step::{Claimant, Op, Reservation, Step, Steps, Traits},
 };
 
 use crate::{
@@ -71,9 +71,14 @@ impl Contention {
     /// Puts its reservations before a request's steps. Its last request gives them up.
     pub fn reserve_for(&mut self, request: &mut Request, is_last: bool) {
         let (Request::Read(steps) | Request::Write { steps, .. }) = request else { return };
-        let consulted = steps.iter().filter(|step| matches!(step.op, Op::Unchanged { .. }));
-        self.consulted = consulted.take(MAX_PLACES).map(|step| (step.key.clone(), None)).collect();
-        steps.splice(..0, self.steps(is_last));
+        let may_consult = steps.iter().take(if steps.has(Traits::WATCH) { usize::MAX } else { 0 });
+        let consulted = may_consult.filter(|it| matches!(it.rare_op(), Some(Op::Unchanged { .. })));
+        self.consulted = consulted.take(MAX_PLACES).map(|step| (step.key().into(), None)).collect();
+        let mut reserving = self.steps(is_last);
+        if !reserving.is_empty() {
+            reserving.append(steps.view());
+            *steps = reserving;
+        }
     }
 
     /// The latest try depends on these too.
@@ -91,8 +96,8 @@ impl Contention {
         Some(self.steps(true)).filter(|steps| !steps.is_empty()).map(Request::Read)
     }
 
-    fn steps(&mut self, is_last: bool) -> Vec<Step> {
-        let Some(claimant) = self.claimant else { return Vec::new() };
+    fn steps(&mut self, is_last: bool) -> Steps {
+        let Some(claimant) = self.claimant else { return Steps::new() };
         self.is_queued = !is_last && !self.places.is_empty();
         let lease = if is_last { 0 } else { self.lease.as_millis() };
         let lease_millis = lease.try_into().unwrap_or(u16::MAX);

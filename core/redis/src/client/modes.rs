@@ -52,7 +52,7 @@ impl Modes {
             && let Request::Read(steps) | Request::Write { steps, .. } = request
         {
             self.read_keys
-                .extend(steps.iter().filter(|step| !step.op.writes()).map(|step| step.key.clone()));
+                .extend(steps.iter().filter(|step| !step.writes()).map(|step| step.key().into()));
             self.read_keys.sort_unstable();
             self.read_keys.dedup();
         }

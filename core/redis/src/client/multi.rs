@@ -10,7 +10,7 @@ use tallyport_model::{
     Blob, Timestamp, codec,
     pubsub::Topic,
     request::{IdempotencyKey, MAX_RECEIPT_BYTES, Request},
-    step::{Op, Reason, Step, StepError},
+    step::{Op, Reason, Step, StepError, Steps, Traits},
 };
 
 use crate::{
@@ -89,7 +89,7 @@ impl Block {
 
     /// Whether there is an open block, or a `WATCH` on which the next one will depend.
     pub fn is_in_use(&self) -> bool {
-        self.open || self.watch_failed || !self.plan.steps.is_empty()
+        self.open || self.watch_failed || !self.plan.flat.is_empty()
     }
 
     /// Whether `EXEC` must be refused without a request, and so leave any ID unused.
@@ -105,7 +105,7 @@ impl Block {
 
     pub fn watch(&mut self, keys: Vec<Blob>, since: Timestamp) {
         let step = |key| Step { key, op: Op::Watch { since }, position: 0, answered: false };
-        self.plan.steps.extend(keys.into_iter().map(step));
+        self.plan.flat.extend(keys.into_iter().map(step));
     }
 
     pub fn identify(&mut self, id: Blob) -> Result {
@@ -131,10 +131,10 @@ impl Block {
         }
         self.admit(arguments)?;
         self.plan.position = BLOCK_POSITIONS + self.reply_formats.len() as u32 + 1;
-        let place = self.plan.steps.len();
+        let (length, summary) = (self.plan.flat.as_bytes().len(), self.plan.flat.summary());
         match compile(arguments, &mut self.plan) {
             Err(Error::Deferred) => {
-                self.plan.steps.truncate(place);
+                self.plan.flat.rewind(length, summary);
                 if let Some(namespace) = pubsub::published_in(name) {
                     self.channels.push(pubsub::topic(namespace, &arguments[0])?);
                 }
@@ -164,7 +164,7 @@ impl Block {
 
     pub fn defer(&mut self, compile: Compile, arguments: Arguments) {
         self.reply_formats.push(ReplyFormat::Ok);
-        let (number, place) = (self.reply_formats.len(), self.plan.steps.len());
+        let (number, place) = (self.reply_formats.len(), self.plan.flat.len());
         self.deferred_words += arguments.len();
         self.deferred.push(Deferred { number, place, compile, arguments: arguments.keep() });
     }
@@ -178,14 +178,10 @@ impl Block {
     }
 
     /// The block, now that all of its steps and reply formats are known.
-    pub fn conclude(&self, steps: Vec<Step>, reply_formats: Vec<ReplyFormat>) -> Exec {
+    pub fn conclude(&self, steps: Steps, reply_formats: Vec<ReplyFormat>) -> Exec {
         let abort = |idempotency_key, reason| Request::Abort {
             idempotency_key,
             fault: StepError { reason, position: 0 },
-        };
-        let only_reads = |step: &Step| {
-            !step.op.writes()
-                && !matches!(step.op, Op::Watch { .. } | Op::Unchanged { .. } | Op::Script(_))
         };
         let request = match self.idempotency_key(&reply_formats) {
             // Only the receipt can say whether an earlier copy committed, so even these must ask.
@@ -195,7 +191,9 @@ impl Block {
             }
             None if self.watch_failed => return Exec::WatchFailed,
             None if steps.is_empty() => return Exec::Trivial(reply_formats),
-            None if steps.iter().all(only_reads) => Request::Read(steps),
+            None if !steps.has(Traits::WRITES | Traits::WATCH | Traits::SCRIPT) => {
+                Request::Read(steps)
+            }
             idempotency_key => Request::Write { steps, idempotency_key },
         };
         Exec::Ask(request, reply_formats)

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tallyport_model::{
     coverage,
     request::{Answer, Outcome, Request},
-    step::{Op, Output, Reason, ScriptOp, Step, StepError},
+    step::{Op, OutputRef, Reason, ScriptOp, Step, StepError},
 };
 
 use crate::{
@@ -99,10 +99,11 @@ pub struct ReadModifyWrite {
 impl ReadModifyWrite {
     /// It must first be resumed with the time.
     pub fn new(
-        block: Block,
+        mut block: Block,
         scripts: Option<Box<Scripts>>,
         other_lister: OtherLister,
     ) -> ReadModifyWrite {
+        block.plan.steps = std::mem::take(&mut block.plan.flat).to_vec();
         ReadModifyWrite {
             block,
             plan: Plan::default(),
@@ -212,7 +213,7 @@ impl ReadModifyWrite {
             (Response::Answer(Answer::Snapshot { outputs, .. }), _)
                 if self.has_uncounted_channels() =>
             {
-                self.read_phase().publications.tell(&outputs);
+                self.read_phase().publications.tell(&outputs.to_vec());
                 self.read_phase().rewind();
             }
             (Response::Answer(Answer::Outdated), _) => {
@@ -223,13 +224,13 @@ impl ReadModifyWrite {
             (Response::Answer(Answer::Snapshot { outputs, .. }), None)
                 if let Some((number, error)) = self.unproven_failure.take() =>
             {
-                return match outputs.iter().all(|output| *output == Output::Nil) {
+                return match outputs.iter().all(|output| output == OutputRef::Nil) {
                     true => self.conclude(Err((number, error))),
                     false => Ok(Next::AskTime(self)),
                 };
             }
             (Response::Answer(Answer::Snapshot { outputs, .. }), Some(_))
-                if outputs.contains(&Output::Failed(Reason::Outdated)) =>
+                if outputs.has_failed(Reason::Outdated) =>
             {
                 coverage::reached("a listing starts again");
                 return Ok(Next::AskTime(self));
@@ -402,7 +403,7 @@ impl ReadModifyWrite {
     fn conclude_in_time_order(mut self: Box<Self>, exec: Exec) -> Result<Next> {
         let (mut steps, reply_formats) = match exec {
             Exec::Ask(Request::Read(steps) | Request::Write { steps, .. }, formats) => {
-                (steps, formats)
+                (steps.to_vec(), formats)
             }
             Exec::Trivial(formats) => (Vec::new(), formats),
             exec => return self.conclude(Ok(exec)),
@@ -411,7 +412,7 @@ impl ReadModifyWrite {
             return self.ask(read, None);
         }
         steps.splice(..0, self.time_order.checks());
-        let exec = self.block.conclude(steps, reply_formats);
+        let exec = self.block.conclude(steps.into(), reply_formats);
         self.conclude(Ok(exec))
     }
 
@@ -507,7 +508,7 @@ impl ReadModifyWrite {
         if !self.block.open && steps.iter().all(|step| matches!(step.op, Op::Unchanged { .. })) {
             steps.clear();
         }
-        Ok(self.block.conclude(steps, self.block.reply_formats.clone()))
+        Ok(self.block.conclude(steps.into(), self.block.reply_formats.clone()))
     }
 
     fn ending(&self, mut reply_formats: Vec<ReplyFormat>) -> Ending {
@@ -541,7 +542,7 @@ impl ReadModifyWrite {
             return self.conclude(Err((number, error)));
         }
         self.unproven_failure = Some((number, error));
-        self.ask(Request::Read(consulted), None)
+        self.ask(Request::Read(consulted.into()), None)
     }
 
     /// A command has refused to go on.

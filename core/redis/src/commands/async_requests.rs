@@ -99,16 +99,17 @@ fn compile(
 ) -> Result<(Request, Awaited)> {
     let (command, arguments) = (table.resolve(words)?, words.skip(1));
     client.command = command.name;
-    let mut plan = Plan { position: 1, ..Plan::default() };
     let (call, awaited) = match command.run {
         Run::Read(compile) => {
+            let mut plan = Plan::of_one(arguments);
             let reply_format = compile(arguments, &mut plan)?;
-            (Call::Request(Request::Read(plan.steps)), Awaited::Single(reply_format))
+            (Call::Request(Request::Read(plan.flat)), Awaited::Single(reply_format))
         }
         Run::Write(compile) if super::blocking::awaited_kind(command).is_none() => {
+            let mut plan = Plan::of_one(arguments);
             let reply_format = compile(arguments, &mut plan)?;
             (
-                Call::Request(Request::Write { steps: plan.steps, idempotency_key: None }),
+                Call::Request(Request::Write { steps: plan.flat, idempotency_key: None }),
                 Awaited::Single(reply_format),
             )
         }

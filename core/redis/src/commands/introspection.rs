@@ -137,7 +137,7 @@ fn getkeys(
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {
             txn_clauses::compile(arguments, &mut plan)?;
-            plan.steps.iter().map(|step| &*step.key).collect()
+            plan.flat.iter().map(|step| step.key()).collect()
         }
     };
     replies.array(keys.len());

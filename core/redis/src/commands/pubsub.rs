@@ -6,6 +6,7 @@ use tallyport_model::{
         PubSubOp, Topic,
     },
     request::{Outcome, Request},
+    step::Outputs,
 };
 
 use super::command::{
@@ -174,6 +175,7 @@ pub fn reply(format: PubSubReply, response: Response, replies: &mut Replies) -> 
     let Outcome::Committed { outputs, .. } = outcome? else {
         unreachable!("it is answered as a read is")
     };
+    let outputs = outputs.to_vec();
     if reply::failure(&outputs).is_some() {
         return Err(format!("ERR too many channels to list: the limit is {MAX_LISTED_CHANNELS} on a node, and 1 MiB of names; a reply holds 250000 and 8 MiB").into());
     }
@@ -188,7 +190,7 @@ pub fn reply(format: PubSubReply, response: Response, replies: &mut Replies) -> 
                 replies.integer(reply::integer(count));
             }
         }
-        PubSubReply::Names => ReplyFormat::FieldNames.reply(&outputs, replies),
+        PubSubReply::Names => ReplyFormat::FieldNames.reply(Outputs::from(outputs).view(), replies),
         PubSubReply::NameCount => replies.integer(reply::pairs(&outputs[0]).count() as i64),
     }
     Ok(())

@@ -11,7 +11,7 @@ pub mod library;
 use tallyport_model::{
     Blob,
     request::Request,
-    step::{MAX_SCRIPT_WORK, SHORT_SCRIPT_WORK, Script, ScriptOp, Writes},
+    step::{MAX_SCRIPT_WORK, Op, SHORT_SCRIPT_WORK, Script, ScriptOp, Writes},
 };
 
 use super::command::{
@@ -126,14 +126,14 @@ impl<'a> Invocation<'a> {
             return in_session::run(&Script { wall: moment.told, ..script }, plan);
         }
         let may_write = script.writes == Writes::Allowed;
-        plan.ask(self.keys.get(0).ok_or(Error::Deferred)?, ScriptOp::Run(script).into())?;
+        plan.ask(self.keys.get(0).ok_or(Error::Deferred)?, Op::from(ScriptOp::Run(script)))?;
         self.declare(1, may_write, plan).map(|()| ReplyFormat::Value)
     }
 
     /// Names its keys from this one on.
     pub fn declare(&self, first: usize, may_write: bool, plan: &mut Plan) -> Result {
         let mut keys = self.keys.iter().skip(first);
-        keys.try_for_each(|key| plan.apply(key, ScriptOp::Declare { may_write }.into()))
+        keys.try_for_each(|key| plan.apply(key, Op::from(ScriptOp::Declare { may_write })))
     }
 }
 

@@ -6,7 +6,12 @@
 
 use std::{fmt::Write, net::SocketAddr};
 
-use tallyport_model::{Blob, request::Request, request_stage::RequestStage, step::Op};
+use tallyport_model::{
+    Blob,
+    request::Request,
+    request_stage::RequestStage,
+    step::{Op, StepRef, Traits},
+};
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
@@ -49,23 +54,27 @@ impl RequestSummary {
                 return Self::new(client, request, address);
             }
             Request::Write { steps, idempotency_key } => {
-                (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), &steps[..])
+                (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), steps.view())
             }
-            Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
-                (None, &steps[..])
+            Request::Read(steps)
+            | Request::MergedRead(steps)
+            | Request::ReadPinned(_, steps)
+            | Request::MergedWrite { steps, .. } => (None, steps.view()),
+            Request::Abort { idempotency_key, .. } => {
+                (Some(&idempotency_key.id), Default::default())
             }
-            Request::MergedWrite { steps, .. } => (None, &steps[..]),
-            Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), &[][..]),
-            Request::Outcome { id } | Request::Peek { id } => (Some(id), &[][..]),
-            _ => (None, &[][..]),
+            Request::Outcome { id } | Request::Peek { id } => (Some(id), Default::default()),
+            _ => Default::default(),
         };
         let mut names = [id.cloned(), None, None, None];
         // A step on a shard's whole keyspace has a made-up key, which only routes it.
-        let mut keyed = steps.iter().filter(|step| !matches!(step.op, Op::Keyspace(_)));
-        let has_more_keys = keyed.any(|step| {
+        let is_on_all_keys = |step: &StepRef| {
+            steps.has(Traits::KEYSPACE) && matches!(step.rare_op(), Some(Op::Keyspace(_)))
+        };
+        let has_more_keys = steps.iter().filter(|step| !is_on_all_keys(step)).any(|step| {
             let mut places = names.iter_mut();
-            let place = places.find(|name| name.as_ref().is_none_or(|name| *name == step.key));
-            place.map(|place| place.get_or_insert_with(|| step.key.clone())).is_none()
+            let place = places.find(|name| name.as_ref().is_none_or(|name| **name == *step.key()));
+            place.map(|place| place.get_or_insert_with(|| step.key().into())).is_none()
         });
         let command = client.command;
         let client_name =

@@ -48,7 +48,7 @@ const UNWATCH: Command =
     Command::new("unwatch", 1, Keys::None, Control(unwatch)).doc("", "Drops all watches.");
 
 fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
-    let mut plan = Plan::default();
+    let mut plan = Plan::of_one(arguments);
     let Compiled { idempotency_key, needs_time, has_script, has_too_much_source } =
         txn_clauses::compile(arguments, &mut plan)?;
     if needs_time || has_script {
@@ -62,7 +62,7 @@ fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
         (block.txn, block.has_script) = (Some(Box::new(idempotency_key)), has_script);
         return client.start_read_modify_write(block);
     }
-    let steps = plan.steps;
+    let steps = plan.flat;
     client
         .request(Request::Write { steps, idempotency_key: Some(idempotency_key) }, Awaited::Outcome)
 }
@@ -109,7 +109,7 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
         return client.start_read_modify_write(block);
     }
     let (steps, reply_formats) =
-        (mem::take(&mut block.plan.steps), mem::take(&mut block.reply_formats));
+        (mem::take(&mut block.plan.flat), mem::take(&mut block.reply_formats));
     client.exec(block.conclude(steps, reply_formats))
 }
 
@@ -126,8 +126,8 @@ fn watch(client: &mut Client, arguments: Arguments) -> Result {
     client.block.admit(arguments)?;
     let mut plan = Plan::default();
     keys::exists(arguments, &mut plan)?;
-    let keys = plan.steps.iter().map(|step| step.key.clone()).collect();
-    client.request(Request::Read(plan.steps), Awaited::Watch(keys))
+    let keys = plan.flat.iter().map(|step| step.key().into()).collect();
+    client.request(Request::Read(plan.flat), Awaited::Watch(keys))
 }
 
 fn unwatch(client: &mut Client, arguments: Arguments) -> Result {

@@ -134,8 +134,6 @@ pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
         texts: Vec::new(),
         weight: 0,
     };
-    // Nearly every clause has three words or more, so this is nearly always the only allocation.
-    plan.steps.reserve_exact(MAX_CLAUSES.min(arguments.len() / 3 + 1));
     while !words.rest.is_empty() {
         if words.clause as usize == MAX_CLAUSES {
             return Err(Limit::Clauses.into());

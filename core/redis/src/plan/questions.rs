@@ -64,10 +64,11 @@ impl Plan {
     pub fn consult(&mut self, reads: Vec<(&[u8], Op)>) -> Result<Vec<Output>> {
         let mut asking = Plan::default();
         reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
-        let reads = asking.steps;
+        let reads = asking.flat.to_vec();
         let rehearsal = self.rehearsal(&reads)?;
         let answer = self.run_read_phase(|| rehearsal)?;
         let Answer::Snapshot { at, outputs } = answer else { panic!("a read got {answer:?}") };
+        let outputs = outputs.to_vec();
         for same in reads.chunk_by(|a, b| a.key == b.key) {
             self.apply(&same[0].key, Op::Unchanged { since: at })?;
         }
@@ -119,11 +120,11 @@ impl Plan {
     ) -> Result<Vec<Output>> {
         let mut asking = Plan::default();
         reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
-        let answer = self.run_read_phase(|| Request::Read(asking.steps))?;
+        let answer = self.run_read_phase(|| Request::Read(asking.flat))?;
         let Answer::Snapshot { outputs, .. } = answer else { panic!("a read got {answer:?}") };
-        match reply::failure(&outputs) {
+        match reply::failure_among(outputs.view()) {
             Some(reason) => Err(ReplyFormat::Ok.error(reason)),
-            None => Ok(outputs),
+            None => Ok(outputs.to_vec()),
         }
     }
 

@@ -9,6 +9,7 @@
 use tallyport_model::{
     Blob,
     request::{Answer, Request},
+    step::Output,
 };
 
 use super::{publications::Publications, scripts::Scripts, seed::Seed};
@@ -111,7 +112,7 @@ impl ReadPhase {
     pub fn tell(&mut self, answer: Answer) {
         self.answer_bytes += match &answer {
             Answer::Snapshot { outputs, .. } => {
-                outputs.iter().map(|output| size_of_val(output) + output.size()).sum()
+                outputs.len() * size_of::<Output>() + outputs.size()
             }
             Answer::KeyScan(scan) => {
                 scan.names.iter().map(|name| size_of_val(name) + name.heap_bytes()).sum()

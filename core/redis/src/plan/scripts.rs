@@ -8,7 +8,7 @@ use tallyport_model::{
     Blob, Slot, SlotMap,
     key_scan::{Cursor, Scope},
     request::{Answer, Outcome},
-    step::{MAX_SCRIPT_WORK, Op, Output, Reason, SHORT_SCRIPT_WORK, Step, StepError, Writes},
+    step::{MAX_SCRIPT_WORK, Op, Reason, SHORT_SCRIPT_WORK, Step, StepError, Writes},
     users::User,
 };
 
@@ -159,8 +159,11 @@ impl Scripts {
                 snapshot.forbids_guesses = true;
             }
             (Purpose::Read(position, steps), Answer::Snapshot { at, outputs }) => {
-                self.changed =
-                    self.snapshots.entry(position).or_default().replace(steps, outputs, at);
+                self.changed = self.snapshots.entry(position).or_default().replace(
+                    steps,
+                    outputs.to_vec(),
+                    at,
+                );
             }
             // The same goes for a scan that has run ahead of the script.
             (Purpose::KeyScan(position, _), Answer::Unavailable)
@@ -198,7 +201,7 @@ impl Scripts {
 
 fn is_too_wide(answer: &Answer) -> bool {
     match answer {
-        Answer::Snapshot { outputs, .. } => outputs.contains(&Output::Failed(Reason::TooLarge)),
+        Answer::Snapshot { outputs, .. } => outputs.has_failed(Reason::TooLarge),
         _ => *answer == Answer::Unavailable,
     }
 }

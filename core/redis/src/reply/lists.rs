@@ -34,7 +34,7 @@ impl ListReply {
         let mut elements = pairs(output).map(|(element, _)| element);
         match self {
             ListReply::Ok => replies.ok(),
-            ListReply::Value => value(output, replies),
+            ListReply::Value => value(output.view(), replies),
             ListReply::Element => replies.bulk_or_nil(elements.next()),
             ListReply::Index => match elements.find_map(tallyport_model::integer) {
                 Some(index) => replies.integer(index),

@@ -7,7 +7,7 @@ use tallyport_model::{
     Blob, codec,
     pubsub::unstamped,
     request::{Answer, Outcome},
-    step::{Output, Reason, StepError, Stop},
+    step::{OutputsRef, Reason, StepError, Stop},
 };
 
 use crate::{
@@ -66,12 +66,12 @@ pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
             if unstamped(memo).is_empty() || note(outcome).is_some() =>
         {
             committed(replies);
-            ReplyFormat::Values(outputs.len()).reply(outputs, replies);
+            ReplyFormat::Values(outputs.len()).reply(outputs.view(), replies);
         }
         Outcome::Committed { outputs, memo } => {
-            let reply_formats = recall(memo, outputs)?;
+            let reply_formats = recall(memo, outputs.view())?;
             committed(replies);
-            reply_to_each(&reply_formats, outputs, replies);
+            reply_to_each(&reply_formats, outputs.view(), replies);
         }
         Outcome::Aborted(fault) => {
             let (reason, clause) = explain(fault);
@@ -125,16 +125,17 @@ pub fn reply_to_exec(
             return Err(error_of(stop).aborting(command_at_fault(&stop.fault())));
         }
         Outcome::Committed { outputs, memo } if !memo.is_empty() => {
-            reply_to_each(&recall(memo, outputs)?, outputs, replies);
+            reply_to_each(&recall(memo, outputs.view())?, outputs.view(), replies);
             return Ok(());
         }
         // The steps of a read fail one by one, but a block fails as a whole.
         Outcome::Committed { outputs, .. } => {
-            check_fit(reply_formats, outputs)?;
-            let mut commands = reply::deal(reply_formats, outputs).zip(1..);
-            let failed = commands.find_map(|((_, own), n)| Some((reply::failure(own)?, Some(n))));
+            check_fit(reply_formats, outputs.view())?;
+            let mut commands = reply::deal(reply_formats, outputs.view()).zip(1..);
+            let failed =
+                commands.find_map(|((_, own), n)| Some((reply::failure_among(own)?, Some(n))));
             let Some(failed) = failed else {
-                reply_to_each(reply_formats, outputs, replies);
+                reply_to_each(reply_formats, outputs.view(), replies);
                 return Ok(());
             };
             failed
@@ -160,7 +161,7 @@ fn command_at_fault(fault: &StepError) -> Option<u32> {
     fault.position.checked_sub(BLOCK_POSITIONS).filter(|&number| number > 0)
 }
 
-fn recall(memo: &[u8], outputs: &[Output]) -> Result<Vec<ReplyFormat>> {
+fn recall(memo: &[u8], outputs: OutputsRef) -> Result<Vec<ReplyFormat>> {
     // This must not pass for a refusal: the transaction did commit.
     let reply_formats: Vec<_> = codec::decode(unstamped(memo))
         .map_err(|_| "UNKNOWN this node is too old to read the ID's outcome; ask another")?;
@@ -169,7 +170,7 @@ fn recall(memo: &[u8], outputs: &[Output]) -> Result<Vec<ReplyFormat>> {
 }
 
 /// Outputs come from another node, so they are counted before they are dealt.
-pub fn check_fit(reply_formats: &[ReplyFormat], outputs: &[Output]) -> Result {
+pub fn check_fit(reply_formats: &[ReplyFormat], outputs: OutputsRef) -> Result {
     let width = reply_formats.iter().map(ReplyFormat::width).fold(0, usize::saturating_add);
     if width != outputs.len() {
         return Err("UNKNOWN a shard's answer does not fit the request".into());
@@ -182,7 +183,7 @@ fn committed(replies: &mut Replies) {
     replies.bulk("committed");
 }
 
-fn reply_to_each(reply_formats: &[ReplyFormat], outputs: &[Output], replies: &mut Replies) {
+fn reply_to_each(reply_formats: &[ReplyFormat], outputs: OutputsRef, replies: &mut Replies) {
     replies.array(reply_formats.len());
     reply::deal(reply_formats, outputs)
         .for_each(|(reply_format, own)| reply_format.reply(own, replies));

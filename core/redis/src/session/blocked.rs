@@ -13,7 +13,7 @@ use tallyport_model::{
     Blob, Instant,
     collections::CollectionKind,
     request::{Answer, Request},
-    step::{Op, Output, ReadOp},
+    step::{Op, OutputRef, ReadOp},
 };
 
 use super::{Session, pipeline::lacks_shard};
@@ -236,7 +236,7 @@ impl Session {
         let asked = if blocked.is_abandoned { Err(ENDED.into()) } else { asked };
         self.arrivals.renew(begun + timeout.min(now - begun));
         (self.client.awaited, self.needs_poll) = (None, true);
-        let look = |()| self.client.request(Request::Read(plan.steps), Awaited::Blocked);
+        let look = |()| self.client.request(Request::Read(plan.flat), Awaited::Blocked);
         if let Err(error) = asked.and_then(look) {
             self.blocked = None;
             self.client.replies.error(error);
@@ -264,9 +264,9 @@ impl Session {
                 };
             }
             (State::Looking { is_last }, Response::Answer(Answer::Snapshot { outputs, .. })) => {
-                let wanted = Output::Integer(blocked.kind.type_code());
+                let wanted = OutputRef::Integer(blocked.kind.type_code());
                 let mut seen = blocked.looked_for.iter().zip(&outputs);
-                let found = seen.find(|(_, kind)| **kind == wanted).and_then(|(index, _)| *index);
+                let found = seen.find(|(_, kind)| *kind == wanted).and_then(|(index, _)| *index);
                 if let Some(index) = found {
                     blocked.state = State::Trying { is_last };
                     let retry =

@@ -3,6 +3,7 @@
 use tallyport_model::{
     activity,
     request::{Answer, Request},
+    step::OutputsRef,
 };
 
 use super::{
@@ -190,7 +191,6 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
 }
 
 fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Result {
-    let mut plan = Plan { position: 1, ..Plan::default() };
     match command.run {
         Run::Control(handle) => handle(client, arguments)?,
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if client.block.open => {
@@ -213,13 +213,18 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
             return Err(format!("ERR {name} inside MULTI is not allowed").into());
         }
         Run::Alone(handle) => handle(client, arguments)?,
-        Run::Constant(compile) => compile(arguments, &mut plan)?.reply(&[], &mut client.replies),
+        Run::Constant(compile) => {
+            let mut plan = Plan { position: 1, ..Plan::default() };
+            compile(arguments, &mut plan)?.reply(OutputsRef::default(), &mut client.replies);
+        }
         Run::Write(compile) => {
+            let mut plan = Plan::of_one(arguments);
             let reply_format = compile(arguments, &mut plan)?;
-            let request = Request::Write { steps: plan.steps, idempotency_key: None };
+            let request = Request::Write { steps: plan.flat, idempotency_key: None };
             client.request(request, Awaited::Single(reply_format))?;
         }
         Run::Read(compile) => {
+            let mut plan = Plan::of_one(arguments);
             let reply_format = compile(arguments, &mut plan)?;
             let awaited = match reply_format.can_probe() {
                 true => {
@@ -227,7 +232,7 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
                 }
                 false => Awaited::Single(reply_format),
             };
-            client.request(Request::Read(plan.steps), awaited)?;
+            client.request(Request::Read(plan.flat), awaited)?;
         }
     }
     Ok(())

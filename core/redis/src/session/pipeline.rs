@@ -25,7 +25,7 @@ use std::{
 use tallyport_model::{
     Blob, Instant, coverage,
     request::{Answer, Request},
-    step::{Op, Step},
+    step::StepsRef,
 };
 
 pub use self::batch::has_succeeded;
@@ -143,20 +143,23 @@ impl Pipeline {
         };
         let (id, steps) = id_and_steps(&request);
         let is_plain = id.is_none() && !client.is_unordered;
-        let copies = steps.iter().map(|step| size_of::<Step>() + step.key.len());
         let sequence = self.push(Entry {
             source,
             awaited: Some(awaited),
             is_plain,
             // mutant: batch_watch_alone
             must_go_alone: batch::must_go_alone(steps),
-            bytes: source.bytes + copies.sum::<usize>(),
+            bytes: source.bytes + steps.as_bytes().len(),
             ..Entry::default()
         });
         if !client.is_unordered {
-            for run in steps.chunk_by(|a, b| a.key == b.key) {
-                let adds = |step: &Step| matches!(step.op, Op::Add { .. }) && !step.answered;
-                self.order_by(&run[0].key, sequence, id.is_some() && run.iter().all(adds));
+            let (mut rest, mut only_adds) = (steps.iter().peekable(), id.is_some());
+            while let Some(step) = rest.next() {
+                only_adds &= step.writes() && step.commutes();
+                if rest.peek().is_none_or(|next| !next.has_key_of(step)) {
+                    self.order_by(step.key(), sequence, only_adds);
+                    only_adds = id.is_some();
+                }
             }
             id.inspect(|id| self.order_by(id, sequence, false));
         }
@@ -354,18 +357,18 @@ pub fn lacks_shard(response: &Response) -> bool {
     matches!(response, Response::Answer(Answer::Unavailable | Answer::Unknown))
 }
 
-fn id_and_steps(request: &Request) -> (Option<&Blob>, &[Step]) {
+fn id_and_steps(request: &Request) -> (Option<&Blob>, StepsRef<'_>) {
     match request {
-        Request::Read(steps) => (None, steps),
+        Request::Read(steps) => (None, steps.view()),
         Request::Write { steps, idempotency_key } => {
-            (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), steps)
+            (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), steps.view())
         }
-        Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), &[]),
-        Request::Outcome { id } | Request::Peek { id } => (Some(id), &[]),
+        Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), StepsRef::default()),
+        Request::Outcome { id } | Request::Peek { id } => (Some(id), StepsRef::default()),
         Request::KeyScan(_)
         | Request::KeyScanAhead(..)
         | Request::ScriptTime { .. }
-        | Request::PubSub(_) => (None, &[]),
+        | Request::PubSub(_) => (None, StepsRef::default()),
         Request::Publishing(_, request) => id_and_steps(request),
         other => unreachable!("{other:?} is never queued"),
     }

@@ -4,7 +4,7 @@
 //! connection ends. Nothing in the size or pace of the input shows where such a pipeline began. So the
 //! answer depends only on which library the client is, and on what its connection has ever written.
 
-use tallyport_model::{request::Request, step::Op};
+use tallyport_model::{request::Request, step::OpRef};
 
 use super::Session;
 use crate::api::Call;
@@ -28,7 +28,7 @@ impl Written {
     pub fn note(&mut self, write: &Call) {
         let sets_values = *self != Written::Anything
             && matches!(write, Call::Request(Request::Write { steps, .. })
-                if steps.iter().all(|step| matches!(step.op, Op::Set { .. })));
+                if steps.iter().all(|step| matches!(step.op(), OpRef::Set { .. })));
         *self = if sets_values { Written::Values } else { Written::Anything };
     }
 }

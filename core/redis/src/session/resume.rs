@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     request::{Answer, Outcome},
-    step::{Output, Reason},
+    step::{OutputsRef, Reason},
 };
 
 use crate::{
@@ -75,7 +75,7 @@ impl Client {
                 outcome::reply_to_exec(&reply_formats, &settled(answer)?, replies)?;
             }
             (Awaited::WholeSets(_, block), Response::Answer(Answer::Snapshot { outputs, .. }))
-                if outputs.contains(&Output::Failed(Reason::TooLarge)) =>
+                if outputs.has_failed(Reason::TooLarge) =>
             {
                 self.start_read_modify_write(*block)?;
             }
@@ -169,7 +169,7 @@ impl Client {
             }
             Next::Finish(ending, response) => self.resume(ending.into(), response),
             Next::Reply(reply_format) => {
-                reply_format.reply(&[], &mut self.replies);
+                reply_format.reply(OutputsRef::default(), &mut self.replies);
                 Ok(())
             }
             Next::Exec(exec) => self.exec(exec),
@@ -181,8 +181,8 @@ impl Client {
 fn reply_to_command(reply_format: ReplyFormat, answer: Answer, replies: &mut Replies) -> Result {
     match settled(answer)? {
         Outcome::Committed { outputs, .. } => {
-            outcome::check_fit(std::slice::from_ref(&reply_format), &outputs)?;
-            reply_format.reply(&outputs, replies);
+            outcome::check_fit(std::slice::from_ref(&reply_format), outputs.view())?;
+            reply_format.reply(outputs.view(), replies);
             Ok(())
         }
         Outcome::Aborted(fault) => Err(reply_format.error(fault.reason)),

@@ -20,7 +20,7 @@ fn widths(value_bytes: usize) -> [usize; 2] {
         };
         let value = tallyport_model::step::Output::String("v".repeat(value_bytes)[..].into());
         let (at, outputs) = (Default::default(), vec![value; steps.len()]);
-        session.respond(id, Response::Answer(Answer::Snapshot { at, outputs }));
+        session.respond(id, Response::Answer(Answer::Snapshot { at, outputs: outputs.into() }));
         session.written(session.output().len());
         steps.len()
     })
@@ -64,7 +64,10 @@ fn session_that_has_read_to_copy(room: usize) -> Session {
     let value = Output::String("v".repeat(1 << 20)[..].into());
     let outputs = vec![Output::Integer(Kind::String as i64), Output::Integer(-1), value];
     session.limit_block_growth(room);
-    session.respond(id, Response::Answer(Answer::Snapshot { at: Default::default(), outputs }));
+    session.respond(
+        id,
+        Response::Answer(Answer::Snapshot { at: Default::default(), outputs: outputs.into() }),
+    );
     session
 }
 
@@ -131,7 +134,7 @@ fn overlapping(value_bytes: usize) -> usize {
             ids.push(id);
         }
         let value = tallyport_model::step::Output::String("v".repeat(value_bytes)[..].into());
-        let answer = Answer::Snapshot { at: Default::default(), outputs: vec![value] };
+        let answer = Answer::Snapshot { at: Default::default(), outputs: [value].into() };
         session.respond(ids.pop().unwrap(), Response::Answer(answer));
         session.written(session.output().len());
     }
@@ -170,7 +173,7 @@ fn offer_for(length: u64, offered: impl Fn(u64) -> usize, lost: usize) -> (usize
         }
         for (nth, id) in started.drain(..started.len().min(10)).enumerate() {
             let outputs = vec![tallyport_model::step::Output::String("v".into())];
-            let answer = Answer::Snapshot { at: Default::default(), outputs };
+            let answer = Answer::Snapshot { at: Default::default(), outputs: outputs.into() };
             session.respond(
                 id,
                 Response::Answer(if nth < lost { Answer::Unavailable } else { answer }),
@@ -231,9 +234,11 @@ fn last_refusal_beside_a_lost_shard(surge: std::ops::Range<u64>) -> Option<u64> 
             let answer = match request {
                 Request::Read(steps) | Request::MergedRead(steps) => {
                     let outputs = vec![Output::Nil; steps.len()];
-                    match steps.iter().any(|step| outages.include(&step.key)) {
+                    match steps.iter().any(|step| outages.include(step.key())) {
                         true => Answer::Unavailable,
-                        false => Answer::Snapshot { at: Default::default(), outputs },
+                        false => {
+                            Answer::Snapshot { at: Default::default(), outputs: outputs.into() }
+                        }
                     }
                 }
                 _ => Answer::Outages(outages.clone()),
@@ -281,7 +286,10 @@ fn a_connection_that_has_caught_up_with_an_overload_has_no_burst_refused() {
             let outputs = vec![tallyport_model::step::Output::Nil];
             session.respond(
                 id,
-                Response::Answer(Answer::Snapshot { at: Default::default(), outputs }),
+                Response::Answer(Answer::Snapshot {
+                    at: Default::default(),
+                    outputs: outputs.into(),
+                }),
             );
         }
         // As on a node, an idle session is not polled.
@@ -327,9 +335,11 @@ fn reads_for_healthy_shards_do_not_share_the_overload_of_a_lost_one() {
             let answer = match request {
                 Request::Read(steps) | Request::MergedRead(steps) => {
                     let outputs = vec![Output::Nil; steps.len()];
-                    match steps.iter().any(|step| outages.include(&step.key)) {
+                    match steps.iter().any(|step| outages.include(step.key())) {
                         true => refusals.next().unwrap_or(Answer::Overloaded),
-                        false => Answer::Snapshot { at: Default::default(), outputs },
+                        false => {
+                            Answer::Snapshot { at: Default::default(), outputs: outputs.into() }
+                        }
                     }
                 }
                 _ => Answer::Outages(outages.clone()),
@@ -361,9 +371,11 @@ fn reads_beside_an_overloaded_shard(is_lost: bool, is_suspected: bool) -> (Strin
                 Request::Read(steps) | Request::MergedRead(steps) => {
                     sent += 1;
                     let outputs = vec![Output::Nil; steps.len()];
-                    match steps.iter().any(|step| *step.key == *b"lost") {
+                    match steps.iter().any(|step| step.key() == b"lost") {
                         true => Answer::Overloaded,
-                        false => Answer::Snapshot { at: Default::default(), outputs },
+                        false => {
+                            Answer::Snapshot { at: Default::default(), outputs: outputs.into() }
+                        }
                     }
                 }
                 _ => Answer::Outages(outages.clone()),
@@ -405,9 +417,11 @@ fn a_late_batch_is_not_split_for_want_of_time_to_ask_about_outages() {
             let answer = match request {
                 Request::Read(steps) | Request::MergedRead(steps) => {
                     let outputs = vec![Output::Nil; steps.len()];
-                    match steps.iter().any(|step| outages.include(&step.key)) {
+                    match steps.iter().any(|step| outages.include(step.key())) {
                         true => Answer::Unavailable,
-                        false => Answer::Snapshot { at: Default::default(), outputs },
+                        false => {
+                            Answer::Snapshot { at: Default::default(), outputs: outputs.into() }
+                        }
                     }
                 }
                 _ => Answer::Outages(outages.clone()),
@@ -444,7 +458,10 @@ fn a_command_that_waits_behind_untaken_replies_does_not_keep_its_worker_busy() {
         .respond(clock, Response::Moment(crate::Moment { now, wall, told: wall, agreed, serial }));
     let (read, _) = session.poll(NOW).unwrap();
     let outputs = vec![tallyport_model::step::Output::String("v".repeat(1 << 20)[..].into())];
-    session.respond(read, Response::Answer(Answer::Snapshot { at: Default::default(), outputs }));
+    session.respond(
+        read,
+        Response::Answer(Answer::Snapshot { at: Default::default(), outputs: outputs.into() }),
+    );
     assert_eq!(session.poll(NOW), None);
     session.written(0);
     assert!(!session.needs_poll());

@@ -142,7 +142,8 @@ pub fn finish_expiry(
         history.apply_writes(origin, writes, stamp, clock, ctx);
         // Like every commit it leaves a record, so the log says what was deleted, and when.
         let outputs = vec![Output::String(plan.steps[0].key.clone())];
-        let (result, unresolved) = (Ok(WriteResult { at: stamp.at, outputs }), Default::default());
+        let (result, unresolved) =
+            (Ok(WriteResult { at: stamp.at, outputs: outputs.into() }), Default::default());
         let record = Record {
             result,
             anchor: Slot(0),
@@ -161,7 +162,7 @@ pub fn finish_expiry(
 
 /// The keys whose expiry a logged row records, for tools that follow a shard's log.
 pub fn expiries_in(row: &[u8], value: &[u8]) -> Vec<(Blob, Timestamp)> {
-    let expiry = |(attempt, mut done): (Attempt, WriteResult)| match done.outputs.pop() {
+    let expiry = |(attempt, done): (Attempt, WriteResult)| match done.outputs.to_vec().pop() {
         Some(Output::String(key)) if attempt.incarnation == EXPIRY_INCARNATION => {
             Some((key, done.at))
         }

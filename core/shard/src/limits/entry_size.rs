@@ -107,7 +107,7 @@ impl EntrySize {
             return done.clone();
         }
         self.count_reply(reply_bytes, outbox);
-        WriteResult { at: done.at, outputs: Vec::new() }
+        WriteResult { at: done.at, outputs: Default::default() }
     }
 
     /// Counts a reply against the open batch, which must then be taken even if it holds nothing.

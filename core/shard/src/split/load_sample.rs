@@ -29,7 +29,7 @@ impl LoadSample {
         self.requests += 1;
         if self.requests.is_multiple_of(ONE_IN) && !steps.is_empty() {
             let number = self.requests / ONE_IN;
-            let slot = Slot::of(&steps[number % steps.len()].key);
+            let slot = steps.iter().nth(number % steps.len()).expect("there are so many").slot();
             match self.slots.len() < SAMPLES {
                 true => self.slots.push(slot),
                 false => self.slots[number % SAMPLES] = slot,

@@ -36,9 +36,9 @@ impl Leader {
         };
         match message {
             ToShard::Prepare { txn_meta, steps, id, .. } => {
-                let refusal = match has_moved(steps, id.as_ref()) {
+                let refusal = match has_moved(&steps.to_vec(), id.as_ref()) {
                     true => Refusal::Wounded,
-                    false if self.would_delay_cut(steps, id.as_ref(), now) => Refusal::Busy,
+                    false if self.would_delay_cut(&steps.to_vec(), id.as_ref(), now) => Refusal::Busy,
                     false => return true,
                 };
                 self.refuse_prepare(from, txn_meta.attempt, refusal);
@@ -46,7 +46,7 @@ impl Leader {
             ToShard::Decide(decide) => {
                 let key = decide.idempotency_key.as_ref().filter(|_| decide.receipt_at.is_none());
                 // mutant: split_refuses_old_writes
-                if !has_moved(&decide.steps, key.map(|it| &it.id)) {
+                if !has_moved(&decide.steps.to_vec(), key.map(|it| &it.id)) {
                     return true;
                 }
                 let attempt = decide.txn_meta.attempt;
@@ -64,7 +64,7 @@ impl Leader {
             }
             ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. }
                 // mutant: split_refuses_old_reads
-                if has_moved(steps, None) =>
+                if has_moved(&steps.to_vec(), None) =>
             {
                 self.tell_of_split(from)
             }

@@ -205,6 +205,7 @@ impl Leader {
         let outputs = outputs.map(RequestOutputs::into_reply);
         let lifetimes = lifetimes::seen_by(&plan, point, swept, &self.cache, clock);
         // mutant: read_below_unlogged/5
+        let outputs = outputs.map(Into::into);
         let reading = ReadResult { at, newest, outputs, lifetimes, required_ack };
         let max_read_ts = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let certain_after = match spans_shard {

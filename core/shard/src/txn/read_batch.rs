@@ -108,7 +108,7 @@ impl Leader {
         // mutant: batch_bound
         let covered_in = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let expired = expired.map(|time| clocks::if_credible(time, clock));
-        let result = BatchResult { members, outputs, expired, required_ack };
+        let result = BatchResult { members, outputs: outputs.into(), expired, required_ack };
         let message = ToCoordinator::ReadBatch { request_id, result };
         self.outbox.send_after_round(round, covered_in, Effect::Reply { to: from, message });
     }

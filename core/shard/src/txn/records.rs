@@ -96,13 +96,13 @@ impl Record {
 
     /// A copy needs no outputs, since only the receipt does.
     pub fn copy(anchor: Slot, at: Timestamp, relay: Relay) -> Record {
-        let result = Ok(WriteResult { at, outputs: Vec::new() });
+        let result = Ok(WriteResult { at, outputs: Default::default() });
         let (unresolved, keeper) = (relay.participants.into(), Some(relay.keeper));
         Record { result, anchor, unresolved, receipt: None, keeper, first_start: None }
     }
 
     fn output_bytes(&self) -> usize {
-        self.result.as_ref().map_or(0, |done| done.outputs.iter().map(Output::size).sum())
+        self.result.as_ref().map_or(0, |done| done.outputs.size())
     }
 
     /// What to tell `participant`, if the attempt committed.
@@ -584,7 +584,10 @@ impl TxnRecords {
                 "{attempt:?} is above the highest commit"
             );
             let is_relative = |output: &Output| matches!(output, Output::Delegated(_));
-            verify!(!done.outputs.iter().any(is_relative), "{attempt:?} has an unfinished output");
+            verify!(
+                !done.outputs.to_vec().iter().any(is_relative),
+                "{attempt:?} has an unfinished output"
+            );
         }
         verify!(page.resolved.iter().all(|it| self.has_resolved(*it)), "an attempt is forgotten");
         // An earlier leader had every acknowledgement for the pages before the mark.

@@ -163,11 +163,12 @@ fn a_member_that_waits_at_its_anchor_for_an_older_attempt_gives_way_to_it() {
 
 /// The write that a line spells, with each of its steps changed.
 fn write_with(line: &str, change: impl Fn(&mut Step)) -> Request {
-    let Request::Write { mut steps, idempotency_key } = script::request(line, Timestamp(0)) else {
+    let Request::Write { steps, idempotency_key } = script::request(line, Timestamp(0)) else {
         panic!("{line:?} is no write");
     };
+    let mut steps = steps.to_vec();
     steps.iter_mut().for_each(change);
-    Request::Write { steps, idempotency_key }
+    Request::Write { steps: steps.into(), idempotency_key }
 }
 
 /// A pipeline's commands share one position, so a long run of them on one hash is sorted by field.

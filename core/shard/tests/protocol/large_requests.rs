@@ -74,7 +74,7 @@ fn a_draw_with_repeats_counts_each_of_them_before_it_is_made() {
     assert_eq!(harness.run("SET d.sword 1"), "ok");
     let mut draw = |count| {
         let sample = Op::ReadOp(ReadOp::Sample { kind: Kind::Hash, count, seed: 1 });
-        let ticket = harness.submit(Request::Read(steps([("d", sample)])));
+        let ticket = harness.submit(Request::Read(steps([("d", sample)]).into()));
         outputs_of(harness.wait_for_answer(ticket)).remove(0)
     };
     assert_eq!(draw(-200_000), Output::Failed(Reason::TooLarge));
@@ -112,7 +112,8 @@ fn appends_to_large_strings_wait_for_earlier_ones_to_commit_before_anything_is_l
     harness.shard('d').stalls.log = true;
     let appends = names.map(|name| {
         let append = edit(WriteOp::Splice { offset: None, text: "x".into() });
-        harness.submit(Request::Write { steps: steps([(name, append)]), idempotency_key: None })
+        harness
+            .submit(Request::Write { steps: steps([(name, append)]).into(), idempotency_key: None })
     });
     assert_eq!(harness.shard('d').loaded_bytes / 400_000, 2);
     harness.shard('d').stalls.log = false;

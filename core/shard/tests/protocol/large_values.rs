@@ -35,7 +35,7 @@ pub fn steps<'a>(ops: impl IntoIterator<Item = (&'a str, Op)>) -> Vec<Step> {
 pub fn outputs_of(answer: Answer) -> Vec<Output> {
     match answer {
         Answer::Snapshot { outputs, .. } | Answer::Final(Outcome::Committed { outputs, .. }) => {
-            outputs
+            outputs.to_vec()
         }
         Answer::Final(Outcome::Aborted(fault)) => vec![Output::Failed(fault.reason)],
         other => panic!("got {other:?}"),
@@ -51,9 +51,9 @@ fn run<'a>(harness: &mut Harness, ops: impl IntoIterator<Item = (&'a str, Op)>) 
     let steps = steps(ops);
     let writes = steps.iter().any(|step| step.op.writes());
     let ticket = harness.submit(if writes {
-        Request::Write { steps, idempotency_key: None }
+        Request::Write { steps: steps.into(), idempotency_key: None }
     } else {
-        Request::Read(steps)
+        Request::Read(steps.into())
     });
     outputs_of(harness.wait_for_answer(ticket))
 }
@@ -342,7 +342,7 @@ fn a_large_set_is_listed_a_page_at_a_time() {
     let mut harness = with_set(Harness::new());
     harness.run("TTL d");
     harness.shard('d').stalls.loads = true;
-    let read = harness.submit(Request::Read(steps([("d", Op::ReadOp(ReadOp::Members))])));
+    let read = harness.submit(Request::Read(steps([("d", Op::ReadOp(ReadOp::Members))]).into()));
     assert!(matches!(&harness.shard('d').loads[..], [(_, rows)] if rows.len() == 4096));
     harness.shard('d').stalls.loads = false;
     assert_eq!(harness.wait(read), "20000-fields");
@@ -454,7 +454,8 @@ fn a_crowd_of_appends_to_long_strings_leaves_room_for_a_small_write() {
     assert_eq!(harness.run("GET d"), "nil");
     harness.delay(harness::Kind::Decide);
     let append = edit(WriteOp::Splice { offset: None, text: "x".into() });
-    let submit = |step| harness.submit(Request::Write { steps: vec![step], idempotency_key: None });
+    let submit =
+        |step| harness.submit(Request::Write { steps: [step].into(), idempotency_key: None });
     let appends: Vec<_> = steps(each(&keys, append)).into_iter().map(submit).collect();
     let small = harness.send("SET d 1");
     harness.allow(harness::Kind::Decide);
@@ -469,7 +470,7 @@ fn huge_reads_that_wait_for_each_other_leave_pauses_between_them() {
     run(&mut harness, each(&keys, Op::ReadOp(ReadOp::Kind)));
     harness.shard('d').stalls.loads = true;
     let [first, second] =
-        [(); 2].map(|()| harness.submit(Request::Read(steps(each(&keys, Op::GetIfString)))));
+        [(); 2].map(|()| harness.submit(Request::Read(steps(each(&keys, Op::GetIfString)).into())));
     harness.pass(50);
     harness.shard('d').stalls.loads = false;
     harness.wait_for_answer(first);

@@ -132,7 +132,7 @@ fn run(harness: &mut Harness, request: Request, model: &mut Model) {
     let ticket = harness.submit(request);
     let outputs = outputs_of(harness.wait_for_answer(ticket));
     assert_eq!(outputs.len(), steps.len(), "{:?}", outputs[0]);
-    steps.iter().zip(&outputs).for_each(|(step, output)| model.check(step, output));
+    steps.to_vec().iter().zip(&outputs).for_each(|(step, output)| model.check(step, output));
 }
 
 /// A few commands in one block. Half of the time shard `d` is a participant.
@@ -146,21 +146,21 @@ fn write(harness: &mut Harness, random: &mut Rng, model: &mut Model) {
         edit: Box::new(WriteOp::SetBit { offset: 400_000, bit: false }),
     };
     ops.extend(random.bool().then_some(("a1", anchor)));
-    run(harness, Request::Write { steps: steps(ops), idempotency_key: None }, model);
+    run(harness, Request::Write { steps: steps(ops).into(), idempotency_key: None }, model);
 }
 
 /// The engine answers a read's loads, and the answers arrive only after a write that needs none.
 fn overtake_a_read(harness: &mut Harness, random: &mut Rng, model: &mut Model) {
     harness.shard('d').stalls.loads = true;
-    let read = harness.submit(Request::Read(steps(reads(random))));
+    let read = harness.submit(Request::Read(steps(reads(random)).into()));
     let slow = std::mem::take(&mut harness.shard('d').loads);
     harness.shard('d').stalls.loads = false;
-    let write = Request::Write { steps: steps(writes(random)), idempotency_key: None };
+    let write = Request::Write { steps: steps(writes(random)).into(), idempotency_key: None };
     let ticket = harness.submit(write.clone());
     harness.shard('d').loads.extend(slow);
     let Request::Write { steps, .. } = write else { unreachable!() };
     let outputs = outputs_of(harness.wait_for_answer(ticket));
-    steps.iter().zip(&outputs).for_each(|(step, output)| model.check(step, output));
+    steps.to_vec().iter().zip(&outputs).for_each(|(step, output)| model.check(step, output));
     harness.wait(read);
 }
 
@@ -176,14 +176,14 @@ fn check_pin(harness: &mut Harness, random: &mut Rng, model: &mut Model) {
     let ops = writes(random)
         .into_iter()
         .filter(|(key, op)| *key != SET || !matches!(op, Op::Delete { .. }));
-    run(harness, Request::Write { steps: steps(ops), idempotency_key: None }, model);
+    run(harness, Request::Write { steps: steps(ops).into(), idempotency_key: None }, model);
     harness.shard('d').stalls.engine = false;
     assert_eq!(harness.wait(pin), "pinned");
     assert_eq!(harness.wait(backup_pin), "[Done]");
     write(harness, random, model);
     let pin = harness.last_pin().expect("it was just made");
     for _ in 0..6 {
-        run(harness, Request::ReadPinned(pin, steps(reads(random))), &mut then);
+        run(harness, Request::ReadPinned(pin, steps(reads(random)).into()), &mut then);
     }
     let (mut bookmark, mut found) = (Some(Blob::default()), Model::default());
     while let Some(from) = bookmark {
@@ -241,7 +241,9 @@ fn large_sets_and_long_strings_match_a_model() {
                     harness.pass(25);
                 }
                 12..16 => overtake_a_read(&mut harness, &mut random, &mut model),
-                16..26 => run(&mut harness, Request::Read(steps(reads(&mut random))), &mut model),
+                16..26 => {
+                    run(&mut harness, Request::Read(steps(reads(&mut random)).into()), &mut model)
+                }
                 _ => write(&mut harness, &mut random, &mut model),
             }
         }

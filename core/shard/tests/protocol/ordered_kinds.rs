@@ -53,15 +53,15 @@ pub fn with_anchor(mut steps: Vec<Step>) -> Vec<Step> {
 
 pub fn send(harness: &mut Harness, steps: Vec<Step>) -> Ticket {
     harness.submit(match steps.iter().any(|step| step.op.writes()) {
-        true => Request::Write { steps, idempotency_key: None },
-        false => Request::Read(steps),
+        true => Request::Write { steps: steps.into(), idempotency_key: None },
+        false => Request::Read(steps.into()),
     })
 }
 
 pub fn outputs(harness: &mut Harness, ticket: Ticket) -> Vec<Output> {
     match harness.wait_for_answer(ticket) {
         Answer::Snapshot { outputs, .. } | Answer::Final(Outcome::Committed { outputs, .. }) => {
-            outputs
+            outputs.to_vec()
         }
         Answer::Final(Outcome::Aborted(fault)) => vec![Output::Failed(fault.reason)],
         other => panic!("got {other:?}"),
@@ -165,7 +165,7 @@ pub fn pin_across(harness: &mut Harness, later: Vec<Step>) {
 }
 
 pub fn read_pinned(harness: &mut Harness, steps: Vec<Step>) -> Vec<Output> {
-    let ticket = harness.submit(Request::ReadPinned(harness.last_pin().unwrap(), steps));
+    let ticket = harness.submit(Request::ReadPinned(harness.last_pin().unwrap(), steps.into()));
     outputs(harness, ticket)
 }
 

@@ -345,13 +345,13 @@ fn a_reserved_count_holds_back_new_keys_and_its_commit_wounds_their_writers() {
     let all = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
     for (reserved, writes) in [("b", "SET b2 1"), ("a", "SET a2 1, SET b2 1")] {
         let mut harness = Harness::new();
-        let read = harness.submit(Request::Read(counting(&[reserved], &all, 600)));
+        let read = harness.submit(Request::Read(counting(&[reserved], &all, 600).into()));
         snapshot_of(&mut harness, read);
         let writer = harness.send(writes);
         harness.pass(5);
         assert_eq!(harness.answer(writer), WAITING);
         let steps = counting(&[reserved], &all, 0);
-        let commit = harness.submit(Request::Write { steps, idempotency_key: None });
+        let commit = harness.submit(Request::Write { steps: steps.into(), idempotency_key: None });
         harness.pass(100);
         assert_eq!(harness.answer(commit), "ok");
         assert_eq!(harness.wait(writer), "ok");

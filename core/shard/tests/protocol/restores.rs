@@ -231,9 +231,9 @@ fn an_entry_that_no_client_could_have_stored_is_refused() {
         ("d", string(2 << 20)),
         ("d", field(&long, "v")),
         ("d", field("f", &"v".repeat(2 << 20))),
-        ("d", receipt(vec![], 1 << 20)),
-        ("d", receipt(vec![Output::String(Blob::new(&vec![0; 2 << 20]))], 0)),
-        ("d", receipt(vec![Output::Fields(miscounted)], 0)),
+        ("d", receipt(Default::default(), 1 << 20)),
+        ("d", receipt(vec![Output::String(Blob::new(&vec![0; 2 << 20]))].into(), 0)),
+        ("d", receipt([Output::Fields(miscounted)].into(), 0)),
     ];
     for (name, content) in forgeries {
         assert_eq!(fill(&mut harness, script::key(name), vec![content]), "[Invalid]");

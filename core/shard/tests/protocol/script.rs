@@ -118,9 +118,9 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
     }
     let first = steps.iter().find(|step| !matches!(step.op, Op::Reserve(_)));
     if first.is_none_or(|step| step.answered) {
-        Request::Read(steps)
+        Request::Read(steps.into())
     } else {
-        Request::Write { steps, idempotency_key }
+        Request::Write { steps: steps.into(), idempotency_key }
     }
 }
 
@@ -135,7 +135,9 @@ pub fn describe(answer: &Answer) -> String {
         other => format!("{other:?}").to_lowercase(),
     };
     match answer {
-        Answer::Snapshot { outputs, .. } => outputs.iter().map(word).collect::<Vec<_>>().join(" "),
+        Answer::Snapshot { outputs, .. } => {
+            outputs.to_vec().iter().map(word).collect::<Vec<_>>().join(" ")
+        }
         Answer::Final(Outcome::Committed { .. }) => "ok".into(),
         Answer::Final(Outcome::Aborted(fault)) => format!("aborted: {:?}", fault.reason),
         Answer::Pinned(_) => "pinned".into(),

@@ -187,7 +187,7 @@ fn a_later_follower_replaces_the_round_of_an_earlier_one() {
 #[test]
 fn a_standby_opens_only_once_its_engine_has_every_outcome() {
     let mut harness = standing_by();
-    let outcome = Outcome::Committed { outputs: Vec::new(), memo: Default::default() };
+    let outcome = Outcome::Committed { outputs: Default::default(), memo: Default::default() };
     let content = Content::Receipt(Receipt { fingerprint: 0, outcome });
     stage(
         &mut harness,

@@ -28,7 +28,7 @@ fn counting(harness: &mut Harness) -> Vec<Step> {
 
 pub fn start_count(harness: &mut Harness) -> Ticket {
     let steps = counting(harness);
-    harness.submit(Request::Read(steps))
+    harness.submit(Request::Read(steps.into()))
 }
 
 fn sum(harness: &mut Harness, ticket: Ticket) -> i64 {
@@ -126,6 +126,7 @@ fn a_listing_finds_the_keys_that_were_created_after_its_scan_unless_those_are_fo
     let read = Request::Read(shards.iter().map(created).collect());
     let ticket = harness.submit(read.clone());
     let Answer::Snapshot { outputs, .. } = harness.wait_for_answer(ticket) else { panic!() };
+    let outputs = outputs.to_vec();
     let names = outputs.iter().flat_map(|output| match output {
         Output::Fields(pairs) => pairs.iter().map(|(name, _)| name.to_vec()),
         other => panic!("{other:?}"),
@@ -200,13 +201,13 @@ fn with_real_ages() -> (Harness, Vec<Step>) {
     let harness = Harness::tuned(|tuning| tuning.shard.max_attempt_age = max_attempt_age);
     let line = format!("SET a {}", "x".repeat(2000));
     let Request::Write { steps, .. } = script::request(&line, Timestamp(0)) else { panic!() };
-    (harness, steps)
+    (harness, steps.to_vec())
 }
 
 /// Lets a transaction prepare, and loses its coordinator. Returns its Decide, which shard `a` has not had.
 fn orphan(harness: &mut Harness, steps: Vec<Step>) -> Vec<Letter> {
     harness.delay(Decide);
-    harness.submit(Request::Write { steps, idempotency_key: None });
+    harness.submit(Request::Write { steps: steps.into(), idempotency_key: None });
     harness.pass(8);
     let decides = harness.intercept(Decide);
     assert!(!decides.is_empty() && decides.iter().all(|letter| letter.involves('a')));
@@ -239,7 +240,7 @@ fn a_flush_that_is_in_doubt_holds_only_the_keys_that_it_found_and_spares_later_o
     let (mut harness, mut steps) = with_real_ages();
     assert_eq!(harness.run("SET d 1"), "ok");
     let Request::Write { steps: flushes, .. } = flush(scan_all(&mut harness)) else { panic!() };
-    steps.extend(flushes);
+    steps.extend(flushes.to_vec());
     let decides = orphan(&mut harness, steps);
     [Resolve, Status].into_iter().for_each(|kind| harness.delay(kind));
     harness.deliver(&decides);
@@ -430,7 +431,8 @@ fn a_pin_has_no_key_whose_deletion_was_called_off_by_a_clock() {
 
 #[test]
 fn a_count_has_no_key_whose_deletion_was_called_off_by_a_clock() {
-    let (mut harness, count) = call_off_a_deletion_for(|harness| Request::Read(counting(harness)));
+    let (mut harness, count) =
+        call_off_a_deletion_for(|harness| Request::Read(counting(harness).into()));
     assert_eq!(sum(&mut harness, count), 3);
 }
 
@@ -440,7 +442,7 @@ fn a_read_sees_no_key_that_a_prepared_count_keeps_from_expiring() {
     let mut steps = counting(&mut harness);
     steps.extend(crate::large_values::steps([("a", Op::Add { field: None, amount: 1 })]));
     harness.delay(Decide);
-    harness.submit(Request::Write { steps, idempotency_key: None });
+    harness.submit(Request::Write { steps: steps.into(), idempotency_key: None });
     harness.pass(8);
     let decide = harness.intercept(Decide);
     assert!(!decide.is_empty());
@@ -559,7 +561,7 @@ fn a_transaction_that_counts_a_disputed_key_is_refused_and_opens_the_gates() {
         }
     };
     pass_in_dispute(&mut harness, 3000);
-    let ticket = harness.submit(Request::Write { steps, idempotency_key: None });
+    let ticket = harness.submit(Request::Write { steps: steps.into(), idempotency_key: None });
     pass_in_dispute(&mut harness, 100);
     let other = harness.send("SET e 1");
     pass_in_dispute(&mut harness, 100);

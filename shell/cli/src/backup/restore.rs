@@ -456,7 +456,7 @@ mod tests {
         for (counts, fits) in [(250_000 + 65_536, true), (500_000, false)] {
             let mut outputs = vec![Output::Integer(100_000_000); counts];
             outputs.extend(vec![Output::Integer(i64::MIN); 10_000]);
-            let outcome = Outcome::Committed { outputs, memo: Default::default() };
+            let outcome = Outcome::Committed { outputs: outputs.into(), memo: Default::default() };
             assert_eq!(is_taken(Content::Receipt(Receipt { fingerprint: 0, outcome })), fits);
         }
         assert!(!is_taken(Content::String { value: vec![0; 2 << 20][..].into(), expires: None }));
@@ -466,7 +466,7 @@ mod tests {
     fn a_node_takes_every_batch_however_large_its_outcomes_are() {
         let union_of = |sets| {
             let outputs = vec![Output::Fields(Default::default()); sets];
-            let outcome = Outcome::Committed { outputs, memo: Default::default() };
+            let outcome = Outcome::Committed { outputs: outputs.into(), memo: Default::default() };
             let content = Content::Receipt(Receipt { fingerprint: 0, outcome });
             Entry { name: "id".into(), content }
         };

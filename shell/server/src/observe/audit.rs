@@ -17,7 +17,7 @@ use tallyport_model::{
     control::{ControlRequest, RestorePhase},
     history::HistoryRequest,
     request::Request,
-    step::{KeyspaceOp, Op, Step},
+    step::{KeyspaceOp, Op, StepRef, Traits},
     transport::TokenBucket,
 };
 use tallyport_redis::{AuditEntry, AuditKind, Call, Rule, SlowLogCall, UserEdit};
@@ -96,10 +96,12 @@ fn describe_edit(edit: &UserEdit) -> String {
 }
 
 fn describe_request(request: &Request) -> Option<(&'static str, String)> {
-    let flushes = |step: &Step| matches!(step.op, Op::Keyspace(KeyspaceOp::Flush { .. }));
+    let flushes =
+        |step: StepRef| matches!(step.rare_op(), Some(Op::Keyspace(KeyspaceOp::Flush { .. })));
     match request {
         Request::Write { steps, .. } | Request::MergedWrite { steps, .. } => {
-            steps.iter().any(flushes).then(|| ("flush", String::new()))
+            (steps.has(Traits::KEYSPACE) && steps.iter().any(flushes))
+                .then(|| ("flush", String::new()))
         }
         Request::Continuation { request, .. }
         | Request::ForCluster(_, request)

@@ -189,7 +189,7 @@ pub fn transaction(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply
     let outcome = match node_handle.ask(|ticket| Input::Request(ticket, peek))? {
         ConsoleResponse::Answer(Answer::NoOutcome) => json!({"outcome": null}),
         ConsoleResponse::Answer(Answer::Final(Outcome::Committed { outputs, .. })) => {
-            json!({"outcome": "committed", "values": outputs.iter().map(value).collect::<Vec<_>>()})
+            json!({"outcome": "committed", "values": outputs.to_vec().iter().map(value).collect::<Vec<_>>()})
         }
         ConsoleResponse::Answer(Answer::Final(Outcome::Aborted(fault))) => {
             let (reason, clause) = tallyport_redis::explain(&fault);

@@ -102,8 +102,8 @@ impl<'a> Replay<'a> {
     pub(super) fn check_later_expiries(&self) -> Verdict {
         let calls = self.calls.iter().enumerate().skip(self.history.judged);
         let reads = calls.filter_map(|(number, call)| match (&call.request, &call.heard) {
-            (Request::Read(steps), Some((heard, Answer::Snapshot { at, outputs }))) => {
-                (!is_refused_as_large(call)).then_some((number, steps, *heard, *at, outputs))
+            (Request::Read(_), Some((heard, Answer::Snapshot { at, outputs }))) => {
+                (!is_refused_as_large(call)).then_some((number, call.steps(), *heard, *at, outputs))
             }
             _ => None,
         });
@@ -113,7 +113,7 @@ impl<'a> Replay<'a> {
             if steps.iter().all(|step| self.next_expiry(&step.key, at).is_none()) {
                 continue;
             }
-            let moment = self.moment_of_read(number, steps, at, outputs)?;
+            let moment = self.moment_of_read(number, steps, at, &outputs.to_vec())?;
             for Step { key, .. } in steps {
                 if let Some(expiry) = self.check_expiry_has_begun(number, key, moment)? {
                     seen.entry(key).or_default().push((heard, expiry));

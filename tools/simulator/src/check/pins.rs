@@ -34,7 +34,7 @@ impl Replay<'_> {
         Some(match (&call.request, answer) {
             (Request::Pin, Answer::Pinned(pin)) => self.check_pin(number, *pin),
             (Request::ReadPinned(pin, steps), Answer::Snapshot { outputs, .. }) => {
-                self.check_snapshot(number, steps, moment_of(*pin), outputs)
+                self.check_snapshot(number, &steps.to_vec(), moment_of(*pin), &outputs.to_vec())
             }
             (Request::KeyScanPinned(pin, scope), Answer::KeyScan(key_scan)) => {
                 self.check_pinned_key_scan(number, *pin, *scope, key_scan)

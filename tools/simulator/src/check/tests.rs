@@ -66,8 +66,8 @@ impl Story {
             let decide = Decide {
                 time_left: Default::default(),
                 txn_meta: TxnMeta { attempt, first_start_ts: at, anchor: Slot(0) },
-                steps: sent.steps().to_vec(),
-                outputs: Vec::new(),
+                steps: sent.steps().to_vec().into(),
+                outputs: Default::default(),
                 idempotency_key: sent.idempotency_key().cloned(),
                 receipt_at: None,
                 participants: Vec::new(),
@@ -104,12 +104,12 @@ fn buy(id: Option<&str>) -> Request {
 }
 
 fn look() -> Request {
-    Request::Read(vec![answered(&"stock".into(), Op::Get { field: None })])
+    Request::Read([answered(&"stock".into(), Op::Get { field: None })].into())
 }
 
 fn committed(labelled_call: Option<usize>) -> Answer {
     let memo = labelled_call.map(memo_of).unwrap_or_default();
-    Answer::Final(Outcome::Committed { outputs: Vec::new(), memo })
+    Answer::Final(Outcome::Committed { outputs: Default::default(), memo })
 }
 
 fn aborted(reason: Reason, position: u32) -> Answer {
@@ -117,7 +117,7 @@ fn aborted(reason: Reason, position: u32) -> Answer {
 }
 
 fn saw(at: u64, stock: i64) -> Answer {
-    Answer::Snapshot { at: Timestamp(at), outputs: vec![Output::String(stock.into())] }
+    Answer::Snapshot { at: Timestamp(at), outputs: [Output::String(stock.into())].into() }
 }
 
 #[test]
@@ -153,7 +153,11 @@ fn a_dropped_part_that_was_read_or_acknowledged() {
         let mut story = Story::new();
         story.history.owners = crate::splits::Owners::even(1);
         let steps = vec![step(&"stock".into(), add(1))];
-        story.tell(Request::MergedWrite { steps, ties: Default::default() }, Some(20), answer);
+        story.tell(
+            Request::MergedWrite { steps: steps.into(), ties: Default::default() },
+            Some(20),
+            answer,
+        );
         story.history.saw_drop(Attempt { start_ts: Timestamp(20), incarnation: 1 }, GroupId(0));
         assert_eq!(story.tell(look(), None, saw(30, stock)).breaks(), broken);
     }
@@ -172,7 +176,11 @@ fn an_expiry_that_is_read_too_soon_or_is_then_missed() {
         let edit =
             WriteOp::Store { value: 1.into(), if_exists: None, lifetime: Lifetime::Until(5) };
         let steps = vec![step(&key, Op::WriteOp { field: None, edit: edit.into() })];
-        story.tell(Request::Write { steps, idempotency_key: None }, Some(20), committed(None));
+        story.tell(
+            Request::Write { steps: steps.into(), idempotency_key: None },
+            Some(20),
+            committed(None),
+        );
         let attempt = story.history.saw_expiry(&key, Timestamp(40), 6, Time(began));
         story.history.saw_commit(attempt, Timestamp(40), Time(60));
         for lease in [Output::Nil].into_iter().chain(is_back.then(|| Output::String(1.into()))) {
@@ -182,7 +190,7 @@ fn an_expiry_that_is_read_too_soon_or_is_then_missed() {
             story.tell(
                 Request::Read(steps.into()),
                 None,
-                Answer::Snapshot { at: Timestamp(30), outputs },
+                Answer::Snapshot { at: Timestamp(30), outputs: outputs.into() },
             );
         }
         assert_eq!(story.breaks(), broken);
@@ -200,14 +208,18 @@ fn a_read_of_one_key_includes_a_later_expiry_only_if_it_reserves_another() {
         let edit =
             WriteOp::Store { value: 1.into(), if_exists: None, lifetime: Lifetime::Until(5) };
         let steps = vec![step(&key, Op::WriteOp { field: None, edit: edit.into() })];
-        story.tell(Request::Write { steps, idempotency_key: None }, Some(20), committed(None));
+        story.tell(
+            Request::Write { steps: steps.into(), idempotency_key: None },
+            Some(20),
+            committed(None),
+        );
         let attempt = story.history.saw_expiry(&key, Timestamp(40), 6, Time(began));
         story.history.saw_commit(attempt, Timestamp(40), Time(60));
         let claimant = Claimant { began: 0, serial: 0 };
         let reserve = Op::Reserve(Reservation { field: None, claimant, lease_millis: 50 }.into());
         let steps = vec![step(&reserved.into(), reserve), answered(&key, Op::Get { field: None })];
-        let answer = Answer::Snapshot { at: Timestamp(30), outputs: vec![Output::Nil] };
-        assert_eq!(story.tell(Request::Read(steps), None, answer).breaks(), broken);
+        let answer = Answer::Snapshot { at: Timestamp(30), outputs: [Output::Nil].into() };
+        assert_eq!(story.tell(Request::Read(steps.into()), None, answer).breaks(), broken);
     }
 }
 
@@ -246,7 +258,7 @@ fn a_command_may_not_see_half_of_an_expiry_but_need_not_read_the_other_half() {
         });
         if is_retry {
             let steps = vec![step(&keys[1], Op::Exists { field: None })];
-            let mut first_try = Request::Write { steps, idempotency_key: None };
+            let mut first_try = Request::Write { steps: steps.into(), idempotency_key: None };
             let call = story.history.send_for(&mut first_try, vec![0], Time(3), Timestamp(0));
             story.history.hear(call, Answer::Outdated, Time(4));
         }
@@ -284,7 +296,7 @@ fn a_watch_on_a_missing_key_may_fail_only_if_some_key_really_went() {
     for (field, expected) in [(None, None), (Some("sword".into()), Some(Promise::TrueReasons))] {
         let on = |key: &str, op| {
             let step = Step { key: key.into(), op, position: 1, answered: false };
-            Request::Write { steps: vec![step], idempotency_key: None }
+            Request::Write { steps: [step].into(), idempotency_key: None }
         };
         let mut story = Story::new();
         story.history.owners = crate::splits::Owners::even(1);
@@ -319,7 +331,7 @@ fn a_read_below_a_slow_commit_is_out_of_order_unless_clocks_disagree() {
         let mut story = Story::new();
         story.history.saw_clock(Timestamp(fastest_clock));
         let other = Blob::from("other");
-        let quick = Request::Write { steps: vec![step(&other, add(1))], idempotency_key: None };
+        let quick = Request::Write { steps: [step(&other, add(1))].into(), idempotency_key: None };
         story.tell(quick, Some(30), committed(None)).tell(look(), None, saw(19, 1));
         let both = ["stock".into(), other].map(|key| answered(&key, Op::Get { field: None }));
         let outputs = vec![Output::String(0.into()), Output::Nil];
@@ -327,7 +339,7 @@ fn a_read_below_a_slow_commit_is_out_of_order_unless_clocks_disagree() {
         story.tell(
             Request::Read(both.into()),
             None,
-            Answer::Snapshot { at: Timestamp(25), outputs },
+            Answer::Snapshot { at: Timestamp(25), outputs: outputs.into() },
         );
         // The last two were under way all along.
         for slow in &mut story.history.calls[3..] {
@@ -377,7 +389,7 @@ fn a_command_that_runs_twice_or_is_said_to_have_been_refused() {
 fn an_error_that_never_held() {
     let mut story = Story::new();
     story.increments(&[Reply::Error("ERR value is not an integer or out of range".into())]);
-    let mut request = Request::Read(Vec::new());
+    let mut request = Request::Read(Default::default());
     story.history.send_for(&mut request, vec![0], Time(3), Timestamp(0));
     assert_eq!(story.breaks(), Some(Promise::TrueReasons));
 }

@@ -190,7 +190,7 @@ impl Run {
             let id = self.unused_key(shards[0]);
             let idempotency_key =
                 Some(IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
-            let request = Request::Write { steps, idempotency_key };
+            let request = Request::Write { steps: steps.into(), idempotency_key };
             started.push((self.cluster.request(self.rng.pick(far), request), keys));
         }
         // The other clients go on meanwhile, and then for as long as they had left.
@@ -221,7 +221,8 @@ impl Run {
             if self.rng.chance(0.3) {
                 steps[0] = step(&keys[0], Op::Guard { field: None, test: Test::Exists });
             }
-            let request = self.perhaps_with_id(Request::Write { steps, idempotency_key: None });
+            let request =
+                self.perhaps_with_id(Request::Write { steps: steps.into(), idempotency_key: None });
             started.push((self.cluster.request(self.rng.pick(machines), request), keys));
             let pause = self.rng.up_to(self.cluster.network.latency * 4);
             self.pass(pause)?;
@@ -292,7 +293,8 @@ impl Run {
         let long = "x".repeat(400);
         let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
         self.cluster.network.storm = Some(Storm::of_lost(OUTCOMES));
-        self.cluster.request(client, Request::MergedWrite { steps, ties: Ties::default() });
+        self.cluster
+            .request(client, Request::MergedWrite { steps: steps.into(), ties: Ties::default() });
         let drops = self.rng.chance(0.5);
         self.pass(if drops { seconds(3) } else { round_trips + millis(50) })?;
         // This raises the leader's bound, so that the next read need not wait for the log to do so.
@@ -427,13 +429,14 @@ impl Run {
         for key in keys.into_iter().take(KEYS_IN_USE) {
             coverage::reached("a key that was in use is tried after a fault");
             // Both need the whole key, and neither changes it.
-            let look = Request::Read(vec![answered(&key, Op::Exists { field: None })]);
+            let look = Request::Read([answered(&key, Op::Exists { field: None })].into());
             let edit = WriteOp::Expire { lifetime: Lifetime::Unchanged, only: Default::default() };
             let steps = vec![step(&key, Op::WriteOp { field: None, edit: Box::new(edit) })];
             // Without an ID, it could not be tried again if a shrunken `gc_delay` made it too old.
             let id = self.unused_key(self.cluster.owner(&key));
             let id = IdempotencyKey { id, fingerprint: 1, memo: Blob::default() };
-            let mut requests = [look, Request::Write { steps, idempotency_key: Some(id) }];
+            let mut requests =
+                [look, Request::Write { steps: steps.into(), idempotency_key: Some(id) }];
             self.rng.shuffle(&mut requests);
             self.expect_served(&key, requests, machines)?;
         }
@@ -556,7 +559,8 @@ impl Run {
             let bystanders = self.cluster.history.calls[first_bystander..].iter();
             let writes = bystanders.filter(|call| matches!(call.request, Request::Write { .. }));
             let may_be_held: Vec<_> = writes.flat_map(Call::steps).map(|step| &step.key).collect();
-            let free = keys.iter().zip(outputs).filter(|(key, _)| !may_be_held.contains(key));
+            let free =
+                keys.iter().zip(outputs.to_vec()).filter(|(key, _)| !may_be_held.contains(key));
             let seen = free.filter(|(_, output)| *output != Output::Nil).count();
             ensure!(seen == 0, FreshReads, "a read saw {seen} keys after their expiry");
         }
@@ -585,7 +589,7 @@ impl Run {
         if let Request::Write { steps, idempotency_key } = &mut request
             && self.rng.chance(0.5)
         {
-            let key = &steps[self.rng.below(steps.len())].key;
+            let key = &steps.to_vec()[self.rng.below(steps.len())].key;
             let id = self.unused_key(self.cluster.owner(key));
             *idempotency_key = Some(IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
         }

@@ -127,7 +127,7 @@ impl Run {
             self.unused_key(shard)
         });
         let steps = [a, b].map(|key| add(&key, None, 1)).to_vec();
-        [Request::Write { steps, idempotency_key: None }, read(&[c, d])]
+        [Request::Write { steps: steps.into(), idempotency_key: None }, read(&[c, d])]
     }
 
     fn impair(&mut self, machine: usize, degradation: Degradation, length: Duration) {

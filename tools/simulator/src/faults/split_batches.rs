@@ -46,7 +46,7 @@ impl Run {
             let mut steps = Vec::from_iter(keys.iter().map(|key| set(key, None, "x".into())));
             // The shard that has most to log is the anchor.
             steps.push(set(&self.unused_key(anchor), None, Blob::new(&[b'x'; 400])));
-            let batch = Request::MergedWrite { steps, ties: Ties::of([&keys]) };
+            let batch = Request::MergedWrite { steps: steps.into(), ties: Ties::of([&keys]) };
             self.cluster.request(self.rng.pick(&machines), batch);
             commands.push(keys);
             self.pass(millis(4) + self.cluster.network.latency)?;
@@ -65,7 +65,11 @@ impl Run {
         for keys in last {
             let machine = self.rng.pick(&machines);
             if let Some(Answer::Snapshot { outputs, .. }) = self.call(machine, read(keys))? {
-                ensure!(outputs[0] == outputs[1], WholeReads, "{keys:?} hold {outputs:?}");
+                ensure!(
+                    outputs.to_vec()[0] == outputs.to_vec()[1],
+                    WholeReads,
+                    "{keys:?} hold {outputs:?}"
+                );
             }
         }
         Ok(())

@@ -25,7 +25,7 @@ pub fn trade(players: &[u64], rng: &mut SeededRng) -> Request {
     steps.extend(players[1..].iter().map(|&player| add(&wallet(player), None, 1)));
     let id = format!("{{{}}}order-{:x}", players[0], rng.bits()).as_str().into();
     let idempotency_key = IdempotencyKey { id, fingerprint: rng.bits(), memo: Blob::default() };
-    Request::Write { steps, idempotency_key: Some(idempotency_key) }
+    Request::Write { steps: steps.into(), idempotency_key: Some(idempotency_key) }
 }
 
 pub fn read(players: &[u64]) -> Request {
@@ -34,9 +34,11 @@ pub fn read(players: &[u64]) -> Request {
 }
 
 /// The key by which a cluster client chooses a node.
-pub fn routing_key(request: &Request) -> &Blob {
+pub fn routing_key(request: &Request) -> &[u8] {
     match request {
-        Request::Read(steps) | Request::Write { steps, .. } => &steps[0].key,
+        Request::Read(steps) | Request::Write { steps, .. } => {
+            steps.first().expect("it has a step").key()
+        }
         _ => unreachable!("only reads and trades are measured"),
     }
 }

@@ -108,8 +108,8 @@ impl Queues {
         let mut lists = Vec::new();
         run.eventually(|run| {
             let machine = run.rng.pick(&run.cluster.running());
-            match run.call(machine, Request::Read(read.to_vec()))? {
-                Some(Answer::Snapshot { outputs, .. }) => lists = outputs,
+            match run.call(machine, Request::Read(read.to_vec().into()))? {
+                Some(Answer::Snapshot { outputs, .. }) => lists = outputs.to_vec(),
                 answer => return Ok(Some(format!("reading the jobs gets {answer:?}"))),
             }
             Ok(None)

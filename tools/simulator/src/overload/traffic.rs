@@ -114,14 +114,14 @@ impl Traffic {
         self.serial += 1;
         let player = first_player + self.rng.below(PLAYERS);
         if pattern == Pattern::Cold && self.rng.chance(0.5) {
-            return Request::Read(vec![read(&wallet(player), None)]);
+            return Request::Read([read(&wallet(player), None)].into());
         }
         let mut steps = self.shared_steps(pattern, first_player);
         steps.extend(spend(&wallet(player)));
         let id = format!("{{{player}}}order-{}", self.serial).as_str().into();
         let idempotency_key =
             IdempotencyKey { id, fingerprint: self.rng.bits(), memo: Blob::default() };
-        Request::Write { steps, idempotency_key: Some(idempotency_key) }
+        Request::Write { steps: steps.into(), idempotency_key: Some(idempotency_key) }
     }
 
     /// A transaction's steps on everything but its own player's wallet.

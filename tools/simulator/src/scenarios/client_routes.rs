@@ -30,7 +30,7 @@ fn is_cut_off(run: &Run, machine: usize) -> bool {
 fn send_writes(run: &mut Run, machine: usize) {
     for _ in 0..4 {
         let steps = vec![set(&run.unused_key(SHARD), None, "1".into())];
-        run.call(machine, Request::Write { steps, idempotency_key: None }).unwrap();
+        run.call(machine, Request::Write { steps: steps.into(), idempotency_key: None }).unwrap();
     }
 }
 

@@ -32,7 +32,7 @@ fn no_clock_leaps_when_a_leader_dies_just_after_a_read() {
     let (shard, steps) = (GroupId(1), |key| vec![answered(key, Op::Get { field: None })]);
     let (key, victim) = (run.unused_key(shard), run.cluster.leaders()[&shard].0);
     let survivor = (victim + 1) % 3;
-    let read = |run: &mut Run| run.call(survivor, Request::Read(steps(&key))).unwrap();
+    let read = |run: &mut Run| run.call(survivor, Request::Read(steps(&key).into())).unwrap();
     // The last bound has lapsed by now, so this read logs one that is as far ahead as any can be.
     run.pass(seconds(1)).unwrap();
     assert!(matches!(read(&mut run), Some(Answer::Snapshot { .. })));

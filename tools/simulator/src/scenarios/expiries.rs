@@ -19,7 +19,7 @@ use crate::{
 };
 
 fn write(steps: Vec<Step>) -> Request {
-    Request::Write { steps, idempotency_key: None }
+    Request::Write { steps: steps.into(), idempotency_key: None }
 }
 
 fn put(basket: &Blob, item: &str) -> Step {
@@ -102,7 +102,7 @@ fn no_write_is_lost_with_a_key_whose_time_passed_while_its_leader_was_suspended(
 fn look(run: &mut Run, machine: usize, keys: &[Blob]) -> Vec<bool> {
     match run.call(machine, read(keys)).unwrap() {
         Some(Answer::Snapshot { outputs, .. }) => {
-            outputs.iter().map(|it| *it != Output::Nil).collect()
+            outputs.to_vec().iter().map(|it| *it != Output::Nil).collect()
         }
         other => panic!("{other:?}"),
     }

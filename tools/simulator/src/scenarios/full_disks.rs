@@ -33,7 +33,7 @@ fn full_shards_refuse_new_data_and_delete_across_shards() {
     let Some(Answer::Snapshot { outputs, .. }) = run.call(1, read(&keys)).unwrap() else {
         panic!()
     };
-    assert!(outputs.iter().all(|output| *output == Output::Nil));
+    assert!(outputs.to_vec().iter().all(|output| *output == Output::Nil));
 }
 
 #[test]

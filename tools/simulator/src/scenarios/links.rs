@@ -203,7 +203,10 @@ fn a_dead_node_costs_only_those_that_need_it_and_only_a_few_pings() {
 /// Sets one new key on `shard` to a value of so many bytes.
 fn write(run: &mut Run, shard: GroupId, bytes: usize) -> Request {
     let value = Blob::new(&vec![b'x'; bytes]);
-    Request::Write { steps: vec![set(&run.unused_key(shard), None, value)], idempotency_key: None }
+    Request::Write {
+        steps: [set(&run.unused_key(shard), None, value)].into(),
+        idempotency_key: None,
+    }
 }
 
 #[track_caller]

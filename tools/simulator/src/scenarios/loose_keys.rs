@@ -41,7 +41,8 @@ fn a_loose_key_is_served_although_a_new_leader_is_due_to_hand_its_shard_back() {
         let long = "x".repeat(400);
         let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
         run.cluster.network.storm = Some(Storm::of_lost(&[Kind::Resolve, Kind::Status]));
-        run.cluster.request(client, Request::MergedWrite { steps, ties: Ties::default() });
+        run.cluster
+            .request(client, Request::MergedWrite { steps: steps.into(), ties: Ties::default() });
         run.pass(seconds(5)).unwrap();
 
         run.cluster.crash(preferred);
@@ -66,7 +67,7 @@ fn strand_a_batch(nodes: usize) -> (Run, Blob, usize) {
     let long = "x".repeat(400);
     let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
     run.cluster.network.storm = Some(Storm::of_lost(&[Kind::Resolve, Kind::Status]));
-    let request = Request::MergedWrite { steps, ties: Ties::default() };
+    let request = Request::MergedWrite { steps: steps.into(), ties: Ties::default() };
     run.cluster.request(client, request);
     run.pass(seconds(5)).unwrap();
     (run, key, client)

@@ -31,7 +31,7 @@ fn bulk_load(run: &mut Run, length: Duration) {
     for (nth, key) in keys.iter().cycle().enumerate() {
         // A value that has not changed is not logged again.
         let steps = vec![set(key, None, Blob::new(&[nth as u8; VALUE_BYTES]))];
-        run.cluster.request(0, Request::Write { steps, idempotency_key: None });
+        run.cluster.request(0, Request::Write { steps: steps.into(), idempotency_key: None });
         run.pass(millis(5)).unwrap();
         for (index, machine) in run.cluster.machines.iter().enumerate() {
             let Some(process) = &machine.process else { continue };
@@ -67,7 +67,8 @@ fn copies_of_a_large_request_that_share_its_call_count_once_against_the_budget()
     let id = IdempotencyKey { id: "order".into(), fingerprint: 1, memo: Default::default() };
     for _ in 0..3 {
         let steps = vec![set(&key, None, Blob::new(&[0; VALUE_BYTES]))];
-        run.cluster.request(0, Request::Write { steps, idempotency_key: Some(id.clone()) });
+        run.cluster
+            .request(0, Request::Write { steps: steps.into(), idempotency_key: Some(id.clone()) });
     }
     for _ in 0..50 {
         run.pass(millis(1)).unwrap();
@@ -89,7 +90,11 @@ fn a_small_request_that_joins_excuses_no_large_copy_that_has_not() {
     {
         let id = IdempotencyKey { id: id.into(), fingerprint: 1, memo: Default::default() };
         let steps = vec![set(&key, None, Blob::new(&vec![0; length]))];
-        run.cluster.request_of(0, worker, Request::Write { steps, idempotency_key: Some(id) });
+        run.cluster.request_of(
+            0,
+            worker,
+            Request::Write { steps: steps.into(), idempotency_key: Some(id) },
+        );
     }
     run.pass(millis(20)).unwrap();
     // The workers now hold three large requests, and are judged as if they might hold two.
@@ -113,7 +118,7 @@ fn new_keys_do_not_stay_in_a_leaders_cache_for_as_long_as_their_history() {
     let (mut run, value) = (cluster(), Blob::new(&[7; VALUE_BYTES]));
     for _ in 0..600 {
         let steps = vec![set(&run.unused_key(GroupId(0)), None, value.clone())];
-        run.cluster.request(0, Request::Write { steps, idempotency_key: None });
+        run.cluster.request(0, Request::Write { steps: steps.into(), idempotency_key: None });
         run.pass(millis(3)).unwrap();
         let processes = run.cluster.machines.iter().filter_map(|it| it.process.as_ref());
         let threads = processes.flat_map(|process| &process.threads);

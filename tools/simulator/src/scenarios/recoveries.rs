@@ -144,7 +144,7 @@ fn holders(run: &Run, group: GroupId) -> Vec<usize> {
 pub(super) fn is_present(run: &mut Run, key: &Blob) -> bool {
     run.retry_until_final(read(std::slice::from_ref(key))).unwrap();
     let answer = run.cluster.history.calls.last().unwrap().answer();
-    matches!(answer, Some(Answer::Snapshot { outputs, .. }) if outputs[0] != Output::Nil)
+    matches!(answer, Some(Answer::Snapshot { outputs, .. }) if outputs.to_vec()[0] != Output::Nil)
 }
 
 #[test]
@@ -293,7 +293,7 @@ fn a_rebuilt_anchor_takes_the_copy_of_a_record_before_a_push_in_the_turn_of_its_
     let prepare = ToShard::Prepare {
         txn_meta: TxnMeta { attempt, first_start_ts: start_ts, anchor },
         participant,
-        steps: vec![set(&keys[1], None, "x".into())],
+        steps: [set(&keys[1], None, "x".into())].into(),
         id: None,
         far_id: None,
         tied: None,
@@ -669,7 +669,8 @@ fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_firs
         let given = keys.find(|key| Slot::of(key) >= Slot(3000)).unwrap();
         let anchored = set(&run.unused_key(anchor), None, Blob::new(&[b'x'; 200]));
         let steps = vec![anchored, set(&given, None, "x".into())];
-        run.retry_until_final(Request::Write { steps, idempotency_key: None }).unwrap();
+        run.retry_until_final(Request::Write { steps: steps.into(), idempotency_key: None })
+            .unwrap();
         split(&mut run, 2000);
 
         // The parent's log has the write, but neither its child nor the anchor has a survivor.

@@ -95,11 +95,12 @@ impl Caller {
     /// Nobody listens on any channel.
     fn answer(&mut self, run: &mut Run, request: Request) -> Answer {
         match request {
-            Request::PubSub(ops) => {
-                Answer::Snapshot { at: Timestamp(0), outputs: vec![Output::Integer(0); ops.len()] }
-            }
+            Request::PubSub(ops) => Answer::Snapshot {
+                at: Timestamp(0),
+                outputs: vec![Output::Integer(0); ops.len()].into(),
+            },
             Request::ScriptTime { .. } => {
-                Answer::Snapshot { at: Timestamp(0), outputs: Vec::new() }
+                Answer::Snapshot { at: Timestamp(0), outputs: Default::default() }
             }
             Request::Publishing(ops, request) => {
                 let answer = self.answer(run, *request);
@@ -153,10 +154,10 @@ fn keys_on<const N: usize>(run: &mut Run, shards: [u16; N]) -> [String; N] {
     shards.map(|shard| String::from_utf8_lossy(&run.unused_key(GroupId(shard))).into())
 }
 
-fn steps_of(request: &Request) -> &[Step] {
+fn steps_of(request: &Request) -> Vec<Step> {
     match request {
-        Request::Read(steps) | Request::Write { steps, .. } => steps,
-        _ => &[],
+        Request::Read(steps) | Request::Write { steps, .. } => steps.to_vec(),
+        _ => Vec::new(),
     }
 }
 

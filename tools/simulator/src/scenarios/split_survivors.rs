@@ -62,7 +62,7 @@ fn a_second_recovery_does_not_accuse_a_trade_that_a_child_kept_and_its_parent_lo
     run.cluster.network.isolated_replicas.push((survivor, PARENT));
     let keys = [key_for_child(&mut run), run.unused_key(GroupId(1))];
     let steps = vec![set(&keys[0], None, Blob::new(&[b'x'; 200])), set(&keys[1], None, "x".into())];
-    run.retry_until_final(Request::Write { steps, idempotency_key: None }).unwrap();
+    run.retry_until_final(Request::Write { steps: steps.into(), idempotency_key: None }).unwrap();
     begin_split(&mut run);
     wait_until(&mut run, "the child serves", |run| has_split(run, CHILD));
     run.pass(seconds(1)).unwrap();

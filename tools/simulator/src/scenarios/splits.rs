@@ -37,7 +37,7 @@ impl Run {
     fn write_steps(&mut self, steps: Vec<Step>, id: Option<Blob>) {
         let idempotency_key =
             id.map(|id| IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
-        self.retry_until_final(Request::Write { steps, idempotency_key }).unwrap();
+        self.retry_until_final(Request::Write { steps: steps.into(), idempotency_key }).unwrap();
     }
 
     /// Keeps all maps from a node that leads a shard and has no replica of shard 0, and returns that node.
@@ -68,7 +68,8 @@ impl Run {
     }
 
     fn read_through(&mut self, machine: usize, key: &Blob) -> usize {
-        self.cluster.request(machine, Request::Read(vec![answered(key, Op::Get { field: None })]))
+        self.cluster
+            .request(machine, Request::Read([answered(key, Op::Get { field: None })].into()))
     }
 
     /// Sets the keys to "new", and another to a value so large that its shard is the anchor.
@@ -165,7 +166,8 @@ fn a_read_from_a_node_that_has_not_heard_of_the_split_finds_the_childs_value() {
     assert_eq!(run.cluster.history.owners.now(&key), GroupId(SHARDS));
     let steps = vec![set(&key, None, "new".into())];
     let (insider, _) = run.cluster.leaders()[&GroupId(0)];
-    let write = run.cluster.request(insider, Request::Write { steps, idempotency_key: None });
+    let write =
+        run.cluster.request(insider, Request::Write { steps: steps.into(), idempotency_key: None });
     run.await_answer(write).unwrap();
     let read = run.read_through(outsider, &key);
     run.pass(millis(200)).unwrap();
@@ -301,7 +303,7 @@ fn a_read_that_waits_for_its_reservation_at_the_cut_finds_its_key_in_the_child()
         let reserve =
             Op::Reserve(Box::new(Reservation { field: None, claimant, lease_millis: 500 }));
         let steps = vec![step(&busy, reserve), answered(key, Op::Get { field: None })];
-        run.cluster.request_of(outsider, 0, Request::Read(steps))
+        run.cluster.request_of(outsider, 0, Request::Read(steps.into()))
     });
     run.split_in_the_middle();
     run.pass(millis(1200)).unwrap();
@@ -350,7 +352,7 @@ fn a_sole_survivor_that_was_cut_off_during_a_split_keeps_what_it_had_before() {
 
         run.cluster.network.cuts.clear();
         recover_from_the_loss(&mut run);
-        run.retry_until_final(Request::Read(vec![answered(&key, Op::Get { field: None })]))
+        run.retry_until_final(Request::Read([answered(&key, Op::Get { field: None })].into()))
             .unwrap();
         let answer = run.cluster.history.calls.last().unwrap().answer();
         let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
@@ -439,7 +441,7 @@ fn crowd_one_shard(nodes: usize, length: u32) -> (Vec<Blob>, SlotMap) {
     for _ in 0..length {
         for key in &keys {
             let steps = vec![answered(key, Op::Get { field: None })];
-            run.cluster.request(0, Request::Read(steps));
+            run.cluster.request(0, Request::Read(steps.into()));
         }
         run.pass(millis(1)).unwrap();
     }
@@ -474,8 +476,9 @@ fn a_batch_is_acknowledged_although_its_coordinator_hears_late_of_the_child_that
     let (key, anchor) = (upper_names("key").next().unwrap(), run.unused_key(anchor));
     let steps = vec![set(&key, None, "new".into()), set(&anchor, None, Blob::new(&[b'x'; 400]))];
     run.split_in_the_middle();
-    let batch =
-        run.cluster.request(outsider, Request::MergedWrite { steps, ties: Ties::default() });
+    let batch = run
+        .cluster
+        .request(outsider, Request::MergedWrite { steps: steps.into(), ties: Ties::default() });
     let intents_of_child =
         |run: &Run| run.cluster.leaders().get(&GroupId(SHARDS)).map(|it| it.1.open_intents);
     run.pass_until(millis(1200), |run| intents_of_child(run) == Some(1)).unwrap();

@@ -209,7 +209,10 @@ fn disks_that_have_no_clock_serve_no_part_of_the_one_transaction_between_them() 
 
 fn expect_no_part(answer: Option<Answer>) {
     if let Some(Answer::Snapshot { outputs, .. }) = answer {
-        assert!(outputs.iter().all(|it| *it == outputs[0]), "part of a transaction is served");
+        assert!(
+            outputs.iter().all(|it| Some(it) == outputs.first()),
+            "part of a transaction is served"
+        );
     }
 }
 

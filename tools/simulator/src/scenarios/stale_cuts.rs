@@ -48,7 +48,8 @@ impl Split {
         assert!(keys.iter().any(|key| Slot::of(key) >= MIDDLE));
         for key in &keys {
             let steps = vec![set(key, None, "old".into())];
-            run.retry_until_final(Request::Write { steps, idempotency_key: None }).unwrap();
+            run.retry_until_final(Request::Write { steps: steps.into(), idempotency_key: None })
+                .unwrap();
         }
         run.pass(seconds(20)).unwrap();
         last_step(&mut run);
@@ -124,7 +125,11 @@ fn count_discarded_cuts() -> usize {
         let other = run.unused_key(GroupId(1));
         let steps =
             vec![set(&anchored, None, Blob::new(&[b'x'; 200])), set(&other, None, "x".into())];
-        run.cluster.request_of(leader, 0, Request::Write { steps, idempotency_key: None });
+        run.cluster.request_of(
+            leader,
+            0,
+            Request::Write { steps: steps.into(), idempotency_key: None },
+        );
 
         let deadline = run.cluster.now + seconds(5);
         while split.leader().is_none_or(|it| it == leader) {
@@ -181,7 +186,7 @@ fn split_over_an_intent() -> (Split, Blob) {
         let steps =
             vec![set(&anchored, None, Blob::new(&[b'x'; 200])), set(&carried, None, "x".into())];
         block(run, &[Kind::Resolve, Kind::Status]);
-        let trade = Request::Write { steps, idempotency_key: None };
+        let trade = Request::Write { steps: steps.into(), idempotency_key: None };
         let call = run.cluster.request_of(leaders[&anchor].0, 0, trade);
         run.await_answer(call).unwrap();
     });

@@ -29,7 +29,7 @@ fn status_under_writes(run: &mut Run) -> Status {
     for _ in 0..100 {
         let key = run.unused_key(SHARD);
         let steps = vec![answered(&key, Op::Add { field: None, amount: 1 })];
-        run.cluster.request(0, Request::Write { steps, idempotency_key: None });
+        run.cluster.request(0, Request::Write { steps: steps.into(), idempotency_key: None });
         run.pass(millis(50)).unwrap();
     }
     run.status()

@@ -53,7 +53,11 @@ fn a_commit_that_is_kept_for_one_participant_completes_the_intent_of_another() {
     let mut steps = vec![set(&anchored, None, Blob::new(&[b'x'; 200]))];
     steps.extend(keys.iter().map(|key| set(key, None, "x".into())));
     run.cluster.network.blocked.extend(lost.map(|machine| (machine, Kind::Resolve)));
-    let call = run.cluster.request_of(survivor, 0, Request::Write { steps, idempotency_key: None });
+    let call = run.cluster.request_of(
+        survivor,
+        0,
+        Request::Write { steps: steps.into(), idempotency_key: None },
+    );
     run.await_answer(call).unwrap();
     run.pass(millis(50)).unwrap();
     let copy = run.cluster.machines[survivor].disk.contents.clone();
@@ -101,7 +105,11 @@ fn recover_after_trim(make_participant: fn(&mut Run) -> GroupId) {
     let anchored = run.unused_key(anchor);
     let steps = vec![set(&anchored, None, Blob::new(&[b'x'; 200])), set(&key, None, "x".into())];
     run.cluster.network.blocked.push((leaders[&participant].0, Kind::Resolve));
-    let call = run.cluster.request_of(survivor, 0, Request::Write { steps, idempotency_key: None });
+    let call = run.cluster.request_of(
+        survivor,
+        0,
+        Request::Write { steps: steps.into(), idempotency_key: None },
+    );
     run.await_answer(call).unwrap();
     run.cluster.network.isolated_replicas.push((survivor, participant));
     run.cluster.network.blocked.clear();

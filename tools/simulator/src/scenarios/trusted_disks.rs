@@ -60,7 +60,7 @@ fn trust_a_disk(nodes: usize, is_old: bool, trims: bool) -> Loss {
     let key = run.unused_key(SHARD);
     let idempotency_key =
         Some(IdempotencyKey { id: key.clone(), fingerprint: 1, memo: Blob::default() });
-    let request = Request::Write { steps: vec![set(&key, None, "x".into())], idempotency_key };
+    let request = Request::Write { steps: [set(&key, None, "x".into())].into(), idempotency_key };
     let answer = run.call(witness, request).unwrap();
     assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
     [witness, trusted].into_iter().for_each(|machine| run.cluster.crash(machine));

@@ -333,7 +333,7 @@ fn a_time_that_only_one_nodes_clocks_have_leapt_past_deletes_no_key() {
     let lifetime = Lifetime::Over(drill.now() + 500);
     let edit = Box::new(WriteOp::Expire { lifetime, only: Default::default() });
     let steps = vec![step(&drill.key, Op::WriteOp { field: None, edit })];
-    drill.run.cluster.request(0, Request::Write { steps, idempotency_key: None });
+    drill.run.cluster.request(0, Request::Write { steps: steps.into(), idempotency_key: None });
     drill.pass(millis(400));
     assert!(drill.has_key());
     drill.pass(millis(300));
@@ -480,7 +480,7 @@ fn no_time_to_live_counts_from_before_a_node_was_suspended() {
     drill.run.cluster.setup.skew = seconds(6);
     drill.pass(seconds(6));
     let steps = vec![step(&drill.key, Op::ReadOp(ReadOp::Expiry))];
-    assert_eq!(drill.run.call(0, Request::Read(steps)).unwrap(), Some(Answer::Unavailable));
+    assert_eq!(drill.run.call(0, Request::Read(steps.into())).unwrap(), Some(Answer::Unavailable));
 }
 
 #[test]
@@ -664,7 +664,9 @@ impl Drill {
         let (mut calls, key) = (Vec::new(), &self.key);
         for _ in 0..100 {
             let steps = vec![step(key, Op::Guard { field: None, test: Test::Exists })];
-            for request in [Request::Write { steps, idempotency_key: None }, read(from_ref(key))] {
+            for request in
+                [Request::Write { steps: steps.into(), idempotency_key: None }, read(from_ref(key))]
+            {
                 calls.push(self.run.cluster.request(machine, request));
             }
             self.run.pass(millis(10)).unwrap();

@@ -313,7 +313,7 @@ impl Host for Recorder<'_> {
                     self.verdict = Err(Promise::PipelineOrder.broken(detail));
                 }
                 // No statement is answered from a request that only gives up reservations, or waits.
-                let only_reserves = matches!(inner, Request::Read(steps) if steps.iter().all(|it| matches!(it.op, Op::Reserve(_))));
+                let only_reserves = matches!(inner, Request::Read(steps) if steps.iter().all(|it| matches!(it.op().to_op(), Op::Reserve(_))));
                 let only_waits = matches!(inner, Request::ScriptTime { .. });
                 let exchanges = if only_reserves || only_waits { Vec::new() } else { exchanges };
                 self.started.push(Started {

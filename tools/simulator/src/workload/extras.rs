@@ -30,7 +30,7 @@ impl Workload {
             15 => self.add_float(),
             16 => {
                 let key = self.fleeting_key();
-                Request::Read(self.sample_or_slice(&key))
+                Request::Read(self.sample_or_slice(&key).into())
             }
             12 | 13 => self.swap_fields(),
             0 | 17.. => self.expire_or_see_twins(),
@@ -66,7 +66,7 @@ impl Workload {
         let looks = twins.each_ref().map(|key| answered(key, Op::Exists { field: None })).to_vec();
         let store = whole(WriteOp::Store { value, if_exists, lifetime });
         match self.rng.below(3) {
-            0 => Request::Read(looks),
+            0 => Request::Read(looks.into()),
             1 => self.write(looks),
             _ => self.write(twins.iter().map(|key| answered(key, store.clone())).collect()),
         }

@@ -45,11 +45,11 @@ impl Workload {
         Request::Read(match self.rng.below(8) {
             0 => {
                 let key = self.large_key_of("scroll");
-                vec![self.look_inside(&key, self.longest_value)]
+                [self.look_inside(&key, self.longest_value)].into()
             }
             1 | 2 => {
                 let key = self.collection();
-                self.sample_or_slice(&key)
+                self.sample_or_slice(&key).into()
             }
             _ => (0..=self.rng.below(3)).map(|_| self.large_look()).collect(),
         })

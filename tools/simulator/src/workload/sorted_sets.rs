@@ -56,7 +56,7 @@ impl Workload {
         if is_read {
             let other = self.rng.chance(0.5).then(|| self.owned("wallet"));
             steps.extend(other.map(|key| self.look_at(&key)));
-            return Request::Read(steps);
+            return Request::Read(steps.into());
         }
         if self.rng.chance(0.5) {
             steps.extend(self.draw_steps());

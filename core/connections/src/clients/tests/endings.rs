@@ -113,11 +113,12 @@ fn nothing_for(call: Call) -> Response {
             return nothing_for(Call::Request(*request));
         }
         Call::Request(Request::Read(steps)) => {
-            Answer::Snapshot { at: Timestamp(1), outputs: nils(&steps) }
+            Answer::Snapshot { at: Timestamp(1), outputs: nils(&steps.to_vec()).into() }
         }
-        Call::Request(Request::Write { steps, .. }) => {
-            Answer::Final(Outcome::Committed { outputs: nils(&steps), memo: Default::default() })
-        }
+        Call::Request(Request::Write { steps, .. }) => Answer::Final(Outcome::Committed {
+            outputs: nils(&steps.to_vec()).into(),
+            memo: Default::default(),
+        }),
         other => panic!("{other:?}"),
     })
 }

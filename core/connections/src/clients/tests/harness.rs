@@ -152,7 +152,7 @@ impl Node {
                     panic!("{call:?}")
                 };
                 let outputs = vec![Output::String("v".into()); steps.len()];
-                let answer = Answer::Snapshot { at: Timestamp(1), outputs };
+                let answer = Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() };
                 self.clients.respond(ticket, Response::Answer(answer));
             }
             self.clients.flush(Instant(0));

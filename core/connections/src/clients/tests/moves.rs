@@ -17,7 +17,10 @@ const CLOCK: Timestamp = Timestamp(7);
 
 fn answer(node: &mut Node, ticket: Ticket, value: &str) {
     let outputs = vec![Output::String(value.into())];
-    node.clients.respond(ticket, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
+    node.clients.respond(
+        ticket,
+        Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() }),
+    );
 }
 
 /// Takes the first connection of worker 0 out of its table.

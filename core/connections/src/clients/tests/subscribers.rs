@@ -57,7 +57,7 @@ fn a_subscriber_that_is_closed_first_gets_the_replies_to_its_writes_and_no_furth
     let late = [PubSubOp::Publish(topic, "late".into())];
     assert_eq!(node.clients.load.serve(&late), Some(vec![Output::Integer(0)]));
     let outcome =
-        Outcome::Committed { outputs: vec![Output::Integer(77)], memo: Default::default() };
+        Outcome::Committed { outputs: [Output::Integer(77)].into(), memo: Default::default() };
     node.clients.respond(ticket, Response::Answer(Answer::Final(outcome)));
     node.turn(now);
     assert!(client.replies().ends_with(":77\r\n") && client.is_finished(), "{}", client.replies());

@@ -37,13 +37,16 @@ impl Node {
                 let answer = match request {
                     Request::Read(steps) | Request::MergedRead(steps) => {
                         let outputs = vec![value.clone(); steps.len()];
-                        Answer::Snapshot { at: Timestamp(1), outputs }
+                        Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() }
                     }
                     Request::Write { steps, .. } | Request::MergedWrite { steps, .. } => {
                         written += steps.len();
                         let outputs =
-                            vec![value.clone(); steps.iter().filter(|it| it.answered).count()];
-                        Answer::Final(Outcome::Committed { outputs, memo: Default::default() })
+                            vec![value.clone(); steps.iter().filter(|it| it.answered()).count()];
+                        Answer::Final(Outcome::Committed {
+                            outputs: outputs.into(),
+                            memo: Default::default(),
+                        })
                     }
                     other => panic!("{other:?}"),
                 };
@@ -92,7 +95,7 @@ fn replies_that_outgrow_the_memory_wait_on_the_disk_and_nobody_is_closed() {
         client.peer.end_input();
         let ticket = node.await_call(Instant(0));
         let outputs = vec![Output::String("v".repeat(7 << 20)[..].into())];
-        let outcome = Outcome::Committed { outputs, memo: Default::default() };
+        let outcome = Outcome::Committed { outputs: outputs.into(), memo: Default::default() };
         node.clients.respond(ticket, Response::Answer(Answer::Final(outcome)));
         while node.clients.buffered + node.clients.load.spooler.unwritten_bytes() > 4 << 20
             || node.clients.is_busy()
@@ -117,7 +120,8 @@ fn joined_copies_are_refused_once_their_answers_fill_the_memory_but_the_first_is
         if others > 0 {
             node.clients.note_joined(ticket);
         }
-        let outcome = Outcome::Committed { outputs: outputs.clone(), memo: Default::default() };
+        let outcome =
+            Outcome::Committed { outputs: outputs.clone().into(), memo: Default::default() };
         node.clients.respond(ticket, Response::Answer(Answer::Final(outcome)));
         assert!(node.clients.buffered + node.clients.load.spooler.unwritten_bytes() < 2 << 20);
     }

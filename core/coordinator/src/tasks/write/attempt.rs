@@ -3,7 +3,7 @@
 use tallyport_model::{
     Clock, Instant, TimeLeft, Timestamp,
     protocol::{Decide, ToShard, TxnMeta},
-    step::{Claimant, Lifetimes},
+    step::{Claimant, Lifetimes, Output},
 };
 
 use super::{Phase, Write, earlier, lock_order};
@@ -78,8 +78,15 @@ impl Write {
                     if self.receipt == Some(index) { (id, None) } else { (None, id) };
                 let (participant, time_left) = (batch.slot, deadline.time_left(now));
                 let tied = self.batch.as_mut().and_then(|it| it.prepare(batch.shard, &steps));
-                let message =
-                    ToShard::Prepare { txn_meta, participant, steps, id, far_id, tied, time_left };
+                let message = ToShard::Prepare {
+                    txn_meta,
+                    participant,
+                    steps: steps.into(),
+                    id,
+                    far_id,
+                    tied,
+                    time_left,
+                };
                 batch.sent = context.send(batch.shard, message, now);
             }
         }
@@ -92,11 +99,11 @@ impl Write {
         let receipt = self.receipt.filter(|&index| index != self.anchor);
         Box::new(Decide {
             txn_meta,
-            steps: Vec::new(),
+            steps: Default::default(),
             idempotency_key: self.idempotency_key.clone(),
             receipt_at: receipt.map(|index| self.shard_batches.batches[index].slot),
             participants: self.participants().map(|batch| batch.slot).collect(),
-            outputs: self.shard_batches.merge().collect(),
+            outputs: self.shard_batches.merge().map(|it| it.unwrap_or(Output::Gap)).collect(),
             above,
             lifetimes: self.lifetimes,
             time_left: TimeLeft::default(),

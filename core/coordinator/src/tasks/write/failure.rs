@@ -172,10 +172,12 @@ impl Write {
             false => outputs.iter().all(|it| *it == Output::Nil),
         };
         match answer {
-            Answer::Snapshot { outputs, .. } if stands(&outputs) => self.fail(failure, context),
+            Answer::Snapshot { outputs, .. } if stands(&outputs.to_vec()) => {
+                self.fail(failure, context)
+            }
             Answer::Snapshot { outputs, .. } => {
                 let checks = self.version_checks(error);
-                let mut results = checks.iter().filter(|step| step.answered).zip(outputs);
+                let mut results = checks.iter().filter(|step| step.answered).zip(outputs.to_vec());
                 match results.find(|(_, output)| *output == Output::Failed(Reason::Watch)) {
                     Some((&Step { position, .. }, _)) => {
                         self.abort(StepError { reason: Reason::Watch, position }, context)

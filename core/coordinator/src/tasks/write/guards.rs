@@ -55,7 +55,15 @@ impl Write {
                 let time_left = TimeLeft::default();
                 context.send(
                     batch.shard,
-                    ToShard::Read { request_id, at, pass, large, confirmation, steps, time_left },
+                    ToShard::Read {
+                        request_id,
+                        at,
+                        pass,
+                        large,
+                        confirmation,
+                        steps: steps.into(),
+                        time_left,
+                    },
                     now,
                 );
             }

@@ -4,7 +4,7 @@ use tallyport_model::{
     Clock, GroupId,
     protocol::{ReadResult, Refusal, ToCoordinator, WriteResult},
     request::max_reply_bytes,
-    step::{Output, Reason, Step, StepError},
+    step::{Reason, Step, StepError},
 };
 
 use super::{Phase, Write, lock_order};
@@ -51,7 +51,7 @@ impl Write {
                 },
                 _,
             ) => {
-                return self.receive_guard_check(index, &outputs, context, clock.now());
+                return self.receive_guard_check(index, &outputs.to_vec(), context, clock.now());
             }
             // Notices about locks, which do not answer the Prepare or the Decide.
             (ToCoordinator::Waiting { .. }, Phase::Preparing { .. }) if is_unanswered => {
@@ -99,8 +99,8 @@ impl Write {
                     Ok(WriteResult { at, outputs }) => {
                         // mutant: above_participants
                         *above = at.max(*above);
-                        self.reply_bytes += outputs.iter().map(Output::size).sum::<usize>();
-                        batch.outputs = Some(outputs);
+                        self.reply_bytes += outputs.size();
+                        batch.outputs = Some(outputs.to_vec());
                         self.edited_bytes += edited_bytes as usize;
                         self.lifetimes.merge(lifetimes);
                         // mutant: reply_total
@@ -150,15 +150,16 @@ impl Write {
                             context.routes.note_large_commit(clock.now() - sent.at, clock.now());
                         }
                         if let Some(batch) = &mut self.batch {
-                            batch.note_committed(outputs);
+                            batch.note_committed(outputs.to_vec());
                             return None;
                         }
                         // mutant: await_receipt
                         let awaited = |&it: &usize| it != self.anchor && !self.is_receipt_logged;
                         let Some(receipt) = self.receipt.filter(awaited) else {
-                            return Some(self.committed(outputs));
+                            return Some(self.committed(outputs.to_vec()));
                         };
-                        self.phase = Phase::Committed { attempt, outputs, receipt };
+                        self.phase =
+                            Phase::Committed { attempt, outputs: outputs.to_vec(), receipt };
                         let batch = &mut self.shard_batches.batches[receipt];
                         batch.sent = context.expect_more(batch.shard, batch.sent, clock.now());
                         return Some(Progress::Committed);

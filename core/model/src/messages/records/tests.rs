@@ -61,7 +61,7 @@ fn requests() -> Vec<ToShard> {
         ToShard::Decide(Box::new(protocol::Decide {
             txn_meta,
             steps: steps(),
-            outputs: vec![None, Some(Output::Nil)],
+            outputs: [Output::Gap, Output::Nil].into(),
             idempotency_key: Some(IdempotencyKey {
                 id: "id".into(),
                 fingerprint: 21,

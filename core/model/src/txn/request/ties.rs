@@ -1,6 +1,6 @@
 //! Which keys of a batch must share a fate, however its steps come to be divided among shards.
 
-use std::collections::BTreeSet;
+use std::{borrow::Borrow, collections::BTreeSet};
 
 use crate::{Blob, GroupId, HashMap};
 
@@ -11,14 +11,14 @@ pub struct Ties(Vec<Vec<Blob>>);
 
 impl Ties {
     /// Takes the keys of each command that must take effect wholly or not at all.
-    pub fn of<'a>(
-        commands: impl IntoIterator<Item = impl IntoIterator<Item = &'a Blob, IntoIter: Clone>>,
+    pub fn of<'a, Key: Borrow<[u8]> + ?Sized + 'a>(
+        commands: impl IntoIterator<Item = impl IntoIterator<Item = &'a Key, IntoIter: Clone>>,
     ) -> Ties {
         let commands = commands.into_iter().map(IntoIterator::into_iter).filter(|keys| {
             let mut keys = keys.clone();
-            keys.next().is_some_and(|first| keys.any(|key| key != first))
+            keys.next().is_some_and(|first| keys.any(|key| key.borrow() != first.borrow()))
         });
-        Ties(commands.map(|keys| keys.cloned().collect()).collect())
+        Ties(commands.map(|keys| keys.map(|key| Blob::new(key.borrow())).collect()).collect())
     }
 
     /// The keys of each command that has several.

@@ -320,6 +320,12 @@ macro_rules! readers {
                 self.iter().map(OutputRef::size).sum()
             }
 
+            /// Whether some step has failed for this reason.
+            #[inline]
+            pub fn has_failed(&self, reason: Reason) -> bool {
+                self.iter().any(|output| matches!(output, OutputRef::Failed(it) if it == reason))
+            }
+
             /// The outputs as owned values, for tests and rare paths.
             pub fn to_vec(&self) -> Vec<Output> {
                 self.iter().map(OutputRef::to_output).collect()
@@ -434,6 +440,18 @@ impl From<Vec<Output>> for Outputs {
 impl<const N: usize> From<[Output; N]> for Outputs {
     fn from(outputs: [Output; N]) -> Outputs {
         Outputs::from(&outputs[..])
+    }
+}
+
+impl PartialEq<Vec<Output>> for Outputs {
+    fn eq(&self, others: &Vec<Output>) -> bool {
+        self.iter().eq(others.iter().map(Output::view))
+    }
+}
+
+impl<const N: usize> PartialEq<[Output; N]> for Outputs {
+    fn eq(&self, others: &[Output; N]) -> bool {
+        self.iter().eq(others.iter().map(Output::view))
     }
 }
 

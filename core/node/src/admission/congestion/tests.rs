@@ -66,7 +66,7 @@ impl Rig {
 }
 
 fn read() -> Request {
-    Request::Read(Vec::new())
+    Request::Read(Default::default())
 }
 
 #[test]

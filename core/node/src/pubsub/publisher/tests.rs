@@ -151,7 +151,7 @@ fn every_node_is_told_that_it_has_missed_the_messages_of_a_transaction_in_doubt(
         let Harness { publisher, router } = &mut harness;
         let (served, topic) =
             (publisher.id.number, Topic { namespace: Namespace::Channel, name: "news".into() });
-        let write = Box::new(Request::Write { steps: Vec::new(), idempotency_key: None });
+        let write = Box::new(Request::Write { steps: Default::default(), idempotency_key: None });
         let request = Request::Publishing(vec![PubSubOp::Publish(topic, "sold".into())], write);
         publisher.submit(Ticket(2), request, router.now(), router);
         publisher.answer(Ticket(2), answer, router);
@@ -180,7 +180,7 @@ fn a_last_round_is_sent_only_if_no_message_can_be_lost() {
             position: 0,
             answered: true,
         };
-        let write = Box::new(Request::Write { steps: vec![step], idempotency_key: None });
+        let write = Box::new(Request::Write { steps: [step].into(), idempotency_key: None });
         let request = Request::Publishing(vec![PubSubOp::Publish(topic, "sold".into())], write);
         publisher.submit(Ticket(2), request, router.now(), router);
         publisher.stop();

@@ -12,8 +12,8 @@ use tallyport_model::{
     pubsub::{Namespace, PubSubOp, Topic},
     request::{Answer, Request},
     step::{
-        Expansion, Op, Output, ReadOp, Reason, Script, ScriptEnd, ScriptOp, Step, TryStep, Writes,
-        weigh,
+        Expansion, Op, Output, Outputs, ReadOp, Reason, Script, ScriptEnd, ScriptOp, Step, TryStep,
+        Writes, weigh,
     },
 };
 
@@ -247,7 +247,7 @@ impl Calls<'_, '_> {
             self.work += a.size() * b.size() / 2;
         }
         if self.work as u64 <= call.work_left {
-            reply_format.reply(&outputs, replies);
+            reply_format.reply(Outputs::from(outputs).view(), replies);
         }
         Ok(())
     }
@@ -357,12 +357,13 @@ impl Calls<'_, '_> {
 
     fn answer(&mut self, question: Request) -> Result<Answer> {
         match question {
-            Request::Read(mut steps) => {
+            Request::Read(steps) => {
                 // The others rehearse earlier writes, which have been tried already.
+                let mut steps = steps.to_vec();
                 steps.retain(|step| step.answered);
                 steps.iter_mut().for_each(|step| step.position = self.position);
                 let outputs = self.take(steps, false, |_| None)?.unwrap_or_default();
-                Ok(Answer::Snapshot { at: Timestamp(0), outputs })
+                Ok(Answer::Snapshot { at: Timestamp(0), outputs: outputs.into() })
             }
             Request::KeyScan(scope) => {
                 if let Some(found) = scan_ahead::find(scope, self.surroundings.key_scans) {

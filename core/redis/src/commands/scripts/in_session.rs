@@ -194,5 +194,5 @@ fn end_with(op: ScriptOp, script: &Script, plan: &mut Plan) -> Result<ReplyForma
     let id = plan.scripts()?.setting.id.clone();
     let used = script.keys.first().or(plan.steps.last().map(|step| &step.key));
     let key: Blob = id.or(used.cloned()).unwrap_or_default();
-    plan.ask(&key, op.into()).map(|()| ReplyFormat::Value)
+    plan.ask(&key, Op::from(op)).map(|()| ReplyFormat::Value)
 }

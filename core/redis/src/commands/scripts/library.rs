@@ -166,12 +166,13 @@ impl Library<'_> {
         let request = match new {
             None => Request::Peek { id },
             Some(text) => Request::Write {
-                steps: vec![Step {
+                steps: [Step {
                     key: id.clone(),
                     op: ScriptOp::Stop(text).into(),
                     position: 0,
                     answered: false,
-                }],
+                }]
+                .into(),
                 idempotency_key: Some(IdempotencyKey { id, fingerprint: 0, memo: Blob::default() }),
             },
         };

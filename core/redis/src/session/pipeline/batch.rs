@@ -30,7 +30,7 @@ use std::{
 use tallyport_model::{
     Blob, HashMap, Instant, SlotMap, Threshold, coverage,
     request::{Answer, Outcome, Request, Ties},
-    step::{Op, Output, Reason, Step},
+    step::{Op, Outputs, Reason, StepRef, Steps, StepsRef, Traits},
 };
 
 use super::{
@@ -116,8 +116,9 @@ impl Default for Batching {
 }
 
 /// A `WATCH` would not notice a write that came before it in the same transaction.
-pub fn must_go_alone(steps: &[Step]) -> bool {
-    steps.iter().any(|step| matches!(step.op, Op::Watch { .. }))
+pub fn must_go_alone(steps: StepsRef) -> bool {
+    steps.has(Traits::WATCH)
+        && steps.iter().any(|it| matches!(it.rare_op(), Some(Op::Watch { .. })))
 }
 
 impl Pipeline {
@@ -166,17 +167,17 @@ impl Pipeline {
             return None;
         }
         let writes = batch().filter(|entry| entry.is_write());
-        let ties = Ties::of(writes.map(|entry| entry.steps().iter().map(|step| &step.key)));
+        let ties = Ties::of(writes.map(|entry| entry.steps().iter().map(StepRef::key)));
         let tied = ties.tied_keys(|key| self.batching.slots.owner_of_key(key));
-        steps().any(|step| !tied.contains(&step.key)).then_some(ties)
+        steps().any(|step| !tied.contains(step.key())).then_some(ties)
     }
 
     fn ties_keys(&self, entry: &Entry) -> bool {
         entry.is_write() && entry.steps().len() > 1 && self.spans_shards(entry.steps().iter())
     }
 
-    fn spans_shards<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> bool {
-        let mut shards = steps.map(|step| self.batching.slots.owner_of_key(&step.key));
+    fn spans_shards<'a>(&self, steps: impl Iterator<Item = StepRef<'a>>) -> bool {
+        let mut shards = steps.map(|step| self.batching.slots.owner(step.slot()));
         shards.next().is_some_and(|first| shards.any(|shard| shard != first))
     }
 
@@ -187,11 +188,11 @@ impl Pipeline {
         // For each key, the length of the shortest batch that ties it.
         let mut tied_from = HashMap::default();
         for (entry, length) in batch().filter(|(entry, _)| self.ties_keys(entry)) {
-            entry.steps().iter().for_each(|it| _ = tied_from.entry(&it.key).or_insert(length));
+            entry.steps().iter().for_each(|it| _ = tied_from.entry(it.key()).or_insert(length));
         }
         // For each write, the lengths at which it would be torn.
         let tears = batch().filter(|(entry, _)| entry.is_write()).map(|(entry, length)| {
-            let from = |step: &Step| tied_from.get(&step.key).copied().unwrap_or(usize::MAX);
+            let from = |step: StepRef| tied_from.get(step.key()).copied().unwrap_or(usize::MAX);
             let lengths = || entry.steps().iter().map(from);
             lengths().min().unwrap_or(0).max(length)..lengths().max().unwrap_or(0)
         });
@@ -229,14 +230,14 @@ impl Pipeline {
         let count = self.next_batch_len(is_write);
         (self.batching.in_flight, self.batching.is_write) = (count, is_write);
         if count == 1 {
-            self.batching.lone_key = self.entry(first).first_key().cloned();
+            self.batching.lone_key = self.entry(first).first_key().map(Blob::new);
             return Some(self.start_alone(first, client));
         }
         self.note_start(first, client);
         (0..count).for_each(|place| self.update_time(self.plain[place]));
         let commands = || self.plain_entries().take(count).map(Entry::steps);
-        let mut steps = Vec::with_capacity(commands().map(<[Step]>::len).sum());
-        commands().for_each(|own| steps.extend_from_slice(own));
+        let mut steps = Steps::with_capacity(commands().map(|own| own.as_bytes().len()).sum());
+        commands().for_each(|own| steps.append(own));
         Some(if is_write {
             Request::Write { steps, idempotency_key: None }
         } else {
@@ -330,7 +331,9 @@ impl Pipeline {
     /// Whether a command must be kept out of batches, or had better be.
     fn goes_alone(&self, entry: &Entry) -> bool {
         entry.must_go_alone
-            || entry.first_key().is_some_and(|key| self.batching.failing_keys.contains(key))
+            || entry
+                .first_key()
+                .is_some_and(|key| self.batching.failing_keys.iter().any(|it| **it == *key))
     }
 
     /// Learns from the replies to commands that succeeded. An error is short however large the
@@ -389,7 +392,7 @@ impl Pipeline {
         let Batching { slots, span_width, .. } = &self.batching;
         let (mut last, mut rounds, mut at_home, mut spanning) = (None, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(most).zip(1..) {
-            let shard = entry.first_key().map(|key| slots.owner_of_key(key)).or(last);
+            let shard = entry.steps().first().map(|step| slots.owner(step.slot())).or(last);
             rounds += usize::from(std::mem::replace(&mut last, shard) != shard);
             if entry.blockers > 0
                 || self.goes_alone(entry)
@@ -415,7 +418,7 @@ impl Pipeline {
         count: usize,
         response: &Response,
     ) -> bool {
-        let is_lost = |step: &Step| matches!(response, Response::Answer(Answer::Outages(it)) if it.include(&step.key));
+        let is_lost = |step: StepRef| matches!(response, Response::Answer(Answer::Outages(it)) if it.include(step.key()));
         let batch: Vec<Sequence> = self.plain.drain(..count).collect();
         let (refused, survivors): (Vec<_>, Vec<_>) =
             batch.into_iter().partition(|&it| self.entry(it).steps().iter().any(is_lost));
@@ -440,7 +443,7 @@ impl Pipeline {
         let mut has_any = false;
         for place in 0..count {
             let entry = self.entry(self.plain[place]);
-            if entry.steps().iter().any(|step| outages.may_include(&step.key)) {
+            if entry.steps().iter().any(|step| outages.may_include(step.key())) {
                 coverage::reached("a read for a silent shard leaves its overloaded batch");
                 (entry.must_go_alone, has_any) = (true, true);
             }
@@ -473,8 +476,8 @@ impl Pipeline {
     /// Gives each command its own part of the answer, and returns the size of their replies.
     fn answer_batch(&mut self, client: &mut Client, count: usize, mut answer: Answer) -> usize {
         let expected: usize = self.plain_entries().take(count).map(Entry::outputs).sum();
-        let mut outputs =
-            outputs_of(&mut answer).map(std::mem::take).unwrap_or_default().into_iter();
+        let outputs = outputs_of(&mut answer).map(std::mem::take).unwrap_or_default();
+        let mut outputs = outputs.view();
         // Outputs come from another node, so they are counted before they are dealt.
         if outputs_of(&mut answer).is_some() && outputs.len() != expected {
             answer = Answer::Unknown;
@@ -487,7 +490,7 @@ impl Pipeline {
                 _ => answer.clone(),
             };
             if let Some(own) = outputs_of(&mut own) {
-                own.extend(outputs.by_ref().take(entry.outputs()));
+                own.append(outputs.take_first(entry.outputs()));
             }
             self.answer_next(client, Response::Answer(own))
         };
@@ -503,12 +506,12 @@ impl Pipeline {
 }
 
 impl Entry {
-    fn steps(&self) -> &[Step] {
+    fn steps(&self) -> StepsRef<'_> {
         id_and_steps(self.request.as_ref().expect("it has not gone alone")).1
     }
 
-    fn first_key(&self) -> Option<&Blob> {
-        self.steps().first().map(|step| &step.key)
+    fn first_key(&self) -> Option<&[u8]> {
+        self.steps().first().map(StepRef::key)
     }
 
     fn is_write(&self) -> bool {
@@ -516,7 +519,7 @@ impl Entry {
     }
 
     fn outputs(&self) -> usize {
-        self.steps().iter().filter(|step| step.answered).count()
+        self.steps().answered()
     }
 
     fn comparisons(&self) -> usize {
@@ -532,7 +535,7 @@ impl Entry {
     }
 }
 
-fn outputs_of(answer: &mut Answer) -> Option<&mut Vec<Output>> {
+fn outputs_of(answer: &mut Answer) -> Option<&mut Outputs> {
     match answer {
         Answer::Snapshot { outputs, .. } | Answer::Final(Outcome::Committed { outputs, .. }) => {
             Some(outputs)
@@ -543,9 +546,7 @@ fn outputs_of(answer: &mut Answer) -> Option<&mut Vec<Output>> {
 
 pub fn has_succeeded(response: &Response) -> bool {
     match response {
-        Response::Answer(Answer::Snapshot { outputs, .. }) => {
-            !outputs.contains(&Output::Failed(Reason::TooLarge))
-        }
+        Response::Answer(Answer::Snapshot { outputs, .. }) => !outputs.has_failed(Reason::TooLarge),
         other => matches!(other, Response::Answer(Answer::Final(Outcome::Committed { .. }))),
     }
 }

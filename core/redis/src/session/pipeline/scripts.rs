@@ -70,7 +70,7 @@ impl Pipeline {
             next = read_modify_write.resume(Response::Moment(moment));
         }
         let no_outputs =
-            Response::Answer(Answer::Snapshot { at: Timestamp(0), outputs: Vec::new() });
+            Response::Answer(Answer::Snapshot { at: Timestamp(0), outputs: Default::default() });
         let (awaited, response) = match next {
             Ok(Next::Ask(_, it))
                 if client.block_allowance.is_some_and(|most| it.has_outgrown(most)) =>

@@ -5,11 +5,7 @@
 //! one for each load, let it. They change nothing, so no answer can depend on them.
 
 use smallvec::SmallVec;
-use tallyport_model::{
-    prefetch,
-    protocol::ToShard,
-    step::{Op, Step},
-};
+use tallyport_model::{prefetch, protocol::ToShard, step::OpRef};
 
 use super::{Cache, index::NameHash};
 use crate::{Leader, ids::KeyId, mvcc::fields::Fields, row_keys::Space, txn::intents::Intent};
@@ -46,7 +42,7 @@ impl<'a> Prefetch<'a> {
             _ => None,
         };
         id.into_iter().for_each(|id| leader.cache.receipts.prefetch(NameHash::of(id)));
-        let steps: &[Step] = match message {
+        let steps = match message {
             ToShard::Prepare { steps, .. }
             | ToShard::Read { steps, .. }
             | ToShard::ReadBatch { steps, .. } => steps,
@@ -67,9 +63,15 @@ impl<'a> Prefetch<'a> {
             }
             _ => return,
         };
-        for run in steps[..steps.len().min(MOST_KEYS)].chunk_by(|a, b| a.key == b.key) {
-            let Step { key, op, .. } = &run[0];
-            self.add_key(leader, key, op.field().is_some() || matches!(op, Op::Fields));
+        let mut last = None;
+        for step in steps.iter().take(MOST_KEYS) {
+            if last.replace(step).is_none_or(|last| !last.has_key_of(step)) {
+                self.add_key(
+                    leader,
+                    step.key(),
+                    step.field().is_some() || step.op() == OpRef::Fields,
+                );
+            }
         }
     }
 

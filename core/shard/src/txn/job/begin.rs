@@ -63,7 +63,7 @@ impl Leader {
         let idempotency_key =
             decide.idempotency_key.as_ref().filter(|_| decide.receipt_at.is_none());
         let id = idempotency_key.map(|idempotency_key| &idempotency_key.id);
-        let plan = self.plan_unless_busy(Owner { priority, attempt }, steps, id);
+        let plan = self.plan_unless_busy(Owner { priority, attempt }, steps.to_vec(), id);
         self.begin(requester, attempt, priority, Task::Decide(decide), plan, clock);
     }
 

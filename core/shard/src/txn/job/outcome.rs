@@ -61,8 +61,10 @@ impl Leader {
                     txn_context!(self),
                 );
                 self.entry_size().count_reply(evaluation.outputs.size(), &mut self.outbox);
-                let done =
-                    WriteResult { at: clock.reading(), outputs: evaluation.outputs.into_reply() };
+                let done = WriteResult {
+                    at: clock.reading(),
+                    outputs: evaluation.outputs.into_reply().into(),
+                };
                 ToCoordinator::Prepared {
                     attempt,
                     result: Ok(done),
@@ -129,8 +131,10 @@ impl Leader {
         clock: &mut Clock,
     ) -> Result<WriteResult, Refusal> {
         let mut own = std::mem::take(&mut evaluation.outputs).into_reply().into_iter();
-        let gaps = std::mem::take(&mut decide.outputs).into_iter();
-        let mut outputs: Vec<_> = gaps.filter_map(|known| known.or_else(|| own.next())).collect();
+        let gaps = std::mem::take(&mut decide.outputs).to_vec().into_iter();
+        let mut outputs: Vec<_> = gaps
+            .filter_map(|known| if known == Output::Gap { own.next() } else { Some(known) })
+            .collect();
         let Some(delegated) = self.delegated_sums.evaluate(&mut outputs) else {
             coverage::reached("an anchor does not know a delegation's sum");
             return Err(self.record_refusal(&decide, plan, Refusal::Wounded, clock));
@@ -168,8 +172,10 @@ impl Leader {
                 memo: idempotency_key.memo,
             }),
             (Some(idempotency_key), None) => {
-                let outcome =
-                    Outcome::Committed { outputs: outputs.clone(), memo: idempotency_key.memo };
+                let outcome = Outcome::Committed {
+                    outputs: outputs.clone().into(),
+                    memo: idempotency_key.memo,
+                };
                 let receipt = Receipt { fingerprint: idempotency_key.fingerprint, outcome };
                 self.history.store_receipt(
                     Origin::here(decide.txn_meta.attempt),
@@ -183,7 +189,7 @@ impl Leader {
             }
             (None, _) => None,
         };
-        let done = WriteResult { at: stamp.at, outputs };
+        let done = WriteResult { at: stamp.at, outputs: outputs.into() };
         let unresolved = decide.participants.into_iter().collect();
         let record = Record {
             result: Ok(self.entry_size().keep_for_record(&done, reply_bytes, &mut self.outbox)),

@@ -100,7 +100,7 @@ fn a_txn_that_fails_its_guard_gives_up_its_reservations() {
 }
 
 fn reserved_by(request: &Request) -> Vec<String> {
-    let places = steps_of(request).iter().filter(|step| matches!(step.op, Op::Reserve(_)));
+    let places = steps_of(request).into_iter().filter(|step| matches!(step.op, Op::Reserve(_)));
     places.map(|step| String::from_utf8_lossy(&step.key).into()).collect()
 }
 

@@ -15,7 +15,7 @@ fn scripts_that_only_read_pass_an_orphaned_intent() {
         let op = tallyport_model::step::Op::Add { field: None, amount: 1 };
         Step { key: key.into(), op, position: 1, answered: false }
     };
-    let write = Request::Write { steps: vec![add(&a), add(&b)], idempotency_key: None };
+    let write = Request::Write { steps: [add(&a), add(&b)].into(), idempotency_key: None };
     let get = r#""return redis.call('GET', KEYS[1])""#;
     caller.say(run, &format!("SCRIPT LOAD {get}"));
 

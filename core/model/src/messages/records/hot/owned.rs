@@ -6,13 +6,12 @@ use crate::{
     protocol::{self, Commit, ReadResult, Relay, ToCoordinator, ToShard, WriteResult},
     read_batch::BatchResult,
     request::{IdempotencyKey, Outcome, Receipt},
-    step::{Output, OutputRef, Outputs, Steps},
+    step::Outputs,
 };
 
 impl ToShard {
     /// Gives `read` the message's view, if it is of a flat kind.
     pub fn with_view<R>(&self, read: impl FnOnce(ToShardRef) -> R) -> Option<R> {
-        let (flat_steps, flat_outputs): (Steps, Outputs);
         let view = match *self {
             ToShard::Prepare {
                 txn_meta,
@@ -23,9 +22,8 @@ impl ToShard {
                 ref tied,
                 time_left,
             } => {
-                flat_steps = steps[..].into();
                 let (id, far_id) = (id.as_deref(), far_id.as_deref());
-                let (tied, steps) = (tied.as_ref().map(Names::of), flat_steps.view());
+                let (tied, steps) = (tied.as_ref().map(Names::of), steps.view());
                 ToShardRef::Prepare(Prepare {
                     txn_meta,
                     participant,
@@ -36,34 +34,23 @@ impl ToShard {
                     steps,
                 })
             }
-            ToShard::Decide(ref it) => {
-                flat_steps = it.steps[..].into();
-                flat_outputs = it
-                    .outputs
-                    .iter()
-                    .map(|it| it.as_ref().map_or(OutputRef::Gap, Output::view))
-                    .collect();
-                ToShardRef::Decide(Decide {
-                    txn_meta: it.txn_meta,
-                    above: it.above,
-                    time_left: it.time_left,
-                    receipt_at: it.receipt_at,
-                    lifetimes: it.lifetimes,
-                    idempotency_key: it.idempotency_key.as_ref().map(IdempotencyKey::as_ref),
-                    participants: List::of(&it.participants),
-                    outputs: flat_outputs.view(),
-                    steps: flat_steps.view(),
-                })
-            }
+            ToShard::Decide(ref it) => ToShardRef::Decide(Decide {
+                txn_meta: it.txn_meta,
+                above: it.above,
+                time_left: it.time_left,
+                receipt_at: it.receipt_at,
+                lifetimes: it.lifetimes,
+                idempotency_key: it.idempotency_key.as_ref().map(IdempotencyKey::as_ref),
+                participants: List::of(&it.participants),
+                outputs: it.outputs.view(),
+                steps: it.steps.view(),
+            }),
             ToShard::Resolve { attempt, anchor, participant, ref commit } => {
                 let receipt = match commit.receipt.as_deref() {
                     Some(&Receipt {
                         fingerprint,
                         outcome: Outcome::Committed { ref outputs, ref memo },
-                    }) => {
-                        flat_outputs = outputs[..].into();
-                        Some(ReceiptRef { fingerprint, memo, outputs: flat_outputs.view() })
-                    }
+                    }) => Some(ReceiptRef { fingerprint, memo, outputs: outputs.view() }),
                     Some(_) => return None,
                     None => None,
                 };
@@ -74,8 +61,7 @@ impl ToShard {
                 ToShardRef::Resolved(Resolved { attempt, participant })
             }
             ToShard::Read { request_id, at, pass, large, confirmation, ref steps, time_left } => {
-                flat_steps = steps[..].into();
-                let steps = flat_steps.view();
+                let steps = steps.view();
                 ToShardRef::Read(Read {
                     request_id,
                     at,
@@ -87,8 +73,7 @@ impl ToShard {
                 })
             }
             ToShard::ReadBatch { request_id, confirmation, ref members, ref steps } => {
-                flat_steps = steps[..].into();
-                let (members, steps) = (List::of(members), flat_steps.view());
+                let (members, steps) = (List::of(members), steps.view());
                 ToShardRef::ReadBatch(ReadBatch { request_id, confirmation, members, steps })
             }
             ToShard::LeaderAckRequest { request_id } => {
@@ -107,7 +92,7 @@ impl ToShardRef<'_> {
             ToShardRef::Prepare(it) => ToShard::Prepare {
                 txn_meta: it.txn_meta,
                 participant: it.participant,
-                steps: it.steps.to_vec(),
+                steps: it.steps.to_steps(),
                 id: it.id.map(Blob::new),
                 far_id: it.far_id.map(Blob::new),
                 tied: it.tied.map(|names| names.to_set()),
@@ -115,12 +100,8 @@ impl ToShardRef<'_> {
             },
             ToShardRef::Decide(it) => ToShard::Decide(Box::new(protocol::Decide {
                 txn_meta: it.txn_meta,
-                steps: it.steps.to_vec(),
-                outputs: it
-                    .outputs
-                    .iter()
-                    .map(|it| (!matches!(it, OutputRef::Gap)).then(|| it.to_output()))
-                    .collect(),
+                steps: it.steps.to_steps(),
+                outputs: it.outputs.to_outputs(),
                 idempotency_key: it.idempotency_key.map(KeyRef::to_owned),
                 receipt_at: it.receipt_at,
                 participants: it.participants.to_vec(),
@@ -144,11 +125,11 @@ impl ToShardRef<'_> {
                 time_left,
                 steps,
             }) => {
-                let steps = steps.to_vec();
+                let steps = steps.to_steps();
                 ToShard::Read { request_id, at, pass, large, confirmation, steps, time_left }
             }
             ToShardRef::ReadBatch(ReadBatch { request_id, confirmation, members, steps }) => {
-                let (members, steps) = (members.to_vec(), steps.to_vec());
+                let (members, steps) = (members.to_vec(), steps.to_steps());
                 ToShard::ReadBatch { request_id, confirmation, members, steps }
             }
             ToShardRef::AckRequest(AckRequest { request_id }) => {
@@ -161,12 +142,9 @@ impl ToShardRef<'_> {
 impl ToCoordinator {
     /// Gives `read` the message's view, if it is of a flat kind.
     pub fn with_view<R>(&self, read: impl FnOnce(ToCoordinatorRef) -> R) -> Option<R> {
-        let flat: Option<Outputs>;
-        let flat_outputs: Outputs;
         let view = match *self {
             ToCoordinator::Prepared { attempt, result: Ok(ref done), edited_bytes, lifetimes } => {
-                flat_outputs = done.outputs[..].into();
-                let (at, outputs) = (done.at, flat_outputs.view());
+                let (at, outputs) = (done.at, done.outputs.view());
                 ToCoordinatorRef::Prepared(Prepared {
                     at,
                     attempt,
@@ -176,17 +154,15 @@ impl ToCoordinator {
                 })
             }
             ToCoordinator::Decided { attempt, result: Ok(ref done) } => {
-                flat_outputs = done.outputs[..].into();
                 ToCoordinatorRef::Decided(Decided {
                     attempt,
                     at: done.at,
-                    outputs: flat_outputs.view(),
+                    outputs: done.outputs.view(),
                 })
             }
             ToCoordinator::Read { request_id, result: Ok(ref read) } => {
                 let ReadResult { at, newest, lifetimes, required_ack, .. } = *read;
-                flat = read.outputs.as_deref().map(Outputs::from);
-                let outputs = flat.as_ref().map(Outputs::view);
+                let outputs = read.outputs.as_ref().map(Outputs::view);
                 ToCoordinatorRef::ReadDone(ReadDone {
                     request_id,
                     at,
@@ -198,8 +174,7 @@ impl ToCoordinator {
             }
             ToCoordinator::ReadBatch { request_id, ref result } => {
                 let BatchResult { expired, required_ack, .. } = *result;
-                flat_outputs = result.outputs[..].into();
-                let (members, outputs) = (List::of(&result.members), flat_outputs.view());
+                let (members, outputs) = (List::of(&result.members), result.outputs.view());
                 ToCoordinatorRef::BatchDone(BatchDone {
                     request_id,
                     expired,
@@ -231,22 +206,22 @@ impl ToCoordinatorRef<'_> {
                 lifetimes,
                 outputs,
             }) => {
-                let result = Ok(WriteResult { at, outputs: outputs.to_vec() });
+                let result = Ok(WriteResult { at, outputs: outputs.to_outputs() });
                 ToCoordinator::Prepared { attempt, result, edited_bytes, lifetimes }
             }
             ToCoordinatorRef::Decided(Decided { attempt, at, outputs }) => {
-                let result = Ok(WriteResult { at, outputs: outputs.to_vec() });
+                let result = Ok(WriteResult { at, outputs: outputs.to_outputs() });
                 ToCoordinator::Decided { attempt, result }
             }
             ToCoordinatorRef::ReadDone(it) => {
                 let ReadDone { request_id, at, newest, lifetimes, required_ack, .. } = it;
-                let outputs = it.outputs.map(|outputs| outputs.to_vec());
+                let outputs = it.outputs.map(|outputs| outputs.to_outputs());
                 let result = Ok(ReadResult { at, newest, outputs, lifetimes, required_ack });
                 ToCoordinator::Read { request_id, result }
             }
             ToCoordinatorRef::BatchDone(it) => {
                 let BatchDone { request_id, expired, required_ack, .. } = it;
-                let (members, outputs) = (it.members.to_vec(), it.outputs.to_vec());
+                let (members, outputs) = (it.members.to_vec(), it.outputs.to_outputs());
                 let result = BatchResult { members, outputs, expired, required_ack };
                 ToCoordinator::ReadBatch { request_id, result }
             }
@@ -290,7 +265,7 @@ impl KeyRef<'_> {
 impl ReceiptRef<'_> {
     /// A copy of it.
     pub fn to_owned(self) -> Receipt {
-        let (outputs, memo) = (self.outputs.to_vec(), Blob::new(self.memo));
+        let (outputs, memo) = (self.outputs.to_outputs(), Blob::new(self.memo));
         Receipt { fingerprint: self.fingerprint, outcome: Outcome::Committed { outputs, memo } }
     }
 }
