@@ -33,3 +33,13 @@ So `ShardMap::cluster_version` reads any stored version below 3 as 3. Every node
 | The notes at the end of a node's record. | They followed the map's properties, and a map of version 1 may have none. An empty list is now stored before them. |
 
 Stored state from before the gates stays readable. A cut of 0.2.0 froze no rows and logged no `LOSSY_CUT`, so the older handover is still sent for it. Its tests used to shut the gate, and now edit the parent's rows.
+
+## Which stored types have frozen copies
+
+A commit, a relay, a write's result, a refusal and an address are parts of messages that rows happened to embed. They now have [frozen forms](../../core/model/src/stored.rs), with the same bytes. The two that every transaction record holds use serde's `remote`, which copies nothing and fails to compile when the live type changes.
+
+Copies were considered and not made for an attempt's name, a receipt, a change record, a handover and the shard map. Each exists in order to be stored, so a field that is not stored would mean nothing, and a delta's stamp is even a hash of its stored bytes. The hot messages carry attempts and receipts in flat forms of their own, and `#[serde(skip)]` allows a field that is only in memory. `TxnMeta` was never stored.
+
+## The fixture of `b6749427`
+
+Its kill comes at a random moment amid 36 senders of six kinds of trade. Four runs left 49 to 62 open intents, of which 8 to 32 had a transaction record. The run with 32 of 62 was kept, since only a committed intent shows whether its steps are still understood.

@@ -19,6 +19,7 @@ pub mod last_run;
 mod messages;
 pub mod rows;
 mod simulation;
+pub mod stored;
 #[cfg(test)]
 mod stored_types;
 pub mod sync_clock;

@@ -31,6 +31,7 @@ use tallyport_model::{
     rows::{Change, Changes, Row},
     split::Session,
     step::{Op, Step},
+    stored::StoredCommit,
 };
 
 use self::{
@@ -442,7 +443,8 @@ impl LogScan {
                     if let Some(AttemptState::Prepared { .. }) =
                         summary.and_then(|it| it.attempts.get(&attempt))
                     {
-                        self.audit.commits.push((shard, attempt, codec::decode(&value)?));
+                        let commit = codec::decode::<StoredCommit>(&value)?.into();
+                        self.audit.commits.push((shard, attempt, commit));
                     }
                 }
                 RecordRow::Page(number) => {
@@ -571,7 +573,7 @@ impl LogScan {
             participant,
             steps,
             id,
-            coordinator,
+            coordinator: coordinator.into(),
             lifetime: Lifetime::default(),
         })
     }

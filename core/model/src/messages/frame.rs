@@ -471,6 +471,19 @@ mod tests {
     }
 
     #[test]
+    fn a_frame_matches_its_golden_bytes() {
+        let probe =
+            Some(Probe { sent: 1, echo: Some(2), held_ms: 3, turn_delay_ms: 4, lateness_ms: 5 });
+        let (clock, pressure, history) = (Timestamp(6), Pressure(7), HistoryId(8));
+        let stamp =
+            Stamp { clock, wall: 9, probe, pressure, users_edition: 10, history, shards: 11 };
+        let mut frame = pings(&[0, 2], &stamp);
+        frame.set_relay_path(&RelayPath { relays: vec![NodeId(3), NodeId(4)], forwarded: 1 });
+        let sample = ("two records and two relays", frame.as_bytes());
+        tallyport_golden::check_sent_bytes("model::messages::frame", [sample]);
+    }
+
+    #[test]
     fn a_frame_arrives_with_its_route_its_stamp_and_its_path() {
         let probe = Probe { sent: 1, echo: Some(2), held_ms: 3, turn_delay_ms: 4, lateness_ms: 5 };
         for probe in [None, Some(probe), Some(Probe { echo: None, ..probe })] {

@@ -266,6 +266,7 @@ pub struct Rebuild {
     pub term: u64,
     /// Outcomes for the source's intents. Their anchors may have dropped the records, having heard
     /// from the lost replicas that the intents were resolved.
+    #[serde(with = "crate::stored::commits")]
     pub commits: Vec<(Attempt, Commit)>,
     /// The [evidence](crate::disk::Evidence) under which the source's node ran when it was chosen. Under
     /// any other it does not obey, since it may have obeyed already and been put back to an older disk.

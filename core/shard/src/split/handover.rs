@@ -15,6 +15,7 @@ use tallyport_model::{
     protocol::{Attempt, Commit},
     rows::{Change, Changes},
     split::{Handover, Message, Progress, Session},
+    stored::StoredCommit,
 };
 
 use super::{Owed, rows, send};
@@ -62,8 +63,8 @@ impl Leader {
         }
         let mut found = Changes::default();
         for (attempt, commit) in commits.iter().filter(|(attempt, _)| open.contains(attempt)) {
-            let (row, value) = (&row_keys::found_commit(*attempt), &codec::encode(commit));
-            found.push(Change::Put { row, value });
+            let value = &codec::encode(&StoredCommit::from(commit));
+            found.push(Change::Put { row: &row_keys::found_commit(*attempt), value });
         }
         if let Some(last) = owed.handover.chunks.last_mut().filter(|_| found.size() > 0) {
             coverage::reached("split: a recovery's commits are added to a handover");

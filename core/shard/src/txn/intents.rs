@@ -21,6 +21,7 @@ use tallyport_model::{
     protocol::{Attempt, Commit, TxnMeta},
     rows::Change,
     step::{Op, Step, Test, UnixMillis},
+    stored::{StoredAddress, StoredCommit},
 };
 
 use super::context::TxnContext;
@@ -95,7 +96,7 @@ impl Intent {
             self.participant,
             steps,
             id,
-            self.coordinator,
+            StoredAddress::from(self.coordinator),
             &self.far_id,
             &self.tied,
         )
@@ -157,7 +158,7 @@ pub struct NewIntent {
 /// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, the ID
 /// whose receipt it has locked, its coordinator, the ID that belongs on another shard, and its tied keys.
 pub type IntentRow =
-    (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Address, Option<Blob>, TiedKeys);
+    (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, StoredAddress, Option<Blob>, TiedKeys);
 
 #[cfg(test)]
 tallyport_golden::stored_types!(IntentRow);
@@ -345,6 +346,7 @@ impl Intents {
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
         let txn_meta = TxnMeta { attempt, first_start_ts, anchor };
+        let coordinator = coordinator.into();
         let new = NewIntent { coordinator, txn_meta, participant, far_id, tied, plan, requests };
         self.hold(new, clock.now(), BatchId::NONE, ctx);
         Ok(())
@@ -467,7 +469,7 @@ impl Intents {
         row: &[u8],
     ) -> Result<Commit, Malformed> {
         self.of_row(attempt)?.has_found_commit = true;
-        codec::decode(row)
+        codec::decode::<StoredCommit>(row).map(Commit::from)
     }
 
     fn of_row(&mut self, attempt: Attempt) -> Result<&mut Intent, Malformed> {

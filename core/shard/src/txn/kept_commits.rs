@@ -11,6 +11,7 @@ use tallyport_model::{
     coverage,
     protocol::{Attempt, Commit, ToShard},
     rows::Change,
+    stored::StoredCommit,
 };
 
 use crate::{Effect, Leader, Tuning, outbox::Outbox, row_keys};
@@ -30,6 +31,9 @@ pub struct KeptCommits {
     next_reminded: Option<(Attempt, Slot)>,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(StoredCommit);
+
 fn size(commit: &Commit) -> usize {
     OVERHEAD + codec::encoded_size(commit)
 }
@@ -42,7 +46,7 @@ impl KeptCommits {
         row: &[u8],
         now: Instant,
     ) -> Result<(), Malformed> {
-        self.insert(attempt, participant, codec::decode(row)?, now);
+        self.insert(attempt, participant, codec::decode::<StoredCommit>(row)?.into(), now);
         Ok(())
     }
 
@@ -93,7 +97,8 @@ impl Leader {
         if kept.bytes + size(&commit) <= MAX_BYTES
             && !kept.commits.contains_key(&(attempt, participant))
         {
-            self.outbox.put(&row_keys::kept_commit(attempt, participant), &commit);
+            self.outbox
+                .put(&row_keys::kept_commit(attempt, participant), &StoredCommit::from(&commit));
             kept.insert(attempt, participant, commit, now);
         }
         self.txn_records.acknowledge(attempt, participant, &mut self.outbox);

@@ -26,6 +26,7 @@ use tallyport_model::{
     request::{Outcome, Receipt},
     rows::Change,
     step::Output,
+    stored::StoredDecision,
     verify,
 };
 
@@ -51,6 +52,7 @@ const GC_DIVISOR: usize = 64;
 /// The one place that says how an attempt ended, or a [`Relay`]'s copy of that.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
+    #[serde(with = "StoredDecision")]
     pub result: Result<WriteResult, Refusal>,
     /// The shard that decided, as the attempt names it.
     pub anchor: Slot,

@@ -184,3 +184,16 @@ fn only_the_clocks_of_prepared_are_raised_and_every_recipient_is_kept() {
     outgoing.raise_prepared_clocks(Timestamp(100));
     assert_eq!(format!("{:?}", outgoing.take_messages()), format!("{:?}", sent(100)));
 }
+
+tallyport_golden::sent_types!(Message);
+
+#[test]
+fn flat_messages_match_their_golden_bytes() {
+    let requests = requests().into_iter().map(|it| ("a request", Held::of(&it)));
+    let replies = replies().into_iter().map(|it| ("a reply", Held::of(&it)));
+    let samples = requests.chain(replies).map(|(name, held)| {
+        let Record { kind, body, .. } = held.record();
+        (format!("{name} of kind {kind}"), body.to_vec())
+    });
+    tallyport_golden::check_sent_bytes("model::messages::records", samples);
+}

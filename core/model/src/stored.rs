@@ -1,0 +1,125 @@
+//! Frozen forms of the parts of messages that are also stored, so that the messages can change and
+//! the rows stay as they are.
+//!
+//! The compiler ties each form to its type. Give a new field of that type a default here, and put a new
+//! variant last. A type of which every field must be stored, such as an attempt's name, a receipt or
+//! the shard map, is its own stored form, and its golden bytes hold it still.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{
+    Address, Endpoint, GroupId, NodeId, Slot, Timestamp,
+    protocol::{Attempt, Commit, Refusal, Relay, WriteResult},
+    request::Receipt,
+    step::{Output, StepError, Stop},
+};
+
+/// An [`Address`] in a row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StoredAddress {
+    node: NodeId,
+    #[serde(with = "StoredEndpoint")]
+    endpoint: Endpoint,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Endpoint")]
+enum StoredEndpoint {
+    Group(GroupId),
+    Coordinator(u16),
+    Agent,
+}
+
+impl From<Address> for StoredAddress {
+    #[inline]
+    fn from(Address { node, endpoint }: Address) -> StoredAddress {
+        StoredAddress { node, endpoint }
+    }
+}
+
+impl From<StoredAddress> for Address {
+    fn from(StoredAddress { node, endpoint }: StoredAddress) -> Address {
+        Address { node, endpoint }
+    }
+}
+
+/// How an attempt ended.
+pub type Decision = Result<WriteResult, Refusal>;
+
+/// A [`Decision`] in a transaction record, for `#[serde(with = "...")]`. It copies nothing.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Decision")]
+pub enum StoredDecision {
+    /// It committed.
+    Ok(#[serde(with = "StoredWriteResult")] WriteResult),
+    /// It never will.
+    Err(#[serde(with = "StoredRefusal")] Refusal),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "WriteResult")]
+struct StoredWriteResult {
+    at: Timestamp,
+    outputs: Vec<Output>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Refusal")]
+enum StoredRefusal {
+    Failed(StepError),
+    Settled(Box<Receipt>),
+    Wounded,
+    Busy,
+    Blocked,
+    TooOld,
+    DiskFull,
+    Large { bytes: u32 },
+    Expired,
+    Stopped(Box<Stop>),
+}
+
+/// A [`Commit`] in a row or in the shard map. Those are rare, so it is a copy.
+#[derive(Serialize, Deserialize)]
+pub struct StoredCommit {
+    at: Timestamp,
+    receipt: Option<Box<Receipt>>,
+    relay: Option<StoredRelay>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredRelay {
+    keeper: Slot,
+    participants: Vec<Slot>,
+}
+
+impl From<&Commit> for StoredCommit {
+    fn from(commit: &Commit) -> StoredCommit {
+        let Commit { at, receipt, relay } = commit.clone();
+        let relay =
+            relay.map(|it| StoredRelay { keeper: it.keeper, participants: it.participants });
+        StoredCommit { at, receipt, relay }
+    }
+}
+
+impl From<StoredCommit> for Commit {
+    fn from(StoredCommit { at, receipt, relay }: StoredCommit) -> Commit {
+        let relay = relay.map(|it| Relay { keeper: it.keeper, participants: it.participants });
+        Commit { at, receipt, relay: relay.map(Box::new) }
+    }
+}
+
+/// The commits that a rebuild replays, for `#[serde(with = "...")]`.
+pub(crate) mod commits {
+    use super::*;
+
+    type Commits = Vec<(Attempt, Commit)>;
+
+    pub fn serialize<S: Serializer>(all: &Commits, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(all.iter().map(|(attempt, it)| (attempt, StoredCommit::from(it))))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Commits, D::Error> {
+        let stored = Vec::<(Attempt, StoredCommit)>::deserialize(deserializer)?;
+        Ok(stored.into_iter().map(|(attempt, it)| (attempt, it.into())).collect())
+    }
+}
