@@ -11,7 +11,7 @@ use crate::{
     Address, Endpoint, GroupId, NodeId, Slot, Timestamp,
     protocol::{Attempt, Commit, Refusal, Relay, WriteResult},
     request::Receipt,
-    step::{Output, StepError, Stop},
+    step::{Outputs, StepError, Stop},
 };
 
 /// An [`Address`] in a row.
@@ -60,7 +60,7 @@ pub enum StoredDecision {
 #[serde(remote = "WriteResult")]
 struct StoredWriteResult {
     at: Timestamp,
-    outputs: Vec<Output>,
+    outputs: Outputs,
 }
 
 #[derive(Serialize, Deserialize)]
