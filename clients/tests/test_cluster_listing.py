@@ -24,7 +24,7 @@ RIGHT = {"scan": KEYS, "keys": KEYS, "dbsize": [str(len(KEYS))]}
 class Lister:
     def __init__(self, cluster, program, name):
         self.label = f"{program} named {name}"
-        self.may_be_refused = not name and program != "redis-py"
+        self.may_be_refused = not name
         env = os.environ | ({"CLIENT_NAME": name} if name else {})
         command = PROGRAMS[program] + cluster.cluster_mode_hosts
         self.process = cluster.start(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)

@@ -1,8 +1,10 @@
 # Listing all keys in cluster mode
 
-**Conclusion.** No node answers `SCAN`, `KEYS` or `DBSIZE` for part of the keys. On the cluster-mode port it answers in full if it knows that none of its asker's other masters will, and otherwise refuses with the remedy.
-A client named `all-keys` is shown a cluster of one node, so all of its own ways of listing are exact. The aim was exact answers for every client with its default settings. That was reached for redis-py alone, and the others get an error where they got a wrong count.
-A program that asks each master by hand can still count a key many times, so `a_program_that_asks_every_master_by_hand_gets_each_key_once` is expected to fail. So is `no_master_refuses_a_listing_from_a_client_with_its_default_settings`.
+**Conclusion.** No node answers `SCAN`, `KEYS` or `DBSIZE` for part of the keys. On the cluster-mode port it answers in full to a client named `all-keys`, which is shown a cluster of one node, and to anybody if the cluster has only one. All others are refused, with the remedy.
+
+At first redis-py and the lowest address were exempt too, as the rest of this entry describes. Each exemption let a program count keys twice with no error: [one that asked every master through plain connections](../bugs/commands/every-master-by-hand.md), and [one that asked as the lowest address changed](../bugs/commands/lister-changes-between-questions.md).
+Since 0.3.0 both are gone, and so is redis-py's entry for slot 0 in `CLUSTER SLOTS`. That breaks programs that followed the manual, and was chosen since an error with its remedy is better than a silent wrong count.
+`no_master_refuses_a_listing_from_a_client_with_its_default_settings` is expected to fail, and so is the test of a program that [takes the name late](../bugs/commands/every-master-by-hand.md#what-is-left).
 
 **The problem.** Every node has all keys, and a cluster client [adds up what its masters say](../bugs/commands/cluster-scan-counts-twice.md). This is how many of 200 keys each client found on five nodes, as scan / keys / dbsize:
 
@@ -63,10 +65,3 @@ Only the chosen one, and the first, were built.
 | the cluster client, with nodes that advertise `localhost`, or with `address_remap` | `AttributeError`, since it looks the node up by the address in the reply |
 
 The last two rows are correct programs, and a node cannot know the address by which its client knows it.
-
-## What a node still cannot see
-
-A program can defeat this by hand. It can name its connections `all-keys` after it has fetched a map without the name, or read the masters itself and open a plain redis-py connection to each. Both look exactly like a program that asks one node, as does one that asks every ordinary port. [That bug is open](../bugs/commands/every-master-by-hand.md).
-
-A client with just two masters can be answered by both, if the lowest address passes from one to the other between its two questions. `keys_are_listed_once_though_the_lowest_address_leaves_between_two_questions` is expected to fail.
-The second node sees just what it would if a program asked it alone. So only refusing every listing on this port would end that, and no cluster client could then list keys at all. That was not built, since the interface says that the port serves the same commands.

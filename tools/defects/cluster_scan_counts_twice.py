@@ -1,4 +1,4 @@
-"""An audit through redis-py's cluster client must find each coin once among six nodes. That must hold
+"""An audit through redis-py's cluster client, named all-keys, must find each coin once among six nodes. That must hold
 when its master has died and come back, both for a client that saw it die and for one that was idle."""
 
 import redis
@@ -16,6 +16,11 @@ class ClusterMode(Cluster):
         return self.port + 30 + node
 
 
+def auditor(cluster):
+    seeds = [redis.cluster.ClusterNode("127.0.0.1", cluster.mode_port(node)) for node in range(6)]
+    return redis.RedisCluster(startup_nodes=seeds, client_name="all-keys", dynamic_startup_nodes=False)
+
+
 def audit(client):
     coins = sum(int(client.get(key)) for key in client.scan_iter("wallet:*", count=100))
     require(coins == 100 * WALLETS, f"the scan found {coins} coins of {100 * WALLETS}")
@@ -28,10 +33,10 @@ def audit(client):
 def check():
     with ClusterMode(size=6, memory_mib=256) as cluster:
         cluster.settle()
-        client = redis.RedisCluster("127.0.0.1", cluster.mode_port(0))
+        client = auditor(cluster)
         for player in range(WALLETS):
             client.set(f"wallet:{player}", 100)
-        idle = redis.RedisCluster("127.0.0.1", cluster.mode_port(0))
+        idle = auditor(cluster)
         audit(client)
 
         master = client.get_default_node().port - cluster.mode_port(0)

@@ -1,7 +1,7 @@
 """A program fetches the map itself, and then asks every master for a count, through connections that name the library
-redis-py or take the name all-keys. It must count each key once or be refused. The control asks one node.
+redis-py. It must count each key once or be refused. The control asks one node.
 
-Cause: those connections look like those of a client that has one master (core/redis/src/commands/listing_guard.rs)."""
+Cause: those connections were taken for those of a client that has one master (core/redis/src/commands/listing_guard.rs)."""
 
 from listings import ClusterMode, count_in_every_way
 from rig import judge
@@ -12,7 +12,6 @@ def check():
         cluster.settle()
         cluster.store_keys()
         count_in_every_way(cluster, "SETINFO", "LIB-NAME", "redis-py")
-        count_in_every_way(cluster, "SETNAME", "all-keys")
 
 
 judge(check)

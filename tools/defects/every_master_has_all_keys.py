@@ -1,11 +1,11 @@
 """A cluster-mode client that asks every master, as go-redis does in ForEachMaster, must count each key once if it is
-named all-keys, whichever node gave it its map. Without that name it must do so or be told to take the name.
+named all-keys, whichever node gave it its map. Without that name it must be told to take the name.
 No script, ID or INFO may get it a second count. The control asks one node."""
 
 from functools import partial
 
 from listings import KEYS, WAYS, ClusterMode, count_in_every_way, miscount
-from rig import eventually, failed, judge, require, transient
+from rig import eventually, failed, judge, require
 
 
 def check():
@@ -13,11 +13,8 @@ def check():
         cluster.settle()
         cluster.store_keys()
         for seed in range(3):
-            lowest, *others = cluster.masters(seed, "audit")
-            replies = [lowest.insist("DBSIZE"), *(master("DBSIZE") for master in others)]
-            counted = sum(reply for reply in replies if not failed(reply))
-            require(counted == KEYS, f"the masters counted {counted} keys of {KEYS}")
-            require(all("all-keys" in it or transient(it) for it in replies[1:]), f"the masters said {replies}")
+            replies = [master("DBSIZE") for master in cluster.masters(seed, "audit")]
+            require(all(failed(it) and "all-keys" in it for it in replies), f"the masters said {replies}")
 
             counted = sum(master.insist("DBSIZE") for master in cluster.masters(seed, "all-keys"))
             require(counted == KEYS, f"a client named all-keys counted {counted} keys of {KEYS}")

@@ -2,9 +2,8 @@
 
 import re
 import uuid
-from functools import partial
 
-from rig import CONTROL, Cluster, eventually, failed, require
+from rig import CONTROL, Cluster, failed, require
 
 KEYS = 100
 
@@ -58,8 +57,12 @@ def miscount(way, masters):
 
 
 def count_in_every_way(cluster, *greeting):
+    """The masters of a map that was fetched without the name must count each key once, or say to take the name."""
     masters = cluster.masters(0, "audit")
     for master in masters:
         master.insist("CLIENT", *greeting)
     for way in WAYS:
-        eventually(20, partial(miscount, way, masters), f"counting after {greeting}")
+        if miscount(way, masters):
+            replies = [way(master) for master in masters]
+            is_told = all(it == 0 if way is by_info else failed(it) and "all-keys" in it for it in replies)
+            require(is_told, f"{way.__name__} after {greeting}, the masters said {replies}")

@@ -1,4 +1,4 @@
-"""Cluster clients of redis-py, with and without the name all-keys, fetch their maps. Then a node joins whose cluster-mode
+"""Cluster clients of redis-py named all-keys fetch their maps, one from each node. Then a node joins whose cluster-mode
 address is the lowest. They must still count and list every key once. In the control its address is the highest.
 
 Cause: only the lowest address answered, whoever asked, and nothing made these clients fetch a new map."""
@@ -18,10 +18,9 @@ def check():
     with Growing(memory_mib=256) as cluster:
         cluster.settle()
         cluster.store_keys()
-        clients = [redis.RedisCluster("127.0.0.1", cluster.mode_port(0), client_name=it) for it in (None, "all-keys")]
+        clients = [redis.RedisCluster("127.0.0.1", cluster.mode_port(node), client_name="all-keys") for node in range(3)]
         cluster.start(3)
-        former = cluster.named(cluster.mode_port(1 if CONTROL else 0), "audit")
-        eventually(30, lambda: "all-keys" not in str(former("DBSIZE")) and "it still lists for anybody", "joining")
+        eventually(30, lambda: len(cluster.status()["nodes"]) < 4 and "it is no member", "joining")
 
         def refusal():
             try:

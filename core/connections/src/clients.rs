@@ -98,8 +98,8 @@ pub struct NewConnection<S> {
 pub struct Clients<S> {
     /// Which shard owns which slots. Until that is known, each slot may be a shard.
     slots: SlotMap,
-    /// See [`Session::set_other_lister`].
-    other_lister: Option<Arc<str>>,
+    /// See [`Session::set_node_alone`].
+    is_node_alone: bool,
     /// How many requests this worker has room for.
     max_requests: usize,
     load: Arc<ClientLoad>,
@@ -168,7 +168,7 @@ impl<S: Stream> Clients<S> {
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,
             slots: SlotMap::even(Slot::COUNT),
-            other_lister: None,
+            is_node_alone: false,
             max_requests,
             resends: ResendDetector::new(load.refusal_marks.clone()),
             load,

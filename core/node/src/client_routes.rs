@@ -55,9 +55,6 @@ pub(crate) struct ClientRoutes {
     me: Profile,
     map: Option<Arc<ShardMap>>,
     map_changed: Instant,
-    pub other_lister: Option<Arc<str>>,
-    /// The version of the map from which that comes, which may be newer than `map`.
-    lister_version: u64,
     /// The peers whose processes seem to have ended, and when. Each is kept until a later message
     /// from it, or a later map, says more.
     exits: Vec<(NodeId, Instant)>,
@@ -70,7 +67,7 @@ pub(crate) struct ClientRoutes {
 impl ClientRoutes {
     pub fn new(config: &Config) -> ClientRoutes {
         let me = config.identity.profile(config.node, config.workers);
-        let (map, map_changed, other_lister, exits, followed) = Default::default();
+        let (map, map_changed, exits, followed) = Default::default();
         let (rounds, next_round) = Default::default();
         let watches_shards = config.index == 0 && !me.cluster_mode.is_empty();
         ClientRoutes {
@@ -80,8 +77,6 @@ impl ClientRoutes {
             me,
             map,
             map_changed,
-            other_lister,
-            lister_version: 0,
             exits,
             followed,
             former_leaders: FormerLeaders::default(),
@@ -91,19 +86,13 @@ impl ClientRoutes {
     pub fn set_map(&mut self, map: &Arc<ShardMap>, now: Instant) {
         self.exits.retain(|&(_, at)| now - at < EXIT_DELAY);
         (self.map, self.map_changed) = (Some(map.clone()), now);
-        self.set_members(map);
         if !self.me.cluster_mode.is_empty() {
             self.former_leaders.set_map(map, now);
         }
     }
 
-    /// Finds the lister by the newest map, even if the disk never saves that.
-    pub fn set_members(&mut self, map: &ShardMap) {
-        if map.version >= self.lister_version {
-            let (lister, address) = map.lister(&self.me);
-            self.other_lister = (lister != self.me.id).then(|| address.into());
-            self.lister_version = map.version;
-        }
+    pub fn is_node_alone(&self) -> bool {
+        self.map.as_ref().is_some_and(|map| map.members.keys().eq([&self.me.id]))
     }
 
     pub fn note_exit(&mut self, peer: NodeId, now: Instant) {

@@ -301,9 +301,9 @@ impl Worker {
         self.client_routes.topology(&self.ctx.coordinator_host.coordinator, now)
     }
 
-    /// The cluster-mode address that lists and counts all keys, unless it is this node's.
-    pub fn other_lister(&self) -> Option<std::sync::Arc<str>> {
-        self.client_routes.other_lister.clone()
+    /// Whether the cluster has no other member.
+    pub fn is_node_alone(&self) -> bool {
+        self.client_routes.is_node_alone()
     }
 
     /// Whether the node has asked every shard in vain, and so should send its cluster-mode clients away.

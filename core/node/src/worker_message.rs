@@ -27,7 +27,7 @@ pub(crate) enum WorkerMessageKind {
 pub(crate) enum SupervisorCommand {
     /// Run the replicas of this view, and route by its map.
     Adopt(Arc<PlacementView>),
-    /// Publish to the members of this map, and find the lister among them. It may never be adopted.
+    /// Publish to the members of this map. It may never be adopted.
     Members(Arc<ShardMap>),
     /// Route by this map, which is not yet saved, until a later one is adopted.
     Route(Arc<ShardMap>),

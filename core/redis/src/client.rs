@@ -73,7 +73,8 @@ pub struct Client {
     /// Whether it has ever had a name for which `CLUSTER` shows this node alone. Lettuce renames the
     /// connections that fetch its map.
     pub sees_one_node: bool,
-    pub other_lister: listing_guard::OtherLister,
+    /// Whether the cluster has no other member, so that no client has another master.
+    pub is_node_alone: bool,
     /// Which shard owns which slots, as far as the node knows.
     pub slots: SlotMap,
     /// No more commands will run.
@@ -231,7 +232,7 @@ impl Client {
         // Only a script that runs here shows which keys it reads.
         scripts.iter_mut().for_each(|it| it.run_here |= self.modes.tracks_next());
         let read_modify_write =
-            ReadModifyWrite::new(block, scripts, listing_guard::other_lister(self));
+            ReadModifyWrite::new(block, scripts, !listing_guard::may_list(self));
         self.call(Call::Moment, Awaited::ReadModifyWrite(Box::new(read_modify_write)))
     }
 

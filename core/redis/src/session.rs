@@ -156,11 +156,9 @@ impl Session {
         }
     }
 
-    /// Names the cluster-mode address that lists and counts all keys, unless it is this node's.
-    pub fn set_other_lister(&mut self, address: Option<&Arc<str>>) {
-        if self.client.is_cluster_mode && self.client.other_lister.as_ref() != address {
-            self.client.other_lister = address.cloned();
-        }
+    /// Says whether the cluster has no other member, so that any client may list and count all keys.
+    pub fn set_node_alone(&mut self, is_alone: bool) {
+        self.client.is_node_alone = is_alone;
     }
 
     /// Applies from the next call. The session ends if its user could no longer log in as it did.

@@ -30,8 +30,7 @@ impl Connection {
     /// Sends lines in one write, and returns the output with a space for each CRLF.
     fn send(&mut self, lines: &str) -> String {
         let session = &mut self.session;
-        let (lister, address) = self.topology.map.lister(&self.topology.me);
-        session.set_other_lister((lister != self.topology.me.id).then(|| address.into()).as_ref());
+        session.set_node_alone(self.topology.map.members.len() == 1);
         session.receive(format!("{}\r\n", lines.replace("; ", "\r\n")).as_bytes(), Instant(0));
         while let Some((id, call)) = session.poll(Instant(0)) {
             let response = match call {
@@ -182,20 +181,6 @@ fn a_connection_cannot_be_left_while_its_next_commands_depend_on_it() {
     }
 }
 
-#[test]
-fn every_leader_but_the_first_is_named_as_a_replica_before_it_is_named_as_a_master() {
-    let mut connection = Connection::new(true);
-    let first = Arc::make_mut(&mut connection.topology.map).groups.get_mut(&GroupId(0)).unwrap();
-    Arc::make_mut(first).target.remove(0);
-    let (first, second) = ("*4 $4 host :1 $40 n1 *0", "*4 $4 host :2 $40 n2 *0");
-    assert_eq!(
-        connection.send("CLUSTER SLOTS").replace(&"0".repeat(39), "n"),
-        format!(
-            "*3 *4 :0 :0 {second} {first} *3 :1 :8191 {second} *4 :8192 :16383 {first} {second}"
-        )
-    );
-}
-
 const LISTINGS: [&str; 8] = [
     "DBSIZE",
     "KEYS *",
@@ -218,15 +203,15 @@ fn to_second_node(is_cluster_mode: bool) -> Connection {
 fn is_listed(mut connection: Connection, lines: &str) -> bool {
     let output = connection.send(lines);
     let is_listed = output.contains(LOOKED);
-    let is_refused = output.contains("client name all-keys, or ask only host:1 ");
+    let is_refused = output.contains("client name all-keys, or ask an ordinary port");
     assert_ne!(is_listed, is_refused, "{lines}: {output}");
     is_listed
 }
 
 #[test]
-fn only_one_of_a_clients_masters_lists_the_keys() {
+fn no_master_lists_the_keys_for_a_client_that_may_have_another() {
     for listing in LISTINGS {
-        assert!(is_listed(Connection::new(true), listing), "{listing}");
+        assert!(!is_listed(Connection::new(true), listing), "{listing}");
         assert!(!is_listed(to_second_node(true), listing), "{listing}");
         assert!(!is_listed(to_second_node(true), &format!("GET a; {listing}; GET a")), "{listing}");
         assert!(is_listed(to_second_node(false), listing), "{listing}");
@@ -235,36 +220,35 @@ fn only_one_of_a_clients_masters_lists_the_keys() {
         survivor.topology.leaders.fill(NodeId(2));
         survivor.topology.exited.push(NodeId(1));
         assert!(!is_listed(survivor, listing), "{listing}");
+
+        let mut alone = Connection::new(true);
+        Arc::make_mut(&mut alone.topology.map).members.retain(|&node, _| node == NodeId(1));
+        assert!(is_listed(alone, listing), "{listing}");
     }
 }
 
 /// An expected failure: journal/bugs/commands/every-master-by-hand.md says why.
 #[test]
 #[should_panic(expected = "two masters each list all keys")]
-fn a_program_that_asks_every_master_by_hand_gets_each_key_once() {
-    let is_listed_twice = |greeting| {
-        let lines = format!("{greeting}; KEYS *");
-        is_listed(Connection::new(true), &lines) && is_listed(to_second_node(true), &lines)
-    };
-    let greetings = ["CLIENT SETINFO LIB-NAME redis-py", "CLUSTER SLOTS; CLIENT SETNAME all-keys"];
-    assert!(!greetings.into_iter().any(is_listed_twice), "two masters each list all keys");
+fn a_program_that_names_its_connections_after_it_has_fetched_a_map_gets_each_key_once() {
+    let lines = "CLUSTER SLOTS; CLIENT SETNAME all-keys; KEYS *";
+    let is_listed_twice =
+        is_listed(Connection::new(true), lines) && is_listed(to_second_node(true), lines);
+    assert!(!is_listed_twice, "two masters each list all keys");
 }
 
 #[test]
-fn only_one_master_counts_the_keys_for_info() {
+fn no_master_counts_the_keys_for_the_info_of_a_client_that_may_have_another() {
     let is_counted = |mut connection: Connection| connection.send("INFO").contains(LOOKED);
-    assert!(is_counted(Connection::new(true)) && is_counted(to_second_node(false)));
-    assert!(!is_counted(to_second_node(true)));
+    assert!(is_counted(to_second_node(false)));
+    assert!(!is_counted(Connection::new(true)) && !is_counted(to_second_node(true)));
 }
 
-/// An expected failure: journal/bugs/commands/lister-changes-between-questions.md says why.
 #[test]
-#[should_panic(expected = "two masters each list all keys")]
 fn keys_are_listed_once_though_the_lowest_address_leaves_between_two_questions() {
-    assert!(is_listed(Connection::new(true), "KEYS *"));
     let mut heir = to_second_node(true);
-    Arc::make_mut(&mut heir.topology.map).members.remove(&NodeId(1));
-    assert!(!is_listed(heir, "KEYS *"), "two masters each list all keys");
+    Arc::make_mut(&mut heir.topology.map).members.retain(|&node, _| node == NodeId(2));
+    assert!(!is_listed(Connection::new(true), "KEYS *") && is_listed(heir, "KEYS *"));
 }
 
 /// An expected failure: journal/bugs/commands/default-listing-refused.md says why.
@@ -272,7 +256,6 @@ fn keys_are_listed_once_though_the_lowest_address_leaves_between_two_questions()
 #[should_panic(expected = "a client with its default settings is refused")]
 fn no_master_refuses_a_listing_from_a_client_with_its_default_settings() {
     let lines = "CLIENT SETINFO LIB-NAME ioredis; CLUSTER SLOTS; SCAN 0";
-    assert!(is_listed(Connection::new(true), lines));
     assert!(
         is_listed(to_second_node(true), lines),
         "a client with its default settings is refused"
@@ -285,7 +268,7 @@ fn any_node_lists_the_keys_for_a_client_that_has_one_master() {
         ("CLIENT SETNAME all-keys", true),
         ("HELLO 2 SETNAME audit-all-keys", true),
         ("CLIENT SETNAME all-keys; CLIENT SETNAME other", true),
-        ("CLIENT SETINFO LIB-NAME redis-py(django)", true),
+        ("CLIENT SETINFO LIB-NAME redis-py(django)", false),
         ("CLIENT SETINFO LIB-NAME ioredis", false),
         ("CLIENT SETNAME other", false),
         ("CLIENT SETNAME all-keys; RESET", false),

@@ -16,8 +16,9 @@
 | [crowded-cursor](crowded-cursor.md) | This bug is open: a writer can crowd one cursor so that `SCAN`, `HSCAN` or `SSCAN` gets an error there. |
 | [crowded-scans](crowded-scans.md) | A scan now returns no more keys from one cursor than it has taken room for. |
 | [deep-script-overflows-stack](deep-script-overflows-stack.md) | Compiling 54 KB of bracketed chains overflowed a worker's stack. |
-| [default-listing-refused](default-listing-refused.md) | This bug is open: all nodes but one refuse `SCAN 0`, `KEYS` and `DBSIZE` from a cluster-mode client with its default settings, unless it is redis-py. |
+| [default-listing-refused](default-listing-refused.md) | This bug is open: every node refuses `SCAN 0`, `KEYS` and `DBSIZE` from a cluster-mode client with its default settings. |
 | [draws-come-in-clumps](draws-come-in-clumps.md) | A draw from a large set took neighbours, so the same members won together. |
+| [every-master-by-hand](every-master-by-hand.md) | Every master answered a plain redis-py connection. A program that takes the name `all-keys` after it has fetched a map can still count keys twice. |
 | [failed-rename-succeeds](failed-rename-succeeds.md) | A lone script across shards that wrote nothing was answered without a check of the calls that it had not waited for. |
 | [float-changes-whole-numbers](float-changes-whole-numbers.md) | `INCRBYFLOAT` added in double precision, and so rounded a whole balance above 2^53. |
 | [flush-then-count-refused](flush-then-count-refused.md) | A block with `FLUSHALL` and then a script that called `DBSIZE` always got `OVERLOADED`. |
@@ -25,7 +26,7 @@
 | [keywords-taken-for-targets](keywords-taken-for-targets.md) | A source of 64 KiB held its node for over a second, and a harmless table turned off the reversal of assignments. |
 | [large-block-starves-in-session](large-block-starves-in-session.md) | A block whose scripts just outweighed a thread's cache got `OVERLOADED` while others wrote its key. |
 | [large-seeds-are-one](large-seeds-are-one.md) | Every seed from 2^31 up gave one sequence, and unseeded runs repeated after some tens of thousands. |
-| [lister-changes-between-questions](lister-changes-between-questions.md) | This bug is open: a cluster-mode client with two masters gets each key twice if the duty to list passes from one to the other between its questions. |
+| [lister-changes-between-questions](lister-changes-between-questions.md) | A cluster-mode client with two masters got each key twice if the duty to list passed from one to the other between its questions. |
 | [listing-guard-exemptions](listing-guard-exemptions.md) | A client's name, its library, a script, an ID and `INFO` each got round the rule that one master lists the keys. |
 | [long-chain-of-reads-refused](long-chain-of-reads-refused.md) | This bug is open: a script on its client's node gets an error beyond about 150 reads that each depend on the last, though it is within the limit on commands. |
 | [deep-gsub-costs-work](deep-gsub-costs-work.md) | A fix for nested calls of `gsub` made every deep one dearer, and has been undone. |
@@ -37,7 +38,6 @@
 | [scan-waits-for-shard-beyond](scan-waits-for-shard-beyond.md) | A scan that runs ahead of its script now ends at a silent shard, once it has the page that was wanted. |
 | [scanning-script-starves](scanning-script-starves.md) | While other clients created keys, a script that scanned many pages before it wrote never finished. |
 | [stalled-disk-keeps-lister](stalled-disk-keeps-lister.md) | When a lower address joined while the lowest one's disk hung, both counted all keys for as long as it hung. |
-| [every-master-by-hand](every-master-by-hand.md) | This bug is open: every master answers a plain redis-py connection, and one that takes the name `all-keys` after its program has fetched a map. |
 | [lost-shard-stops-loaded-scripts](lost-shard-stops-loaded-scripts.md) | Every search for a script needed the shard that counts flushes. |
 | [pipelined-scripts-draw-alike](pipelined-scripts-draw-alike.md) | Scripts across shards that started in one turn of one connection had one seed. |
 | [popped-member-stays](popped-member-stays.md) | A member that was popped from a large sorted set kept its score, if the cache shed its row while the request waited for a lock. |

@@ -1,10 +1,10 @@
-# Most cluster-mode clients cannot list keys by default
+# Cluster-mode clients cannot list keys by default
 
-This bug is open: all nodes but one refuse `SCAN 0`, `KEYS` and `DBSIZE` from a cluster-mode client with its default settings, unless it is redis-py.
+This bug is open: every node refuses `SCAN 0`, `KEYS` and `DBSIZE` from a cluster-mode client with its default settings.
 
 **Who found it.** It is a known limit of the [design](../../decisions/listing-in-cluster-mode.md).
 
-**How it shows.** A connection that names ioredis fetches the map and sends `SCAN 0`. Only the lowest address serves it.
+**How it shows.** A connection that names ioredis fetches the map and sends `SCAN 0`. It is told to take the name `all-keys`.
 
 **The cause.** Every master has all keys, and a client that asks one master sends the same bytes as one that asks them all.
 

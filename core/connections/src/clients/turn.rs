@@ -29,9 +29,9 @@ pub trait Host {
     /// Starts a call in the turn that began at `now`.
     fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route;
 
-    /// The cluster-mode address that lists and counts all keys, unless it is this node's.
-    fn other_lister(&self, worker: &Worker) -> Option<std::sync::Arc<str>> {
-        worker.other_lister()
+    /// Whether the cluster has no other member.
+    fn is_node_alone(&self, worker: &Worker) -> bool {
+        worker.is_node_alone()
     }
 }
 
@@ -90,7 +90,7 @@ impl<S: Stream> Clients<S> {
         if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
             self.slots = slots.clone();
         }
-        self.other_lister = host.other_lister(worker);
+        self.is_node_alone = host.is_node_alone(worker);
         self.is_congested = worker.is_congested();
         let mut given = false;
         if let Some(info) = self.key_count.release(now) {
@@ -208,7 +208,7 @@ impl<S: Stream> Clients<S> {
         let room = self.room_for_blocks();
         let connection = &mut self.connections[key];
         connection.session.set_slots(&self.slots);
-        connection.session.set_other_lister(self.other_lister.as_ref());
+        connection.session.set_node_alone(self.is_node_alone);
         connection.session.limit_async(self.max_requests);
         connection.session.limit_block_growth(room);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));

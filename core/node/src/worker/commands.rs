@@ -58,7 +58,6 @@ impl Worker {
                 self.ctx.router.relay_table.set_relays(peer, relays)
             }
             SupervisorCommand::Members(map) => {
-                self.client_routes.set_members(&map);
                 self.ctx.coordinator_host.publisher.set_members(map);
             }
             SupervisorCommand::Run(status) => {

@@ -23,7 +23,6 @@ use crate::{
         multi::{Block, Exec},
         time_order::{Stage, TimeOrder},
     },
-    commands::listing_guard::OtherLister,
     error::{Error, Result, is_not_final},
     plan::{
         Plan,
@@ -93,7 +92,7 @@ pub struct ReadModifyWrite {
     questions: u32,
     /// A command's number and its question, during the same check.
     postponed: Option<Box<(usize, Request)>>,
-    other_lister: OtherLister,
+    refuses_listings: bool,
 }
 
 impl ReadModifyWrite {
@@ -101,7 +100,7 @@ impl ReadModifyWrite {
     pub fn new(
         mut block: Block,
         scripts: Option<Box<Scripts>>,
-        other_lister: OtherLister,
+        refuses_listings: bool,
     ) -> ReadModifyWrite {
         block.plan.steps = std::mem::take(&mut block.plan.flat).to_vec();
         ReadModifyWrite {
@@ -121,7 +120,7 @@ impl ReadModifyWrite {
             refusal: None,
             questions: 0,
             postponed: None,
-            other_lister,
+            refuses_listings,
         }
     }
 
@@ -358,7 +357,7 @@ impl ReadModifyWrite {
             *latest = (*latest).max((moment.told.0 / 1_000_000) as i64);
         }
         let mut read_phase = Box::new(ReadPhase::new(told, seed, self.block.open, draws_first));
-        read_phase.other_lister = self.other_lister.clone();
+        read_phase.refuses_listings = self.refuses_listings;
         if let Some(earlier) = &mut self.plan.read_phase {
             read_phase.publications.receivers = std::mem::take(&mut earlier.publications.receivers);
             read_phase.publications.stamp = earlier.publications.stamp;

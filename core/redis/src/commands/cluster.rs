@@ -6,7 +6,7 @@
 use std::{cell::RefCell, collections::BTreeMap, fmt::Write, sync::Arc};
 
 use tallyport_model::{
-    GroupId, HashMap, HashSet, NodeId, Slot,
+    GroupId, HashMap, NodeId, Slot,
     placement::{Topology, host_and_port},
 };
 
@@ -141,50 +141,15 @@ fn slots(topology: &Topology, replies: &mut Replies) {
         replies.bulk(node_name(node));
         replies.map(0);
     });
-    let mut ranges = Vec::from_iter(ranges(topology));
-    let introduced = introduction(topology, &ranges);
-    if !introduced.is_empty() {
-        ranges[0].1 = 1;
-        ranges.retain(|(_, first, last)| first <= last);
-    }
-    replies.array(ranges.len() + usize::from(!introduced.is_empty()));
-    let mut write = |first: u16, last: u16, nodes: &mut Vec<&[u8]>| {
+    replies.array(topology.leaders.len());
+    let mut nodes = Vec::new();
+    for (shard, first, last) in ranges(topology) {
+        nodes.extend(entries.of(topology, shard));
         replies.array(2 + nodes.len());
         replies.integer(first.into());
         replies.integer(last.into());
         nodes.drain(..).for_each(|entry| replies.append(entry));
-    };
-    let mut nodes =
-        Vec::from_iter(introduced.iter().filter_map(|it| Some(&*entries.0.get(it)?[0])));
-    if !introduced.is_empty() {
-        write(0, 0, &mut nodes);
     }
-    for (shard, first, last) in ranges {
-        nodes.extend(entries.of(topology, shard));
-        write(first, last, &mut nodes);
-    }
-}
-
-/// The nodes to name in an entry for slot 0 alone, if it needs one: its leader, and then all other leaders.
-///
-/// redis-py gives a node the role in which it is first named, and adds up what each master says to `SCAN`.
-/// Every node answers for all keys, so that client must find just one master.
-fn introduction(topology: &Topology, ranges: &[(GroupId, u16, u16)]) -> Vec<NodeId> {
-    let leader = |shard: GroupId| topology.leaders[usize::from(shard.0)];
-    let first = leader(ranges[0].0);
-    let mut named = HashSet::from_iter([first]);
-    let has_second_master = ranges.iter().any(|&(shard, ..)| {
-        let is_new = named.insert(leader(shard));
-        named.extend(topology.map.nodes_of(shard));
-        is_new
-    });
-    if !has_second_master {
-        return Vec::new();
-    }
-    let mut others = [&topology.leaders[..], &topology.map.nodes_of(ranges[0].0)].concat();
-    others.sort_unstable();
-    others.dedup();
-    std::iter::once(first).chain(others.into_iter().filter(|&it| it != first)).collect()
 }
 
 fn shards(topology: &Topology, replies: &mut Replies) {

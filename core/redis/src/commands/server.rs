@@ -130,7 +130,7 @@ fn is_wanted(section: &str, wanted: &[Blob]) -> bool {
 /// Only a connection that may send `DBSIZE` is shown the count.
 pub fn wants_key_count(client: &Client) -> bool {
     matches!(&client.awaited, Some(Awaited::Info(wanted)) if is_wanted("keyspace", wanted))
-        && super::listing_guard::other_lister(client).is_none()
+        && super::listing_guard::may_list(client)
         && client.access.permit(&Call::Request(Request::KeyScan(Scope::Count))).is_ok()
 }
 

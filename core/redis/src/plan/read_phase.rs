@@ -15,7 +15,6 @@ use tallyport_model::{
 use super::{publications::Publications, scripts::Scripts, seed::Seed};
 use crate::{
     api::Moment,
-    commands::listing_guard::OtherLister,
     error::{Error, Result},
 };
 
@@ -33,7 +32,7 @@ pub struct ReadPhase {
     /// For a command that a script has called, the keys that may be written before its own steps.
     pub written_earlier: Vec<Blob>,
     pub publications: Publications,
-    pub other_lister: OtherLister,
+    pub refuses_listings: bool,
     /// What the current command has been told, and how much of that it has asked for on this run.
     answers: Vec<Answer>,
     asked: usize,
@@ -55,7 +54,7 @@ impl ReadPhase {
             scripts: None,
             written_earlier: Vec::new(),
             publications: Publications::default(),
-            other_lister: None,
+            refuses_listings: false,
             answers: Vec::new(),
             asked: 0,
             answer_bytes: 0,

@@ -270,8 +270,8 @@ impl Host for Recorder<'_> {
     }
 
     /// Every listing runs, so that it is judged.
-    fn other_lister(&self, _: &Worker) -> Option<std::sync::Arc<str>> {
-        None
+    fn is_node_alone(&self, _: &Worker) -> bool {
+        true
     }
 
     fn start(&mut self, call: Call, origin: Origin, _: &Worker, now: Instant) -> Route {

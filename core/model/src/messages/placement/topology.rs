@@ -30,7 +30,9 @@ pub fn host_and_port(address: &str) -> (&str, u16) {
 impl Topology {
     /// Every node that has a cluster-mode port, with its address. This node is first.
     pub fn addresses(&self) -> impl Iterator<Item = (NodeId, &str)> {
-        self.map.cluster_mode_addresses(&self.me)
+        let others = self.map.members.keys().copied().filter(|&node| node != self.me.id);
+        let others = others.filter_map(|node| Some((node, self.map.cluster_mode_address(node)?)));
+        std::iter::once((self.me.id, &*self.me.cluster_mode)).chain(others)
     }
 
     /// Those of them that seem to be up. A node that is down soon leads nothing. So may one that is
@@ -43,23 +45,5 @@ impl Topology {
                 || leaders.contains(node)
                 || has_few_shards && !self.exited.contains(node)
         })
-    }
-}
-
-impl ShardMap {
-    fn cluster_mode_addresses<'a>(
-        &'a self,
-        me: &'a Profile,
-    ) -> impl Iterator<Item = (NodeId, &'a str)> {
-        let others = self.members.keys().copied().filter(|&node| node != me.id);
-        let others = others.filter_map(|node| Some((node, self.cluster_mode_address(node)?)));
-        std::iter::once((me.id, &*me.cluster_mode)).chain(others)
-    }
-
-    /// The one node that lists keys on the cluster-mode port, and its address, which is the lowest.
-    /// A node that is down still counts, or two could answer one client as it failed or returned.
-    pub fn lister<'a>(&'a self, me: &'a Profile) -> (NodeId, &'a str) {
-        let lowest = self.cluster_mode_addresses(me).min_by_key(|it| host_and_port(it.1));
-        lowest.expect("this node is among them")
     }
 }

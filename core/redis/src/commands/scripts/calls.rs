@@ -72,7 +72,7 @@ pub struct Surroundings<'a> {
     /// other, so that a failure which comes back makes the script run again.
     pub checks_blind_calls: bool,
     /// A leader need not know, since it leaves every listing to the session.
-    pub other_lister: listing_guard::OtherLister,
+    pub refuses_listings: bool,
     /// Whether its request has an ID, so that another copy may be under way.
     pub has_id: bool,
 }
@@ -322,7 +322,7 @@ impl Calls<'_, '_> {
         let moment = Moment { now: Instant(0), wall, told: wall, agreed, serial: 0 };
         let mut read_phase =
             Box::new(ReadPhase::new(moment, Seed(seed).nth(self.count), true, true));
-        read_phase.other_lister = self.surroundings.other_lister.clone();
+        read_phase.refuses_listings = self.surroundings.refuses_listings;
         // A listing must know of the keys that the script and its block have written.
         if keys == Keys::None && !self.surroundings.key_scans.is_empty() {
             let of_block = self.surroundings.written_keys;

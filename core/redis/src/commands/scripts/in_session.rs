@@ -35,7 +35,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
     let is_listing =
         plan.scripts()?.snapshots.get(&position).is_some_and(|it| !it.key_scans.is_empty());
     let written_keys = if is_listing { plan.written_keys() } else { Vec::new() };
-    let ReadPhase { scripts, publications, has_told_time, other_lister, .. } =
+    let ReadPhase { scripts, publications, has_told_time, refuses_listings, .. } =
         plan.read_phase.as_deref_mut().ok_or(Error::Deferred)?;
     let scripts = scripts.as_deref_mut().ok_or(Error::Deferred)?;
     if scripts.allowance > SHORT_SCRIPT_WORK && !scripts.has_time {
@@ -58,7 +58,7 @@ pub fn run(script: &Script, plan: &mut Plan) -> Result<ReplyFormat> {
         forbids_guesses: snapshot.forbids_guesses,
         checks_blind_calls: snapshot.suspects_blind_calls,
         // mutant: scripts_list_anywhere
-        other_lister: other_lister.clone(),
+        refuses_listings: *refuses_listings,
         has_id: scripts.setting.id.is_some(),
     };
     let (Expansion { mut steps, end }, side_effects) =

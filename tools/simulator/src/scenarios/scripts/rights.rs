@@ -114,7 +114,6 @@ fn a_refusal_to_list_keys_is_not_final_since_another_copy_may_commit() {
     let ([id], mut caller) = (keys_on(run, [0]), Caller::new());
     let request = format!(r#"TXN {id} EVAL "redis.call('SET', 'n', redis.call('DBSIZE'))" 0 0"#);
     caller.session = caller.session.in_cluster_mode(true);
-    caller.session.set_other_lister(Some(&"elsewhere:1".into()));
     let refusal = caller.say(run, &request);
     assert!(refusal.starts_with("-UNAVAILABLE every master has all keys"), "{refusal}");
     let outcome = say(run, &request);
