@@ -13,13 +13,14 @@ use tallyport_connections::{
     ClientLoad, Clients, Host, Inflow, NewConnection, Origin, Route, Stream,
 };
 use tallyport_model::{
-    Instant, NodeId, Timestamp,
+    GroupId, Instant, NodeId, Timestamp,
     disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest, Recovered},
     frame::Frame,
     placement::AdminRequest,
     request::Ticket,
+    rows::{Query, Row},
 };
-use tallyport_node::{Config, Effect, Input, IntakeBudget, Tuning, Worker};
+use tallyport_node::{Config, Effect, Input, IntakeBudget, Surroundings, Tuning, Worker};
 use tallyport_placement::Identity;
 use tallyport_redis::{Call, Response};
 
@@ -137,38 +138,81 @@ impl Node {
     #[inline(never)]
     fn turn(&mut self, index: usize, links: &mut [Vec<u8>], scratch: &mut [u8], now: Instant) {
         let Node { worker, clients, inputs, spent, sync_seq, .. } = self;
-        worker.set_wall(now, Timestamp(EPOCH + now.0));
         let mut arrived = &links[index][..];
         while !arrived.is_empty() {
             inputs.push(Input::Frame(Frame::take(&mut arrived, worker.frame_pool()).unwrap()));
         }
-        inputs.drain(..).for_each(|input| worker.handle(now, input));
-        worker.take_frames(&mut |_, _| Some(Vec::new()));
         links[index].clear();
         self.script.presume_readable();
         clients.note_event(0, |_| false);
-        clients.take_calls((worker, &mut IntakeBudget::default()), &mut At(now), scratch, now);
-        // Every key stays in its leader's cache, so the disk need keep nothing.
-        worker.turn(now, &mut |_, _| Some(Vec::new()));
         *sync_seq += 1;
-        for effect in worker.effects() {
+        let (sync_seq, has_arrivals) = (*sync_seq, true);
+        worker.turn(
+            &mut Turn { now, clients, inputs, has_arrivals, spent, sync_seq, links, scratch },
+            now,
+        );
+    }
+}
+
+struct Turn<'a> {
+    now: Instant,
+    clients: &'a mut Clients<Script>,
+    inputs: &'a mut Vec<Input>,
+    /// The disk answers in time for the next turn, and not within this one.
+    has_arrivals: bool,
+    spent: &'a mut Vec<Frame>,
+    sync_seq: u64,
+    links: &'a mut [Vec<u8>],
+    scratch: &'a mut [u8],
+}
+
+impl Surroundings for Turn<'_> {
+    fn clocks(&self) -> (Instant, Timestamp) {
+        (self.now, Timestamp(EPOCH + self.now.0))
+    }
+    /// Every key stays in its leader's cache, so the disk need keep nothing.
+    fn try_load(&mut self, _: GroupId, _: &Query) -> Option<Vec<Row>> {
+        Some(Vec::new())
+    }
+    fn collect(&mut self, _: Instant) -> bool {
+        std::mem::take(&mut self.has_arrivals)
+    }
+    fn hand_over(&mut self, worker: &mut Worker, now: Instant) {
+        self.inputs.drain(..).for_each(|input| worker.handle(now, input));
+    }
+    fn take_calls(&mut self, worker: &mut Worker, now: Instant) -> bool {
+        self.clients.take_calls(
+            (worker, &mut IntakeBudget::default()),
+            &mut At(now),
+            self.scratch,
+            now,
+        )
+    }
+    fn carry_out(&mut self, effects: std::vec::Drain<Effect>, _: Instant) {
+        for effect in effects {
             match effect {
-                Effect::Answer(ticket, answer) => clients.respond(ticket, Response::Answer(answer)),
+                Effect::Answer(ticket, answer) => {
+                    self.clients.respond(ticket, Response::Answer(answer))
+                }
                 Effect::Send(frame) => {
-                    links[frame.next_hop().0 as usize - 1].extend_from_slice(frame.as_bytes());
-                    spent.push(frame);
+                    self.links[frame.next_hop().0 as usize - 1].extend_from_slice(frame.as_bytes());
+                    self.spent.push(frame);
                 }
                 Effect::SendToAddress(to, frame) => {
-                    links[to.parse::<usize>().unwrap()].extend_from_slice(frame.as_bytes())
+                    self.links[to.parse::<usize>().unwrap()].extend_from_slice(frame.as_bytes())
                 }
-                Effect::Disk(request) => inputs.extend(answer(request, *sync_seq).map(Input::Disk)),
+                Effect::Disk(request) => {
+                    self.inputs.extend(answer(request, self.sync_seq).map(Input::Disk))
+                }
                 Effect::Stop(stop) => panic!("{stop:?}"),
                 _ => {}
             }
         }
-        spent.drain(..).for_each(|frame| worker.frame_pool().put(frame));
-        clients.flush(now);
-        worker.end_turn(now, now);
+    }
+    fn flush(&mut self, worker: &mut Worker, now: Instant) -> Duration {
+        self.spent.drain(..).for_each(|frame| worker.frame_pool().put(frame));
+        self.clients.flush(now);
+        Duration::ZERO
     }
 }
 

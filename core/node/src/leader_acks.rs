@@ -43,10 +43,15 @@ impl LocalAcks {
         LocalAcks { table, ..LocalAcks::default() }
     }
 
+    /// Whether these are the acks that this worker has published.
+    pub fn are(&self, acks: impl Iterator<Item = (GroupId, LeaderAck)>) -> bool {
+        acks.eq(self.published.iter().copied())
+    }
+
     /// Replaces this worker's acks with those that `current` gives.
     #[inline]
     pub fn publish<I: Iterator<Item = (GroupId, LeaderAck)>>(&mut self, current: impl Fn() -> I) {
-        if current().eq(self.published.iter().copied()) {
+        if self.are(current()) {
             return;
         }
         let mut locked = self.table.0.acks.lock().unwrap_or_else(PoisonError::into_inner);

@@ -4,16 +4,12 @@
 //! ```text
 //! loop {
 //!     wait for input, or until worker.deadline()
-//!     worker.sample_metrics(now, cpu_time)
-//!     for each input: worker.handle(now, input)
-//!     worker.turn(now, quick_load)
-//!     carry out worker.effects()
-//!     worker.end_turn(now, later)
+//!     worker.turn(surroundings, now)
 //! }
 //! ```
 //!
 //! Whatever can be decided without a socket or a file is decided here, so that it is simulated.
-//! Start with [`Worker::turn`].
+//! Start with [`Worker::turn`], and the [`Surroundings`] that it calls.
 //!
 //! This crate only connects the four protocol crates, which know nothing of each other:
 //!
@@ -59,5 +55,5 @@ pub use tallyport_coordinator::Latency;
 pub use tallyport_model::disk::Stop;
 pub use tallyport_placement::{history_in, parent_in};
 pub use tallyport_shard::{Counters as ShardCounters, describe as describe_entry, keeps_rows_of};
-pub use worker::Worker;
+pub use worker::{Surroundings, Worker};
 pub use worker_message::WorkerMessage;

@@ -17,7 +17,7 @@ use tallyport_model::{
     coverage,
     disk::{DiskCompletion, DiskCondition},
     placement::{Assignment, LeaderStatus, Participation, StallCause},
-    protocol::{Attempt, Confirmation, ToCoordinator, ToShard},
+    protocol::{Attempt, Confirmation, LeaderAck, ToCoordinator, ToShard},
     records::ToShardRef,
     replication, verify,
 };
@@ -90,6 +90,11 @@ impl Replica {
 
     pub fn leader(&self) -> Option<NodeId> {
         self.raft.leader().map(ReplicaId::node)
+    }
+
+    /// What it has the node's coordinators [read](crate::leader_acks) in place of a message.
+    pub fn published_ack(&self) -> Option<(GroupId, LeaderAck)> {
+        Some((self.group, self.raft.leader_ack()?))
     }
 
     /// Names this replica in the log if the thread fails before the scope ends.

@@ -3,6 +3,7 @@
 //! The worker runs exactly the replicas that the latest [`PlacementView`] gives it. A replica is
 //! *touched* when it gets input or its timer falls due, and a turn costs nothing for the others.
 
+mod by_group;
 mod log_budget;
 mod lost_writes;
 #[cfg(test)]
@@ -23,12 +24,13 @@ use tallyport_model::{
         RecoveredReplica, Site, Stop,
     },
     placement::Role,
+    protocol::LeaderAck,
     replication, verify,
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment, RunStatus};
 use tallyport_replication::{Group, Identity};
 
-use self::{log_budget::LogBudget, lost_writes::LostWrites};
+use self::{by_group::ByGroup, log_budget::LogBudget, lost_writes::LostWrites};
 use crate::{
     Effect, QuickLoad, context::WorkerContext, replica::Replica, router::Router,
     worker_message::WorkerReport,
@@ -38,7 +40,7 @@ use crate::{
 const READ_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct ReplicaSet {
-    running: BTreeMap<GroupId, Box<ReplicaSlot>>,
+    running: ByGroup<Box<ReplicaSlot>>,
     /// The replicas found on the disk at the start. They wait for the first view to say whether
     /// they are wanted.
     recovered: BTreeMap<GroupId, RecoveredReplica>,
@@ -49,6 +51,8 @@ pub(crate) struct ReplicaSet {
     touched: Vec<GroupId>,
     /// Each slot's `timer`, in the order in which they fall due.
     timers: BTreeSet<(Instant, GroupId)>,
+    /// Whether any replica's ack has changed since that was last asked.
+    has_ack_changed: bool,
     evidence: Evidence,
     lost_writes: LostWrites,
     fingerprint: Fingerprint,
@@ -81,6 +85,8 @@ struct ReplicaSlot {
     timer: Option<Instant>,
     /// Its part of the worker's [`LogBudget`].
     log_bytes: usize,
+    /// Its ack when it was last looked at.
+    ack: Option<LeaderAck>,
 }
 
 impl ReplicaSet {
@@ -88,11 +94,12 @@ impl ReplicaSet {
         let ours =
             recovered.replicas.iter().filter(|found| router.owns(Endpoint::Group(found.group)));
         ReplicaSet {
-            running: BTreeMap::new(),
+            running: ByGroup::default(),
             recovered: ours.map(|found| (found.group, found.clone())).collect(),
             damaged: BTreeMap::new(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
+            has_ack_changed: false,
             evidence: recovered.evidence,
             lost_writes: LostWrites::new(recovered),
             fingerprint: recovered.fingerprint,
@@ -174,6 +181,8 @@ impl ReplicaSet {
             slot.touched = false;
             slot.within_budget(&mut self.log_budget, |replica| replica.flush(ctx, quick_load));
             self.engine_lags |= slot.replica.raft.engine_lags(self.log_budget.is_nearly_spent());
+            // mutant: ack_change_noted
+            self.has_ack_changed |= slot.has_new_ack();
             let deadline = slot.replica.deadline();
             if slot.timer.is_none_or(|timer| deadline < timer) {
                 if let Some(later) = slot.timer.replace(deadline) {
@@ -182,6 +191,15 @@ impl ReplicaSet {
                 self.timers.insert((deadline, group));
             }
         }
+    }
+
+    /// Whether any replica's ack may have changed since the last call. Only the touched are looked at.
+    pub fn take_ack_change(&mut self) -> bool {
+        for group in &self.touched {
+            let slot = self.running.get_mut(group).expect("only the running are touched");
+            self.has_ack_changed |= slot.has_new_ack();
+        }
+        std::mem::take(&mut self.has_ack_changed)
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
@@ -248,7 +266,13 @@ impl ReplicaSet {
                     Replica::new(group, self.start(wanted, is_new, ctx), assignment.clone());
                 self.running.insert(
                     group,
-                    Box::new(ReplicaSlot { replica, touched: false, timer: None, log_bytes: 0 }),
+                    Box::new(ReplicaSlot {
+                        replica,
+                        touched: false,
+                        timer: None,
+                        log_bytes: 0,
+                        ack: None,
+                    }),
                 );
                 self.touch(group);
             }
@@ -349,6 +373,7 @@ impl ReplicaSet {
     fn stop(&mut self, group: GroupId, ctx: &mut WorkerContext) -> Option<ReplicaId> {
         let ReplicaSlot { replica, timer, mut log_bytes, .. } = *self.running.remove(&group)?;
         self.log_budget.recharge(&mut log_bytes, 0);
+        self.has_ack_changed = true;
         self.touched.retain(|&touched| touched != group);
         if let Some(timer) = timer {
             self.timers.remove(&(timer, group));
@@ -391,7 +416,7 @@ impl ReplicaSet {
         self.is_run_unrecorded &= status != RunStatus::Recorded;
         ctx.is_run_witnessed |= self.is_run_unrecorded;
         self.lost_writes.is_run_witnessed = ctx.is_run_witnessed;
-        for (&group, slot) in &mut self.running {
+        for (&group, slot) in self.running.iter_mut() {
             let raft = &mut slot.touch(group, &mut self.touched).raft;
             match status {
                 RunStatus::Recorded => raft.note_run_recorded(),
@@ -421,7 +446,7 @@ impl ReplicaSet {
     }
 
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
-        for (&group, slot) in &mut self.running {
+        for (&group, slot) in self.running.iter_mut() {
             let raft = &mut slot.touch(group, &mut self.touched).raft;
             raft.set_stored_bytes(usage.size_of(group));
             raft.set_shortfall(usage.shortfall);
@@ -448,7 +473,7 @@ impl ReplicaSet {
     /// Checks every replica, and the indexes that say when each is visited.
     pub fn verify(&self, now: Instant) -> Consistency {
         let slots = || self.running.values();
-        for (&group, slot) in &self.running {
+        for (&group, slot) in self.running.iter() {
             slot.replica.verify(now)?;
             verify!(slot.touched == self.touched.contains(&group), "{group:?} is wrongly touched");
             let has_timer = slot.timer.is_some_and(|due| self.timers.contains(&(due, group)));
@@ -467,7 +492,7 @@ impl ReplicaSet {
     /// Divides `bytes` of cache evenly among the shards that this worker leads, or is about to.
     pub fn share_memory(&mut self, bytes: usize) {
         let leaders = self.iter().filter(|replica| replica.has_cache()).count();
-        for (&group, slot) in &mut self.running {
+        for (&group, slot) in self.running.iter_mut() {
             if slot.replica.has_cache() {
                 slot.touch(group, &mut self.touched).set_memory(bytes / leaders);
             }
@@ -476,6 +501,11 @@ impl ReplicaSet {
 }
 
 impl ReplicaSlot {
+    fn has_new_ack(&mut self) -> bool {
+        let ack = self.replica.raft.leader_ack();
+        std::mem::replace(&mut self.ack, ack) != ack
+    }
+
     /// Runs `work` on the replica, and charges the budget for the change in its log's memory.
     fn within_budget(&mut self, budget: &mut LogBudget, work: impl FnOnce(&mut Replica)) {
         budget.constrain(&mut self.replica);

@@ -1,15 +1,13 @@
-//! The worker's event loop: which part each input goes to, and the order of a turn.
-//!
-//! A turn is the unit of batching. All the inputs that have arrived are taken first, and each Raft
-//! group then proposes one entry for everything that its leader did.
+//! A worker: its parts, which of them each input goes to, and what it tells its driver.
 
 mod commands;
 mod deliver;
+mod turn;
 
-use std::{time::Duration, vec::Drain};
+use std::time::Duration;
 
 use tallyport_model::{
-    Endpoint, GroupId, Instant, NodeId, SlotMap, Timestamp,
+    Endpoint, Instant, NodeId, SlotMap, Timestamp,
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskCompletion, DiskEvent, Recovered},
@@ -18,13 +16,14 @@ use tallyport_model::{
     placement::Topology,
     request::{Request, Ticket},
     told_time::ToldTime,
+    verify,
     wall_time::Interval,
 };
 
-use self::deliver::Bound;
+pub use self::turn::Surroundings;
 use crate::{
-    Config, Counters, Effect, Input, QuickLoad, Report, Stop, WorkerMessage,
-    admission::{backlog::Backlog, next_read::Part, pressure::PressureMeter},
+    Config, Counters, Effect, Input, Report, Stop, WorkerMessage,
+    admission::{backlog::Backlog, pressure::PressureMeter},
     client_routes::ClientRoutes,
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
@@ -39,10 +38,6 @@ use crate::{
     users_fence::UsersFence,
     worker_message::{WorkerMessageKind, WorkerReport},
 };
-
-/// How many times in a row a worker's parts may answer each other. What is left waits for the
-/// next turn, so that no exchange can keep the worker from its inputs.
-const MAX_PASSES: usize = 8;
 
 /// Besides its cache, a worker may use this fraction as much again for log entries on their way,
 /// and the same for large requests. But it can always do one large thing at a time.
@@ -128,26 +123,12 @@ impl Worker {
         })
     }
 
-    /// Takes one input. Follow a batch of them with a [`turn`](Worker::turn).
+    /// Takes one input. It is for the [`Surroundings`] to call within a [turn](Worker::turn).
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.ctx.router.clock.advance(now);
         let count = if let Input::Frame(frame) = &input { frame.record_count() } else { 1 };
         (0..count).for_each(|_| self.pressure_meter.note_input());
         self.dispatch(input);
-    }
-
-    /// Delivers the frames that have been [handled](Worker::handle), so that the keys of all of them
-    /// are fetched together. Otherwise the next turn begins with that.
-    pub fn take_frames(&mut self, quick_load: &mut QuickLoad) {
-        if !self.arrived.is_empty() {
-            self.deliver_arrived(Bound::Applies, quick_load);
-        }
-    }
-
-    fn deliver_arrived(&mut self, bound: Bound, quick_load: &mut QuickLoad) {
-        let mut frames = std::mem::take(&mut self.arrived);
-        self.deliver(&mut frames, bound, quick_load);
-        self.arrived = frames;
     }
 
     /// The buffers from which frames for this worker should be made, and to which its own should
@@ -161,16 +142,6 @@ impl Worker {
         self.ctx.coordinator_host.slots()
     }
 
-    /// Tells what this node's wall clock shows. It may jump either way.
-    pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
-        self.ctx.router.clock.set_wall(now, wall);
-    }
-
-    /// Tells it again within a turn, so that no script is told an earlier time than a write before it was.
-    pub fn set_wall_after_input(&mut self, wall: Timestamp) {
-        self.ctx.router.clock.set_wall_after_input(wall);
-    }
-
     /// What `TIME` is to tell a session's block or script, given this node's `own` wall clock. It is zero
     /// if the clocks are too far apart.
     pub fn tell_time(&self, now: Instant, own: Timestamp) -> Timestamp {
@@ -180,101 +151,6 @@ impl Worker {
     /// Bounds on the wall time that this node and others agree on.
     pub fn agreed_wall(&self, now: Instant) -> Interval {
         self.ctx.router.clock.agreed_wall(now)
-    }
-
-    /// Lets the worker see how late it is running. Call it on waking, before the inputs. A few times
-    /// a second it asks for `cpu_time`, the processor time that this thread has used so far, and
-    /// returns what it has measured.
-    pub fn sample_metrics(
-        &mut self,
-        now: Instant,
-        cpu_time: impl FnOnce() -> Duration,
-    ) -> Option<tallyport_model::health::NodeMetrics> {
-        let WorkerContext { metrics_sampler, router, coordinator_host, .. } = &mut self.ctx;
-        router.pressure =
-            coordinator_host.coordinator.relievable(self.pressure_meter.pressure(now));
-        router.lateness_meter.turn_delay = self.pressure_meter.delay(now);
-        let cpu_time = || {
-            let used = cpu_time();
-            self.pressure_meter.note_cpu_time(used);
-            used
-        };
-        if self.replica_set.is_disk_full() {
-            metrics_sampler.abandon_timed_write();
-        }
-        let metrics = metrics_sampler.sample(now, self.replica_set.next_timer(), cpu_time);
-        metrics.inspect(|&metrics| router.tell_supervisor(WorkerReport::NodeMetrics(metrics)))
-    }
-
-    /// Does everything that the inputs and the time call for, with at most one log entry and one
-    /// ReadIndex round for each group.
-    pub fn turn(&mut self, now: Instant, quick_load: &mut QuickLoad) {
-        self.take_frames(quick_load);
-        self.ctx.router.clock.advance(now);
-        if !self.backlog.is_empty() {
-            while let Some(frame) = self.backlog.next_for_this_turn() {
-                self.pressure_meter.note_input();
-                self.arrived.push(frame);
-            }
-            self.deliver_arrived(Bound::Lifted, quick_load);
-        }
-        let ctx = &mut self.ctx;
-        ctx.router.counters.turns += 1;
-
-        // Run the timers that are due, and let each replica act on what has arrived.
-        ctx.router.report_suppressed_events();
-        ctx.router.report_silent_peers();
-        self.client_routes.tick(&mut ctx.coordinator_host.coordinator, now);
-        ctx.coordinator_host.tick(&mut ctx.router);
-        if let Some(supervisor) = &mut ctx.supervisor {
-            supervisor.tick(&mut ctx.router);
-        }
-        for Part { shard, from, shards, message } in ctx.step_limiter.take_due_read(now) {
-            if let Some(replica) = self.replica_set.touch(shard) {
-                replica.serve(from, shards, message, ctx);
-            }
-        }
-        self.replica_set.wake(ctx);
-
-        // Finish all that needs no other worker, so that it goes into this turn's log entries.
-        self.exchange_local_messages(quick_load);
-        self.report_status();
-
-        // Propose those entries, and begin the ReadIndex rounds.
-        self.replica_set.flush(&mut self.ctx, quick_load);
-        // A group with one replica confirms at once, and a shard's message to another may have
-        // made the coordinator look for a leader.
-        if self.ctx.router.has_local() {
-            self.exchange_local_messages(quick_load);
-        } else {
-            self.ctx.coordinator_host.route_effects(&mut self.ctx.router);
-        }
-    }
-
-    /// Tells how long a turn took, with its inputs and its effects, which is how long the next turn's
-    /// inputs have had to wait.
-    pub fn end_turn(&mut self, began: Instant, ended: Instant) {
-        self.catch_up_clock(ended);
-        self.pressure_meter.end_turn(began, ended);
-        let utilization = self.pressure_meter.utilization();
-        self.ctx.coordinator_host.congestion.utilization = utilization;
-        self.ctx.busy_share = self.pressure_meter.busy_share();
-        self.packet_rate.advance(
-            self.ctx.router.lateness_meter.queueing(ended),
-            utilization,
-            ended,
-        );
-        self.ctx.step_limiter.end_turn(began, ended, |id| {
-            self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
-        });
-        self.backlog.end_turn();
-    }
-
-    /// What the driver must now do, in order.
-    pub fn effects(&mut self) -> Drain<'_, Effect> {
-        let ack = |replica: &Replica| Some((replica.group, replica.raft.leader_ack()?));
-        self.ctx.coordinator_host.local_acks.publish(|| self.replica_set.iter().filter_map(ack));
-        self.ctx.router.effects()
     }
 
     /// When the next turn is due if no input comes first. Ask after each turn.
@@ -445,7 +321,7 @@ impl Worker {
     /// began, unless the thread has stood still since. A request whose deadline passed meanwhile
     /// could otherwise start an attempt, with a timestamp from those inputs that hides its age.
     #[inline]
-    pub fn notice_standstill(&mut self, now: Instant) {
+    fn notice_standstill(&mut self, now: Instant) {
         if crate::standstill::has_stood_still(
             now - self.ctx.router.now(),
             std::time::Duration::ZERO,
@@ -458,6 +334,8 @@ impl Worker {
     pub fn verify(&self) -> Consistency {
         self.ctx.coordinator_host.coordinator.verify()?;
         self.ctx.supervisor.as_ref().map_or(Ok(()), Supervisor::verify)?;
+        let acks = self.replica_set.iter().filter_map(Replica::published_ack);
+        verify!(self.ctx.coordinator_host.local_acks.are(acks), "an ack has changed unseen");
         self.replica_set.verify(self.ctx.router.now())
     }
 
@@ -484,54 +362,6 @@ impl Worker {
             hot_keys: coordinator_host.coordinator.hot_keys(router.now()),
             replicas: self.replica_set.iter().map(|replica| replica.state(router.now())).collect(),
         }
-    }
-
-    /// Delivers the messages from one of the worker's parts to another, until there are none left
-    /// or `MAX_PASSES` have been made.
-    fn exchange_local_messages(&mut self, quick_load: &mut QuickLoad) {
-        for pass in 0.. {
-            let ctx = &mut self.ctx;
-            self.replica_set.route_effects(ctx, quick_load);
-            ctx.coordinator_host.route_effects(&mut ctx.router);
-            if ctx
-                .supervisor
-                .as_mut()
-                .is_some_and(|supervisor| supervisor.route_effects(&mut ctx.router))
-            {
-                self.replica_set.touch(GroupId::MAP);
-            }
-            if !ctx.router.has_local() || pass == MAX_PASSES {
-                return;
-            }
-            self.take_local_inputs(quick_load);
-        }
-    }
-
-    /// Takes all that the worker has sent to itself.
-    fn take_local_inputs(&mut self, quick_load: &mut QuickLoad) {
-        while self.ctx.router.has_local() {
-            self.ctx.router.take_local_frames(&mut self.arrived);
-            self.deliver_arrived(Bound::Lifted, quick_load);
-            while let Some(note) = self.ctx.router.next_local_note() {
-                self.dispatch(Input::WorkerMessage(note));
-            }
-        }
-    }
-
-    /// Divides the cache anew if the leaderships have changed, and informs the supervisor.
-    fn report_status(&mut self) {
-        let WorkerContext { router, coordinator_host, leader_states_changed, read_watch, .. } =
-            &mut self.ctx;
-        self.replica_set.note_read_wait(read_watch.look(router.now()));
-        if std::mem::take(leader_states_changed) {
-            self.replica_set.share_memory(self.cache_allowance);
-            self.status_reporter.send_this_turn();
-        }
-        self.status_reporter.send_if_due(
-            &mut self.replica_set,
-            coordinator_host.is_draining(),
-            router,
-        );
     }
 
     /// Gives an input to the part that it is for.

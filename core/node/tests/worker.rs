@@ -1,6 +1,6 @@
 //! What a worker does by itself. Whole clusters of them are the simulator's to test.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
     Address, ClusterId, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Slot, Timestamp,
@@ -11,9 +11,10 @@ use tallyport_model::{
     protocol::{Attempt, ToCoordinator, ToShard},
     quorum_recovery::{Inspection, RecoveryPlan},
     request::{Answer, Request, Ticket},
+    rows::{Query, Row},
     users::EDITION_GRACE,
 };
-use tallyport_node::{Config, Effect, Input, Stop, Tuning, Worker};
+use tallyport_node::{Config, Effect, Input, Stop, Surroundings, Tuning, Worker};
 use tallyport_placement::Identity;
 
 const HERE: NodeId = NodeId(1);
@@ -36,10 +37,49 @@ fn worker(index: u16) -> Worker {
     Worker::new(config, &Recovered::default(), START).expect("an empty disk is readable")
 }
 
+/// Gives a worker one batch of inputs each time that it looks, and keeps its effects.
+struct Script {
+    now: Instant,
+    batches: VecDeque<Vec<Input>>,
+    effects: Vec<Effect>,
+}
+
+impl Surroundings for Script {
+    fn clocks(&self) -> (Instant, Timestamp) {
+        (self.now, Timestamp(1))
+    }
+    fn try_load(&mut self, _: GroupId, _: &Query) -> Option<Vec<Row>> {
+        None
+    }
+    fn collect(&mut self, _: Instant) -> bool {
+        !self.batches.is_empty()
+    }
+    fn hand_over(&mut self, worker: &mut Worker, now: Instant) {
+        self.batches.pop_front().into_iter().flatten().for_each(|input| worker.handle(now, input));
+    }
+    fn take_calls(&mut self, _: &mut Worker, _: Instant) -> bool {
+        !self.batches.is_empty()
+    }
+    fn carry_out(&mut self, effects: Drain<Effect>, _: Instant) {
+        self.effects.extend(effects);
+    }
+    fn flush(&mut self, _: &mut Worker, _: Instant) -> Duration {
+        Duration::ZERO
+    }
+}
+
 fn turn(worker: &mut Worker, now: Instant, inputs: impl IntoIterator<Item = Input>) -> Vec<Effect> {
-    inputs.into_iter().for_each(|input| worker.handle(now, input));
-    worker.turn(now, &mut |_, _| None);
-    worker.effects().collect()
+    turn_of_batches(worker, now, [inputs.into_iter().collect()].into())
+}
+
+fn turn_of_batches(
+    worker: &mut Worker,
+    now: Instant,
+    batches: VecDeque<Vec<Input>>,
+) -> Vec<Effect> {
+    let mut script = Script { now, batches, effects: Vec::new() };
+    worker.turn(&mut script, now);
+    script.effects
 }
 
 fn from_peer(from: Endpoint, to: Endpoint, clock: Timestamp, message: Message) -> Input {
@@ -116,7 +156,6 @@ fn a_flood_of_messages_is_spread_over_turns_and_delays_no_answer() {
     let mut answered = receivers(effects);
     assert_eq!(answered.len(), 4096);
     for later in 20_000..20_004 {
-        worker.end_turn(START, START);
         assert_eq!(worker.deadline(), Some(START));
         let replies = receivers(turn(&mut worker, START, [ping(later)]));
         assert!(replies.len() <= 4096);
@@ -215,14 +254,11 @@ fn a_node_that_goes_by_older_users_is_refused_and_reported_once_the_grace_has_en
 #[test]
 fn a_change_of_users_ends_the_open_frames() {
     let (from, to) = (Endpoint::Coordinator(0), Endpoint::Group(GroupId(1)));
-    let mut worker = worker(1);
-    for edition in [4, 5] {
-        worker.handle(START, Input::UsersEnforced { edition, allowed: Default::default() });
-        worker
-            .handle(START, from_peer(from, to, Timestamp(0), Message::Shard(ToShard::LeaderPing)));
-        worker.take_frames(&mut |_, _| None);
-    }
-    let effects = turn(&mut worker, START, []);
+    let ping_under = |edition| {
+        let ping = from_peer(from, to, Timestamp(0), Message::Shard(ToShard::LeaderPing));
+        vec![Input::UsersEnforced { edition, allowed: Default::default() }, ping]
+    };
+    let effects = turn_of_batches(&mut worker(1), START, [4, 5].map(ping_under).into());
     assert_eq!(Vec::from_iter(sent(&effects).map(|reply| reply.stamp.users_edition)), [4, 5]);
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Nothing here chooses a fault or a request. Time passes only in [`Cluster::step`].
 
+mod surroundings;
 mod turn;
 
 use std::{

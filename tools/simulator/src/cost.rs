@@ -41,7 +41,7 @@ impl TurnCost {
     }
 
     /// The length of the whole turn.
-    pub fn end(mut self, effects: &[Effect]) -> Duration {
+    pub fn end(&mut self, effects: &[Effect]) -> Duration {
         self.add(effects.iter().map(price_of_effect).sum());
         self.total
     }

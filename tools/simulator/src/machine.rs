@@ -16,10 +16,9 @@ use tallyport_model::{
     placement::ShardMap,
     sync_clock::VerifiedCounts,
 };
-use tallyport_node::{Effect, Input, IntakeBudget, QuickLoad, Worker};
+use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
 use crate::{
-    cost::TurnCost,
     disk::{Contents, Disk},
     rng::{Time, seconds, wall_time},
     setup::peer_address,
@@ -142,26 +141,6 @@ impl Thread {
     pub fn observe(&mut self, now: Instant, timestamp: Timestamp) {
         self.turn_clock = self.turn_clock.max(timestamp);
         self.worker.observe(now, timestamp);
-    }
-
-    /// Gives the worker its inputs as the server's driver does: new requests last, and only while
-    /// the turn's budget for them lasts. A driver reads the time once, when it `woke`, so some of
-    /// the messages are newer than the time that comes with them.
-    pub fn hand_over_inputs(
-        &mut self,
-        woke: Instant,
-        now: Instant,
-        cost: &mut TurnCost,
-        quick_load: &mut QuickLoad,
-    ) {
-        for input in self.inbox.drain(..) {
-            cost.charge(input, |input| self.worker.handle(woke, input));
-        }
-        self.worker.take_frames(quick_load);
-        cost.charge_counted_work();
-        while let Some(request) = self.requests.pop_front_if(|_| !self.intake.is_spent()) {
-            self.intake.spend(cost.charge(request, |request| self.worker.handle(now, request)));
-        }
     }
 }
 

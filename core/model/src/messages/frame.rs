@@ -441,6 +441,14 @@ impl FramePool {
         self.0.pop().unwrap_or_else(|| Vec::with_capacity(FramePool::NEW_BUFFER_BYTES))
     }
 
+    /// Moves buffers from the fuller pool to the other, until they have about as many.
+    pub fn even_out(&mut self, other: &mut FramePool) {
+        let (fuller, emptier) =
+            if self.0.len() > other.0.len() { (self, other) } else { (other, self) };
+        let kept = (fuller.0.len() + emptier.0.len()).div_ceil(2);
+        emptier.0.extend(fuller.0.drain(kept..));
+    }
+
     /// Takes a frame that is done with.
     #[inline]
     pub fn put(&mut self, Frame(mut bytes): Frame) {

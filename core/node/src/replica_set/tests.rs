@@ -78,7 +78,7 @@ fn release_after_damage(cut_at: Option<u64>, is_diverged: bool) -> (bool, bool) 
     let damage = DiskEvent::Damaged { group: Some(GROUP), detail: "a bad checksum".into() };
     for input in [adopt(1, 1, vec![]), Input::Disk(damage), adopt(2, 4, Vec::from_iter(cut))] {
         worker.handle(now, input);
-        worker.turn(now, &mut |_, _| None);
+        worker.run_parts(now, &mut |_, _| None);
     }
     let effects: Vec<_> = worker.effects().collect();
     let deletes =

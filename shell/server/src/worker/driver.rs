@@ -1,27 +1,29 @@
-//! A worker's event loop. Each turn takes in all that has arrived, lets the worker act on it, and
-//! then sends: one batch to the disk, and one write to each peer and each client.
+//! A worker's event loop, and the [surroundings](Surroundings) of its turns. Each turn takes in all that
+//! has arrived, and then sends: one batch to the disk, and one write to each peer and each client.
 //!
 //! System calls and wake-ups cost more than the work that they carry, so the busier the node, the
-//! more each turn holds and the less each request costs. Mail between siblings needs neither, and
-//! most requests cross from one to another twice, so it is exchanged at every stage of a turn.
+//! more each turn holds and the less each request costs.
 
 use std::{
     collections::hash_map::Entry,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
+    vec::Drain,
 };
 
 use mio::Events;
 use tallyport_connections::{Clients, Host, Origin, Route, tickets};
 use tallyport_model::{
-    ClusterId, HashMap, Instant, NodeId,
+    ClusterId, GroupId, HashMap, Instant, NodeId, Timestamp,
     disk::{DiskRequest, Stop},
-    frame::Frame,
+    frame::{Frame, FramePool},
+    health::NodeMetrics,
     placement::ShardMap,
     request::{Request, Ticket},
+    rows::{Query, Row},
 };
-use tallyport_node::{Effect, Input, IntakeBudget, Worker, standstill::MAX_SLEEP};
+use tallyport_node::{Effect, Input, IntakeBudget, Surroundings, Worker, standstill::MAX_SLEEP};
 use tallyport_redis::{Call, Location, Moment, Response};
 
 use crate::{
@@ -47,6 +49,11 @@ const EVENTS_PER_TURN: usize = 1024;
 /// One worker, with the sockets and the mailbox that feed it.
 pub struct Driver {
     worker: Worker,
+    shell: Shell,
+}
+
+/// All that a worker's thread has besides the worker.
+struct Shell {
     receiver: MailboxReceiver<Mail>,
     clients: Clients<Socket>,
     /// How many of them had been closed for want of memory when that was last logged.
@@ -54,8 +61,13 @@ pub struct Driver {
     dispatcher: Dispatcher,
     scratch: Vec<u8>,
     mail: Vec<Mail>,
-    /// The frames from peers, between being read and being dealt out.
+    /// The frames from peers, between being read and being dealt out, and then this worker's own.
+    unsorted: Vec<Frame>,
     arrived: Vec<Frame>,
+    /// Whether this turn has yet to read the links.
+    may_read_peers: bool,
+    /// The buffers for the frames that it will read.
+    pool: FramePool,
     pacer: Pacer,
     intake: IntakeBudget,
     closing_clients: bool,
@@ -92,8 +104,7 @@ impl Driver {
         let on_resolved = move |resolved| mailbox.send(Mail::Resolved(Box::new(resolved)));
         let max_requests = Shares::of(node.config.memory).small_requests(node.config.threads);
         let policy = node.authenticator.policy();
-        Ok(Driver {
-            worker,
+        let shell = Shell {
             pacer: Pacer::new(node.activity.clone()),
             clients: Clients::new(node.clients.clone(), index, policy, max_requests),
             logged_evictions: 0,
@@ -118,81 +129,148 @@ impl Driver {
             receiver,
             scratch: vec![0; READ_BUFFER_BYTES],
             mail: Vec::new(),
+            unsorted: Vec::new(),
             arrived: Vec::new(),
+            may_read_peers: false,
+            pool: FramePool::default(),
             intake: IntakeBudget::default(),
             closing_clients: false,
             stopping_publisher: false,
             exiting: false,
             metrics: MetricsPublisher::default(),
-        })
+        };
+        Ok(Driver { worker, shell })
     }
 
     /// Acts on what the disk held. Worker 0 must do so before any client is let in, since the
     /// users are among it.
     pub fn apply_recovered_state(&mut self) {
-        self.turn(self.dispatcher.node.now());
+        let now = self.shell.dispatcher.node.now();
+        self.worker.turn(&mut self.shell, now);
     }
 
     /// Runs turns until the worker receives [`Mail::Exit`].
-    pub fn run(mut self, turns: &TurnCounter) {
+    pub fn run(self, turns: &TurnCounter) {
+        let Driver { mut worker, mut shell } = self;
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        while !self.exiting {
+        while !shell.exiting {
             turns.begin_turn();
             tallyport_redis::renew_compiling_time();
-            self.await_input(&mut events);
-            let now = self.dispatcher.node.now();
-            self.clients.note_time(now);
-            self.worker.set_wall(now, system::wall_time());
-            let polled = self.pacer.polling_time();
-            let cpu_time = || system::thread_cpu_time().saturating_sub(polled);
-            if let Some(metrics) = self.worker.sample_metrics(now, cpu_time) {
-                self.dispatcher.node.copying.note_metrics(metrics, now);
+            shell.await_input(&worker, &mut events);
+            let now = shell.dispatcher.node.now();
+            shell.note_events(&events, now);
+            worker.set_connections(shell.clients.connection_count());
+            worker.set_slow_threshold(shell.dispatcher.node.slow_log.threshold());
+            worker.turn(&mut shell, now);
+
+            let ended = shell.dispatcher.node.now();
+            if worker.take_engine_lag() {
+                shell.dispatcher.node.activity.engine_lags.store(true, Relaxed);
             }
-            self.pacer.count(events.iter().count());
-            for event in events.iter().filter(|event| event.token() != MAIL) {
-                if event.token().0 < peers::FIRST_TOKEN {
-                    self.clients.note_event(event.token().0, |socket| {
-                        socket.handle_event(event);
-                        event.is_error() || event.is_write_closed()
-                    });
-                } else {
-                    self.dispatcher.peers.handle_event(event);
-                }
-            }
-            self.handle_mail(now);
-            let refusing = self.turn(now);
-            let ended = self.dispatcher.node.now();
-            self.intake.end_turn(ended - now, refusing);
-            // Starting less work would not shorten the time that refusals take, so it is not pressure.
-            self.worker.end_turn(now, now + (ended - now).saturating_sub(refusing));
-            if self.worker.take_engine_lag() {
-                self.dispatcher.node.activity.engine_lags.store(true, Relaxed);
-            }
-            self.clients.balance(ended - now, ended);
-            let (node, registry) = (&self.dispatcher.node, self.receiver.registry());
-            sockets::hand_over(&mut self.clients, &self.worker, registry, node, ended);
-            self.pacer.end_turn(now, ended);
+            shell.clients.balance(ended - now, ended);
+            let (node, registry) = (&shell.dispatcher.node, shell.receiver.registry());
+            sockets::hand_over(&mut shell.clients, &worker, registry, node, ended);
+            shell.pacer.end_turn(now, ended);
         }
     }
+}
 
+impl Surroundings for Shell {
+    fn clocks(&self) -> (Instant, Timestamp) {
+        (self.dispatcher.node.now(), system::wall_time())
+    }
+
+    fn cpu_time(&self) -> Duration {
+        system::thread_cpu_time().saturating_sub(self.pacer.polling_time())
+    }
+
+    fn note_metrics(&mut self, metrics: NodeMetrics, now: Instant) {
+        self.dispatcher.node.copying.note_metrics(metrics, now);
+    }
+
+    fn try_load(&mut self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
+        self.dispatcher.node.disk.try_load(group, query)
+    }
+
+    fn collect(&mut self, now: Instant) -> bool {
+        if std::mem::take(&mut self.may_read_peers) {
+            self.read_peers(now);
+        }
+        self.dispatcher.flush_siblings();
+        if self.mail.is_empty() {
+            self.receiver.collect(&mut self.mail);
+        }
+        !self.mail.is_empty() || !self.arrived.is_empty()
+    }
+
+    fn hand_over(&mut self, worker: &mut Worker, now: Instant) {
+        self.handle_mail(worker, now);
+        self.arrived.drain(..).for_each(|frame| worker.handle(now, Input::Frame(frame)));
+    }
+
+    fn take_calls(&mut self, worker: &mut Worker, now: Instant) -> bool {
+        let Shell { clients, intake, dispatcher, scratch, .. } = self;
+        clients.take_calls((worker, intake), dispatcher, scratch, now)
+    }
+
+    fn carry_out(&mut self, effects: Drain<Effect>, now: Instant) {
+        for effect in effects.as_slice() {
+            if let Effect::Answer(ticket, _) = effect {
+                self.dispatcher.times.prefetch(*ticket);
+            }
+        }
+        effects.for_each(|effect| self.dispatcher.dispatch(effect, &mut self.clients, now));
+    }
+
+    fn flush(&mut self, worker: &mut Worker, now: Instant) -> Duration {
+        let refusing = self.send_output(worker, now);
+        let length = self.dispatcher.node.now() - now;
+        self.intake.end_turn(length, refusing);
+        // Starting less work would not shorten the time that refusals take, so it is not pressure.
+        length.saturating_sub(refusing)
+    }
+}
+
+impl Shell {
     /// Returns with the sockets' events and the mail, or when something falls due.
-    fn await_input(&mut self, events: &mut Events) {
-        let found = self.pacer.poll(self.time_until_deadline(), || {
-            self.receiver.sleep(Duration::ZERO, events, &mut self.mail);
-            !events.is_empty() || !self.mail.is_empty()
-        });
-        if !found {
-            self.receiver.sleep(self.time_until_deadline(), events, &mut self.mail);
+    fn await_input(&mut self, worker: &Worker, events: &mut Events) {
+        let mut limit = self.time_until_deadline(worker);
+        if self.pacer.polls() {
+            let found = self.pacer.poll(limit, || {
+                self.receiver.sleep(Duration::ZERO, events, &mut self.mail);
+                !events.is_empty() || !self.mail.is_empty()
+            });
+            if found {
+                return;
+            }
+            limit = self.time_until_deadline(worker);
+        }
+        self.receiver.sleep(limit, events, &mut self.mail);
+    }
+
+    fn note_events(&mut self, events: &Events, now: Instant) {
+        self.clients.note_time(now);
+        self.may_read_peers = true;
+        for event in events.iter().filter(|event| event.token() != MAIL) {
+            self.pacer.count(1);
+            if event.token().0 < peers::FIRST_TOKEN {
+                self.clients.note_event(event.token().0, |socket| {
+                    socket.handle_event(event);
+                    event.is_error() || event.is_write_closed()
+                });
+            } else {
+                self.dispatcher.peers.handle_event(event);
+            }
         }
     }
 
-    fn time_until_deadline(&self) -> Duration {
+    fn time_until_deadline(&self, worker: &Worker) -> Duration {
         if self.clients.is_busy() {
             return Duration::ZERO;
         }
         let Dispatcher { peers, copy_throttle, .. } = &self.dispatcher;
         let deadlines = [
-            self.worker.deadline(),
+            worker.deadline(),
             peers.deadline(),
             copy_throttle.deadline(),
             self.clients.deadline(),
@@ -204,40 +282,26 @@ impl Driver {
             .map_or(MAX_SLEEP, |deadline| MAX_SLEEP.min(deadline - self.dispatcher.node.now()))
     }
 
-    /// Runs one turn. If requests are being refused, returns the time that went on writing to
-    /// clients.
-    fn turn(&mut self, now: Instant) -> Duration {
-        self.worker.set_connections(self.clients.connection_count());
-        self.worker.set_slow_threshold(self.dispatcher.node.slow_log.threshold());
-        // Take input. Peers go before clients, since their messages finish work that has begun.
-        self.read_peers(now);
-        self.exchange_mail(now);
-        self.take_calls(now);
-        self.exchange_mail(now);
-
-        // Run the core, and run it again if other workers sent mail meanwhile.
-        self.work(now);
-        if self.exchange_mail(now) {
-            self.work(now);
-        }
-
+    /// If requests are being refused, returns the time that went on writing to clients.
+    fn send_output(&mut self, worker: &mut Worker, now: Instant) -> Duration {
         if self.dispatcher.index == 0 {
-            self.dispatcher.node.clients.set_cut_off(self.worker.is_cut_off());
+            self.dispatcher.node.clients.set_cut_off(worker.is_cut_off());
         }
 
         // Send output: to the disk, the other workers and the peers, and last to the clients.
-        self.dispatcher.peers.grace = self.worker.grace();
+        self.dispatcher.peers.grace = worker.grace();
         let fixed_rate = self.dispatcher.node.config.packet_rate;
-        self.dispatcher.peers.packet_rate = fixed_rate.unwrap_or(self.worker.packet_rate());
+        self.dispatcher.peers.packet_rate = fixed_rate.unwrap_or(worker.packet_rate());
         self.dispatcher.flush(now);
-        self.dispatcher.spent.drain(..).for_each(|frame| self.worker.frame_pool().put(frame));
+        self.dispatcher.spent.drain(..).for_each(|frame| worker.frame_pool().put(frame));
+        self.pool.even_out(worker.frame_pool());
         if self.dispatcher.peers.take_sent_bulk() {
-            self.worker.note_bulk_transfer();
+            worker.note_bulk_transfer();
         }
         while let Some((peer, count)) = self.dispatcher.peers.take_packet_count() {
-            self.worker.note_packets(peer, count);
+            worker.note_packets(peer, count);
         }
-        let flush_began = self.worker.is_shedding().then(|| self.dispatcher.node.now());
+        let flush_began = worker.is_shedding().then(|| self.dispatcher.node.now());
         self.clients.flush(now);
         self.clients.take_audit_entries().into_iter().for_each(audit::record_entry);
         let refusing =
@@ -254,44 +318,23 @@ impl Driver {
             self.closing_clients = false;
             self.dispatcher.node.acceptor.send(Notice::ClientsClosed);
         }
-        if self.stopping_publisher && self.worker.stop_publishing() {
+        if self.stopping_publisher && worker.stop_publishing() {
             self.stopping_publisher = false;
             self.dispatcher.node.acceptor.send(Notice::PublishingStopped);
         }
         let published = &self.dispatcher.node.worker_metrics[usize::from(self.dispatcher.index)];
-        self.metrics.publish_if_due(&self.worker, published, now);
+        self.metrics.publish_if_due(worker, published, now);
         refusing
     }
 
-    /// Runs the core and dispatches its effects, until no client has a further call to start.
-    fn work(&mut self, now: Instant) {
-        // An answer lets its client's next pipelined call start, in time for this turn's packets.
-        loop {
-            self.worker.set_wall_after_input(system::wall_time());
-            let disk = &self.dispatcher.node.disk;
-            self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
-            let effects = self.worker.effects();
-            for effect in effects.as_slice() {
-                if let Effect::Answer(ticket, _) = effect {
-                    self.dispatcher.times.prefetch(*ticket);
-                }
-            }
-            for effect in effects {
-                self.dispatcher.dispatch(effect, &mut self.clients, now);
-            }
-            if !self.take_calls(now) {
-                break;
-            }
-        }
-    }
-
+    /// Keeps the frames that are for this worker, and queues the others for their own.
     fn read_peers(&mut self, now: Instant) {
         let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
-        peers.read(&mut self.scratch, now, (&mut self.arrived, self.worker.frame_pool()));
-        for frame in self.arrived.drain(..) {
+        peers.read(&mut self.scratch, now, (&mut self.unsorted, &mut self.pool));
+        for frame in self.unsorted.drain(..) {
             frame.deal(node.address_book.node, node.config.threads, |owner, frame| {
                 match owner == *index {
-                    true => self.worker.handle(now, Input::Frame(frame)),
+                    true => self.arrived.push(frame),
                     false => {
                         for_siblings[usize::from(owner)].push(Mail::Input(Input::Frame(frame)))
                     }
@@ -300,31 +343,20 @@ impl Driver {
         }
     }
 
-    /// Sends the other workers their mail, and handles this one's. Says whether there was any.
-    fn exchange_mail(&mut self, now: Instant) -> bool {
-        self.dispatcher.flush_siblings();
-        self.receiver.collect(&mut self.mail);
-        let any = !self.mail.is_empty();
-        self.handle_mail(now);
-        any
-    }
-
-    fn handle_mail(&mut self, now: Instant) {
+    fn handle_mail(&mut self, worker: &mut Worker, now: Instant) {
         self.pacer.count(self.mail.len());
-        self.worker.notice_standstill(self.dispatcher.node.now());
-        self.worker.set_wall_after_input(system::wall_time());
         for mail in self.mail.drain(..) {
             match mail {
                 Mail::Input(input) => {
                     if let Input::Disk(event) = &input {
                         self.dispatcher.node.disk.note_taken(event);
                     }
-                    self.worker.handle(now, input);
+                    worker.handle(now, input);
                 }
                 Mail::Forwarded(forwarded) => {
                     let ticket = forwarded.ticket;
                     match forwarded.admit(self.clients.users_edition()) {
-                        Ok(request) => self.worker.handle(now, Input::Request(ticket, request)),
+                        Ok(request) => worker.handle(now, Input::Request(ticket, request)),
                         Err(answer) => {
                             let refusal = Effect::Answer(ticket, answer);
                             self.dispatcher.dispatch(refusal, &mut self.clients, now);
@@ -352,8 +384,8 @@ impl Driver {
                 Mail::Mover(mover) => {
                     // Its last worker may have heard of new users before this one.
                     let (node, registry) = (&self.dispatcher.node, self.receiver.registry());
-                    enforce_policy(node, &mut self.clients, &mut self.worker, now);
-                    sockets::adopt(*mover, &mut self.clients, &mut self.worker, registry, node)
+                    enforce_policy(node, &mut self.clients, worker, now);
+                    sockets::adopt(*mover, &mut self.clients, worker, registry, node)
                 }
                 Mail::Spooled(progress) => {
                     if let Err(error) = self.clients.note_spooled(*progress) {
@@ -364,14 +396,14 @@ impl Driver {
                 }
                 Mail::Wake => {}
                 Mail::PolicyChanged => {
-                    enforce_policy(&self.dispatcher.node, &mut self.clients, &mut self.worker, now)
+                    enforce_policy(&self.dispatcher.node, &mut self.clients, worker, now)
                 }
-                Mail::CacheAllowance(bytes) => self.worker.set_cache_allowance(bytes),
+                Mail::CacheAllowance(bytes) => worker.set_cache_allowance(bytes),
                 Mail::Peer(peer) => self.dispatcher.peers.accept(*peer, now),
                 Mail::Resolved(resolved) => self.dispatcher.peers.resolved(*resolved, now),
                 Mail::DialFailed(peer) => {
                     self.dispatcher.peers.close_ping_link(peer, now);
-                    self.worker.handle(now, Input::Unreachable(peer));
+                    worker.handle(now, Input::Unreachable(peer));
                 }
                 Mail::CloseClients => self.closing_clients = true,
                 Mail::StopPublishing => self.stopping_publisher = true,
@@ -379,15 +411,6 @@ impl Driver {
                 Mail::Exit => self.exiting = true,
             }
         }
-        let disk = &self.dispatcher.node.disk;
-        self.worker.take_frames(&mut |group, query| disk.try_load(group, query));
-    }
-
-    /// Reads clients and starts their requests, while the turn's budget lasts. Says whether the
-    /// worker was given anything.
-    fn take_calls(&mut self, now: Instant) -> bool {
-        let Driver { clients, worker, intake, dispatcher, scratch, .. } = self;
-        clients.take_calls((worker, intake), dispatcher, scratch, now)
     }
 }
 

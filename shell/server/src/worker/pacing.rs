@@ -58,6 +58,10 @@ impl Pacer {
         self.inputs = self.inputs.saturating_add(inputs as u32);
     }
 
+    pub fn polls(&self) -> bool {
+        self.polls
+    }
+
     /// The processor time that has gone on polling, which is no sign of load.
     pub fn polling_time(&self) -> Duration {
         self.polling_time

@@ -1,6 +1,6 @@
 //! One turn of a simulated worker, and carrying out its effects.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyport_model::{
     disk::{DiskOp, DiskRequest},
@@ -10,7 +10,10 @@ use tallyport_model::{
 };
 use tallyport_node::{Effect, Input, Stop};
 
-use super::{Cluster, MAX_RESTLESS_TURNS, Notice, TINY_CHUNK_BYTES, TURN, note_commits};
+use super::{
+    Cluster, MAX_RESTLESS_TURNS, Notice, TINY_CHUNK_BYTES, TURN, note_commits,
+    surroundings::{Outcome, SimulatedTurn},
+};
 use crate::{
     cost::TurnCost,
     machine::{Machine, Thread},
@@ -44,8 +47,22 @@ impl Cluster {
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
             self.history.has_lost_time |=
                 process.has_slept && (process.wall_fault != 0 || !process.leapt.is_zero());
-            thread.worker.set_wall(now, wall);
-            let agreed = thread.worker.agreed_wall(now);
+            let woke = Time(self.now.0.saturating_sub(self.setup.wake_up.as_nanos() as u64));
+            let Thread { worker, inbox, requests, intake, restless_turns, .. } = thread;
+            let mut turn = SimulatedTurn {
+                clocks: (now, wall),
+                woke: process.clock.read(woke.max(thread.stuck_until).min(self.now)),
+                cpu_time: thread.cpu_time,
+                disk,
+                inbox,
+                requests,
+                intake,
+                cost: TurnCost::begin(self.setup.slowdown),
+                outcome: Outcome::default(),
+            };
+            worker.turn(&mut turn, now);
+            let Outcome { effects, length, agreed_wall, clock, latest_timestamp } = turn.outcome;
+            let agreed = agreed_wall.expect("every turn looks for calls");
             let has_come = agreed.reached <= wall_time(self.now) + self.worst_wall_error;
             ensure!(has_come, Durable, "m{index} takes {agreed:?} to have come");
             if let Some([earliest, latest]) = agreed.if_agreed() {
@@ -59,21 +76,9 @@ impl Cluster {
                     && earliest <= millis_of(right + self.worst_wall_error + process.leapt);
                 ensure!(is_right, Durable, "m{index} goes by {earliest} to {latest} at {right:?}");
             }
-            thread.worker.sample_metrics(now, || thread.cpu_time);
-            let mut cost = TurnCost::begin(self.setup.slowdown);
-            let woke = Time(self.now.0.saturating_sub(self.setup.wake_up.as_nanos() as u64));
-            let woke = process.clock.read(woke.max(thread.stuck_until).min(self.now));
-            thread.hand_over_inputs(woke, now, &mut cost, &mut |group, query| {
-                disk.try_load(group, query)
-            });
-            let Thread { worker, intake, unsent, restless_turns, .. } = thread;
-            worker.turn(now, &mut |group, query| disk.try_load(group, query));
-            self.history.saw_clock(worker.clock(now));
-            self.leaps.check(worker.clock(now), self.now, &self.setup, &self.history)?;
-            let length = cost.end(unsent.insert(worker.effects().collect()));
-            intake.end_turn(length, Duration::ZERO);
-            thread.turn_clock = worker.latest_timestamp();
-            worker.end_turn(now, now + length);
+            self.history.saw_clock(clock);
+            self.leaps.check(clock, self.now, &self.setup, &self.history)?;
+            (thread.unsent, thread.turn_clock) = (Some(effects), latest_timestamp);
             self.longest_turn = self.longest_turn.max((length, index));
             thread.cpu_time += length;
             let is_restless = !had_input && worker.deadline().is_some_and(|due| due <= now);

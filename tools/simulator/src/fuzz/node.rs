@@ -8,8 +8,9 @@ use tallyport_model::{
     placement::AdminRequest,
     protocol::{Attempt, RequestId, ToShard},
     request::{Request, Ticket},
+    rows::{Query, Row},
 };
-use tallyport_node::{Config, Effect, Input, Tuning, Worker};
+use tallyport_node::{Config, Effect, Input, Surroundings, Tuning, Worker};
 use tallyport_placement::Identity;
 use tallyport_redis::{Call, CallId, Response, Session};
 
@@ -175,9 +176,9 @@ impl Node {
             session.written(session.output().len());
             session.verify().expect("a session stays consistent whatever it is sent");
         }
-        worker.turn(now, &mut |group, query| self.disk.try_load(group, query));
-        worker.end_turn(now, now);
-        for effect in worker.effects().collect::<Vec<_>>() {
+        let mut turn = Turn { now, disk: &mut self.disk, effects: Vec::new() };
+        worker.turn(&mut turn, now);
+        for effect in turn.effects {
             self.carry_out(effect);
         }
     }
@@ -218,6 +219,41 @@ impl Node {
             }
             _ => {}
         }
+    }
+}
+
+/// A turn whose inputs have been handled already, and whose effects are kept.
+struct Turn<'a> {
+    now: Instant,
+    disk: &'a mut Disk,
+    effects: Vec<Effect>,
+}
+
+impl Surroundings for Turn<'_> {
+    fn clocks(&self) -> (Instant, Timestamp) {
+        (self.now, wall_time(Time(self.now.0)))
+    }
+
+    fn try_load(&mut self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
+        self.disk.try_load(group, query)
+    }
+
+    fn collect(&mut self, _: Instant) -> bool {
+        false
+    }
+
+    fn hand_over(&mut self, _: &mut Worker, _: Instant) {}
+
+    fn take_calls(&mut self, _: &mut Worker, _: Instant) -> bool {
+        false
+    }
+
+    fn carry_out(&mut self, effects: std::vec::Drain<Effect>, _: Instant) {
+        self.effects.extend(effects);
+    }
+
+    fn flush(&mut self, _: &mut Worker, _: Instant) -> Duration {
+        Duration::ZERO
     }
 }
 
