@@ -130,7 +130,7 @@ impl Task {
             _ if is_notice => None,
             Task::Read(read) => read.receive(shard, reply, context, clock),
             Task::FinalizeOutcome(task) => task.receive(reply, context, clock),
-            Task::KeyScan(key_scan) => key_scan.receive(shard, reply, context),
+            Task::KeyScan(key_scan) => key_scan.receive(shard, reply, context, clock.now()),
             Task::Broadcast(broadcast) => broadcast.receive(shard, reply, context, clock.now()),
         }
     }

@@ -37,7 +37,7 @@ pub const MAX_LISTED_CHANNELS: usize = 50_000;
 /// A connection may subscribe to this many channels and patterns.
 pub const MAX_SUBSCRIPTIONS: usize = 20_000;
 /// A scan with a greater `COUNT` is given this one.
-pub const MAX_SCAN_COUNT: u32 = 10_000;
+pub const MAX_SCAN_COUNT: u32 = tallyport_model::key_scan::MAX_PAGE_NAMES;
 /// A longer transaction ID is refused.
 pub const MAX_ID_BYTES: usize = 128;
 /// So is a longer note, since it is kept with the ID's outcome.

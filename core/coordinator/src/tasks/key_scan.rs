@@ -2,11 +2,13 @@
 //!
 //! Nobody knows beforehand how long the names are. So a scan for more than a few takes room among the
 //! large reads as if each were as long as a key can be, and it stops when it has a reply's worth.
+//!
+//! A page also stops when it has gone from shard to shard for a while, and says where to go on.
 
 use tallyport_model::{
-    Clock, GroupId, SlotMap, Timestamp,
+    Clock, GroupId, Instant, SlotMap, Timestamp,
     control::{ControlRequest, Pin},
-    key_scan::{FEW_NAMES, KeyScan, MAX_NAME_BYTES, Scope},
+    key_scan::{FEW_NAMES, KeyScan, MAX_NAME_BYTES, MAX_PAGE_NAMES, Scope},
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
 };
@@ -14,6 +16,9 @@ use tallyport_model::{
 use crate::{
     admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress, routes::Sent,
 };
+
+/// A page goes on to further shards for this fraction of a request's time. Its names are yet to be read.
+const PAGE_TIME_DIVISOR: u32 = 8;
 
 pub struct KeyScanTask {
     asked: Scope,
@@ -28,6 +33,8 @@ pub struct KeyScanTask {
     found: KeyScan,
     /// The memory that the names in `found` take.
     found_bytes: usize,
+    /// When it first asked a shard.
+    began: Option<Instant>,
     /// The division by which it goes. A pin keeps the one under which it was made.
     slots: SlotMap,
     /// How many shards there were when it began.
@@ -56,6 +63,7 @@ impl KeyScanTask {
             awaited,
             found,
             found_bytes: 0,
+            began: None,
             slots: slots.clone(),
             shards,
         }
@@ -123,6 +131,7 @@ impl KeyScanTask {
             let most = context.tuning.large_bytes_limit;
             return Progress::NeedsPermit(Resource::LargeReads, bytes.min(most));
         }
+        self.began.get_or_insert(now);
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (shard, sent) in &mut self.awaited {
             if context.is_due(*shard, *sent, now) {
@@ -144,6 +153,7 @@ impl KeyScanTask {
         shard: GroupId,
         reply: ToCoordinator,
         context: &TaskContext,
+        now: Instant,
     ) -> Option<Progress> {
         let ToCoordinator::KeysScanned { key_scan, .. } = reply else {
             return self.pin.map(|_| Progress::Done(Answer::SnapshotLost));
@@ -159,7 +169,12 @@ impl KeyScanTask {
             *count = count.saturating_sub(key_scan.names.len() as u32);
             let bytes = key_scan.names.iter().map(|name| size_of_val(name) + name.heap_bytes());
             self.found_bytes += bytes.sum::<usize>();
-            let wants_more = *count > 0 && self.found_bytes < context.tuning.max_reply_bytes;
+            let time = context.tuning.deadline / PAGE_TIME_DIVISOR;
+            // mutant: sparse_page_ends
+            let is_long_page = self.began.is_some_and(|began| now - began >= time)
+                && matches!(self.asked, Scope::Names { count, .. } if count <= MAX_PAGE_NAMES);
+            let wants_more =
+                *count > 0 && self.found_bytes < context.tuning.max_reply_bytes && !is_long_page;
             if let Some(next) = self.found.next.filter(|next| wants_more && next != from) {
                 (*from, self.request_id) = (next, None);
                 self.awaited.push((next.shard(slots), None));

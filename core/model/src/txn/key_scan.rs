@@ -45,6 +45,9 @@ impl Cursor {
 pub const CROWDED_COUNT: u32 = 2048;
 /// So few names are no larger than a small read's reply, and any scan has room for them.
 pub const FEW_NAMES: u32 = 32;
+/// A scan for no more names than this is one page of many. It may end early, if its shards are many and
+/// have few keys. A scan for more is a listing, which is of no use unless it is whole.
+pub const MAX_PAGE_NAMES: u32 = 10_000;
 /// The room that a scan makes for each name.
 pub const MAX_NAME_BYTES: usize = 4 << 10;
 
