@@ -25,7 +25,7 @@ use std::{hash::BuildHasher, time::Duration};
 use slab::Slab;
 use smallvec::SmallVec;
 use tallyport_model::{
-    GroupId, HashMap, Instant, OverloadDetector, Pressure, consistency::Consistency,
+    GroupId, HashMap, Instant, OverloadDetector, Pressure, Slot, consistency::Consistency,
     cpu_cost::CpuCost, verify,
 };
 
@@ -35,7 +35,7 @@ use self::{
     queue::{AdmissionQueue, SHORT_QUEUE},
     window::Window,
 };
-use crate::Tuning;
+use crate::{Tuning, slot_filter::SlotFilter};
 
 /// When this many keys have limiters, a report of another is ignored until some have cooled.
 const MAX_KEYS: usize = 4096;
@@ -47,11 +47,14 @@ const CONTENDED_QUEUE: u32 = 4;
 const QUEUE_DIVISOR: usize = 4;
 /// How long the backlog of a fault is given to clear.
 const RECOVERY_TIME: Duration = Duration::from_secs(6);
+/// After so many equal latencies, their average has all but reached them.
+const LATENCY_SAMPLES: u32 = 32;
 const TIE_BREAKER_STEP: u32 = 0x85eb_ca6b;
 
 /// Stands for a key. Two keys with one hash would only share a limit.
 pub type KeyHash = u64;
 
+#[inline]
 pub fn hash_of(key: &[u8]) -> KeyHash {
     HashMap::<(), ()>::default().hasher().hash_one(key)
 }
@@ -95,6 +98,7 @@ impl Resource {
     }
 
     /// Its place in `Admission::classes`.
+    #[inline]
     fn class(self) -> usize {
         match self {
             Resource::LargeReads | Resource::LargeWrites => 2,
@@ -114,7 +118,7 @@ pub type Limiters = SmallVec<[LimiterId; 8]>;
 #[derive(Debug)]
 pub struct Permit {
     pub limiter: LimiterId,
-    cost: usize,
+    cost: u32,
 }
 
 struct Limiter {
@@ -123,10 +127,11 @@ struct Limiter {
     queue: AdmissionQueue,
     /// For a key whose lock is full, what its leader has been asked and has said.
     line: Option<Box<Line>>,
-    /// When a shard last reported its key.
+    /// When a shard last reported its key, and that key's slot.
     reported: Instant,
-    /// The usual time for which a permit is held.
-    latency: Duration,
+    slot: Slot,
+    /// The usual time for which a permit is held, in nanoseconds.
+    latency: u64,
     /// When a request last waited for its key's lock, unless that contention is known to be over.
     contended_at: Option<Instant>,
     /// Whether many requests have waited for its key at once.
@@ -155,6 +160,8 @@ pub struct Admission {
     shards: Vec<LimiterId>,
     /// The keys' limiters, for writes and for reads.
     keys: [HashMap<Resource, LimiterId>; 2],
+    /// The slots of those keys.
+    key_slots: [SlotFilter; 2],
     keys_pruned: Instant,
     /// The limiters that may have a queue, which a sweep must visit.
     with_queues: Vec<LimiterId>,
@@ -188,6 +195,7 @@ impl Admission {
             limiters: Slab::new(),
             shards: Vec::new(),
             keys: Default::default(),
+            key_slots: Default::default(),
             keys_pruned: Instant(0),
             with_queues: Vec::new(),
             freed: Vec::new(),
@@ -240,7 +248,8 @@ impl Admission {
             queue,
             line: None,
             reported,
-            latency: Duration::ZERO,
+            slot: Slot(0),
+            latency: 0,
             contended_at: None,
             was_crowded: false,
             is_listed: false,
@@ -248,6 +257,7 @@ impl Admission {
         LimiterId(self.limiters.insert(limiter) as u32)
     }
 
+    #[inline]
     pub fn shard(&self, shard: GroupId, is_hot: bool) -> LimiterId {
         self.shards[2 * usize::from(shard.0) + usize::from(is_hot)]
     }
@@ -274,9 +284,10 @@ impl Admission {
 
     /// For how long its permits are usually held.
     pub fn usual_latency(&self, id: LimiterId) -> Duration {
-        self.limiters[id.0 as usize].latency
+        Duration::from_nanos(self.limiters[id.0 as usize].latency)
     }
 
+    #[inline]
     pub fn resource(&self, id: LimiterId) -> Resource {
         self.limiters[id.0 as usize].resource
     }
@@ -299,6 +310,9 @@ impl Admission {
                 };
                 let id = self.insert(resource, window);
                 self.keys[table].insert(resource, id);
+                self.limiters[id.0 as usize].slot = Slot::of(key);
+                // mutant: hot_slots_are_noted
+                self.key_slots[table].insert(Slot::of(key));
                 id
             })
         })?;
@@ -320,23 +334,38 @@ impl Admission {
         (waiting >= NOTEWORTHY_QUEUE && !std::mem::replace(was_crowded, true)).then_some(waiting)
     }
 
-    /// The limiters of a request for these shards and keys.
+    /// The limiters of a request for these shards and keys. A key is looked at only if its slot has a hot one.
+    #[inline]
     pub fn limiters_for<'a>(
         &self,
         shards: impl Iterator<Item = GroupId>,
-        keys: impl Iterator<Item = &'a [u8]>,
+        keys: impl Iterator<Item = (Slot, impl FnOnce() -> &'a [u8])>,
         is_read: bool,
     ) -> Limiters {
-        let mut limiters = Limiters::new();
-        if !self.keys[usize::from(is_read)].is_empty() {
-            for key in keys {
-                let id = self.find(Resource::key(key, is_read));
-                limiters.extend(id.filter(|id| !limiters.contains(id)));
+        let (mut limiters, table) = (Limiters::new(), usize::from(is_read));
+        if !self.keys[table].is_empty() {
+            for (_, key) in keys.filter(|(slot, _)| self.key_slots[table].contains(*slot)) {
+                self.add_if_hot(key(), is_read, &mut limiters);
             }
         }
         let is_hot = !limiters.is_empty();
-        limiters.extend(shards.map(|shard| self.shard(shard, is_hot)));
+        shards.for_each(|shard| limiters.push(self.shard(shard, is_hot)));
         limiters
+    }
+
+    #[inline(never)]
+    fn add_if_hot(&self, key: &[u8], is_read: bool, limiters: &mut Limiters) {
+        let id = self.find(Resource::key(key, is_read));
+        limiters.extend(id.filter(|id| !limiters.contains(id)));
+    }
+
+    /// Whether none of these limiters has a line or a queue, or is full, so that none can be a bottleneck.
+    #[inline]
+    pub fn are_all_open(&self, limiters: &[LimiterId], cost: usize) -> bool {
+        limiters.iter().all(|id| {
+            let Limiter { window, queue, line, .. } = &self.limiters[id.0 as usize];
+            line.is_none() && queue.requests.is_empty() && window.has_room(cost)
+        })
     }
 
     /// The limiter for which a request must wait, if any of those that it needs is full.
@@ -493,16 +522,24 @@ impl Admission {
         self.is_slow && contended_at.is_some() && resource.is_written_key()
     }
 
+    #[inline]
     pub fn acquire(&mut self, limiter: LimiterId, cost: usize) -> Permit {
         self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
         self.limiters[limiter.0 as usize].window.acquire(cost);
-        Permit { limiter, cost }
+        Permit { limiter, cost: u32::try_from(cost).expect("no request weighs 4 GiB") }
     }
 
-    /// A shard's worker has reported its pressure in the course of one request.
+    /// A shard's worker has reported its pressure in the course of so many requests.
     #[inline]
-    pub fn adjust(&mut self, id: LimiterId, pressure: f32, tuning: &Tuning, now: Instant) {
-        self.limiters[id.0 as usize].window.adjust(pressure, tuning, now);
+    pub fn adjust(
+        &mut self,
+        id: LimiterId,
+        pressure: f32,
+        requests: u32,
+        tuning: &Tuning,
+        now: Instant,
+    ) {
+        self.limiters[id.0 as usize].window.adjust(pressure, requests, tuning, now);
     }
 
     /// Gives back the permit of a write of a hot key, which it held for this long.
@@ -513,7 +550,7 @@ impl Admission {
             self.update_throttle(permit.limiter);
         }
         match self.is_throttled(permit.limiter) {
-            true => self.complete(permit, latency, tuning, now),
+            true => self.complete_one(permit, latency, tuning, now),
             false => self.release(permit),
         }
     }
@@ -527,37 +564,89 @@ impl Admission {
     }
 
     /// Gives back a permit whose work was done, in this time.
-    pub fn complete(&mut self, permit: Permit, latency: Duration, tuning: &Tuning, now: Instant) {
-        self.note_served(permit.limiter, tuning, now);
-        let is_throttled = self.is_throttled(permit.limiter);
+    #[inline]
+    pub fn complete_one(
+        &mut self,
+        permit: Permit,
+        latency: Duration,
+        tuning: &Tuning,
+        now: Instant,
+    ) {
+        self.complete(permit.limiter, (1, permit.cost), latency, tuning, now);
+    }
+
+    /// The same for so many permits of one cost, which the caller has dropped.
+    #[inline(never)]
+    pub fn complete(
+        &mut self,
+        id: LimiterId,
+        (count, cost): (u32, u32),
+        latency: Duration,
+        tuning: &Tuning,
+        now: Instant,
+    ) {
+        if count == 0 {
+            return;
+        }
         let Limiter { resource, window, queue, latency: usual, .. } =
-            &mut self.limiters[permit.limiter.0 as usize];
+            &mut self.limiters[id.0 as usize];
         // A stall must not be multiplied into a still longer pause.
         let latency = latency.min(tuning.ping_delay);
-        *usual = Duration::from_nanos(((usual.as_nanos() * 7 + latency.as_nanos()) / 8) as u64);
+        let nanos = latency.as_nanos() as u64;
+        *usual = (0..count.min(LATENCY_SAMPLES)).fold(*usual, |usual, _| (usual * 7 + nanos) / 8);
+        if queue.requests.is_empty() && window.is_wider_than(cost) {
+            queue.last_served = now;
+            let waited_for = window.excess().min(count as usize);
+            self.classes[resource.class()].detector.note_served(waited_for);
+            return window.release(count as usize * cost as usize);
+        }
+        self.complete_in_demand(id, (count, cost), latency, tuning, now);
+    }
+
+    /// As [`Admission::complete`], for a limiter that has a queue, or is narrower than one request.
+    #[inline(never)]
+    fn complete_in_demand(
+        &mut self,
+        id: LimiterId,
+        (count, cost): (u32, u32),
+        latency: Duration,
+        tuning: &Tuning,
+        now: Instant,
+    ) {
+        self.note_served(id, count, tuning, now);
+        let Limiter { resource, window, queue, .. } = &self.limiters[id.0 as usize];
         // A trade takes several turns, and must not wait for a huge request in each of them. But a
         // client that sends huge requests one at a time is not kept waiting.
         let is_paced = matches!(resource, Resource::Shard { .. } | Resource::Key { .. })
             || !queue.requests.is_empty();
-        let longest = if is_throttled { tuning.deadline } else { tuning.resend_timeout };
-        match window.pause_after(permit.cost, latency).filter(|_| is_paced) {
-            Some(pause) => self.pausing.push((now + pause.min(longest), permit)),
-            None => self.release(permit),
+        match window.pause_after(cost as usize, latency).filter(|_| is_paced) {
+            Some(pause) => {
+                let is_throttled = self.is_throttled(id);
+                let longest = if is_throttled { tuning.deadline } else { tuning.resend_timeout };
+                let paused = |_| (now + pause.min(longest), Permit { limiter: id, cost });
+                self.pausing.extend((0..count).map(paused));
+            }
+            None => self.release(Permit { limiter: id, cost: count * cost }),
         }
     }
 
     /// A queue's growth counts only when it is served, so a stalled one is never taken for an overload.
     /// Nor is one whose window is still growing, as it must when round trips suddenly lengthen.
-    fn note_served(&mut self, id: LimiterId, tuning: &Tuning, now: Instant) {
+    #[inline]
+    fn note_served(&mut self, id: LimiterId, count: u32, tuning: &Tuning, now: Instant) {
         let Limiter { resource, window, queue, .. } = &mut self.limiters[id.0 as usize];
         let class = &mut self.classes[resource.class()];
-        let unserved_for = now - std::mem::replace(&mut queue.last_served, now).max(queue.formed);
-        if queue.independent > 0 && unserved_for >= tuning.resend_timeout && window.limit() >= 1.0 {
+        let unserved_since = std::mem::replace(&mut queue.last_served, now).max(queue.formed);
+        if queue.independent > 0
+            && now >= unserved_since + tuning.resend_timeout
+            && window.limit() >= 1.0
+        {
             queue.moving_since = now;
         }
-        class.detector.note_served((!queue.requests.is_empty() || !window.has_room(1)).into());
+        let waited_for = if queue.requests.is_empty() { window.excess() } else { usize::MAX };
+        class.detector.note_served(waited_for.min(count as usize));
         let was_stalled =
-            queue.moving_since > Instant(0) && now - queue.moving_since < tuning.ping_delay;
+            queue.moving_since > Instant(0) && now < queue.moving_since + tuning.ping_delay;
         if !window.is_growing(tuning) && !was_stalled {
             class.waiting += queue.independent - queue.counted;
             queue.counted = queue.independent;
@@ -565,12 +654,19 @@ impl Admission {
     }
 
     /// Gives back a permit that says nothing about the resource.
+    #[inline]
     pub fn release(&mut self, permit: Permit) {
         let Limiter { window, queue, .. } = &mut self.limiters[permit.limiter.0 as usize];
-        window.release(permit.cost);
+        window.release(permit.cost as usize);
         if !queue.requests.is_empty() {
             self.freed.push(permit.limiter);
         }
+    }
+
+    /// Whether a queued request may be able to start, or a line may have a demand to send.
+    #[inline]
+    pub fn has_news(&self) -> bool {
+        !self.freed.is_empty() || !self.to_ask.is_empty()
     }
 
     /// Checks that the windows and the queues hold exactly these permits and these requests.
@@ -582,7 +678,7 @@ impl Admission {
         CpuCost::EntryVisited.count_many(self.limiters.len());
         let mut expected = vec![(0, 0); self.limiters.capacity()];
         for permit in permits.chain(self.pausing.iter().map(|(_, permit)| permit)) {
-            expected[permit.limiter.0 as usize].0 += permit.cost;
+            expected[permit.limiter.0 as usize].0 += permit.cost as usize;
         }
         for (id, request) in queued {
             let is_there = self.limiters[id.0 as usize].queue.requests.contains(&request);
@@ -668,7 +764,7 @@ mod tests {
         let [busy, idle] = [(GroupId(0), 2.0), (GroupId(1), 0.0)].map(|(shard, pressure)| {
             admission.add_shard(shard, &tuning);
             let id = admission.shard(shard, false);
-            admission.adjust(id, pressure, &tuning, now);
+            admission.adjust(id, pressure, 1, &tuning, now);
             for serial in 0..100 {
                 let request =
                     QueuedRequest { arrived: now, serial, call: 0, cost: 1, is_pipelined: false };

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, ClusterId, GroupId, NodeId, SlotMap,
+    ClusterId, GroupId, NodeId, SlotMap, Timestamp,
     event::Event,
-    protocol::ToShard,
     request::{Answer, Ticket},
     request_stage::StageTimes,
 };
@@ -32,22 +31,17 @@ pub trait Directory: Send + Sync {
     }
 }
 
-/// Something that the worker must do for the coordinator.
+/// Something that the worker must do for the coordinator, apart from sending its messages.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
-    /// Sends a message, which may be lost.
-    Send {
-        /// The replica that is thought to lead the shard.
-        to: Address,
-        /// The message.
-        message: ToShard,
-    },
     /// Answers a request.
     Answer {
         /// The ticket with which the request was submitted.
         ticket: Ticket,
         /// The request's only answer.
         answer: Answer,
+        /// For a commit, its timestamp, or a later one if only its receipt was found. Otherwise it is zero.
+        committed_at: Timestamp,
     },
     /// Comes just before the answer to a request that was slow.
     Slow {

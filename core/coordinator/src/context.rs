@@ -3,21 +3,28 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Clock, GroupId, Instant,
+    Clock, GroupId, Instant, Pressure, Timestamp,
     control::PinId,
     protocol::{RequestId, ToShard},
+    records::{Encode, Outgoing},
     request::{Answer, Outcome, Ticket},
+    step::Outputs,
 };
 
 use crate::{
     Counters, Effect, Tuning,
+    deadline::Deadline,
     guard_check::CheckBudget,
     hot_keys::HotKeys,
+    parts::Part,
     recent_attempts::RecentAttempts,
+    request_ids::RequestIds,
     routes::{Routes, Sent},
-    shard_batches::ShardBatch,
     tasks::download::Download,
 };
+
+/// What the buffer for a Decide's outputs may keep between its uses.
+const MAX_SPARE_OUTPUT_BYTES: usize = 4 << 10;
 
 pub struct TaskContext {
     pub tuning: Tuning,
@@ -33,7 +40,13 @@ pub struct TaskContext {
     pub download: Download,
     /// The pins that clients hold, and when each is next renewed. The shards cap their number.
     pub pins: BTreeMap<PinId, Instant>,
-    incarnation: u64,
+    pub ids: RequestIds,
+    /// Whether the task that is running has lost its rights. It repeats a message for as long as it awaits
+    /// the reply, and any message may be lost, so those that need rights are dropped.
+    pub is_revoked: bool,
+    /// It is empty between its uses.
+    pub spare_outputs: Outputs,
+    pub outgoing: Outgoing,
     pub effects: Vec<Effect>,
 }
 
@@ -50,40 +63,66 @@ impl TaskContext {
             are_backup_pages_late: false,
             download: Download::default(),
             pins: BTreeMap::new(),
-            incarnation,
+            ids: RequestIds::new(incarnation),
+            is_revoked: false,
+            spare_outputs: Outputs::new(),
+            outgoing: Outgoing::default(),
             effects: Vec::new(),
         }
     }
 
     /// An ID that no other attempt or round has.
+    #[inline]
     pub fn new_request_id(&self, clock: &mut Clock) -> RequestId {
-        RequestId { issued_at: clock.issue(), incarnation: self.incarnation }
+        self.ids.issue(clock)
     }
 
     /// Whether the shard has a leader. If not, one is sought.
+    #[inline]
     pub fn reach(&mut self, shard: GroupId, now: Instant) -> bool {
-        self.routes.reach(shard, Duration::MAX, now, &mut self.effects)
+        self.routes.reach(shard, now, &mut self.outgoing)
     }
 
     /// Whether the shard's leader was heard from a moment ago. If not, it is pinged.
+    #[inline]
     pub fn reach_recently_heard(&mut self, shard: GroupId, now: Instant) -> bool {
-        self.routes.reach(shard, self.tuning.leader_ttl + self.routes.grace, now, &mut self.effects)
+        let recently = self.tuning.leader_ttl + self.routes.grace;
+        self.routes.reach_recently_heard(shard, recently, now, &mut self.outgoing)
     }
 
     /// As [`TaskContext::reach`], but a shard that was never tried is presumed to have a leader.
+    #[inline]
     pub fn reach_or_presume(&mut self, shard: GroupId, now: Instant) -> bool {
         self.routes.presume_leader(shard);
         self.reach(shard, now)
     }
 
     /// Whether nothing suggests that the shard has lost its leader. If something does, it is pinged.
+    #[inline]
     pub fn reach_unless_suspected(&mut self, shard: GroupId, now: Instant) -> bool {
-        self.routes.reach_unless_suspected(shard, &self.tuning, now, &mut self.effects)
+        self.routes.reach_unless_suspected(shard, &self.tuning, now, &mut self.outgoing)
     }
 
     /// Whether the shard has shown, at `since` or later, that it has a majority. If not, it is pinged.
+    #[inline]
     pub fn confirm_majority(&mut self, shard: GroupId, since: Instant, now: Instant) -> bool {
-        self.routes.confirm_majority(shard, since, now, &mut self.effects)
+        self.routes.confirm_majority(shard, since, now, &mut self.outgoing)
+    }
+
+    /// The deadline of a write on these parts, which is sooner if any of their shards is slow.
+    #[inline]
+    pub fn leave_time_for_replies(
+        &self,
+        deadline: Deadline,
+        parts: &[Part],
+        is_large: bool,
+        now: Instant,
+    ) -> Deadline {
+        if !is_large && !self.routes.may_any_be_slow(now) {
+            return deadline;
+        }
+        let extra = parts.iter().map(|part| self.extra_reply_time(part.shard, is_large, now));
+        deadline.sooner_by(extra.max().unwrap_or_default())
     }
 
     /// How much longer than `reply_timeout` a write must leave for this shard's reply. A Decide takes
@@ -91,7 +130,8 @@ impl TaskContext {
     ///
     /// So few large writes are under way that most shards have not been timed. Shards share their
     /// disks, so such a write goes by the slowest.
-    pub fn extra_reply_time(&self, shard: GroupId, is_large: bool, now: Instant) -> Duration {
+    #[cold]
+    fn extra_reply_time(&self, shard: GroupId, is_large: bool, now: Instant) -> Duration {
         let Tuning { deadline, reply_timeout, ping_delay, .. } = self.tuning;
         let has_long_turns = self.routes.has_long_turns(shard, now);
         let here = self.routes.slowest_commit(shard, now);
@@ -108,10 +148,42 @@ impl TaskContext {
         for_log.min(deadline.saturating_sub(reply_timeout + 2 * ping_delay)).max(for_turns)
     }
 
+    /// Sends a shard a flat message, all of which need rights.
+    #[inline]
+    pub fn ask(&mut self, shard: GroupId, message: &impl Encode, now: Instant) -> Option<Sent> {
+        let (to, sent) = self.routes.address(shard, now)?;
+        // mutant: revoked_asks_nobody
+        if !self.is_revoked {
+            self.outgoing.push(to, message);
+        }
+        Some(sent)
+    }
+
+    /// Sends a shard any other message.
+    #[inline(never)]
     pub fn send(&mut self, shard: GroupId, message: ToShard, now: Instant) -> Option<Sent> {
         let (to, sent) = self.routes.address(shard, now)?;
-        self.effects.push(Effect::Send { to, message });
+        if !(self.is_revoked && message.needs_rights()) {
+            self.outgoing.push(to, &message);
+        }
         Some(sent)
+    }
+
+    /// Takes back [`TaskContext::spare_outputs`].
+    #[inline]
+    pub fn keep_outputs(&mut self, mut outputs: Outputs) {
+        if outputs.memory() <= MAX_SPARE_OUTPUT_BYTES {
+            outputs.clear();
+            self.spare_outputs = outputs;
+        }
+    }
+
+    /// A reply has come through workers that are under this pressure.
+    #[inline]
+    pub fn note_pressure(&mut self, pressure: Pressure, now: Instant) {
+        if pressure.ratio() > 1.0 {
+            self.check_budget.pause(now);
+        }
     }
 
     /// Notes that the leader which got this message owes a further reply, from now.
@@ -126,6 +198,7 @@ impl TaskContext {
     }
 
     /// Whether a message has yet to be sent, or will probably never be answered.
+    #[inline]
     pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
         sent.is_none_or(|sent| {
             self.routes.is_overdue(shard, sent, self.tuning.resend_timeout, now)
@@ -135,23 +208,30 @@ impl TaskContext {
 
     /// Whether a Prepare will probably never be answered. One that is known to be waiting for a lock
     /// is given longer, since its shard will answer when it has waited long enough.
-    pub fn is_lost(&self, batch: &ShardBatch, now: Instant) -> bool {
-        let timeout = self.tuning.resend_timeout * if batch.is_waiting { 2 } else { 1 };
-        batch.sent.is_some_and(|sent| {
-            self.routes.is_overdue(batch.shard, sent, timeout, now)
-                || self.routes.leader_changed_since(batch.shard, sent)
+    pub fn is_lost(&self, part: &Part, now: Instant) -> bool {
+        let timeout = self.tuning.resend_timeout * if part.is_waiting { 2 } else { 1 };
+        part.sent.is_some_and(|sent| {
+            self.routes.is_overdue(part.shard, sent, timeout, now)
+                || self.routes.leader_changed_since(part.shard, sent)
         })
     }
 
     /// Answers a resent request that joined its first copy. A transaction is counted only once, but
     /// every refusal is.
-    pub fn answer_copy(&mut self, ticket: Ticket, answer: Answer) {
+    pub fn answer_copy(&mut self, ticket: Ticket, answer: Answer, committed_at: Timestamp) {
         self.counters.overloaded += u64::from(answer == Answer::Overloaded);
-        self.effects.push(Effect::Answer { ticket, answer });
+        self.effects.push(Effect::Answer { ticket, answer, committed_at });
+    }
+
+    /// Answers a request that has needed no call.
+    #[cold]
+    pub fn answer_at_once(&mut self, ticket: Ticket, answer: Answer) {
+        self.answer(ticket, answer, Timestamp(0));
     }
 
     /// Answers a request, and counts the answer.
-    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+    #[inline]
+    pub fn answer(&mut self, ticket: Ticket, answer: Answer, committed_at: Timestamp) {
         let counters = &mut self.counters;
         if let Answer::Snapshot { outputs, .. } = &answer {
             counters.values_read += outputs.len() as u64;
@@ -174,6 +254,6 @@ impl TaskContext {
             Answer::Overloaded => &mut counters.overloaded,
             Answer::Unknown => &mut counters.unknown,
         } += 1;
-        self.effects.push(Effect::Answer { ticket, answer });
+        self.effects.push(Effect::Answer { ticket, answer, committed_at });
     }
 }

@@ -3,35 +3,34 @@
 //!
 //! Every ticket gets exactly one answer, by its request's deadline. The coordinator routes replies
 //! and runs the timers, and the call's [`Task`] knows the protocol.
+//!
+//! A call is *quiet* for its first moments, unless something unusual happens to it or a leader changes.
+//! No timer can concern it then, so sweeps pass it over, and only its replies move it along.
 
 mod admit;
+mod call;
+mod copies;
 mod races;
-mod read_batches;
+mod reads;
 mod receive;
+mod submit;
 mod timing;
 
-use std::{
-    collections::{BTreeSet, hash_map::Entry},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Slot, SlotMap, codec,
-    control::{ControlRequest, ControlResponse},
-    coverage,
+    Address, Blob, Clock, GroupId, HashMap, Instant, NodeId, Slot, SlotMap, Timestamp,
     cpu_cost::CpuCost,
     protocol::{Commit, RequestId, Status, ToCoordinator},
     quorum_recovery::{Doubt, RevivedIntent},
-    request::{Answer, Outages, Outcome, Request, Ticket},
-    request_stage::{RequestStage, StageTimer},
-    step::{Step, Steps},
+    records::Outgoing,
+    request::{Answer, Outages, Outcome, Ticket},
 };
 
 use self::{
-    admit::{CallAdmission, SheddingLog},
-    read_batches::ReadBatches,
+    admit::SheddingLog,
+    call::{Call, CallId},
 };
 use crate::{
     Counters, Directory, Effect, Tuning,
@@ -39,25 +38,21 @@ use crate::{
     context::TaskContext,
     deadline::Deadline,
     guard_check::Racers,
-    progress::{OutcomeRequest, Progress, Purpose},
+    progress::Progress,
+    request_ids::Owner,
     tasks::Task,
+    waves::{Batches, Waves},
 };
-
-/// Smaller requests are bounded well enough by their number, and are never refused for their size.
-const SMALL_REQUEST: usize = 4 << 10;
-/// No more copies of a larger request may join its call, since each is given its own list of outputs.
-const MAX_BULKY_COPIES: usize = 8;
 
 /// Takes clients' requests to the shards. There is one for each worker.
 pub struct Coordinator {
     context: TaskContext,
     calls: Slab<Call>,
-    /// The simple reads, which need no call while all goes well.
-    read_batches: ReadBatches,
-    /// Which call each current attempt or round belongs to. Replies to any other are stale.
-    current: HashMap<RequestId, usize>,
-    /// The call for each ID and fingerprint, so that a resent request can join it.
-    by_id: HashMap<(Blob, u64), usize>,
+    waves: Waves,
+    batches: Batches,
+    batches_reads: bool,
+    /// The call for each hash of an ID and a fingerprint, so that a resent request can join it.
+    by_id: HashMap<u64, u32>,
     /// How many resent requests have joined calls.
     joined: usize,
     admission: Admission,
@@ -65,8 +60,10 @@ pub struct Coordinator {
     queued_late: BTreeSet<(Instant, usize)>,
     racers: Racers,
     unused_room: Vec<admit::UnusedRoom>,
-    /// The calls that the next sweep polls. A call that is only queueing is not among them.
+    /// The calls that the next sweep looks at. A call that is only queueing is not among them.
     to_poll: Vec<CallId>,
+    /// The last sweep's list, which is kept for its memory.
+    polled: Vec<CallId>,
     /// For each shard, the calls that are waiting to hear from its leader.
     awaiting_leader: Vec<Vec<CallId>>,
     /// The bytes in all the requests that are not small.
@@ -78,36 +75,6 @@ pub struct Coordinator {
     next_sweep: Instant,
 }
 
-/// A call's index, and its serial number, which tells it from a later call at the same index.
-type CallId = (usize, u64);
-
-/// One request in flight.
-struct Call {
-    serial: u64,
-    ticket: Ticket,
-    /// Later copies of the request, and when each arrived. See [`Coordinator::reread_for_copies`].
-    copies: Vec<(Ticket, Instant)>,
-    /// Whether it serves only the copies of a request that has been answered, and so counted.
-    is_reread: bool,
-    /// See [`Coordinator::revoke`].
-    is_revoked: bool,
-    id: Option<(Blob, u64)>,
-    submitted: Instant,
-    task: Task,
-    current: Option<RequestId>,
-    admission: CallAdmission,
-    /// The shard in whose `awaiting_leader` it is listed.
-    awaits_leader: Option<GroupId>,
-    is_to_poll: bool,
-    /// When its guards are next tried, if it is in `Racers::checks_due`.
-    check_due: Option<Instant>,
-    /// The shard that has said that its current attempt is waiting for a lock.
-    locked_on: Option<GroupId>,
-    timer: StageTimer,
-    /// Its part of [`Coordinator::bulk`].
-    bulk: usize,
-}
-
 impl Coordinator {
     /// `incarnation` must be random, and differ between coordinators and between starts.
     pub fn new(incarnation: u64, tuning: Tuning) -> Coordinator {
@@ -115,14 +82,16 @@ impl Coordinator {
             admission: Admission::new(&tuning),
             context: TaskContext::new(incarnation, tuning),
             calls: Slab::new(),
-            read_batches: ReadBatches::default(),
-            current: HashMap::default(),
+            waves: Waves::default(),
+            batches: Batches::default(),
+            batches_reads: false,
             by_id: HashMap::default(),
             joined: 0,
             queued_late: BTreeSet::new(),
             racers: Racers::default(),
             unused_room: Vec::new(),
             to_poll: Vec::new(),
+            polled: Vec::new(),
             awaiting_leader: Vec::new(),
             bulk: 0,
             last_serial: 0,
@@ -134,13 +103,11 @@ impl Coordinator {
 
     /// Until this is called, every request is `Unavailable`.
     pub fn set_routes(&mut self, directory: Arc<dyn Directory>) {
-        if directory.slots() != self.context.routes.slots {
-            self.promote_all_reads();
-        }
         let shards = directory.slots().shard_count();
         for shard in (self.context.routes.shards()..shards).map(GroupId) {
             self.admission.add_shard(shard, &self.context.tuning);
         }
+        self.batches.set_shards(shards);
         self.awaiting_leader.resize(shards.into(), Vec::new());
         // The next sweep lets each call divide its request anew.
         if shards > self.context.routes.shards() {
@@ -159,129 +126,18 @@ impl Coordinator {
         &self.context.routes.slots
     }
 
-    /// Takes a request. Its ticket gets exactly one answer.
-    pub fn submit(&mut self, ticket: Ticket, request: Request, clock: &mut Clock) {
-        let (mut submitted, mut request) = (clock.now(), request);
-        let mut admission = CallAdmission::default();
-        while let Request::Continuation { begun, is_pipelined, request: inner } = request {
-            admission.is_pipelined |= is_pipelined;
-            (submitted, request) = (submitted.min(begun), *inner);
-        }
-
-        // Some requests are answered at once, without a task.
-        if let Request::Unpin(pin) = request {
-            self.context.unpin(pin.id, clock.now());
-            return self.context.answer(ticket, Answer::Control(Vec::new()));
-        }
-        if self.context.routes.shards() == 0 {
-            return self.context.answer(ticket, Answer::Unavailable);
-        }
-        if let Request::ForCluster(cluster, inner) = request {
-            if cluster != self.context.routes.cluster() {
-                return self.context.answer(ticket, Answer::Control(Vec::new()));
-            }
-            request = *inner;
-        }
-        if let Request::Outages = request {
-            return self.context.answer(ticket, Answer::Outages(self.outages(clock.now())));
-        }
-        // The caller may have heard of a new shard before this coordinator has.
-        if matches!(request, Request::Control { shard: Some(it), .. } if it.0 >= self.context.routes.shards())
-        {
-            return self.context.answer(ticket, Answer::Unavailable);
-        }
-        if is_invalid_fill(&request, &self.context.routes.slots) {
-            return self.context.answer(ticket, Answer::Control(vec![ControlResponse::Invalid]));
-        }
-        let bulk = bulk_of(&request);
-        let is_late = Deadline::after(submitted, &self.context.tuning).has_passed(clock.now());
-        if is_late || !self.has_memory_for(bulk) {
-            return self.context.answer(ticket, Answer::Overloaded);
-        }
-
-        if bulk == 0 {
-            let waited = (submitted, admission.is_pipelined);
-            let Some(other) = self.batch_new_read((ticket, request), waited, clock) else { return };
-            request = other;
-        }
-
-        // A request that was sent again shares the call of its first copy.
-        let id = match &request {
-            Request::Write { idempotency_key: Some(idempotency_key), .. } => {
-                Some((idempotency_key.id.clone(), idempotency_key.fingerprint))
-            }
-            _ => None,
-        };
-        if let Some(id) = &id {
-            let index = *self.by_id.entry(id.clone()).or_insert(self.calls.vacant_key());
-            // A copy that arrived earlier must be answered earlier, so it goes by itself.
-            if let Some(first) = self.calls.get_mut(index).filter(|it| it.submitted <= submitted) {
-                let is_full = bulk > 0 && first.copies.len() >= MAX_BULKY_COPIES;
-                if is_full || self.joined >= self.context.tuning.max_requests {
-                    return self.context.answer(ticket, Answer::Overloaded);
-                }
-                coverage::reached("a resent request joins its first copy");
-                self.joined += 1;
-                return first.copies.push((ticket, submitted));
-            }
-        }
-
-        // Any other request becomes a call, which starts, queues or is refused.
-        self.bulk += bulk;
-        let task = Task::new(request, &self.context, clock.now());
-        let call = self.new_call(ticket, submitted, task, clock.now());
-        let index = self.calls.insert(Call { id, admission, bulk, ..call });
-        let progress = self.admit(index, clock);
-        self.proceed(index, progress, clock);
-        self.start_admitted(clock);
-    }
-
-    fn new_call(&mut self, ticket: Ticket, submitted: Instant, task: Task, now: Instant) -> Call {
-        self.last_serial += 1;
-        Call {
-            serial: self.last_serial,
-            ticket,
-            copies: Vec::new(),
-            is_reread: false,
-            is_revoked: false,
-            id: None,
-            submitted,
-            task,
-            current: None,
-            admission: CallAdmission::default(),
-            awaits_leader: None,
-            is_to_poll: false,
-            check_due: None,
-            locked_on: None,
-            timer: StageTimer::start(RequestStage::Admission, now),
-            bulk: 0,
-        }
-    }
-
-    /// The queues and the copies have caps of their own, so that they shut out nobody else.
-    fn has_memory_for(&self, bulk: usize) -> bool {
-        let tuning = &self.context.tuning;
-        let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
-        !too_large
-            // mutant: cap_requests
-            && self.calls.len() + self.read_batches.len() - self.admission.queued()
-                < tuning.max_requests
-    }
-
     /// The requests with these tickets were let in under rights that may be gone. They ask no shard
     /// for anything more, and end as they would at their deadline. What they have sent may finish.
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool) {
-        // mutant: batch_revoked
-        self.promote_all_reads();
-        for (_, call) in &mut self.calls {
-            call.is_revoked |= is_revoked(call.ticket);
+        for (_, call) in self.calls.iter_mut().filter(|(_, call)| is_revoked(call.ticket)) {
+            (call.is_revoked, call.quiet_until) = (true, Instant(0));
         }
     }
 
     /// A recovery is about to list this attempt as not applied. Returns whether nothing that this
     /// coordinator does or says from now on can make that untrue.
     pub fn give_up(&mut self, Doubt { attempt, will_be_asked }: Doubt) -> bool {
-        !self.current.contains_key(&attempt.into())
+        self.call_for(attempt.into()).is_none()
             && self.context.recent_attempts.give_up(attempt, will_be_asked)
     }
 
@@ -300,10 +156,10 @@ impl Coordinator {
 
     /// The process on `node` seems to have ended, so its shards' next leaders are sought at once.
     pub fn note_exit(&mut self, node: NodeId, now: Instant) {
-        let TaskContext { routes, effects, .. } = &mut self.context;
+        let TaskContext { routes, outgoing, .. } = &mut self.context;
         for shard in (0..routes.shards()).map(GroupId) {
             if routes.leader(shard) == Some(node) {
-                routes.not_leading(shard, node, None, now, effects);
+                routes.not_leading(shard, node, None, now, outgoing);
                 self.next_sweep = now;
             }
         }
@@ -322,20 +178,31 @@ impl Coordinator {
         }
         self.context.renew_pins(now);
         self.context.download.expire(now);
-        let TaskContext { routes, recent_attempts, tuning, effects, .. } = &mut self.context;
+        let TaskContext { routes, recent_attempts, tuning, outgoing, .. } = &mut self.context;
         self.next_sweep = now + tuning.sweep_interval;
-        routes.sweep(now, tuning, effects);
+        routes.sweep(now, tuning, outgoing);
         recent_attempts.trim(routes, tuning, now);
-        self.sweep_read_batches(clock);
+        let has_changed = routes.take_change();
+        self.sweep_waves(clock);
 
-        for (index, serial) in std::mem::take(&mut self.to_poll) {
+        let mut listed = std::mem::replace(&mut self.to_poll, std::mem::take(&mut self.polled));
+        for (index, serial) in listed.drain(..) {
             let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
                 continue;
             };
+            // mutant: new_leader_ends_quiet
+            if now < call.quiet_until && !has_changed {
+                self.to_poll.push((index, serial));
+                if call.may_have_idle_permits(&self.context.tuning, now) {
+                    self.release_idle_permits(index, now);
+                }
+                continue;
+            }
             call.is_to_poll = false;
             self.release_idle_permits(index, now);
             self.drive(index, None, clock);
         }
+        self.polled = listed;
         self.start_admitted(clock);
         self.sweep_queues(clock);
         self.start_admitted(clock);
@@ -343,11 +210,10 @@ impl Coordinator {
     }
 
     /// When [`Coordinator::tick`] is next needed.
+    #[inline]
     pub fn deadline(&self) -> Option<Instant> {
-        let busy = self.in_flight() > 0
-            || !self.read_batches.is_idle()
-            || !self.context.routes.is_idle()
-            || !self.is_admission_idle();
+        let busy =
+            self.in_flight() > 0 || !self.context.routes.is_idle() || !self.is_admission_idle();
         let dues = self.context.pins.values().copied().chain(self.context.download.deadline());
         busy.then_some(self.next_sweep).or_else(|| Some(dues.min()?.max(self.next_sweep)))
     }
@@ -356,12 +222,13 @@ impl Coordinator {
     ///
     /// A `routine` message causes no leader ping. In a large fleet nearly every one would, and if it is
     /// lost, the next copy is not routine.
+    #[inline]
     pub fn route(&mut self, slot: Slot, routine: bool, clock: &Clock) -> Option<Address> {
-        let TaskContext { routes, tuning, effects, .. } = &mut self.context;
+        let TaskContext { routes, tuning, outgoing, .. } = &mut self.context;
         routes.directory.as_ref()?;
         let shard = routes.slots.owner(slot);
         if !routine {
-            routes.reach(shard, Duration::MAX, clock.now(), effects);
+            routes.reach(shard, clock.now(), outgoing);
         }
         if routes.leader(shard).is_none() && routes.silence(shard, clock.now()) >= tuning.ping_delay
         {
@@ -390,7 +257,14 @@ impl Coordinator {
         self.context.routes.silence(shard, now)
     }
 
-    /// Takes the messages, answers and events that have been produced since the last call.
+    /// The messages that have yet to be sent. Any of them may be lost.
+    #[inline]
+    pub fn outgoing(&mut self) -> &mut Outgoing {
+        &mut self.context.outgoing
+    }
+
+    /// Takes the answers and events that have been produced since the last call.
+    #[inline]
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.context.effects.drain(..)
     }
@@ -401,13 +275,14 @@ impl Coordinator {
     }
 
     /// How many requests have yet to be answered.
+    #[inline]
     pub fn in_flight(&self) -> usize {
-        self.calls.len() + self.read_batches.len() + self.joined
+        self.calls.len() + self.joined
     }
 
     /// Those that were sent again and share the call of an earlier copy, so that they hold no steps.
     pub fn joined_copies(&self) -> impl Iterator<Item = Ticket> {
-        self.calls.iter().flat_map(|(_, call)| &call.copies).map(|&(ticket, _)| ticket)
+        self.calls.iter().flat_map(|(_, call)| call.copies()).map(|&(ticket, _)| ticket)
     }
 
     /// The keys that shards have lately called hot, hottest first, with their requests a second.
@@ -415,61 +290,52 @@ impl Coordinator {
         self.context.hot_keys.hottest(now, self.context.tuning.hot_key_ttl)
     }
 
-    /// Hands a call its reply, if there is one, and runs its task until it must wait or has an
-    /// answer.
+    /// The call whose current attempt or round has this ID. Replies to any other are stale.
+    #[inline]
+    fn call_for(&self, request_id: RequestId) -> Option<usize> {
+        match self.context.ids.owner(request_id)? {
+            // mutant: reply_names_incarnation
+            Owner::Call(index) => self.context.ids.is_own(request_id).then_some(index as usize),
+            Owner::Wave(wave) => self.member_named(wave as usize, request_id),
+        }
+    }
+
+    /// Admits a call that is new or has left its queue, and runs its task until it must wait.
+    #[inline]
+    fn start(&mut self, index: usize, clock: &mut Clock) {
+        let progress = self.admit(index, clock);
+        self.calls[index].begin_quiet(&self.context.tuning, clock.now());
+        self.proceed(index, progress, clock);
+    }
+
+    /// Runs a call to which something unusual has happened, which may be this reply.
+    #[inline(never)]
     fn drive(&mut self, index: usize, reply: Option<(GroupId, ToCoordinator)>, clock: &mut Clock) {
-        let (task, context) = (&mut self.calls[index].task, &mut self.context);
+        let (call, context) = (&mut self.calls[index], &mut self.context);
+        let _activity = call.task.enter();
+        call.quiet_until = Instant(0);
+        let progress =
+            reply.and_then(|(shard, reply)| call.task.receive(shard, reply, context, clock));
+        self.follow(index, progress, clock);
+    }
 
-        // 1. The task takes the reply, which may already end it.
-        let progress = reply.and_then(|(shard, reply)| {
-            let _activity = task.enter();
-            task.receive(shard, reply, context, clock)
-        });
-
-        // 2. A false guard or a commit may decide the fate of calls that are queued for the same
-        //    key.
+    /// A task has taken a reply, which may already have ended it. A false guard or a commit may also decide
+    /// the fate of calls that are queued for the same key.
+    #[inline]
+    fn follow(&mut self, index: usize, progress: Option<Progress>, clock: &mut Clock) {
         self.check_racers(index, progress.as_ref(), clock);
-
-        // 3. The task is polled for what follows.
         self.proceed(index, progress, clock);
     }
 
     /// Acts on a task's progress, and polls it for more, until it must wait or has an answer.
+    #[inline(never)]
     fn proceed(&mut self, index: usize, mut progress: Option<Progress>, clock: &mut Clock) {
         loop {
-            let next = progress.take().unwrap_or_else(|| self.poll(index, clock));
-            // A task that is not going on with its attempt gives up its place in any queue.
-            if !matches!(next, Progress::Waiting | Progress::AwaitingMajority(_)) {
-                self.suspend_admission(index, clock.now());
-            }
-            match next {
-                Progress::Done(answer) => {
-                    // mutant: copies_reread
-                    if matches!(answer, Answer::Final(_) | Answer::IdReused) {
-                        self.reread_for_copies(index, clock);
-                    }
-                    return self.finish(index, answer, clock.now());
-                }
-                Progress::Finalizing(request) => self.calls[index].task = Task::finalize(*request),
-                Progress::Committed => {
-                    let admission = std::mem::take(&mut self.calls[index].admission);
-                    self.end_admission(admission, true, clock.now());
-                }
+            match progress.unwrap_or_else(|| self.poll(index, clock)) {
                 Progress::Waiting => break,
-                Progress::AwaitingMajority(shard) => break self.await_leader(index, shard),
-                Progress::Retrying => progress = self.admit_retry(index, clock),
-                Progress::NeedsPermit(resource, weight) => {
-                    progress = self.admit_large(index, (resource, weight), clock);
-                }
-                Progress::AwaitingLeader(shard)
-                    if self.may_wait_for_leader(index, shard, clock.now()) =>
-                {
-                    break self.await_leader(index, shard);
-                }
-                Progress::AwaitingLeader(shard) => {
-                    let error = self.error_for_giving_up_on(shard, clock.now());
-                    progress = Some(self.calls[index].task.refuse(error, &self.context));
-                }
+                Progress::JoiningWave => break self.join_wave(index),
+                Progress::Done(answer) => return self.finish(index, answer, clock),
+                other => progress = self.change_course(index, other, clock),
             }
         }
 
@@ -478,23 +344,55 @@ impl Coordinator {
         self.calls[index].note_stage(clock.now());
     }
 
+    /// Acts on any other progress. Returns what follows, unless the task is to be polled.
+    #[cold]
+    fn change_course(
+        &mut self,
+        index: usize,
+        progress: Progress,
+        clock: &mut Clock,
+    ) -> Option<Progress> {
+        let now = clock.now();
+        // A task that is not going on with its attempt gives up its place in any queue.
+        if !matches!(progress, Progress::AwaitingMajority(_)) {
+            self.suspend_admission(index, now);
+        }
+        if !matches!(progress, Progress::AwaitingMajority(_) | Progress::Committed) {
+            self.calls[index].quiet_until = Instant(0);
+        }
+        match progress {
+            Progress::Finalizing(request) => self.calls[index].task = Task::finalize(*request),
+            Progress::Committed => self.end_admission(index, true, now),
+            Progress::Retrying => return self.admit_retry(index, clock),
+            Progress::NeedsPermit(resource, weight) => {
+                return self.admit_large(index, (resource, weight), clock);
+            }
+            Progress::AwaitingLeader(shard) if !self.may_wait_for_leader(index, shard, now) => {
+                let error = self.error_for_giving_up_on(shard, now);
+                return Some(self.calls[index].task.refuse(error, &self.context));
+            }
+            Progress::AwaitingLeader(shard) | Progress::AwaitingMajority(shard) => {
+                self.await_leader(index, shard);
+                return Some(Progress::Waiting);
+            }
+            Progress::Waiting | Progress::JoiningWave | Progress::Done(_) => return Some(progress),
+        }
+        None
+    }
+
+    #[inline]
     fn poll(&mut self, index: usize, clock: &mut Clock) -> Progress {
         CpuCost::CoordinatorPoll.count();
-        if self.calls[index].admission.is_queued() {
+        let (call, context) = (&mut self.calls[index], &mut self.context);
+        if call.admission.is_queued() {
             return Progress::Waiting;
         }
-        let (call, context) = (&mut self.calls[index], &mut self.context);
-        let _activity = call.task.enter();
         let deadline = Deadline::after(call.submitted, &context.tuning);
-        let has_permit = call.admission.has_large_permit();
         let deadline = if call.is_revoked { deadline.cut_short(clock.now()) } else { deadline };
-        let earlier_effects = context.effects.len();
+        let has_permit = call.admission.has_large_permit();
+        context.is_revoked = call.is_revoked;
         let progress = call.task.poll(deadline, has_permit, context, clock);
-        if call.is_revoked {
-            // A task repeats a message for as long as it awaits the reply. Any message may be lost.
-            let asks = |effect: &mut Effect| matches!(effect, Effect::Send { message, .. } if message.needs_rights());
-            context.effects.extract_if(earlier_effects.., asks).for_each(drop);
-        }
+        context.is_revoked = false;
         // It would be granted the permit and polled again, without end.
         let asks_again = has_permit && matches!(progress, Progress::NeedsPermit(..));
         assert!(!asks_again, "a task asks for the permit that it has");
@@ -542,162 +440,119 @@ impl Coordinator {
     }
 
     /// Makes sure that replies and sweeps will find a call that is waiting.
+    #[inline]
     fn keep_track_of(&mut self, index: usize) {
-        let needs_polling = !self.calls[index].admission.is_queued();
         let call = &mut self.calls[index];
+        if !call.admission.is_queued() && !std::mem::replace(&mut call.is_to_poll, true) {
+            self.to_poll.push((index, call.serial));
+        }
         let current = call.task.current();
         if current != call.current {
             call.locked_on = None;
-            if let Some(old) = std::mem::replace(&mut call.current, current) {
-                self.current.remove(&old);
-            }
-            self.current.extend(current.map(|id| (id, index)));
-        }
-        if needs_polling && !std::mem::replace(&mut call.is_to_poll, true) {
-            self.to_poll.push((index, call.serial));
+            let old = std::mem::replace(&mut call.current, current);
+            old.into_iter().for_each(|old| self.release_id(old));
+            current
+                .into_iter()
+                .for_each(|id| self.context.ids.claim(id, Owner::Call(index as u32)));
         }
     }
 
-    /// A call's outcome may have been read before its copies arrived, and the ID may have expired in
-    /// between. So the copies share one more read of the receipt, which no later copy can join.
-    fn reread_for_copies(&mut self, index: usize, clock: &mut Clock) {
-        let Call { copies, id: Some((id, fingerprint)), .. } = &mut self.calls[index] else {
-            return;
-        };
-        let Some(earliest) = (0..copies.len()).min_by_key(|&copy| copies[copy].1) else { return };
-        let (ticket, submitted) = copies.remove(earliest);
-        let copies = std::mem::take(copies);
-        let request =
-            OutcomeRequest::for_id(id.clone(), Purpose::Reread, &self.context.routes.slots);
-        let request = OutcomeRequest { fingerprint: Some(*fingerprint), ..request };
-        self.joined -= 1;
-        let call = self.new_call(ticket, submitted, Task::finalize(request), clock.now());
-        let index = self.calls.insert(Call { copies, is_reread: true, ..call });
-        self.proceed(index, None, clock);
+    #[inline]
+    fn release_id(&mut self, request_id: RequestId) {
+        let ids = &mut self.context.ids;
+        match ids.owner(request_id) {
+            Some(Owner::Wave(wave)) => self.waves.leave(wave as usize, ids),
+            _ => ids.release(request_id),
+        }
     }
 
     /// Answers a call and its copies, and removes every trace of it.
-    fn finish(&mut self, index: usize, answer: Answer, now: Instant) {
-        self.report_if_contended(index, now);
-        self.report_if_slow(index, now);
-        let call = self.calls.remove(index);
-        let has_run =
-            matches!(answer, Answer::Snapshot { .. } | Answer::Final(Outcome::Committed { .. }));
-        self.end_admission(call.admission, has_run, now);
-        if let Some(id) = call.current {
-            self.current.remove(&id);
+    #[inline(never)]
+    fn finish(&mut self, index: usize, answer: Answer, clock: &mut Clock) {
+        let (call, now) = (&mut self.calls[index], clock.now());
+        if call.admission.is_unusual() {
+            self.suspend_admission(index, now);
         }
-        if let Some(id) = call.id
-            && let Entry::Occupied(first) = self.by_id.entry(id)
-            && *first.get() == index
-        {
-            first.remove();
+        if self.calls[index].admission.has_permits() {
+            let has_run = matches!(
+                answer,
+                Answer::Snapshot { .. } | Answer::Final(Outcome::Committed { .. })
+            );
+            self.end_admission(index, has_run, now);
         }
-        if let Some(shard) = call.awaits_leader {
+        self.report_on(index, now);
+        let (call, context) = (&self.calls[index], &mut self.context);
+        let (ticket, current, age) = (call.ticket, call.current, now - call.submitted);
+        let committed_at = match &call.task {
+            Task::Read(_) => {
+                context.counters.read_latency.record(age);
+                Timestamp(0)
+            }
+            _ => self.note_end_of_other(index, &answer, clock),
+        };
+        current.into_iter().for_each(|id| self.release_id(id));
+        let call = &self.calls[index];
+        match call.rare.is_some() || call.awaits_leader.is_some() {
+            true => self.finish_unusual(index, answer, committed_at, clock),
+            false => self.context.answer(ticket, answer, committed_at),
+        }
+        self.calls.remove(index);
+    }
+
+    /// A call that is no read is about to be answered. Returns the time of its commit, or else zero.
+    #[inline(never)]
+    fn note_end_of_other(&mut self, index: usize, answer: &Answer, clock: &Clock) -> Timestamp {
+        let (call, context, now) = (&self.calls[index], &mut self.context, clock.now());
+        let (age, mut committed_at) = (now - call.submitted, None);
+        match &call.task {
+            Task::Read(_) | Task::KeyScan(_) => context.counters.read_latency.record(age),
+            Task::FinalizeOutcome(_) => context.counters.write_latency.record(age),
+            Task::Write(write) => {
+                context.counters.write_latency.record(age);
+                write.note_answer(context, now);
+                committed_at = write.committed_at;
+            }
+            Task::Broadcast(task) => task.note_end(answer, &mut context.download, now),
+        }
+        if let Some(hash) = call.listed_as {
+            self.by_id.remove(&hash.get());
+        }
+        match answer {
+            Answer::Final(Outcome::Committed { .. }) => committed_at.unwrap_or(clock.reading()),
+            _ => Timestamp(0),
+        }
+    }
+
+    #[cold]
+    fn finish_unusual(
+        &mut self,
+        index: usize,
+        answer: Answer,
+        committed_at: Timestamp,
+        clock: &mut Clock,
+    ) {
+        // mutant: copies_reread
+        if matches!(answer, Answer::Final(_) | Answer::IdReused) {
+            self.reread_for_copies(index, clock);
+        }
+        if let Some(shard) = self.calls[index].awaits_leader {
             // Its entry is left for the next answer to clear away, unless that is long in coming.
             let (waiting, calls) = (&mut self.awaiting_leader[usize::from(shard.0)], &self.calls);
             if waiting.len() > 2 * calls.len() + 64 {
                 waiting.retain(|&(at, serial)| calls.get(at).is_some_and(|it| it.serial == serial));
             }
         }
-        let (counters, age) = (&mut self.context.counters, now - call.submitted);
-        match call.task {
-            Task::Read(_) | Task::KeyScan(_) => counters.read_latency.record(age),
-            Task::Write(_) | Task::FinalizeOutcome(_) => counters.write_latency.record(age),
-            Task::Broadcast(task) => task.note_end(&answer, &mut self.context.download, now),
-        }
-        self.bulk -= call.bulk;
-        self.joined -= call.copies.len();
-        for (ticket, _) in call.copies {
+        let call = &mut self.calls[index];
+        let rare = call.rare.take().unwrap_or_default();
+        self.bulk -= rare.bulk;
+        self.joined -= rare.copies.len();
+        for (ticket, _) in rare.copies {
             self.context.effects.push(Effect::Joined(ticket));
-            self.context.answer_copy(ticket, answer.clone());
+            self.context.answer_copy(ticket, answer.clone(), committed_at);
         }
-        if call.is_reread {
-            self.context.answer_copy(call.ticket, answer);
-        } else {
-            self.context.answer(call.ticket, answer);
+        match rare.is_reread {
+            true => self.context.answer_copy(call.ticket, answer, committed_at),
+            false => self.context.answer(call.ticket, answer, committed_at),
         }
-    }
-}
-
-/// Whether it would give a shard an entry that no client could have stored there. A shard does not
-/// know which slots are its own.
-fn is_invalid_fill(request: &Request, slots: &SlotMap) -> bool {
-    let Request::Control { shard, control: ControlRequest::Restore(_, phase) } = request else {
-        return false;
-    };
-    let is_only = |home| shard.map_or(slots.shard_count() == 1, |asked| asked == home);
-    let (all, items) = phase.contents();
-    !all.iter().all(|entry| entry.is_valid() && is_only(slots.owner(entry.slot())))
-        || !items.iter().all(|item| item.is_valid() && is_only(slots.owner_of_key(item.name())))
-}
-
-/// What a request counts for against `max_request_bytes`.
-fn bulk_of(request: &Request) -> usize {
-    let bytes = match request {
-        Request::Read(steps)
-        | Request::MergedRead(steps)
-        | Request::MergedWrite { steps, .. }
-        | Request::ReadPinned(_, steps) => memory_of(steps),
-        Request::Write { steps, idempotency_key } => {
-            memory_of(steps) + idempotency_key.as_ref().map_or(0, |it| it.memo.len())
-        }
-        Request::Abort { idempotency_key, .. } => idempotency_key.memo.len(),
-        Request::Control { control, .. } => {
-            codec::encoded_size(control)
-                + match control {
-                    ControlRequest::Restore(_, phase) => {
-                        let (entries, items) = phase.contents();
-                        size_of_val(entries) + size_of_val(items)
-                    }
-                    ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
-                        size_of_val(&steps[..])
-                    }
-                    _ => 0,
-                }
-        }
-        _ => 0,
-    };
-    if bytes > SMALL_REQUEST { bytes } else { 0 }
-}
-
-/// Steps hold what they compare, as well as what they write.
-fn memory_of(steps: &Steps) -> usize {
-    steps.len() * size_of::<Step>() + steps.weight().max(steps.as_bytes().len() - 16 * steps.len())
-}
-
-#[cfg(test)]
-mod tests {
-    use tallyport_model::{
-        request::IdempotencyKey,
-        step::{Op, ReadOp, Reason, StepError, Test},
-    };
-
-    use super::*;
-
-    #[test]
-    fn a_request_counts_for_the_bytes_that_it_compares_and_those_of_its_memo() {
-        let long = Blob::new(&[0; 30_000]);
-        let steps = |op| vec![Step { key: "k".into(), op, position: 1, answered: false }];
-        let guard = |test| steps(Op::Guard { field: None, test });
-        let key = IdempotencyKey { id: "id".into(), fingerprint: 0, memo: long.clone() };
-        let fault = StepError { reason: Reason::TooLarge, position: 0 };
-        let requests = [
-            Request::Write {
-                steps: guard(Test::Equal(long.clone())).into(),
-                idempotency_key: None,
-            },
-            Request::Write {
-                steps: guard(Test::NotEqual(long.clone())).into(),
-                idempotency_key: None,
-            },
-            Request::Read(steps(Op::ReadOp(ReadOp::IsMember(long.clone()))).into()),
-            Request::Write {
-                steps: guard(Test::Exists).into(),
-                idempotency_key: Some(key.clone()),
-            },
-            Request::Abort { idempotency_key: key, fault },
-        ];
-        assert_eq!(requests.map(|request| bulk_of(&request) >= long.len()), [true; 5]);
     }
 }

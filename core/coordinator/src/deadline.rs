@@ -18,6 +18,7 @@ pub struct Deadline {
 }
 
 impl Deadline {
+    #[inline]
     pub fn after(arrived: Instant, tuning: &Tuning) -> Deadline {
         let waits_end = arrived + tuning.deadline;
         Deadline { waits_end, replies_due: waits_end + tuning.reply_timeout }
@@ -34,11 +35,13 @@ impl Deadline {
     }
 
     /// Whether it is too late to start anything, or to go on waiting for a turn.
+    #[inline]
     pub fn has_passed(self, now: Instant) -> bool {
         now >= self.waits_end
     }
 
     /// Whether it is too late even to wait for a reply.
+    #[inline]
     pub fn is_overdue(self, now: Instant) -> bool {
         now >= self.replies_due
     }
@@ -49,6 +52,7 @@ impl Deadline {
     }
 
     /// How long a shard may keep a message that is sent now waiting.
+    #[inline]
     pub fn time_left(self, now: Instant) -> TimeLeft {
         TimeLeft::until(self.waits_end, now)
     }

@@ -22,7 +22,7 @@ use std::{
 
 use tallyport_model::{
     HashSet, Instant,
-    step::{Output, Reason, Step, StepError},
+    step::{OutputRef, OutputsRef, Reason, Step, StepError, Steps, StepsRef},
 };
 
 use crate::admission::KeyHash;
@@ -132,26 +132,26 @@ impl CheckBudget {
 }
 
 /// The guards and watches among one shard's steps that no earlier step can affect, as a read.
-pub fn conditions(steps: &[Step]) -> Vec<Step> {
-    let (mut written, mut conditions) = (HashSet::default(), Vec::new());
+pub fn conditions(steps: StepsRef) -> Steps {
+    let (mut written, mut conditions) = (HashSet::default(), Steps::new());
     for step in steps {
-        if step.op.writes() {
-            written.insert(&step.key);
+        if step.writes() {
+            written.insert(step.key());
             // mutant: guard_check_order
-        } else if step.is_condition() && !written.contains(&step.key) {
-            conditions.push(Step { answered: true, ..step.clone() });
+        } else if step.is_condition() && !written.contains(step.key()) {
+            conditions.push_step(&Step { answered: true, ..step.to_step() });
         }
     }
     conditions
 }
 
 /// The first of a shard's [`conditions`] that a read found to be false.
-pub fn first_failure(steps: &[Step], outputs: &[Output]) -> Option<(Step, StepError)> {
-    let is_false =
-        |output: &Output| matches!(output, Output::Failed(Reason::Guard | Reason::Watch));
-    let index = outputs.iter().position(is_false)?;
-    let Output::Failed(reason) = outputs[index] else { return None };
-    let condition = conditions(steps).into_iter().nth(index)?;
+pub fn first_failure(steps: StepsRef, outputs: OutputsRef) -> Option<(Step, StepError)> {
+    let (index, reason) = outputs.iter().enumerate().find_map(|(index, output)| match output {
+        OutputRef::Failed(reason @ (Reason::Guard | Reason::Watch)) => Some((index, reason)),
+        _ => None,
+    })?;
+    let condition = conditions(steps).iter().nth(index)?.to_step();
     let error = StepError { reason, position: condition.position };
     Some((condition, error))
 }

@@ -5,7 +5,13 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Blob, GroupId, HashMap, Instant, protocol::LockRank, step::Step};
+use tallyport_model::{
+    Blob, GroupId, HashMap, Instant, Slot,
+    protocol::LockRank,
+    step::{StepRef, StepsRef},
+};
+
+use crate::slot_filter::SlotFilter;
 
 /// When this many are known, a report is ignored until others have expired.
 const MAX_KEYS: usize = 4096;
@@ -21,6 +27,7 @@ struct Report {
 #[derive(Default)]
 pub struct HotKeys {
     keys: HashMap<Blob, Report>,
+    slots: SlotFilter,
     ranks: HashMap<GroupId, LockRank>,
     pruned: Instant,
     /// The longest that an attempt has lately taken to lock a hot key, and until when that counts.
@@ -31,9 +38,11 @@ impl HotKeys {
     pub fn note(&mut self, key: Blob, rate: u32, now: Instant, ttl: Duration) {
         if now - self.pruned >= ttl {
             self.keys.retain(|_, report| now - report.renewed < ttl);
+            self.slots.refill(self.keys.keys().map(|key| Slot::of(key)));
             self.pruned = now;
         }
         if self.keys.len() < MAX_KEYS || self.keys.contains_key(&key) {
+            self.slots.insert(Slot::of(&key));
             self.keys.insert(key, Report { rate, at: now, renewed: now });
         }
     }
@@ -42,32 +51,35 @@ impl HotKeys {
     ///
     /// Few attempts get past the queue of one such key to the shard of the next, which therefore
     /// reports little. A coordinator that forgot that next key would lock the two in reverse.
-    pub fn renew<'a>(&mut self, steps: impl Iterator<Item = &'a Step>, now: Instant) {
-        for step in steps.filter(|step| step.overwrites()) {
-            if let Some(report) = self.keys.get_mut(&step.key) {
+    pub fn renew(&mut self, steps: StepsRef, now: Instant) {
+        for step in steps.iter().filter(|it| it.overwrites() && self.slots.contains(it.slot())) {
+            if let Some(report) = self.keys.get_mut(step.key()) {
                 report.renewed = now;
             }
         }
     }
 
-    /// The hottest key that these steps need exclusively, and its rate.
-    pub fn hottest_exclusive<'a>(
-        &self,
-        steps: &'a [Step],
-        now: Instant,
-        ttl: Duration,
-    ) -> Option<(&'a Step, u32)> {
-        let exclusive = steps.iter().filter(|step| !step.commutes());
-        let reports = exclusive.filter_map(|step| Some((step, self.keys.get(&step.key)?)));
-        let current = reports.filter(|(_, report)| now - report.renewed < ttl);
-        current.map(|(step, report)| (step, report.rate)).max_by_key(|(_, rate)| *rate)
+    /// Whether any of these steps is in the slot of a key that has been hot.
+    #[inline]
+    pub fn may_include_any(&self, steps: StepsRef) -> bool {
+        !self.keys.is_empty() && steps.iter().any(|step| self.slots.contains(step.slot()))
     }
 
-    /// Whether these steps name a hot key at all, even if only to share it.
-    pub fn includes_any(&self, steps: &[Step], now: Instant, ttl: Duration) -> bool {
-        let is_hot =
-            |step: &Step| self.keys.get(&step.key).is_some_and(|it| now - it.renewed < ttl);
-        !self.keys.is_empty() && steps.iter().any(is_hot)
+    /// Whether this step names a hot key at all, even if only to share it.
+    #[inline]
+    pub fn includes(&self, step: StepRef, now: Instant, ttl: Duration) -> bool {
+        self.slots.contains(step.slot())
+            && self.keys.get(step.key()).is_some_and(|report| now < report.renewed + ttl)
+    }
+
+    pub fn includes_any(&self, steps: StepsRef, now: Instant, ttl: Duration) -> bool {
+        !self.keys.is_empty() && steps.iter().any(|step| self.includes(step, now, ttl))
+    }
+
+    /// Whether these steps need a hot key to themselves.
+    pub fn needs_any_exclusively(&self, steps: StepsRef, now: Instant, ttl: Duration) -> bool {
+        !self.keys.is_empty()
+            && steps.iter().any(|step| !step.commutes() && self.includes(step, now, ttl))
     }
 
     /// Takes a shard's word for its place in the order of locks. No clock of ours has a say, or

@@ -29,6 +29,7 @@ impl Latency {
     pub const BUCKETS: usize = BUCKETS;
 
     /// Adds a duration.
+    #[inline]
     pub fn record(&mut self, latency: Duration) {
         let micros = latency.as_micros() as u64;
         self.total_micros += micros;

@@ -15,9 +15,11 @@
 //! | `deadline` | how long a request may wait, here and in the shards |
 //! | `routes` | the cache of each shard's leader, and the pings that keep it current |
 //! | `recent_attempts` | how attempts have ended, for a participant whose anchor is lost |
-//! | `hot_keys` | the contended keys, which decide the anchor and the order of locks |
+//! | `hot_keys`, `slot_filter` | the contended keys, which decide the anchor and the order of locks |
 //! | `guard_check` | aborting a waiting transaction as soon as one of its guards is false |
-//! | `shard_batches` | dividing steps among shards, and putting their outputs back in order |
+//! | `parts` | grouping steps by shard, and putting their outputs back in order |
+//! | `waves` | the first passes of a turn's reads, and the followers that confirm their leaders |
+//! | `request_ids` | the IDs in flight, each of which leads straight to its call or its wave |
 //! | `api`, `latency` | settings, effects, counters and their histogram |
 
 #![warn(missing_docs)]
@@ -30,11 +32,14 @@ mod deadline;
 mod guard_check;
 mod hot_keys;
 mod latency;
+mod parts;
 mod progress;
 mod recent_attempts;
+mod request_ids;
 mod routes;
-mod shard_batches;
+mod slot_filter;
 mod tasks;
+mod waves;
 
 pub use api::{Counters, Directory, Effect, Tuning};
 pub use coordinator::Coordinator;

@@ -11,6 +11,8 @@ use crate::admission::Resource;
 pub enum Progress {
     /// The task waits for replies or for time.
     Waiting,
+    /// The task's read is ready to leave with the next [wave](crate::waves).
+    JoiningWave,
     /// The task waits to hear from this shard's leader, and is refused if that takes too long.
     AwaitingLeader(GroupId),
     /// The task holds its locks or its room, and waits for a sign that this shard has a majority.

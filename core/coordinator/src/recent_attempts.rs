@@ -6,17 +6,20 @@
 //!
 //! Only final outcomes are told: what the anchor has logged, or that no Decide will ever be sent.
 //! Forgetting one is always safe, since the participant then waits for the anchor.
+//!
+//! Hardly any is ever asked about. So they are only appended to a log, which a question sorts into a table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 use tallyport_model::{
     GroupId, Instant, Slot, Timestamp, coverage,
-    protocol::{Attempt, Commit, Decide, Refusal, Relay, Status, WriteResult},
+    protocol::{Attempt, Commit, Refusal, Relay, Status},
     request::{Outcome, Receipt},
+    step::OutputsRef,
 };
 
-use crate::{Tuning, routes::Routes, shard_batches::ShardBatch};
+use crate::{Tuning, parts::Part, routes::Routes};
 
 /// What an entry costs besides its receipt, with its share of the tree.
 const ENTRY_BYTES: usize = 128;
@@ -24,6 +27,9 @@ const ENTRY_BYTES: usize = 128;
 /// Each table holds up to [`Tuning::max_outcome_bytes`], and then drops its oldest attempts.
 #[derive(Default)]
 pub struct RecentAttempts {
+    /// The newest attempts, which have not been sorted into `latest` yet, and count as part of it.
+    log: VecDeque<(Attempt, Entry)>,
+    log_bytes: usize,
     latest: Table,
     /// Those that left `latest` while one of their shards was silent, or had not been heard from since.
     /// They may yet be asked about.
@@ -45,15 +51,16 @@ struct Entry {
 }
 
 /// What the participant that has locked the receipt is told of a commit.
-struct OwedReceipt {
-    to: Slot,
+pub struct OwedReceipt {
+    pub to: Slot,
     /// Its outputs come with the commit.
-    receipt: Receipt,
-    relay: Option<Box<Relay>>,
+    pub receipt: Receipt,
+    pub relay: Option<Box<Relay>>,
 }
 
 #[derive(Clone, Copy)]
-enum State {
+pub enum State {
+    /// Its request has ended, and its Decide has had no answer.
     Deciding,
     Committed(Timestamp),
     Aborted,
@@ -62,58 +69,46 @@ enum State {
 }
 
 impl RecentAttempts {
-    /// The Decide is about to be sent. Its answer counts even if it comes after the request has ended.
-    pub fn note_deciding(&mut self, decide: &Decide, batches: &[ShardBatch], now: Instant) {
-        let receipt = decide.receipt_at.zip(decide.idempotency_key.as_ref()).map(|(to, key)| {
-            let outcome =
-                Outcome::Committed { outputs: Default::default(), memo: key.memo.clone() };
-            let receipt = Receipt { fingerprint: key.fingerprint, outcome };
-            Box::new(OwedReceipt { to, receipt, relay: Relay::to_others(to, &decide.participants) })
-        });
-        self.note(decide.txn_meta.attempt, State::Deciding, batches, receipt, now);
-    }
-
-    /// The attempt will never commit.
-    pub fn note_aborted(&mut self, attempt: Attempt, batches: &[ShardBatch], now: Instant) {
-        self.note(attempt, State::Aborted, batches, None, now);
-    }
-
-    fn note(
+    /// An attempt on these parts has ended, or else its request has.
+    #[inline]
+    pub fn note(
         &mut self,
         attempt: Attempt,
         state: State,
-        batches: &[ShardBatch],
+        parts: &[Part],
         receipt: Option<Box<OwedReceipt>>,
         since: Instant,
     ) {
-        // An attempt on one shard has no participant.
-        if batches.len() > 1 {
-            let shards = batches.iter().map(|batch| batch.shard).collect();
-            self.stranded.remove(attempt);
-            self.latest.insert(attempt, Entry { state, since, shards, receipt });
-        }
+        let mut entry = Entry { state, since, shards: SmallVec::new(), receipt };
+        parts.iter().for_each(|part| entry.shards.push(part.shard));
+        self.log_bytes += entry.size();
+        self.log.push_back((attempt, entry));
     }
 
-    /// Takes the anchor's answer to a Decide.
-    pub fn note_decided(
+    fn sort_log(&mut self) {
+        // mutant: questions_see_the_log
+        self.log.drain(..).for_each(|(attempt, entry)| self.latest.insert(attempt, entry));
+        self.log_bytes = 0;
+    }
+
+    /// Takes the anchor's answer to a Decide whose request has ended.
+    #[cold]
+    pub fn note_late_decision(
         &mut self,
         attempt: Attempt,
-        result: &Result<WriteResult, Refusal>,
+        result: Result<(Timestamp, OutputsRef), &Refusal>,
         now: Instant,
     ) {
-        if let Some(entry) = self.stranded.remove(attempt) {
-            self.latest.insert(attempt, entry);
-        }
-        let Some(entry) = self.latest.entries.get_mut(&attempt) else { return };
-        self.latest.bytes -= entry.size();
+        self.sort_log();
+        let Some(mut entry) = self.remove(attempt) else { return };
         entry.since = now;
         match (entry.state, result) {
-            (State::Deciding, Ok(done)) => {
-                entry.state = State::Committed(done.at);
+            (State::Deciding, Ok((at, given))) => {
+                entry.state = State::Committed(at);
                 if let Some(Outcome::Committed { outputs, .. }) =
                     entry.receipt.as_mut().map(|owed| &mut owed.receipt.outcome)
                 {
-                    outputs.clone_from(&done.outputs);
+                    *outputs = given.to_outputs();
                 }
             }
             // An earlier copy of the Decide may have committed.
@@ -121,11 +116,12 @@ impl RecentAttempts {
             (State::Deciding, Err(_)) => (entry.state, entry.receipt) = (State::Aborted, None),
             (State::Committed(_) | State::Aborted | State::TooOld, _) => {}
         }
-        self.latest.bytes += entry.size();
+        self.latest.insert(attempt, entry);
     }
 
     /// What to tell `participant`, if the attempt is known to have ended.
-    pub fn status(&self, attempt: Attempt, participant: Slot) -> Option<Status> {
+    pub fn status(&mut self, attempt: Attempt, participant: Slot) -> Option<Status> {
+        self.sort_log();
         let entry = self.latest.entries.get(&attempt).or(self.stranded.entries.get(&attempt))?;
         match entry.state {
             // mutant: coordinator_tells_only_outcomes
@@ -144,6 +140,7 @@ impl RecentAttempts {
     /// Makes sure that no participant is ever told that the attempt has committed, unless that is known
     /// and `keeps_commit`. Returns whether it has.
     pub fn give_up(&mut self, attempt: Attempt, keeps_commit: bool) -> bool {
+        self.sort_log();
         let entry = self.latest.entries.get(&attempt).or(self.stranded.entries.get(&attempt));
         match entry.map(|entry| entry.state) {
             Some(State::Committed(_)) if keeps_commit => return false,
@@ -155,12 +152,17 @@ impl RecentAttempts {
 
     /// Drops the oldest attempts, until both tables are within their bound.
     pub fn trim(&mut self, routes: &Routes, tuning: &Tuning, now: Instant) {
-        while let Some((attempt, entry)) = self.latest.pop_beyond(tuning.max_outcome_bytes) {
+        while self.latest.bytes + self.log_bytes > tuning.max_outcome_bytes {
+            let Some((attempt, entry)) = self.latest.pop_beyond(0).or_else(|| {
+                self.log.pop_front().inspect(|(_, entry)| self.log_bytes -= entry.size())
+            }) else {
+                break;
+            };
             // A shard is found to be silent only if something is sent to it.
-            let lately = (now - entry.since).saturating_sub(tuning.ping_delay);
+            let heard_by = now.min(entry.since + tuning.ping_delay);
             let is_silent = |&shard: &GroupId| {
-                routes.heard_within(shard, lately, now).is_none()
-                    || routes.silence(shard, now) >= tuning.ping_delay
+                !routes.was_heard_since(shard, heard_by)
+                    || routes.is_silent_for(shard, tuning.ping_delay, now)
             };
             if entry.shards.iter().any(is_silent) {
                 coverage::reached("an outcome is kept for a silent shard");
@@ -194,18 +196,20 @@ impl Table {
 }
 
 impl Entry {
+    #[inline]
     fn size(&self) -> usize {
-        let receipt = match self.receipt.as_ref().map(|owed| (&owed.receipt.outcome, &owed.relay)) {
-            Some((Outcome::Committed { outputs, memo }, relay)) => {
-                let relay = relay
-                    .as_ref()
-                    .map_or(0, |it| size_of::<Relay>() + size_of_val(&it.participants[..]));
-                let contents = outputs.memory();
-                size_of::<OwedReceipt>() + contents + memo.len() + relay
-            }
-            _ => 0,
-        };
-        ENTRY_BYTES + size_of_val(&self.shards[..]) + receipt
+        ENTRY_BYTES
+            + size_of_val(&self.shards[..])
+            + self.receipt.as_ref().map_or(0, |it| it.size())
+    }
+}
+
+impl OwedReceipt {
+    fn size(&self) -> usize {
+        let relay = self.relay.as_ref();
+        let relay = relay.map_or(0, |it| size_of::<Relay>() + size_of_val(&it.participants[..]));
+        let Outcome::Committed { outputs, memo } = &self.receipt.outcome else { return 0 };
+        size_of::<OwedReceipt>() + outputs.memory() + memo.len() + relay
     }
 }
 
@@ -222,21 +226,24 @@ mod tests {
         let (mut recent, attempt) = (RecentAttempts::default(), Attempt::default());
         recent.latest.insert(attempt, deciding());
         assert_eq!(recent.status(attempt, Slot(0)), None);
-        recent.note_decided(attempt, &Err(Refusal::TooOld), Instant(0));
+        recent.note_late_decision(attempt, Err(&Refusal::TooOld), Instant(0));
         assert_eq!(recent.status(attempt, Slot(0)), Some(Status::TooOld));
     }
 
     #[test]
     fn only_the_latest_attempts_are_kept() {
         let (mut recent, routes) = (RecentAttempts::default(), Routes::default());
+        let attempt = |start| Attempt { start_ts: Timestamp(start), incarnation: 1 };
         for start in 0..10 {
-            recent
-                .latest
-                .insert(Attempt { start_ts: Timestamp(start), incarnation: 1 }, deciding());
+            recent.note(attempt(start), State::Aborted, &[], None, Instant(0));
+            if start == 4 {
+                assert_eq!(recent.status(attempt(0), Slot(0)), Some(Status::Aborted));
+            }
         }
         let tuning = Tuning { max_outcome_bytes: 2 * ENTRY_BYTES, ..Tuning::default() };
         recent.trim(&routes, &tuning, Instant(0));
-        let kept: Vec<_> = recent.latest.entries.keys().map(|it| it.start_ts.0).collect();
+        let kept: Vec<_> =
+            (0..10).filter(|&it| recent.status(attempt(it), Slot(0)).is_some()).collect();
         assert_eq!((kept, recent.stranded.bytes), (vec![8, 9], 0));
     }
 }

@@ -9,15 +9,15 @@
 
 mod followers;
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU64, sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, NodeId, SlotMap, coverage, protocol::ToShard,
-    transport,
+    records::Outgoing, transport,
 };
 
 use self::followers::Followers;
-use crate::{Directory, Effect, Tuning};
+use crate::{Directory, Tuning};
 
 /// Pings stop when no request has wanted the shard for this long.
 const DEMAND_TTL: Duration = Duration::from_secs(10);
@@ -45,13 +45,18 @@ pub struct Routes {
     watched: Vec<GroupId>,
     /// The longest that a large write has lately taken to commit on any shard, and until when that counts.
     slowest_large_commit: (Duration, Instant),
+    /// From these times on, no shard is taken to be full, and none to have long turns or slow commits.
+    last_full_until: Instant,
+    last_slow_until: Instant,
+    /// Whether a leader or the division of the slots has changed since [`Routes::take_change`].
+    has_changed: bool,
 }
 
 #[derive(Default, Clone)]
 struct Route {
     leader: Option<NodeId>,
     /// Rises whenever messages sent so far may have gone to the wrong node.
-    epoch: u32,
+    epoch: Epoch,
     heard: Option<Instant>,
     /// When it last said something that it could not have said without a majority.
     had_majority: Option<Instant>,
@@ -81,7 +86,16 @@ struct Route {
 #[derive(Debug, Clone, Copy)]
 pub struct Sent {
     pub at: Instant,
-    epoch: u32,
+    epoch: Epoch,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Epoch(NonZeroU64);
+
+impl Default for Epoch {
+    fn default() -> Epoch {
+        Epoch(NonZeroU64::MIN)
+    }
 }
 
 impl Routes {
@@ -90,7 +104,7 @@ impl Routes {
     }
 
     pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
-        self.slots = directory.slots();
+        (self.slots, self.has_changed) = (directory.slots(), true);
         self.routes.resize(self.slots.shard_count().into(), Route::default());
         self.routes.iter_mut().for_each(|route| route.followers.forget_order());
         if let Some(old) = self.directory.replace(directory) {
@@ -102,7 +116,7 @@ impl Routes {
     /// So a route that is idle follows the map when that prefers another leader.
     fn follow_preferences(&mut self, old: &dyn Directory) {
         for shard in (0..self.shards()).map(GroupId) {
-            let preferred = self.replicas(shard).first().copied();
+            let preferred = self.preferred_leader(shard);
             let route = &mut self.routes[usize::from(shard.0)];
             if route.leader.is_some()
                 && route.leader != preferred
@@ -110,7 +124,7 @@ impl Routes {
                 && route.leader == old.replicas(shard).first().copied()
             {
                 (route.leader, route.heard, route.had_majority) = (preferred, None, None);
-                route.epoch = route.epoch.wrapping_add(1);
+                route.begin_epoch(&mut self.has_changed);
             }
         }
     }
@@ -119,10 +133,28 @@ impl Routes {
         transport::patience(self.directory.as_ref().map_or(0, |directory| directory.nodes()))
     }
 
+    #[inline]
     pub fn shards(&self) -> u16 {
         self.routes.len() as u16
     }
 
+    /// Whether any message that is under way may have gone to the wrong node, since this was last asked.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    /// The shard that owned this one's slots when there were so many shards.
+    #[inline]
+    pub fn ancestor(&self, shard: GroupId, shards: u16) -> GroupId {
+        if shard.0 < shards { shard } else { self.ancestor_of_child(shard, shards) }
+    }
+
+    #[cold]
+    fn ancestor_of_child(&self, shard: GroupId, shards: u16) -> GroupId {
+        self.slots.ancestor(shard, shards)
+    }
+
+    #[inline]
     pub fn leader(&self, shard: GroupId) -> Option<NodeId> {
         self.routes.get(usize::from(shard.0))?.leader
     }
@@ -131,6 +163,13 @@ impl Routes {
         let heard = self.routes.get(usize::from(shard.0))?.heard;
         let silence = heard.map_or(Duration::MAX, |heard| now - heard);
         self.leader(shard).filter(|_| silence <= recently)
+    }
+
+    /// Whether its leader has been heard from at this time or later.
+    #[inline]
+    pub fn was_heard_since(&self, shard: GroupId, since: Instant) -> bool {
+        let route = &self.routes[usize::from(shard.0)];
+        route.leader.is_some() && route.heard >= Some(since)
     }
 
     /// Whether a node that says it leads is neither the first leader nor one that was given up in error.
@@ -143,50 +182,72 @@ impl Routes {
         self.watched.is_empty()
     }
 
-    /// Whether the shard has a leader that was heard from within `recently`. If not, it is pinged.
-    pub fn reach(
+    /// Whether the shard has a leader. If not, it is pinged.
+    #[inline]
+    pub fn reach(&mut self, shard: GroupId, now: Instant, outgoing: &mut Outgoing) -> bool {
+        self.want(shard, |route| route.leader.is_some(), now, outgoing)
+    }
+
+    /// The same, for a leader that was heard from within `recently`.
+    #[inline]
+    pub fn reach_recently_heard(
         &mut self,
         shard: GroupId,
         recently: Duration,
         now: Instant,
-        effects: &mut Vec<Effect>,
+        outgoing: &mut Outgoing,
     ) -> bool {
-        let ready = self.heard_within(shard, recently, now).is_some();
+        let is_recent = |heard| now <= heard + recently;
+        self.want(shard, |it| it.leader.is_some() && it.heard.is_some_and(is_recent), now, outgoing)
+    }
+
+    /// A request needs the shard, which is pinged unless it `is_ready`. Returns whether it is.
+    #[inline(always)]
+    fn want(
+        &mut self,
+        shard: GroupId,
+        is_ready: impl FnOnce(&Route) -> bool,
+        now: Instant,
+        outgoing: &mut Outgoing,
+    ) -> bool {
         let route = &mut self.routes[usize::from(shard.0)];
+        let is_ready = is_ready(route);
         route.wanted_at = now;
-        if !ready && route.pinged.is_none() {
-            self.leader_ping(shard, now, effects);
+        if !is_ready && route.pinged.is_none() {
+            self.leader_ping(shard, now, outgoing);
         }
-        ready
+        is_ready
     }
 
     /// Whether there is no reason to doubt that the shard has a leader. If there is, it is pinged.
     ///
     /// In a large fleet a coordinator seldom hears from any one shard, so silence alone is no reason.
     /// A shard that has never been tried is taken to be led where the map says.
+    #[inline]
     pub fn reach_unless_suspected(
         &mut self,
         shard: GroupId,
         tuning: &Tuning,
         now: Instant,
-        effects: &mut Vec<Effect>,
+        outgoing: &mut Outgoing,
     ) -> bool {
         let route = &self.routes[usize::from(shard.0)];
         let is_silent =
-            route.unanswered_since.is_some_and(|it| now - it >= tuning.ping_delay + self.grace);
+            route.unanswered_since.is_some_and(|it| now >= it + tuning.ping_delay + self.grace);
         if is_silent || route.is_leaderless {
             let recently = if route.is_leaderless { Duration::ZERO } else { tuning.leader_ttl };
-            return self.reach(shard, recently, now, effects);
+            return self.reach_recently_heard(shard, recently, now, outgoing);
         }
         self.presume_leader(shard);
-        self.reach(shard, Duration::MAX, now, effects)
+        self.reach(shard, now, outgoing)
     }
 
     /// Takes a shard that has never been tried to be led where the map says.
+    #[inline]
     pub fn presume_leader(&mut self, shard: GroupId) {
         let route = &self.routes[usize::from(shard.0)];
-        if route.is_untried() && route.leader.is_none() {
-            self.routes[usize::from(shard.0)].leader = self.replicas(shard).first().copied();
+        if route.leader.is_none() && route.is_untried() {
+            self.routes[usize::from(shard.0)].leader = self.preferred_leader(shard);
         }
     }
 
@@ -197,11 +258,12 @@ impl Routes {
         route.is_leaderless = leader.is_none();
         if leader.is_some() && route.leader != leader && !route.watched {
             (route.leader, route.heard, route.had_majority) = (leader, None, None);
-            route.epoch = route.epoch.wrapping_add(1);
+            route.begin_epoch(&mut self.has_changed);
         }
     }
 
     /// Where to send, noting that an answer is now owed. Without a leader, it is the map's guess.
+    #[inline]
     pub fn address(&mut self, shard: GroupId, now: Instant) -> Option<(Address, Sent)> {
         self.watch(shard, now);
         self.routes[usize::from(shard.0)].wanted_at = now;
@@ -209,17 +271,20 @@ impl Routes {
     }
 
     /// Where to send what will get no answer.
+    #[inline]
     pub fn guess(&self, shard: GroupId) -> Option<Address> {
-        let node = self.leader(shard).or_else(|| self.replicas(shard).first().copied())?;
+        let node = self.leader(shard).or_else(|| self.preferred_leader(shard))?;
         Some(Address { node, endpoint: Endpoint::Group(shard) })
     }
 
     /// Whether the message went to a node that is no longer thought to lead.
+    #[inline]
     pub fn leader_changed_since(&self, shard: GroupId, sent: Sent) -> bool {
         self.routes[usize::from(shard.0)].epoch != sent.epoch
     }
 
     /// Whether the message has waited longer than this shard's leader should need.
+    #[inline(never)]
     pub fn is_overdue(&self, shard: GroupId, sent: Sent, timeout: Duration, now: Instant) -> bool {
         now - sent.at >= self.routes[usize::from(shard.0)].scaled_timeout(timeout, now) + self.grace
     }
@@ -227,6 +292,18 @@ impl Routes {
     /// How long the shard has been pinged in vain.
     pub fn silence(&self, shard: GroupId, now: Instant) -> Duration {
         self.routes[usize::from(shard.0)].pinged.map_or(Duration::ZERO, |(first, _)| now - first)
+    }
+
+    /// Whether that is at least so long.
+    #[inline]
+    pub fn is_silent_for(&self, shard: GroupId, time: Duration, now: Instant) -> bool {
+        self.routes[usize::from(shard.0)].pinged.is_some_and(|(first, _)| now >= first + time)
+    }
+
+    /// Whether any shard may have long turns, or have lately been timed at a commit.
+    #[inline]
+    pub fn may_any_be_slow(&self, now: Instant) -> bool {
+        now < self.last_slow_until
     }
 
     /// Whether its leader keeps answering late.
@@ -238,6 +315,7 @@ impl Routes {
     pub fn note_commit_time(&mut self, shard: GroupId, time: Duration, now: Instant) {
         if time >= self.slowest_commit(shard, now) {
             self.routes[usize::from(shard.0)].slowest_commit = (time, now + SLOW_LEADER_TTL);
+            self.last_slow_until = now + SLOW_LEADER_TTL;
         }
     }
 
@@ -259,8 +337,21 @@ impl Routes {
         if now < until { time } else { Duration::ZERO }
     }
 
-    /// Any reply shows that its sender led a moment ago. Only a leader ping's may change the route.
-    pub fn heard(
+    /// Any reply shows that its sender led a moment ago.
+    #[inline]
+    pub fn heard(&mut self, shard: GroupId, node: NodeId, now: Instant) {
+        let route = &mut self.routes[usize::from(shard.0)];
+        if route.pinged.is_some() {
+            return self.heard_after_ping(shard, node, false, now);
+        }
+        if route.leader == Some(node) {
+            route.note_heard(now);
+        }
+    }
+
+    /// Only the answer to a leader ping may change the route.
+    #[inline(never)]
+    pub fn heard_after_ping(
         &mut self,
         shard: GroupId,
         node: NodeId,
@@ -273,6 +364,7 @@ impl Routes {
             // One late answer may be the end of a stall, after which the leader is as quick as ever.
             if route.answered_late.replace(now).is_some_and(|last| now - last < SLOW_LEADER_TTL) {
                 route.long_turns_until = now + SLOW_LEADER_TTL;
+                self.last_slow_until = route.long_turns_until;
             }
         }
         if leader_ping_answered && route.leader != Some(node) {
@@ -282,37 +374,38 @@ impl Routes {
                 route.slowest_commit = Default::default();
             }
             route.leader = Some(node);
-            route.epoch = route.epoch.wrapping_add(1);
+            route.begin_epoch(&mut self.has_changed);
         }
         if route.leader == Some(node) {
-            (route.heard, route.unanswered_since, route.pinged) = (Some(now), None, None);
-            route.is_leaderless = false;
+            route.note_heard(now);
         }
     }
 
+    #[inline]
     pub fn note_majority(&mut self, shard: GroupId, now: Instant) {
         self.routes[usize::from(shard.0)].had_majority = Some(now);
     }
 
     /// Whether the shard has shown, at `since` or later, that it has a majority. If not, it is pinged.
+    #[inline]
     pub fn confirm_majority(
         &mut self,
         shard: GroupId,
         since: Instant,
         now: Instant,
-        effects: &mut Vec<Effect>,
+        outgoing: &mut Outgoing,
     ) -> bool {
-        let route = &mut self.routes[usize::from(shard.0)];
-        let is_confirmed = route.had_majority >= Some(since);
-        route.wanted_at = now;
-        if !is_confirmed && route.pinged.is_none() {
-            self.leader_ping(shard, now, effects);
-        }
-        is_confirmed
+        self.want(shard, |route| route.had_majority >= Some(since), now, outgoing)
     }
 
     pub fn set_full(&mut self, shard: GroupId, until: Instant) {
         self.routes[usize::from(shard.0)].full_until = until;
+        self.last_full_until = self.last_full_until.max(until);
+    }
+
+    #[inline]
+    pub fn may_any_be_full(&self, now: Instant) -> bool {
+        now < self.last_full_until
     }
 
     pub fn is_full(&self, shard: GroupId, now: Instant) -> bool {
@@ -326,25 +419,24 @@ impl Routes {
         node: NodeId,
         hint: Option<NodeId>,
         now: Instant,
-        effects: &mut Vec<Effect>,
+        outgoing: &mut Outgoing,
     ) -> bool {
         let was_leader = self.leader(shard) == Some(node);
         if was_leader || self.routes[usize::from(shard.0)].is_untried() {
-            self.routes[usize::from(shard.0)].give_up();
-            self.leader_ping(shard, now, effects);
+            self.routes[usize::from(shard.0)].give_up(&mut self.has_changed);
+            self.leader_ping(shard, now, outgoing);
         }
         // With the map's group down, the leader may be a node that the cached map does not list.
         let (replicas, lost) = (self.replicas(shard), self.leader(shard).is_none());
         let asked_by_us = was_leader || replicas.contains(&node);
-        effects.extend(
-            hint.filter(|it| lost && asked_by_us && !replicas.contains(it))
-                .map(|it| leader_ping(shard, it)),
-        );
+        if let Some(hint) = hint.filter(|it| lost && asked_by_us && !replicas.contains(it)) {
+            leader_ping(shard, hint, outgoing);
+        }
         was_leader
     }
 
     /// Pings the shards that owe an answer, and gives up the leaders that have ignored their pings.
-    pub fn sweep(&mut self, now: Instant, tuning: &Tuning, effects: &mut Vec<Effect>) {
+    pub fn sweep(&mut self, now: Instant, tuning: &Tuning, outgoing: &mut Outgoing) {
         let silent =
             self.watched.iter().filter(|&&it| self.silence(it, now) >= tuning.sweep_interval);
         let silent = silent.count();
@@ -374,7 +466,7 @@ impl Routes {
                 {
                     coverage::reached("a silent leader is given up");
                     route.suspect = route.leader;
-                    route.give_up();
+                    route.give_up(&mut self.has_changed);
                     true
                 }
                 // Pings are frequent while a leader transfer may be ending or a request is about to
@@ -401,21 +493,28 @@ impl Routes {
                 }
             };
             if due {
-                self.leader_ping(shard, now, effects);
+                self.leader_ping(shard, now, outgoing);
             }
         }
     }
 
-    fn leader_ping(&mut self, shard: GroupId, now: Instant, effects: &mut Vec<Effect>) {
+    #[inline(never)]
+    fn leader_ping(&mut self, shard: GroupId, now: Instant, outgoing: &mut Outgoing) {
         let route = &mut self.routes[usize::from(shard.0)];
         // The map's guess is nearly always right, and every other node asked may cost a connection.
         let most = if route.is_untried() && route.pinged.is_none() { 1 } else { usize::MAX };
         route.pinged = Some((route.pinged.map_or(now, |(first, _)| first), now));
-        let nodes = route.leader.map_or_else(|| self.replicas(shard), |leader| vec![leader]);
-        effects.extend(nodes.into_iter().take(most).map(|node| leader_ping(shard, node)));
+        match route.leader {
+            Some(leader) => leader_ping(shard, leader, outgoing),
+            None => {
+                let nodes = self.replicas(shard).into_iter().take(most);
+                nodes.for_each(|node| leader_ping(shard, node, outgoing));
+            }
+        }
         self.watch(shard, now);
     }
 
+    #[inline]
     fn watch(&mut self, shard: GroupId, now: Instant) {
         let route = &mut self.routes[usize::from(shard.0)];
         route.unanswered_since.get_or_insert(now);
@@ -424,30 +523,42 @@ impl Routes {
         }
     }
 
+    #[cold]
+    fn preferred_leader(&self, shard: GroupId) -> Option<NodeId> {
+        self.replicas(shard).first().copied()
+    }
+
     pub fn replicas(&self, shard: GroupId) -> Vec<NodeId> {
         self.directory.as_ref().map_or_else(Vec::new, |directory| directory.replicas(shard))
     }
 }
 
 impl Route {
+    #[inline]
+    fn note_heard(&mut self, now: Instant) {
+        (self.heard, self.unanswered_since, self.pinged) = (Some(now), None, None);
+        self.is_leaderless = false;
+    }
+
     /// Whether none of its replicas has ever said who leads.
     fn is_untried(&self) -> bool {
-        self.epoch == 0
+        self.epoch == Epoch::default()
     }
 
     fn scaled_timeout(&self, timeout: Duration, now: Instant) -> Duration {
         if now < self.slow_until { timeout * SLOW_LEADER_FACTOR } else { timeout }
     }
 
-    fn give_up(&mut self) {
+    fn give_up(&mut self, has_changed: &mut bool) {
         self.leader = None;
-        self.epoch = self.epoch.wrapping_add(1);
+        self.begin_epoch(has_changed);
+    }
+
+    fn begin_epoch(&mut self, has_changed: &mut bool) {
+        (self.epoch.0, *has_changed) = (self.epoch.0.saturating_add(1), true);
     }
 }
 
-fn leader_ping(shard: GroupId, node: NodeId) -> Effect {
-    Effect::Send {
-        to: Address { node, endpoint: Endpoint::Group(shard) },
-        message: ToShard::LeaderPing,
-    }
+fn leader_ping(shard: GroupId, node: NodeId, outgoing: &mut Outgoing) {
+    outgoing.push(Address { node, endpoint: Endpoint::Group(shard) }, &ToShard::LeaderPing);
 }

@@ -21,9 +21,9 @@ pub mod read;
 pub mod write;
 
 use tallyport_model::{
-    Clock, GroupId, Instant,
+    Blob, Clock, GroupId, Instant, SlotMap,
     activity::{self, Action, RequestName, Scope},
-    protocol::{LeaderAck, RequestId, ToCoordinator},
+    protocol::{RequestId, ToCoordinator},
     request::{Answer, Request},
 };
 
@@ -35,34 +35,47 @@ use crate::{
     admission::{Admission, Limiters},
     context::TaskContext,
     deadline::Deadline,
+    parts::Parts,
     progress::{OutcomeRequest, Progress, Purpose},
-    shard_batches::ShardBatches,
 };
 
 /// The state of one request.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "most requests are reads, which thus need no allocation"
+)]
 pub enum Task {
     Read(Read),
-    Write(Write),
-    FinalizeOutcome(FinalizeOutcome),
-    KeyScan(KeyScanTask),
+    Write(Box<Write>),
+    FinalizeOutcome(Box<FinalizeOutcome>),
+    KeyScan(Box<KeyScanTask>),
     Broadcast(Box<Broadcast>),
 }
 
 impl Task {
+    #[inline]
     pub fn new(request: Request, context: &TaskContext, now: Instant) -> Task {
         let (slots, tuning) = (&context.routes.slots, &context.tuning);
+        let most = match request {
+            Request::MergedRead(_) => tuning.large_bytes_limit,
+            _ => tuning.max_reply_bytes,
+        };
         match request {
-            Request::Read(steps) => {
-                Task::Read(Read::new(steps.to_vec(), slots, tuning.max_reply_bytes))
-            }
-            Request::MergedRead(steps) => {
-                Task::Read(Read::new(steps.to_vec(), slots, tuning.large_bytes_limit))
+            Request::Read(steps) | Request::MergedRead(steps) => {
+                Task::Read(Read::new(steps, slots, most))
             }
             Request::Write { steps, idempotency_key } => {
-                Task::Write(Write::new(steps.to_vec(), idempotency_key, slots, now))
+                Task::Write(Write::new(steps, idempotency_key, slots, now))
             }
+            other => Task::of_other(other, slots, now),
+        }
+    }
+
+    #[inline(never)]
+    fn of_other(request: Request, slots: &SlotMap, now: Instant) -> Task {
+        match request {
             Request::MergedWrite { steps, ties } => {
-                Task::Write(Write::new(steps.to_vec(), None, slots, now).into_batch(ties))
+                Task::Write(Write::new(steps, None, slots, now).into_batch(ties))
             }
             Request::Abort { idempotency_key, fault } => {
                 Task::finalize(OutcomeRequest::for_transaction(
@@ -77,22 +90,25 @@ impl Task {
             Request::Peek { id } => {
                 Task::finalize(OutcomeRequest::for_id(id, Purpose::Peek, slots))
             }
-            Request::KeyScan(scope) => Task::KeyScan(KeyScanTask::new(scope, None, slots)),
-            Request::KeyScanAhead(scope, enough) => {
-                Task::KeyScan(KeyScanTask::new(scope, None, slots).content_with(Some(enough)))
-            }
+            Request::KeyScan(scope) => Task::KeyScan(KeyScanTask::new(scope, None, slots).into()),
+            Request::KeyScanAhead(scope, enough) => Task::KeyScan(
+                KeyScanTask::new(scope, None, slots).content_with(Some(enough)).into(),
+            ),
             Request::KeyScanPinned(pin, scope) => {
-                Task::KeyScan(KeyScanTask::new(scope, Some(pin), slots))
+                Task::KeyScan(KeyScanTask::new(scope, Some(pin), slots).into())
             }
             Request::Pin => Task::Broadcast(Broadcast::pin(slots).into()),
             Request::ReadPinned(pin, steps) => {
-                Task::Broadcast(Broadcast::read(pin, steps.to_vec(), slots).into())
+                Task::Broadcast(Broadcast::read(pin, steps, slots).into())
             }
             Request::Control { shard, control } => {
                 Task::Broadcast(Broadcast::relay(control, shard, slots).into())
             }
             Request::History(request) => {
                 Task::Broadcast(Broadcast::history(*request, slots).into())
+            }
+            Request::Read(_) | Request::MergedRead(_) | Request::Write { .. } => {
+                unreachable!("these have tasks already")
             }
             Request::Unpin(_)
             | Request::Outages
@@ -107,10 +123,10 @@ impl Task {
     }
 
     pub fn finalize(request: OutcomeRequest) -> Task {
-        Task::FinalizeOutcome(FinalizeOutcome::new(request))
+        Task::FinalizeOutcome(Box::new(FinalizeOutcome::new(request)))
     }
 
-    /// Takes a shard's reply. `None` asks for the task to be polled.
+    /// Takes a shard's reply that has no flat form. `None` asks for the task to be polled.
     pub fn receive(
         &mut self,
         shard: GroupId,
@@ -128,25 +144,35 @@ impl Task {
         match self {
             Task::Write(write) => write.receive(shard, reply, context, clock),
             _ if is_notice => None,
-            Task::Read(read) => read.receive(shard, reply, context, clock),
+            Task::Read(read) => read.receive(shard, reply),
             Task::FinalizeOutcome(task) => task.receive(reply, context, clock),
             Task::KeyScan(key_scan) => key_scan.receive(shard, reply, context, clock.now()),
             Task::Broadcast(broadcast) => broadcast.receive(shard, reply, context, clock.now()),
         }
     }
 
-    /// Takes a follower's answer, and returns whether the task should be polled.
-    pub fn receive_ack(&mut self, shard: GroupId, ack: Option<LeaderAck>) -> bool {
-        let read = match self {
+    /// The snapshot read that it is making, for its client or to explain a failure.
+    #[inline]
+    pub fn read_mut(&mut self) -> Option<&mut Read> {
+        match self {
             Task::Read(read) => Some(read),
             Task::Write(write) => write.read_of_versions(),
             Task::FinalizeOutcome(_) | Task::KeyScan(_) | Task::Broadcast(_) => None,
-        };
-        read.is_some_and(|read| read.receive_ack(shard, ack))
+        }
+    }
+
+    /// The ID and the fingerprint of its transaction, if that has an ID.
+    pub fn transaction(&self) -> Option<(&Blob, u64)> {
+        match self {
+            Task::Write(write) => write.idempotency_key.as_ref().map(|it| (&it.id, it.fingerprint)),
+            Task::FinalizeOutcome(task) => task.transaction(),
+            Task::Read(_) | Task::KeyScan(_) | Task::Broadcast(_) => None,
+        }
     }
 
     /// Does all that can be done now. `has_permit` says that the task has the permit that it last
     /// asked for.
+    #[inline]
     pub fn poll(
         &mut self,
         deadline: Deadline,
@@ -183,10 +209,8 @@ impl Task {
 
     /// Names this task's request in the log if the thread fails before the scope ends.
     pub fn enter(&self) -> Scope {
-        let shard_batches =
-            self.shard_batches().into_iter().flat_map(|shard_batches| &shard_batches.batches);
-        let steps = shard_batches.map(|batch| batch.steps.len()).sum();
-        let id = if let Task::Write(write) = self { write.id() } else { None };
+        let steps = self.parts().map_or(0, |parts| parts.all_steps().len());
+        let id = self.transaction().map(|(id, _)| &**id);
         let name = RequestName {
             attempt: self.current().map(RequestId::to_attempt),
             id,
@@ -201,58 +225,68 @@ impl Task {
         matches!(self, Task::Broadcast(broadcast) if broadcast.needs_room(is_silent))
     }
 
+    #[inline]
     pub fn is_read(&self) -> bool {
         !matches!(self, Task::Write(_) | Task::FinalizeOutcome(_))
     }
 
     /// The limiters from which it needs permits before it starts.
+    #[inline]
     pub fn limiters(&self, admission: &Admission) -> Limiters {
+        let Some(parts) = self.parts() else { return self.limiters_without_steps(admission) };
+        let keys = parts.all_steps().iter().map(|step| (step.slot(), move || step.key()));
+        admission.limiters_for(parts.iter().map(|part| part.shard), keys, self.is_read())
+    }
+
+    #[cold]
+    fn limiters_without_steps(&self, admission: &Admission) -> Limiters {
+        let limiter = |shard| admission.shard(shard, false);
         match self {
-            Task::FinalizeOutcome(task) => {
-                Limiters::from_slice(&[admission.shard(task.shard(), false)])
-            }
-            Task::KeyScan(key_scan) => {
-                key_scan.shards().map(|shard| admission.shard(shard, false)).collect()
-            }
-            Task::Read(_) | Task::Write(_) | Task::Broadcast(_) => {
-                admission.limiters_for(self.shards(), self.keys(), self.is_read())
-            }
+            Task::FinalizeOutcome(task) => Limiters::from_slice(&[limiter(task.shard())]),
+            Task::KeyScan(key_scan) => key_scan.shards().map(limiter).collect(),
+            Task::Read(_) | Task::Write(_) | Task::Broadcast(_) => Limiters::new(),
         }
     }
 
     /// The shards that hold its keys.
     pub fn shards(&self) -> impl Iterator<Item = GroupId> {
-        self.shard_batches().into_iter().flat_map(|it| &it.batches).map(|batch| batch.shard)
-    }
-
-    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
-        self.shard_batches().into_iter().flat_map(ShardBatches::keys)
+        self.parts().into_iter().flat_map(|parts| parts.iter()).map(|part| part.shard)
     }
 
     /// When its current message for this shard left, if one has.
+    #[inline]
     pub fn sent_to(&self, shard: GroupId) -> Option<Instant> {
+        let parts = match self {
+            Task::Read(read) => &read.parts,
+            Task::Write(write) => &write.parts,
+            other => return other.sent_without_steps(shard),
+        };
+        Some(parts[parts.find(shard)?].sent?.at)
+    }
+
+    #[cold]
+    fn sent_without_steps(&self, shard: GroupId) -> Option<Instant> {
         let sent = match self {
-            Task::Read(Read { shard_batches, .. }) | Task::Write(Write { shard_batches, .. }) => {
-                shard_batches.batches[shard_batches.find(shard)?].sent
-            }
             Task::FinalizeOutcome(task) => task.sent.filter(|_| task.shard() == shard),
             Task::KeyScan(key_scan) => key_scan.sent_to(shard),
             Task::Broadcast(broadcast) => broadcast.sent_to(shard),
+            Task::Read(_) | Task::Write(_) => None,
         };
         sent.map(|sent| sent.at)
     }
 
-    fn shard_batches(&self) -> Option<&ShardBatches> {
+    #[inline]
+    fn parts(&self) -> Option<&Parts> {
         match self {
-            Task::Read(Read { shard_batches, .. }) | Task::Write(Write { shard_batches, .. }) => {
-                Some(shard_batches)
-            }
-            Task::Broadcast(broadcast) => broadcast.shard_batches(),
+            Task::Read(read) => Some(&read.parts),
+            Task::Write(write) => Some(&write.parts),
+            Task::Broadcast(broadcast) => broadcast.parts(),
             Task::FinalizeOutcome(_) | Task::KeyScan(_) => None,
         }
     }
 
     /// The ID that the replies to its current messages carry.
+    #[inline]
     pub fn current(&self) -> Option<RequestId> {
         match self {
             Task::Read(read) => read.request_id,

@@ -1,14 +1,18 @@
 //! A burst of requests that a slow shard can serve within their deadline is waited out.
 
+mod common;
+
 use std::{sync::Arc, time::Duration};
 
-use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_coordinator::{Coordinator, Directory, Tuning};
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     protocol::{ReadResult, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
     step::{Op, Step},
 };
+
+use crate::common::{Effect, effects_of};
 
 const BURST: u64 = 150;
 
@@ -41,7 +45,7 @@ fn serve_burst(trickle: u64) -> (u64, u64) {
         }
         clock.advance(clock.now() + Duration::from_millis(10));
         coordinator.tick(&mut clock);
-        for effect in coordinator.effects().collect::<Vec<_>>() {
+        for effect in effects_of(&mut coordinator, &mut clock).collect::<Vec<_>>() {
             match effect {
                 Effect::Send { message: ToShard::Read { request_id, at, .. }, .. } => {
                     let reading = ReadResult {

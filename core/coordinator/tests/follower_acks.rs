@@ -1,14 +1,18 @@
 //! A follower's ack confirms every read that asked for one.
 
+mod common;
+
 use std::sync::Arc;
 
-use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_coordinator::{Coordinator, Directory, Tuning};
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, SlotMap, Timestamp,
     protocol::{LeaderAck, ReadResult, Refusal, ToCoordinator, ToShard},
     request::{Answer, Outcome, Request, Ticket},
     step::{Op, Output, Reason, Step, StepError},
 };
+
+use crate::common::{Effect, effects_of};
 
 const ERROR: StepError = StepError { reason: Reason::NotInteger, position: 1 };
 const ACK: LeaderAck = LeaderAck { replica: ReplicaId(2), incarnation: 1, term: 1 };
@@ -66,7 +70,7 @@ fn the_read_that_checks_a_failed_writes_watches_waits_for_no_timeout() {
         &mut clock,
     );
     let mut answers = Vec::new();
-    while let effects = coordinator.effects().collect::<Vec<_>>()
+    while let effects = effects_of(&mut coordinator, &mut clock).collect::<Vec<_>>()
         && !effects.is_empty()
     {
         for effect in effects {
@@ -75,7 +79,6 @@ fn the_read_that_checks_a_failed_writes_watches_waits_for_no_timeout() {
                     coordinator.receive(to, reply_to(message), Pressure(0), &mut clock);
                 }
                 Effect::Answer { answer, .. } => answers.push(answer),
-                _ => {}
             }
         }
     }

@@ -1,8 +1,10 @@
 //! Requests that wait for a dead shard must not crowd out those for a healthy one.
 
+mod common;
+
 use std::{sync::Arc, time::Duration};
 
-use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_coordinator::{Coordinator, Directory, Tuning};
 use tallyport_model::{
     Address, Clock, ClusterId, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     history::{Cursor, HistoryRequest, Partition, Position, Start},
@@ -10,6 +12,8 @@ use tallyport_model::{
     request::{Answer, Request, Ticket},
     step::{Op, Step},
 };
+
+use crate::common::{Effect, effects_of};
 
 struct TwoShards;
 
@@ -33,7 +37,8 @@ fn a_full_queue_refuses_only_requests_for_a_silent_shard() {
     let mut is_refused = |ticket, id: &str| {
         coordinator.submit(Ticket(ticket), Request::Outcome { id: id.into() }, &mut clock);
         clock.advance(clock.now() + Duration::from_millis(500));
-        coordinator.effects().any(|effect| matches!(effect, Effect::Answer { .. }))
+        effects_of(&mut coordinator, &mut clock)
+            .any(|effect| matches!(effect, Effect::Answer { .. }))
     };
     // One is under way, and two fill the queue.
     assert!((1..=3).all(|ticket| !is_refused(ticket, dead)));
@@ -58,10 +63,12 @@ fn a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noti
     for _ in 0..300 {
         clock.advance(clock.now() + ms(10));
         coordinator.tick(&mut clock);
-        answers.extend(coordinator.effects().filter_map(|effect| match effect {
-            Effect::Answer { answer, .. } => Some(answer),
-            _ => None,
-        }));
+        answers.extend(effects_of(&mut coordinator, &mut clock).filter_map(
+            |effect| match effect {
+                Effect::Answer { answer, .. } => Some(answer),
+                _ => None,
+            },
+        ));
     }
     assert_eq!(answers, vec![Answer::Unavailable; 3]);
 }
@@ -79,7 +86,7 @@ fn answer_with_pongs_at(pongs: &[u64]) -> Option<Answer> {
             coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
         }
         coordinator.tick(&mut clock);
-        coordinator.effects().find_map(|effect| match effect {
+        effects_of(&mut coordinator, &mut clock).find_map(|effect| match effect {
             Effect::Answer { answer, .. } => Some(answer),
             _ => None,
         })
@@ -115,7 +122,8 @@ fn is_late_write_sent(late_answers: u64) -> bool {
     let request = Box::new(Request::Write { steps: steps.into(), idempotency_key: None });
     let request = Request::Continuation { begun: at(700), is_pipelined: false, request };
     coordinator.submit(Ticket(0), request, &mut clock);
-    coordinator.effects().any(|it| matches!(it, Effect::Send { message: ToShard::Decide(_), .. }))
+    effects_of(&mut coordinator, &mut clock)
+        .any(|it| matches!(it, Effect::Send { message: ToShard::Decide(_), .. }))
 }
 
 #[test]
@@ -144,7 +152,7 @@ fn answer_after_silence(late_answers: u64, silence: u64) -> Option<Answer> {
             coordinator.submit(Ticket(0), Request::Outcome { id: "foo".into() }, &mut clock);
         }
         coordinator.tick(&mut clock);
-        coordinator.effects().find_map(|effect| match effect {
+        effects_of(&mut coordinator, &mut clock).find_map(|effect| match effect {
             Effect::Answer { answer, .. } => Some(answer),
             _ => None,
         })
@@ -175,7 +183,11 @@ fn many_consumers_of_the_feed_take_turns() {
     }
     let is_query =
         |it: &Effect| matches!(it, Effect::Send { message: ToShard::Control { .. }, .. });
-    assert_eq!(coordinator.effects().filter(is_query).count(), 2, "one page from each shard");
+    assert_eq!(
+        effects_of(&mut coordinator, &mut clock).filter(is_query).count(),
+        2,
+        "one page from each shard"
+    );
     assert_eq!(coordinator.in_flight(), 50, "the others wait, and are not refused");
 }
 
@@ -192,27 +204,27 @@ fn pages_of_the_feed_go_one_at_a_time_and_a_stalled_one_lets_the_next_start() {
         }
     };
     hear_from_leaders(&mut coordinator, &mut clock);
-    let queries_sent = |coordinator: &mut Coordinator| {
+    let queries_sent = |coordinator: &mut Coordinator, clock: &mut Clock| {
         let is_query = |it: &_| matches!(it, Effect::Send { message: ToShard::Control { .. }, .. });
-        coordinator.effects().filter(is_query).count()
+        effects_of(coordinator, clock).filter(is_query).count()
     };
     for ticket in 0..32 {
         let page = HistoryRequest::Changes(Start::Oldest, Partition::WHOLE);
         coordinator.submit(Ticket(ticket), Request::History(page.into()), &mut clock);
     }
-    assert_eq!(queries_sent(&mut coordinator), 2);
+    assert_eq!(queries_sent(&mut coordinator, &mut clock), 2);
 
     for expected in [0; 9].into_iter().chain([2]) {
         clock.advance(clock.now() + Duration::from_millis(50));
         hear_from_leaders(&mut coordinator, &mut clock);
         coordinator.tick(&mut clock);
-        assert_eq!(queries_sent(&mut coordinator), expected);
+        assert_eq!(queries_sent(&mut coordinator, &mut clock), expected);
     }
 
     // An operator's order does not queue behind them.
     let order = Request::History(HistoryRequest::Configure(0).into());
     coordinator.submit(Ticket(32), order, &mut clock);
-    assert_eq!(queries_sent(&mut coordinator), 2);
+    assert_eq!(queries_sent(&mut coordinator, &mut clock), 2);
 }
 
 #[test]
@@ -226,7 +238,7 @@ fn a_fence_that_has_been_sent_is_seen_through_a_change_of_leader_at_its_deadline
         clock.advance(Instant(0) + Duration::from_millis(millis));
         coordinator.tick(&mut clock);
         let mut replies = Vec::new();
-        for effect in coordinator.effects() {
+        for effect in effects_of(&mut coordinator, &mut clock) {
             let (request_id, receipt) = match effect {
                 Effect::Answer { answer, .. } => return Some(answer),
                 Effect::Send {
@@ -267,7 +279,7 @@ fn a_decide_that_leaves_at_the_last_moment_is_seen_through_a_change_of_leader() 
         clock.advance(at(millis));
         coordinator.tick(&mut clock);
         let mut replies = Vec::new();
-        for effect in coordinator.effects() {
+        for effect in effects_of(&mut coordinator, &mut clock) {
             match effect {
                 Effect::Answer { answer, .. } => return Some(answer),
                 Effect::Send { message: ToShard::Decide(decide), .. } => {

@@ -1,14 +1,18 @@
 //! Key scans hold no more names than there is room for, and a page ends in time.
 
+mod common;
+
 use std::{sync::Arc, time::Duration};
 
-use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_coordinator::{Coordinator, Directory, Tuning};
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     key_scan::{Cursor, KeyScan, MAX_PAGE_NAMES, Scope},
     protocol::{ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
 };
+
+use crate::common::{Effect, effects_of};
 
 const PAGE: usize = 100;
 
@@ -37,7 +41,7 @@ fn scan(scans: u64, name_bytes: usize) -> (usize, Vec<usize>) {
     (0..scans).for_each(|it| coordinator.submit(Ticket(it), Request::KeyScan(scope), &mut clock));
 
     let (name, mut most, mut found) = (Blob::new(&vec![0; name_bytes]), 0, Vec::new());
-    while let effects = coordinator.effects().collect::<Vec<_>>()
+    while let effects = effects_of(&mut coordinator, &mut clock).collect::<Vec<_>>()
         && !effects.is_empty()
     {
         let mut gathering = 0;
@@ -83,7 +87,7 @@ fn scan_empty_shards(from: Cursor, count: u32) -> (Answer, Vec<u16>) {
     coordinator.submit(Ticket(0), Request::KeyScan(Scope::Names { from, count }), &mut clock);
     let mut asked = Vec::new();
     loop {
-        for effect in coordinator.effects().collect::<Vec<_>>() {
+        for effect in effects_of(&mut coordinator, &mut clock).collect::<Vec<_>>() {
             match effect {
                 Effect::Answer { answer, .. } => return (answer, asked),
                 Effect::Send { to, message: ToShard::KeyScan { request_id, .. } } => {
@@ -97,7 +101,6 @@ fn scan_empty_shards(from: Cursor, count: u32) -> (Answer, Vec<u16>) {
                 Effect::Send { to, .. } => {
                     coordinator.receive(to, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
                 }
-                _ => {}
             }
         }
     }

@@ -1,13 +1,17 @@
 //! Looking for leaders must not choke a large fleet's network.
 
+mod common;
+
 use std::{sync::Arc, time::Duration};
 
-use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_coordinator::{Coordinator, Directory, Tuning};
 use tallyport_model::{
     Clock, GroupId, Instant, NodeId, Pressure, Slot, SlotMap, Timestamp,
     protocol::ToCoordinator,
     request::{Answer, Request, Ticket},
 };
+
+use crate::common::{Effect, effects_of};
 
 struct Fleet;
 
@@ -27,12 +31,12 @@ fn leader_pings(shards: u16) -> (usize, usize) {
     let mut coordinator = Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(Fleet));
     (0..shards).for_each(|slot| _ = coordinator.route(Slot(slot), false, &clock));
-    let at_once = coordinator.effects().count();
+    let at_once = effects_of(&mut coordinator, &mut clock).count();
     for _ in 0..800 {
         clock.advance(clock.now() + Duration::from_millis(10));
         coordinator.tick(&mut clock);
     }
-    (at_once, coordinator.effects().count())
+    (at_once, effects_of(&mut coordinator, &mut clock).count())
 }
 
 #[test]
@@ -47,11 +51,14 @@ fn three_hundred_silent_shards_draw_no_more_leader_pings_than_sixteen() {
 
 #[test]
 fn a_routine_message_goes_where_the_map_says_and_costs_no_leader_ping() {
-    let clock = Clock::new(Instant(0), Timestamp(0));
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
     let mut coordinator = Coordinator::new(1, Tuning::default());
     coordinator.set_routes(Arc::new(Fleet));
     assert_eq!(coordinator.route(Slot(7), true, &clock).unwrap().node, NodeId(8));
-    assert_eq!((coordinator.effects().count(), coordinator.deadline()), (0, None));
+    assert_eq!(
+        (effects_of(&mut coordinator, &mut clock).count(), coordinator.deadline()),
+        (0, None)
+    );
 }
 
 #[test]
@@ -63,7 +70,7 @@ fn a_silent_shard_is_suspected_long_before_it_is_lost() {
     let mut outages_at = |milliseconds| {
         clock.advance(Instant(0) + Duration::from_millis(milliseconds));
         coordinator.submit(Ticket(0), Request::Outages, &mut clock);
-        match coordinator.effects().next_back() {
+        match effects_of(&mut coordinator, &mut clock).next_back() {
             Some(Effect::Answer { answer: Answer::Outages(it), .. }) => (it.suspected, it.lost),
             other => panic!("{other:?}"),
         }
@@ -99,7 +106,7 @@ fn among_a_thousand_nodes_many_silent_shards_are_pinged_together_every_three_sec
     let pings_at = |milliseconds| {
         clock.advance(Instant(0) + Duration::from_millis(milliseconds));
         coordinator.tick(&mut clock);
-        (milliseconds, coordinator.effects().count())
+        (milliseconds, effects_of(&mut coordinator, &mut clock).count())
     };
     let rounds = (0..9500).step_by(10).map(pings_at).filter(|&(at, pings)| at > 500 && pings > 0);
     assert_eq!(Vec::from_iter(rounds), [(3000, 150), (6000, 150), (9000, 150)]);
@@ -150,7 +157,7 @@ fn among_a_thousand_nodes_the_pauses_double_once_no_request_waits_for_a_silent_s
     let is_pinged_at = |&milliseconds: &u64| {
         clock.advance(Instant(0) + Duration::from_millis(milliseconds));
         coordinator.tick(&mut clock);
-        coordinator.effects().count() > 0
+        effects_of(&mut coordinator, &mut clock).count() > 0
     };
     let rounds = Vec::from_iter((0..10_000).step_by(10).filter(is_pinged_at));
     assert_eq!(rounds, [0, 190, 380, 760, 1520, 3040, 6040, 9040]);

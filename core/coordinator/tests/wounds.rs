@@ -1,14 +1,18 @@
 //! When a wounded attempt that is waiting for a lock gives way.
 
+mod common;
+
 use std::{sync::Arc, time::Duration};
 
-use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_coordinator::{Coordinator, Directory, Tuning};
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     protocol::{Contention, LockRank, ToCoordinator, ToShard, WriteResult},
     request::{Request, Ticket},
     step::{Op, Output, Step},
 };
+
+use crate::common::{Effect, effects_of};
 
 /// One key on each shard.
 const KEYS: [&str; 2] = ["bar", "foo"];
@@ -77,7 +81,7 @@ fn gives_way_told(
     let step = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered };
     let request = Request::Write { steps: KEYS.map(step).into(), idempotency_key: None };
     coordinator.submit(Ticket(0), request, clock);
-    let attempt = coordinator.effects().find_map(|effect| match effect {
+    let attempt = effects_of(coordinator, clock).find_map(|effect| match effect {
         Effect::Send { message: ToShard::Prepare { txn_meta, .. }, .. } => Some(txn_meta.attempt),
         _ => None,
     })?;
@@ -101,7 +105,7 @@ fn gives_way_told(
         clock.advance(Instant(0) + took + Duration::from_millis(millis));
         coordinator.tick(clock);
         let cancels = |it| matches!(it, Effect::Send { message: ToShard::CancelWait { .. }, .. });
-        coordinator.effects().any(cancels)
+        effects_of(coordinator, clock).any(cancels)
     })
 }
 
@@ -157,7 +161,7 @@ fn a_hot_key_is_not_forgotten_while_attempts_queue_for_the_one_before_it() {
         hear(coordinator, 0, hot(KEYS[0]), clock);
         let request = Request::Write { steps: KEYS.map(set).into(), idempotency_key: None };
         coordinator.submit(Ticket(second), request, clock);
-        let prepare = coordinator.effects().find_map(|effect| match effect {
+        let prepare = effects_of(coordinator, clock).find_map(|effect| match effect {
             Effect::Send { to, message: ToShard::Prepare { txn_meta, .. } } => Some((to, txn_meta)),
             _ => None,
         });
@@ -190,7 +194,7 @@ fn an_attempt_that_learns_that_it_waits_out_of_order_gives_way_unwounded() {
     let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
     let request = Request::Write { steps: KEYS.map(set).into(), idempotency_key: None };
     coordinator.submit(Ticket(0), request, clock);
-    let attempt = coordinator.effects().find_map(|effect| match effect {
+    let attempt = effects_of(coordinator, clock).find_map(|effect| match effect {
         Effect::Send { message: ToShard::Prepare { txn_meta, .. }, .. } => Some(txn_meta.attempt),
         _ => None,
     });
@@ -208,5 +212,5 @@ fn an_attempt_that_learns_that_it_waits_out_of_order_gives_way_unwounded() {
     let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended: None };
     hear(coordinator, 0, waiting, clock);
     let cancels = |it| matches!(it, Effect::Send { message: ToShard::CancelWait { .. }, .. });
-    assert!(coordinator.effects().any(cancels));
+    assert!(effects_of(coordinator, clock).any(cancels));
 }

@@ -9,7 +9,7 @@ use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot, SlotMap,
     placement::ShardMap,
-    protocol::{RequestId, ToCoordinator, ToShard},
+    protocol::{ToCoordinator, ToShard},
     pubsub,
     records::{Outgoing, Recipient, ToCoordinatorRef},
     request::{Answer, Request, Ticket},
@@ -39,8 +39,6 @@ pub(crate) struct CoordinatorHost {
     pub publisher: Publisher,
     pub receiver: Receiver,
     pub local_acks: LocalAcks,
-    /// The requests for those, between being made and being answered.
-    ack_requests: Vec<(GroupId, RequestId)>,
     node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
@@ -93,7 +91,6 @@ impl CoordinatorHost {
             publisher: Publisher::new(endpoint, incarnation, doubts),
             receiver: Receiver::new(may_be_new),
             local_acks: LocalAcks::default(),
-            ack_requests: Vec::new(),
             node: config.node,
             endpoint,
             map: None,
@@ -238,18 +235,12 @@ impl CoordinatorHost {
         pressure: Pressure,
         router: &mut Router,
     ) {
-        self.receive(from, (*reply).to_owned(), pressure, router);
+        self.coordinator.receive_ref(from, reply, pressure.max(router.pressure), &mut router.clock);
     }
 
     /// Starts to fetch what a reply will use.
     pub fn prefetch(&self, reply: &ToCoordinatorRef) {
-        let attempt = match reply {
-            ToCoordinatorRef::Prepared(it) => it.attempt,
-            ToCoordinatorRef::Decided(it) => it.attempt,
-            ToCoordinatorRef::ReceiptLogged(it) => it.attempt,
-            _ => return,
-        };
-        self.coordinator.prefetch(&ToCoordinator::ReceiptLogged { attempt });
+        self.coordinator.prefetch_ref(reply);
     }
 
     /// Sends all that a shard has written. A message for another shard is dropped if no leader of that
@@ -323,16 +314,11 @@ impl CoordinatorHost {
             self.publisher.answer(ticket, answer, router);
         }
         loop {
-            self.coordinator.send_reads(&mut router.clock);
+            self.coordinator.send_reads(&mut router.clock, |shard| self.local_acks.get(shard));
+            router.post(self.endpoint, self.coordinator.outgoing());
             self.pass_on_effects(router);
-            if !self.end_waits(router) && self.ack_requests.is_empty() {
+            if !self.end_waits(router) {
                 return;
-            }
-            for (shard, request_id) in self.ack_requests.drain(..) {
-                let from = Address { node: self.node, endpoint: Endpoint::Group(shard) };
-                let reply =
-                    ToCoordinator::LeaderAck { request_id, ack: self.local_acks.get(shard) };
-                self.coordinator.receive(from, reply, router.pressure, &mut router.clock);
             }
         }
     }
@@ -352,13 +338,6 @@ impl CoordinatorHost {
     fn pass_on_effects(&mut self, router: &mut Router) {
         for effect in self.coordinator.effects() {
             match effect {
-                coordinator::Effect::Send {
-                    to: Address { node, endpoint: Endpoint::Group(shard) },
-                    message: ToShard::LeaderAckRequest { request_id },
-                } if node == self.node => self.ack_requests.push((shard, request_id)),
-                coordinator::Effect::Send { to, message } => {
-                    router.send(self.endpoint, to, Message::Shard(message));
-                }
                 coordinator::Effect::Slow { ticket, .. } if Doubts::owns(ticket) => {}
                 coordinator::Effect::Slow { ticket, stages } => {
                     router.emit(Effect::Slow(ticket, stages))
@@ -366,7 +345,7 @@ impl CoordinatorHost {
                 coordinator::Effect::Contended(ticket) => router.emit(Effect::Contended(ticket)),
                 coordinator::Effect::Joined(ticket) => router.emit(Effect::Joined(ticket)),
                 coordinator::Effect::Event(event) => router.record(event),
-                coordinator::Effect::Answer { ticket, answer } => {
+                coordinator::Effect::Answer { ticket, answer, .. } => {
                     self.congestion.note_answer(ticket);
                     self.publisher.answer(ticket, answer, router);
                 }

@@ -127,7 +127,6 @@ impl Router {
     }
 
     /// Sends all that the coordinator has written. It names the node of every receiver.
-    #[expect(dead_code, reason = "the coordinator does not write records yet")]
     pub fn post(&mut self, from: Endpoint, outgoing: &mut Outgoing) {
         for (to, record) in outgoing.iter() {
             let Recipient::At(to) = to else { unreachable!("only a shard names a slot") };

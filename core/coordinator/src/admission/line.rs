@@ -10,7 +10,7 @@ use tallyport_model::{
 };
 
 use super::{Admission, Limiter, LimiterId};
-use crate::{Effect, context::TaskContext, routes::Sent};
+use crate::{context::TaskContext, routes::Sent};
 
 pub struct Line {
     shard: GroupId,
@@ -97,8 +97,9 @@ impl Admission {
             let demand = Demand { lock: line.lock.clone(), requests: length as u32, waited };
             let message = ToShard::RoomWanted(Box::new(demand));
             if length == 0 {
-                let to = context.routes.guess(shard);
-                context.effects.extend(to.map(|to| Effect::Send { to, message }));
+                if let Some(to) = context.routes.guess(shard) {
+                    context.outgoing.push(to, &message);
+                }
             } else if context.reach(shard, now) {
                 line.asked = context.send(shard, message, now).map(|sent| (sent, length));
             } else {

@@ -10,6 +10,7 @@ use crate::Tuning;
 
 impl Admission {
     /// How many requests are waiting, in all of the queues together.
+    #[inline]
     pub fn queued(&self) -> usize {
         self.queued
     }
@@ -190,7 +191,7 @@ impl Admission {
             return;
         }
         self.keys_pruned = now;
-        for table in &mut self.keys {
+        for (table, slots) in self.keys.iter_mut().zip(&mut self.key_slots) {
             table.retain(|_, id| {
                 let Limiter { window, reported, is_listed, .. } = &self.limiters[id.0 as usize];
                 let is_needed =
@@ -200,6 +201,7 @@ impl Admission {
                 }
                 is_needed
             });
+            slots.refill(table.values().map(|id| self.limiters[id.0 as usize].slot));
         }
     }
 }

@@ -26,6 +26,8 @@ const USAGE_SAMPLES: f32 = 8.0;
 const TREND_ROUND_TRIPS: f32 = 4.0;
 /// The share of a full step that a window takes against its trend.
 const MIN_GAIN: f32 = 0.1;
+/// Reports that come together are taken together, as long as a round trip still has this many steps.
+const STEPS_PER_ROUND_TRIP: f32 = 8.0;
 
 pub struct Window {
     /// It counts requests, or bytes if the limit is fixed.
@@ -70,8 +72,25 @@ impl Window {
     }
 
     /// Work that is larger than the limit goes alone.
+    #[inline]
     pub fn has_room(&self, cost: usize) -> bool {
         self.in_flight == 0 || ((self.in_flight + cost - 1) as f32) < self.limit
+    }
+
+    /// How many requests must end before it has room for another.
+    #[inline]
+    pub fn excess(&self) -> usize {
+        if self.has_room(1) {
+            0
+        } else {
+            (self.in_flight + 1).saturating_sub(self.limit.ceil() as usize).max(1)
+        }
+    }
+
+    /// Whether a request of this cost needs no [pause](Window::pause_after).
+    #[inline]
+    pub fn is_wider_than(&self, cost: u32) -> bool {
+        cost as f32 <= self.limit
     }
 
     /// Whether every recent report has let it grow, and it can.
@@ -84,41 +103,58 @@ impl Window {
         self.in_flight as f32 / self.limit
     }
 
+    #[inline]
     pub fn acquire(&mut self, cost: usize) {
         self.in_flight += cost;
         self.usage += (self.in_flight as f32 - self.usage) / USAGE_SAMPLES;
     }
 
+    #[inline]
     pub fn release(&mut self, cost: usize) {
         self.in_flight -= cost;
     }
 
-    /// Moves towards the share for this pressure, by one request's part of a round trip's change.
-    pub fn adjust(&mut self, pressure: f32, tuning: &Tuning, now: Instant) {
+    /// Moves towards the share for this pressure, by so many requests' part of a round trip's change.
+    #[inline(never)]
+    pub fn adjust(&mut self, pressure: f32, mut requests: u32, tuning: &Tuning, now: Instant) {
+        let elapsed = now.0.saturating_sub(std::mem::replace(&mut self.adjusted, now).0);
+        let needed = (HEADROOM * self.usage).max(self.initial);
+        // What is not needed fades, or a surge would begin with the windows of the last one.
+        let mut faded = elapsed as i64 as f32 / tuning.resend_timeout.as_nanos() as i64 as f32;
+        while requests > 0 {
+            let together =
+                requests.min((self.usage.min(self.limit) / STEPS_PER_ROUND_TRIP) as u32).max(1);
+            let limit = self.step(pressure, together as f32);
+            let kept = 1.0 - std::mem::take(&mut faded).min(1.0);
+            let ceiling = needed + (self.limit - needed).max(0.0) * kept;
+            self.limit = limit.min(ceiling).min(tuning.max_window as f32).max(MIN_LIMIT);
+            requests -= together;
+        }
+    }
+
+    /// The limit that so many equal reports call for.
+    #[inline]
+    fn step(&mut self, pressure: f32, reports: f32) -> f32 {
         // This is above one if the limit is above the share. Square roots round alike on every
         // machine, which powers do not, and a seed must replay exactly.
         let excess = pressure * self.limit.sqrt().sqrt().sqrt();
-        let gain = self.gain(excess);
-        let limit = if excess > 1.0 {
+        let gain = reports * self.gain(excess, reports);
+        if excess > 1.0 {
             self.limit / (1.0 + gain * (excess.sqrt() - 1.0) / self.usage)
         } else if self.limit < 1.0 {
             // Replies are rare now, so each must count for more.
             (self.limit / (excess * excess).max(MIN_LIMIT)).min(2.0)
         } else {
             self.limit * (1.0 + gain * (0.5 / excess - 0.5).min(1.0) / self.usage.min(self.limit))
-        };
-        let needed = (HEADROOM * self.usage).max(self.initial);
-        // What is not needed fades, or a surge would begin with the windows of the last one.
-        let elapsed = now - std::mem::replace(&mut self.adjusted, now);
-        let kept = 1.0 - (elapsed.as_secs_f32() / tuning.resend_timeout.as_secs_f32()).min(1.0);
-        let ceiling = needed + (self.limit - needed).max(0.0) * kept;
-        self.limit = limit.min(ceiling).min(tuning.max_window as f32).max(MIN_LIMIT);
+        }
     }
 
     /// The share of a full step to take. A small window has too few reports to be cautious with them.
-    fn gain(&mut self, excess: f32) -> f32 {
+    #[inline]
+    fn gain(&mut self, excess: f32, reports: f32) -> f32 {
         let direction = if excess > 1.0 { -1.0 } else { 1.0 };
-        self.trend += (direction - self.trend) / (TREND_ROUND_TRIPS * self.usage).max(1.0);
+        self.trend +=
+            reports * (direction - self.trend) / (TREND_ROUND_TRIPS * self.usage).max(1.0);
         let agreement = (self.trend * direction).max(0.0);
         let least = (1.0 / self.usage).max(MIN_GAIN);
         if excess > 2.0 { 1.0 } else { (agreement * agreement).max(least).min(1.0) }
@@ -162,7 +198,7 @@ mod tests {
             }
             while let Some((_, sender, sent, wait)) = replies.pop_front_if(|it| it.0 <= now) {
                 let (window, paused_until): &mut (Window, u64) = &mut windows[sender];
-                window.adjust(wait as f32 / TARGET_MS, &tuning, Instant(now * 1_000_000));
+                window.adjust(wait as f32 / TARGET_MS, 1, &tuning, Instant(now * 1_000_000));
                 let pause = window.pause_after(1, Duration::from_millis((now - sent).min(100)));
                 window.release(1);
                 *paused_until = now + pause.unwrap_or_default().as_millis() as u64;

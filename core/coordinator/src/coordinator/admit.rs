@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, GroupId, Instant, NodeId, Pressure, TOLERABLE_WAIT,
+    Clock, GroupId, Instant, NodeId, Pressure, Slot, TOLERABLE_WAIT,
     consistency::Consistency,
     coverage,
     cpu_cost::CpuCost,
@@ -19,7 +19,7 @@ use tallyport_model::{
 use super::{Call, CallId, Coordinator};
 use crate::{
     Counters, Effect, Tuning,
-    admission::{LimiterId, Limiters, Permit, QueuedRequest, Resource, Totals},
+    admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource, Totals},
     context::TaskContext,
     progress::Progress,
     routes::Routes,
@@ -32,21 +32,22 @@ const MAX_WAIT_PRESSURE: f32 = 2.0;
 /// The size of the cluster changes the first windows by at most this factor.
 const MAX_INITIAL_SCALE: f32 = 4.0;
 
-pub(super) type Permits = SmallVec<[Permit; 4]>;
+type Permits = SmallVec<[Permit; 4]>;
 
 /// What a call holds of admission control, or waits for.
 #[derive(Default)]
 pub(super) struct CallAdmission {
     permits: Permits,
     granted: Instant,
-    queued: Option<(LimiterId, QueuedRequest)>,
+    /// The limiter in whose queue it is.
+    queued: Option<LimiterId>,
     first_queued: Option<Instant>,
     queues_passed: u8,
     pub is_pipelined: bool,
     /// The room that it needs for large messages, in place of its shards' and its keys' permits.
-    large: Option<(Resource, usize)>,
+    large: Option<Box<(Resource, usize)>>,
     /// Whether it named a hot key when it was admitted, and so uses the shards' windows for those.
-    is_hot: bool,
+    pub is_hot: bool,
     /// The pressure of the workers through which its latest reply came.
     pub workers: Pressure,
     /// Whether a key's leader has given this attempt room. It then waits in no other key's line.
@@ -54,25 +55,47 @@ pub(super) struct CallAdmission {
 }
 
 impl CallAdmission {
-    /// For a call that names no hot key, and was given these permits before it was made.
-    pub fn holding(permits: Permits, granted: Instant, is_pipelined: bool) -> CallAdmission {
-        CallAdmission { permits, granted, is_pipelined, ..CallAdmission::default() }
+    #[inline]
+    pub fn has_held_for(&self, time: Duration, now: Instant) -> bool {
+        self.has_permits() && now >= self.granted + time
     }
 
-    /// When it began to queue, if it now holds the ordinary permits of its shards and no others.
-    pub fn ordinary_wait_began(&self) -> Option<Instant> {
-        let is_ordinary = !self.is_hot && self.large.is_none() && !self.permits.is_empty();
-        self.first_queued.filter(|_| is_ordinary)
+    /// Takes away its permit from this limiter, if it has one.
+    #[inline]
+    pub fn take_permit(&mut self, limiter: LimiterId) -> Option<Permit> {
+        let at = self.permits.iter().position(|permit| permit.limiter == limiter)?;
+        Some(self.permits.swap_remove(at))
     }
 
-    pub fn take_permits(&mut self) -> Permits {
-        std::mem::take(&mut self.permits)
+    #[inline]
+    pub fn has_permits(&self) -> bool {
+        !self.permits.is_empty()
     }
 
+    /// Whether it is in a queue or needs large room, both of which it must give up between attempts.
+    #[inline]
+    pub fn is_unusual(&self) -> bool {
+        self.queued.is_some() || self.large.is_some()
+    }
+
+    #[inline]
+    fn cost(&self) -> usize {
+        self.large.as_ref().map_or(1, |large| large.1)
+    }
+
+    /// Its entry in a queue, for the call that has this index and this serial number.
+    #[inline]
+    fn entry(&self, (call, serial): CallId) -> QueuedRequest {
+        let arrived = self.first_queued.expect("it has queued");
+        QueuedRequest { arrived, serial, call, cost: self.cost(), is_pipelined: self.is_pipelined }
+    }
+
+    #[inline]
     pub fn is_queued(&self) -> bool {
         self.queued.is_some()
     }
 
+    #[inline]
     pub fn has_large_permit(&self) -> bool {
         self.large.is_some() && !self.permits.is_empty()
     }
@@ -102,8 +125,9 @@ impl Coordinator {
     }
 
     /// How many requests are under way, and wait in no queue.
+    #[inline]
     pub fn running(&self) -> usize {
-        self.calls.len() + self.read_batches.len() - self.admission.queued()
+        self.calls.len() - self.admission.queued()
     }
 
     /// Counts a request that was answered `OVERLOADED` without being submitted.
@@ -125,6 +149,7 @@ impl Coordinator {
     }
 
     /// Whether [`Coordinator::refuses`] is worth asking.
+    #[inline]
     pub fn is_shedding(&self) -> bool {
         self.admission.is_overloaded()
     }
@@ -143,8 +168,10 @@ impl Coordinator {
     /// If the worker `has_time` to read them all, the likely losers of a race are heard out.
     pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
         let slots = &self.context.routes.slots;
-        let shards = keys.iter().map(|key| slots.owner_of_key(key));
-        let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
+        let keys = with_slots(keys);
+        let shards = keys.iter().map(|&(slot, _)| slots.owner(slot));
+        let keys = keys.iter().map(|&(slot, key)| (slot, move || key));
+        let limiters = self.admission.limiters_for(shards, keys, is_read);
         // Its fields are not known yet.
         let is_in_line =
             |id: &_| self.admission.rationed_lock(*id).is_some_and(|it| it.field.is_none());
@@ -162,7 +189,8 @@ impl Coordinator {
     pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
         // If all of its shards had to have some, reads of one key would take it all from the trades.
         let shard = keys.iter().take(1).map(|key| self.context.routes.slots.owner_of_key(key));
-        let limiters = self.admission.limiters_for(shard, keys.iter().copied(), is_read);
+        let lazily = keys.iter().map(|&key| (Slot::of(key), move || key));
+        let limiters = self.admission.limiters_for(shard, lazily, is_read);
         let busy = limiters.iter().find(|&&id| !self.admission.has_spare_room(id));
         let is_refused = busy.is_some_and(|&id| self.refusal(id, now) == Answer::Overloaded);
         self.context.counters.overloaded += u64::from(is_refused);
@@ -170,56 +198,59 @@ impl Coordinator {
     }
 
     /// Starts a call, queues it or refuses it. Returns its progress, unless it is to be polled.
+    #[inline(never)]
     pub(super) fn admit(&mut self, index: usize, clock: &mut Clock) -> Option<Progress> {
-        let now = clock.now();
-        let Call { admission: call, task, submitted, serial, bulk, .. } = &mut self.calls[index];
-        let (limiters, cost): (Limiters, _) = match call.large {
-            Some((resource, bytes)) => (self.admission.find(resource).into_iter().collect(), bytes),
+        let Call { admission: call, task, .. } = &mut self.calls[index];
+        let (limiters, cost): (Limiters, _) = match call.large.as_deref() {
+            Some(&(resource, bytes)) => {
+                (self.admission.find(resource).into_iter().collect(), bytes)
+            }
             None => (task.limiters(&self.admission), 1),
         };
         call.is_hot = limiters.first().is_some_and(|&id| self.admission.resource(id).is_hot());
-        let tuning = &self.context.tuning;
+        if !self.admission.are_all_open(&limiters, cost)
+            && let Some(id) = obstacle(&self.admission, &limiters, call, task)
+        {
+            return self.queue_or_shed(index, id, clock);
+        }
+        call.granted = clock.now();
+        limiters.iter().for_each(|&id| call.permits.push(self.admission.acquire(id, cost)));
+        None
+    }
+
+    #[inline(never)]
+    fn queue_or_shed(
+        &mut self,
+        index: usize,
+        id: LimiterId,
+        clock: &mut Clock,
+    ) -> Option<Progress> {
+        let (now, tuning, bulk) = (clock.now(), &self.context.tuning, self.calls[index].bulk());
+        let Call { admission: call, submitted, serial, .. } = &mut self.calls[index];
         // Those that queue for a lost shard must leave memory for the requests of other shards.
         let is_short_of_bytes =
-            *bulk > 0 && call.large.is_none() && self.bulk > tuning.max_request_bytes / 2;
-        let is_in_line = |id: &&LimiterId| {
-            self.admission.rationed_lock(**id).is_some_and(|lock| needs_lock(task, lock))
-        };
-        let line =
-            (call.is_hot && !call.has_room).then(|| limiters.iter().find(is_in_line).copied());
-        let bottleneck = || self.admission.bottleneck(&limiters, cost, call.queues_passed);
-        match line.flatten().or_else(bottleneck) {
-            None => {
-                call.granted = now;
-                call.permits.extend(limiters.iter().map(|&id| self.admission.acquire(id, cost)));
-                None
-            }
-            Some(id) if self.admission.has_room_in_queue(id, is_short_of_bytes, tuning) => {
-                coverage::reached("a request queues for admission");
-                // Time that it spent behind others on its connection says nothing about this queue.
-                let arrived = *call.first_queued.get_or_insert(now);
-                let request = QueuedRequest {
-                    arrived,
-                    serial: *serial,
-                    call: index,
-                    cost,
-                    is_pipelined: call.is_pipelined,
-                };
-                if arrived - *submitted > tuning.sweep_interval {
-                    self.queued_late.insert((*submitted, index));
-                }
-                self.admission.enqueue(id, request, now);
-                call.queued = Some((id, request));
-                if call.is_hot {
-                    self.add_racer(index, clock);
-                }
-                None
-            }
-            Some(id) => Some(self.shed(index, id, now)),
+            bulk > 0 && call.large.is_none() && self.bulk > tuning.max_request_bytes / 2;
+        if !self.admission.has_room_in_queue(id, is_short_of_bytes, tuning) {
+            return Some(self.shed(index, id, now));
         }
+        if self.admission.queued() == 0 {
+            coverage::reached("a request queues for admission");
+        }
+        // Time that it spent behind others on its connection says nothing about this queue.
+        let arrived = *call.first_queued.get_or_insert(now);
+        if arrived > *submitted + tuning.sweep_interval {
+            self.queued_late.insert((*submitted, index));
+        }
+        self.admission.enqueue(id, call.entry((index, *serial)), now);
+        call.queued = Some(id);
+        if call.is_hot {
+            self.add_racer(index, clock);
+        }
+        None
     }
 
     /// As [`Coordinator::admit`], for a call that has found that its messages are large.
+    #[cold]
     pub(super) fn admit_large(
         &mut self,
         index: usize,
@@ -228,7 +259,7 @@ impl Coordinator {
     ) -> Option<Progress> {
         self.release_permits(index, |_, _| true);
         let call = &mut self.calls[index].admission;
-        (call.large, call.first_queued, call.queues_passed) = (Some(room), None, 0);
+        (call.large, call.first_queued, call.queues_passed) = (Some(Box::new(room)), None, 0);
         // A reader waits for each page before it asks for the next, as an ordered pipeline does.
         call.is_pipelined |= matches!(room.0, Resource::BackgroundReads | Resource::BackupPages);
         self.admit(index, clock)
@@ -237,6 +268,7 @@ impl Coordinator {
     /// As [`Coordinator::admit`], for a call whose attempt has failed. It goes before those that are
     /// queued, unless its windows have shrunk far below what is in flight. Otherwise the calls that
     /// were admitted before a stall would all retry for as long as their retries kept the shard busy.
+    #[cold]
     pub(super) fn admit_retry(&mut self, index: usize, clock: &mut Clock) -> Option<Progress> {
         self.release_permits(index, |_, _| true);
         let call = &mut self.calls[index].admission;
@@ -245,6 +277,7 @@ impl Coordinator {
     }
 
     /// Refuses a call for which this limiter has no room.
+    #[cold]
     fn shed(&mut self, index: usize, id: LimiterId, now: Instant) -> Progress {
         coverage::reached("a request is shed");
         let error = self.refusal(id, now);
@@ -267,15 +300,23 @@ impl Coordinator {
     }
 
     /// Starts the queued calls for which there is now room.
+    #[inline]
     pub(super) fn start_admitted(&mut self, clock: &mut Clock) {
+        if self.admission.has_news()
+            || !self.racers.may_be_won.is_empty()
+            || !self.unused_room.is_empty()
+        {
+            self.serve_queues(clock);
+        }
+    }
+
+    #[inline(never)]
+    fn serve_queues(&mut self, clock: &mut Clock) {
         while let Some(index) = self.admission.next_admitted() {
             self.leave_queue(index);
             let passed = &mut self.calls[index].admission.queues_passed;
             *passed = passed.saturating_add(1);
-            let progress = self.admit(index, clock);
-            if !self.batch_admitted_read(index, clock) {
-                self.proceed(index, progress, clock);
-            }
+            self.start(index, clock);
         }
         self.check_for_winners(clock);
         self.ask_for_room(clock.now());
@@ -332,9 +373,13 @@ impl Coordinator {
     }
 
     fn leave_queue(&mut self, index: usize) {
-        if let Some((id, request)) = self.calls[index].admission.queued.take() {
-            self.admission.withdraw(id, request);
-            self.queued_late.remove(&(self.calls[index].submitted, index));
+        let Call { admission: call, serial, submitted, .. } = &mut self.calls[index];
+        if let Some(id) = call.queued.take() {
+            let entry = call.entry((index, *serial));
+            self.admission.withdraw(id, entry);
+            if entry.arrived > *submitted + self.context.tuning.sweep_interval {
+                self.queued_late.remove(&(*submitted, index));
+            }
             if self.admission.resource(id).is_hot() {
                 self.remove_racer(index);
             }
@@ -342,18 +387,20 @@ impl Coordinator {
     }
 
     /// A call that is not going on with its attempt needs no place in a queue, and no large room.
+    #[cold]
     pub(super) fn suspend_admission(&mut self, index: usize, now: Instant) {
         self.leave_queue(index);
         let call = &mut self.calls[index].admission;
         if call.large.take().is_some()
             && let Some(permit) = call.permits.pop()
         {
-            self.admission.complete(permit, now - call.granted, &self.context.tuning, now);
+            self.admission.complete_one(permit, now - call.granted, &self.context.tuning, now);
         }
     }
 
     /// A shard whose worker is under this pressure has done its part of a call, or has said that the call
     /// waits for a lock. Only the flood for a hot key keeps its place in a shard's window meanwhile.
+    #[inline(never)]
     pub(super) fn note_reply(
         &mut self,
         request_id: RequestId,
@@ -362,10 +409,8 @@ impl Coordinator {
         is_done: bool,
         now: Instant,
     ) -> Option<usize> {
-        if pressure.ratio() > 1.0 {
-            self.context.check_budget.pause(now);
-        }
-        let (&index, tuning) = (self.current.get(&request_id)?, &self.context.tuning);
+        self.context.note_pressure(pressure, now);
+        let (index, tuning) = (self.call_for(request_id)?, &self.context.tuning);
         let Call { admission: call, locked_on, task, .. } = &mut self.calls[index];
         let was_locked = locked_on.take_if(|it| *it == shard).is_some();
         let id = self.admission.shard(shard, call.is_hot);
@@ -373,9 +418,9 @@ impl Coordinator {
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
         let waited = if was_locked { Duration::ZERO } else { latency };
-        self.admission.adjust(id, reply_pressure(pressure, waited, tuning), tuning, now);
+        self.admission.adjust(id, reply_pressure(pressure, waited, tuning), 1, tuning, now);
         if let Some(at) = at.filter(|_| is_done || !call.is_hot) {
-            self.admission.complete(call.permits.swap_remove(at), latency, tuning, now);
+            self.admission.complete_one(call.permits.swap_remove(at), latency, tuning, now);
         }
         Some(index)
     }
@@ -433,7 +478,7 @@ impl Coordinator {
             Resource::Shard { shard, .. } => is_silent(shard),
             _ => false,
         };
-        let is_stalled = match call.large {
+        let is_stalled = match &call.large {
             Some(_) => self.calls[index].task.shards().any(is_silent),
             None => call.permits.iter().any(is_down),
         };
@@ -472,8 +517,10 @@ impl Coordinator {
     }
 
     /// Gives back what a call still holds at its end. Its keys were in use until then.
-    pub(super) fn end_admission(&mut self, call: CallAdmission, has_run: bool, now: Instant) {
-        let tuning = &self.context.tuning;
+    #[inline(never)]
+    pub(super) fn end_admission(&mut self, index: usize, has_run: bool, now: Instant) {
+        let (call, tuning) =
+            (std::mem::take(&mut self.calls[index].admission), &self.context.tuning);
         for permit in call.permits {
             match self.admission.resource(permit.limiter) {
                 Resource::Key { is_read: false, .. } => {
@@ -481,9 +528,9 @@ impl Coordinator {
                 }
                 Resource::Key { is_read: true, .. } => {
                     if has_run {
-                        self.admission.adjust(permit.limiter, 0.0, tuning, now);
+                        self.admission.adjust(permit.limiter, 0.0, 1, tuning, now);
                     }
-                    self.admission.complete(permit, now - call.granted, tuning, now);
+                    self.admission.complete_one(permit, now - call.granted, tuning, now);
                 }
                 _ => self.admission.release(permit),
             }
@@ -505,7 +552,7 @@ impl Coordinator {
         while let Some(&(submitted, index)) = self.queued_late.first()
             && now - submitted >= self.context.tuning.deadline
         {
-            let (id, _) = self.calls[index].admission.queued.expect("only queued calls are listed");
+            let id = self.calls[index].admission.queued.expect("only queued calls are listed");
             let progress = self.shed(index, id, now);
             self.proceed(index, Some(progress), clock);
         }
@@ -549,7 +596,7 @@ impl Coordinator {
             let CallAdmission { queued, permits, .. } = &call.admission;
             verify!(queued.is_none() || permits.is_empty(), "a queued call holds permits");
             verify!(queued.is_some() || call.is_to_poll, "nothing will end a call at its deadline");
-            (bulk, joined) = (bulk + call.bulk, joined + call.copies.len());
+            (bulk, joined) = (bulk + call.bulk(), joined + call.copies().len());
         }
         verify!((bulk, joined) == (self.bulk, self.joined), "the calls' totals are wrong");
         let is_queued = |&(_, index): &(Instant, usize)| self.calls[index].admission.is_queued();
@@ -558,24 +605,35 @@ impl Coordinator {
             "a call that has started is listed as queued"
         );
         let is_listed = |&(due, index): &(Instant, usize)| {
-            self.calls
-                .get(index)
-                .is_some_and(|it| it.check_due == Some(due) && it.admission.is_queued())
+            self.calls.get(index).is_some_and(|it| {
+                it.rare.as_ref().is_some_and(|it| it.check_due == Some(due))
+                    && it.admission.is_queued()
+            })
         };
         verify!(
             self.racers.checks_due.iter().all(is_listed),
             "a call that has left is to be checked"
         );
-        let permits =
-            calls().flat_map(|call| &call.admission.permits).chain(self.read_batches.permits());
-        self.admission.verify(permits, calls().filter_map(|call| call.admission.queued))
+        let in_flight = calls().filter(|call| call.current.is_some()).count();
+        let ids = self.context.ids.len() - self.waves.sent.len() + self.waves.users();
+        verify!(ids == in_flight, "{ids} IDs lead to the {in_flight} calls that have one");
+        let permits = calls().flat_map(|call| &call.admission.permits);
+        let entry = |(index, Call { admission: call, serial, .. }): (usize, &Call)| {
+            Some((call.queued?, call.entry((index, *serial))))
+        };
+        self.admission.verify(permits, self.calls.iter().filter_map(entry))
     }
 }
 
+fn with_slots<'a>(keys: &[&'a [u8]]) -> SmallVec<[(Slot, &'a [u8]); 8]> {
+    keys.iter().map(|&key| (Slot::of(key), key)).collect()
+}
+
 /// Nobody can measure a queue in the network, so a reply that is nearly overdue counts as pressure too.
+#[inline]
 pub(super) fn reply_pressure(workers: Pressure, latency: Duration, tuning: &Tuning) -> f32 {
-    let overdue = latency.div_duration_f32(tuning.resend_timeout).min(MAX_WAIT_PRESSURE);
-    workers.ratio().max(overdue)
+    let nanos = |time: Duration| time.as_nanos() as i64 as f32;
+    workers.ratio().max((nanos(latency) / nanos(tuning.resend_timeout)).min(MAX_WAIT_PRESSURE))
 }
 
 /// For how long a shard has been pinged in vain, if it has no leader or one that has gone quiet.
@@ -584,9 +642,23 @@ fn outage(routes: &Routes, shard: GroupId, quiet: Duration, now: Instant) -> Opt
     (routes.leader(shard).is_none() || silence >= quiet).then_some(silence)
 }
 
+/// The limiter for which a call must wait, if there is any. A line comes before any window.
+#[inline(never)]
+fn obstacle(
+    admission: &Admission,
+    limiters: &[LimiterId],
+    call: &CallAdmission,
+    task: &Task,
+) -> Option<LimiterId> {
+    let is_in_line =
+        |id: &&LimiterId| admission.rationed_lock(**id).is_some_and(|lock| needs_lock(task, lock));
+    let line = (call.is_hot && !call.has_room).then(|| limiters.iter().find(is_in_line).copied());
+    line.flatten().or_else(|| admission.bottleneck(limiters, call.cost(), call.queues_passed))
+}
+
 /// Whether a task that names this lock's key needs the lock, which it does not for other fields.
 fn needs_lock(task: &Task, lock: &LockName) -> bool {
     let (Task::Write(write), Some(field)) = (task, &lock.field) else { return true };
-    let mut steps = write.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
-    steps.any(|step| step.key == lock.key && step.op.field().is_none_or(|it| it == field))
+    let mut steps = write.parts.all_steps().iter();
+    steps.any(|step| *step.key() == *lock.key && step.field().is_none_or(|it| *it == **field))
 }

@@ -5,7 +5,7 @@ use tallyport_model::{
     Clock, Instant, Threshold, coverage,
     protocol::Refusal,
     request::{Answer, Outcome},
-    step::Step,
+    step::{Step, StepRef},
 };
 
 use super::{Call, Coordinator};
@@ -25,19 +25,15 @@ impl Coordinator {
     }
 
     /// A call has been queued for a hot key. If it comes too late for a race, it is checked at once.
+    #[inline(never)]
     pub(super) fn add_racer(&mut self, index: usize, clock: &mut Clock) {
         let keys = self.guarded_keys(index);
         if let Task::Write(write) = &self.calls[index].task {
             write.renew_hot_keys(&mut self.context, clock.now());
         }
         let TaskContext { hot_keys, tuning, .. } = &self.context;
-        let takes_turn = |step: &Step| {
-            step.overwrites()
-                && hot_keys.includes_any(
-                    std::slice::from_ref(step),
-                    clock.now(),
-                    tuning.hot_key_ttl,
-                )
+        let takes_turn = |step: StepRef| {
+            step.overwrites() && hot_keys.includes(step, clock.now(), tuning.hot_key_ttl)
         };
         if let Task::Write(write) = &self.calls[index].task
             && !keys.is_empty()
@@ -54,10 +50,11 @@ impl Coordinator {
         }
     }
 
+    #[inline(never)]
     pub(super) fn remove_racer(&mut self, index: usize) {
         let serial = self.calls[index].serial;
         self.guarded_keys(index).into_iter().for_each(|key| self.racers.remove(key, serial, index));
-        if let Some(due) = self.calls[index].check_due.take() {
+        if let Some(due) = self.calls[index].rare.as_mut().and_then(|it| it.check_due.take()) {
             self.racers.checks_due.remove(&(due, index));
         }
     }
@@ -66,7 +63,7 @@ impl Coordinator {
         let call = &mut self.calls[index];
         let first = call.submitted + FIRST_CHECK_SWEEPS * self.context.tuning.sweep_interval;
         let due = first.max(now + (now - call.submitted) / FIRST_CHECK_SWEEPS);
-        call.check_due = Some(due);
+        call.rare.get_or_insert_default().check_due = Some(due);
         self.racers.checks_due.insert((due, index));
     }
 
@@ -94,38 +91,55 @@ impl Coordinator {
     }
 
     /// A call has had a reply. If that shows a race to be over, the others who are in it are checked.
+    #[inline]
     pub(super) fn check_racers(
         &mut self,
         index: usize,
         progress: Option<&Progress>,
         clock: &mut Clock,
     ) {
-        let (call, now) = (&mut self.calls[index], clock.now());
-        let Task::Write(write) = &mut call.task else { return };
-        if let Some(key) = write.lost_on.take() {
-            let (serial, false_guard) = (call.serial, write.false_guard.take());
-            self.racers.remove(key, serial, index);
-            if self.admission.note_race(call.admission.workers, &self.context.tuning, now) {
-                if !self.racers.is_lost(key) {
-                    self.context.check_budget.refund();
-                }
-                self.racers.note_lost(key);
-                while let Some(other) = self.racers.pop(key) {
-                    // The read may have been over before a later call was made.
-                    let verdict =
-                        // mutant: shared_verdict_is_later
-                        false_guard.as_deref().filter(|_| self.calls[other].serial < serial);
-                    if !verdict.is_some_and(|guard| self.fail_if_it_has(other, guard, clock)) {
-                        self.check_guard(other, Some(key), clock);
-                    }
-                }
-            }
-        } else if let Some(
-            Progress::Committed | Progress::Done(Answer::Final(Outcome::Committed { .. })),
-        ) = progress
-            && !self.racers.is_empty()
-            && (self.admission.is_racing(now) || self.racers.may_probe(now))
+        let Task::Write(write) = &mut self.calls[index].task else { return };
+        if let Some((key, false_guard)) = write.take_lost_race() {
+            self.check_losers(index, key, false_guard, clock);
+        } else if !self.racers.is_empty()
+            && let Some(
+                Progress::Committed | Progress::Done(Answer::Final(Outcome::Committed { .. })),
+            ) = progress
         {
+            self.note_possible_winner(index, clock.now());
+        }
+    }
+
+    #[cold]
+    fn check_losers(
+        &mut self,
+        index: usize,
+        key: KeyHash,
+        false_guard: Option<Step>,
+        clock: &mut Clock,
+    ) {
+        let Call { serial, ref admission, .. } = self.calls[index];
+        self.racers.remove(key, serial, index);
+        if !self.admission.note_race(admission.workers, &self.context.tuning, clock.now()) {
+            return;
+        }
+        if !self.racers.is_lost(key) {
+            self.context.check_budget.refund();
+        }
+        self.racers.note_lost(key);
+        while let Some(other) = self.racers.pop(key) {
+            // The read may have been over before a later call was made.
+            // mutant: shared_verdict_is_later
+            let verdict = false_guard.as_ref().filter(|_| self.calls[other].serial < serial);
+            if !verdict.is_some_and(|guard| self.fail_if_it_has(other, guard, clock)) {
+                self.check_guard(other, Some(key), clock);
+            }
+        }
+    }
+
+    #[cold]
+    fn note_possible_winner(&mut self, index: usize, now: Instant) {
+        if self.admission.is_racing(now) || self.racers.may_probe(now) {
             let keys = self.guarded_keys(index);
             self.racers.may_be_won.extend(keys);
         }

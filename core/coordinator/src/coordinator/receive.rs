@@ -3,16 +3,102 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Pressure, coverage,
-    protocol::{ToCoordinator, ToShard},
+    Address, Clock, Endpoint, GroupId, NodeId, Pressure, coverage,
+    protocol::{Attempt, ToCoordinator, ToShard},
+    records::{Decided, Prepared, ToCoordinatorRef},
 };
 
 use super::Coordinator;
-use super::read_batches::Reply;
-use crate::{Effect, context::TaskContext};
+use crate::{context::TaskContext, tasks::Task};
 
 impl Coordinator {
-    /// Takes a message from a shard, and the pressure of the workers through which it came.
+    /// Takes a flat reply from a shard, and the pressure of the workers through which it came.
+    pub fn receive_ref(
+        &mut self,
+        from: Address,
+        reply: &ToCoordinatorRef,
+        pressure: Pressure,
+        clock: &mut Clock,
+    ) {
+        let Some(shard) = self.shard_of(from) else { return };
+        if !matches!(reply, ToCoordinatorRef::Ack(_)) {
+            self.context.routes.heard(shard, from.node, clock.now());
+        }
+        match reply {
+            ToCoordinatorRef::BatchDone(it) => self.receive_batch(shard, it, pressure, clock),
+            ToCoordinatorRef::Prepared(it) => self.receive_vote(shard, it, pressure, clock),
+            ToCoordinatorRef::Decided(it) => self.receive_commit(shard, it, pressure, clock),
+            ToCoordinatorRef::ReadDone(it) => self.receive_reading(shard, it, pressure, clock),
+            ToCoordinatorRef::Ack(it) => self.receive_ack(shard, it, clock),
+            ToCoordinatorRef::ReceiptLogged(it) => self.receive_receipt(shard, it.attempt, clock),
+        }
+        self.note_news_from(shard, clock);
+    }
+
+    #[inline]
+    fn shard_of(&self, from: Address) -> Option<GroupId> {
+        let Endpoint::Group(shard) = from.endpoint else { return None };
+        (shard.0 < self.context.routes.shards()).then_some(shard)
+    }
+
+    /// A reply may have shown who leads, or have made room.
+    #[inline]
+    fn note_news_from(&mut self, shard: GroupId, clock: &mut Clock) {
+        if !self.awaiting_leader[usize::from(shard.0)].is_empty() {
+            self.wake_calls_awaiting(shard, clock);
+        }
+        self.start_admitted(clock);
+    }
+
+    #[inline]
+    fn receive_vote(
+        &mut self,
+        shard: GroupId,
+        vote: &Prepared,
+        pressure: Pressure,
+        clock: &mut Clock,
+    ) {
+        let now = clock.now();
+        self.context.routes.note_majority(shard, now);
+        if let Some(index) = self.note_reply(vote.attempt.into(), shard, pressure, true, now)
+            && let Task::Write(write) = &mut self.calls[index].task
+        {
+            let progress = write.receive_vote(shard, vote, &mut self.context, now);
+            self.follow(index, progress, clock);
+        }
+    }
+
+    #[inline]
+    fn receive_commit(
+        &mut self,
+        shard: GroupId,
+        commit: &Decided,
+        pressure: Pressure,
+        clock: &mut Clock,
+    ) {
+        let (attempt, now) = (commit.attempt, clock.now());
+        self.context.routes.note_majority(shard, now);
+        let Some(index) = self.note_reply(attempt.into(), shard, pressure, true, now) else {
+            let result = Ok((commit.at, commit.outputs));
+            return self.context.recent_attempts.note_late_decision(attempt, result, now);
+        };
+        if let Task::Write(write) = &mut self.calls[index].task {
+            let progress = write.receive_commit(shard, commit, &mut self.context, clock);
+            self.follow(index, progress, clock);
+        }
+    }
+
+    #[inline(never)]
+    fn receive_receipt(&mut self, shard: GroupId, attempt: Attempt, clock: &mut Clock) {
+        if let Some(index) = self.call_for(attempt.into())
+            && let Task::Write(write) = &mut self.calls[index].task
+        {
+            let progress = write.receive_receipt(shard, &self.context);
+            self.follow(index, progress, clock);
+        }
+    }
+
+    /// As [`Coordinator::receive_ref`], for a message of any kind.
     pub fn receive(
         &mut self,
         from: Address,
@@ -20,22 +106,11 @@ impl Coordinator {
         pressure: Pressure,
         clock: &mut Clock,
     ) {
-        let (Endpoint::Group(shard), now) = (from.endpoint, clock.now()) else { return };
-        if shard.0 >= self.context.routes.shards() {
+        if message.with_view(|view| self.receive_ref(from, &view, pressure, clock)).is_some() {
             return;
         }
-        if matches!(message, ToCoordinator::LeaderPong)
-            && self.context.routes.leader(shard) != Some(from.node)
-        {
-            self.next_sweep = now;
-            self.note_new_leader(shard, from.node, now);
-        }
-        if let ToCoordinator::Read { request_id, .. } | ToCoordinator::Waiting { request_id, .. } =
-            message
-        {
-            self.promote_if_batched(request_id);
-        }
-        let TaskContext { routes, hot_keys, recent_attempts, tuning, effects, .. } =
+        let (Some(shard), now) = (self.shard_of(from), clock.now()) else { return };
+        let TaskContext { routes, hot_keys, recent_attempts, tuning, outgoing, .. } =
             &mut self.context;
         match message {
             ToCoordinator::Hot { key, heat: rate, rank, is_settled } => {
@@ -48,7 +123,7 @@ impl Coordinator {
             }
             ToCoordinator::DiskFull => return routes.set_full(shard, now + tuning.leader_ttl),
             ToCoordinator::NotLeading { leader } => {
-                if routes.not_leading(shard, from.node, leader, now, effects) {
+                if routes.not_leading(shard, from.node, leader, now, outgoing) {
                     self.next_sweep = now;
                 }
                 return;
@@ -56,15 +131,11 @@ impl Coordinator {
             ToCoordinator::StatusWanted { attempt, participant } => {
                 if let Some(status) = recent_attempts.status(attempt, participant) {
                     coverage::reached("a coordinator tells a participant how an attempt ended");
-                    let message = ToShard::Status { attempt, status };
-                    effects.push(Effect::Send { to: from, message });
+                    outgoing.push(from, &ToShard::Status { attempt, status });
                 }
                 return;
             }
-            ToCoordinator::LeaderPong => {
-                routes.heard(shard, from.node, true, now);
-                routes.note_majority(shard, now);
-            }
+            ToCoordinator::LeaderPong => self.receive_pong(shard, from.node, clock),
             ToCoordinator::Waiting { request_id, ref contended } => {
                 if let Some(index) = self.note_reply(request_id, shard, pressure, false, now) {
                     self.calls[index].locked_on = Some(shard);
@@ -73,85 +144,73 @@ impl Coordinator {
                 }
             }
             ToCoordinator::Room { lock, room } => self.use_room(shard, *lock, room, clock),
-            ToCoordinator::Wound { attempt } | ToCoordinator::NextInLine { attempt } => {
-                if let Some(&index) = self.current.get(&attempt.into()) {
+            ToCoordinator::Wound { attempt }
+            | ToCoordinator::NextInLine { attempt }
+            | ToCoordinator::Applied { attempt } => {
+                if matches!(message, ToCoordinator::Applied { .. }) {
+                    routes.heard(shard, from.node, now);
+                }
+                if let Some(index) = self.call_for(attempt.into()) {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
-            ToCoordinator::ReceiptLogged { attempt } => {
-                routes.heard(shard, from.node, false, now);
-                if let Some(&index) = self.current.get(&attempt.into()) {
-                    self.drive(index, Some((shard, message)), clock);
-                }
-            }
-            ToCoordinator::ReadBatch { request_id, result } => {
-                routes.heard(shard, from.node, false, now);
-                self.receive_batch((request_id, shard), Reply { pressure, result }, clock);
-            }
-            ToCoordinator::LeaderAck { request_id, ack }
-                if let Some(batch) = self.read_batches.find_batch(request_id, shard) =>
-            {
-                self.receive_batch_ack(batch, ack, clock);
-            }
-            ToCoordinator::LeaderAck { request_id, ack } => {
-                let Some(&index) = self.current.get(&request_id) else { return };
-                // An ack that comes before its leader's reply changes nothing yet.
-                if !self.calls[index].task.receive_ack(shard, ack) {
-                    return;
-                }
-                self.drive(index, None, clock);
-            }
-            ToCoordinator::Applied { attempt } => {
-                routes.heard(shard, from.node, false, now);
-                if let Some(&index) = self.current.get(&attempt.into()) {
-                    self.drive(index, Some((shard, message)), clock);
-                }
-            }
+            // These are refusals, since a success is flat.
             ToCoordinator::Prepared { attempt, .. } | ToCoordinator::Decided { attempt, .. } => {
-                routes.heard(shard, from.node, false, now);
+                routes.heard(shard, from.node, now);
                 routes.note_majority(shard, now);
-                if let ToCoordinator::Decided { result, .. } = &message {
-                    recent_attempts.note_decided(attempt, result, now);
-                }
                 if let Some(index) = self.note_reply(attempt.into(), shard, pressure, true, now) {
                     self.drive(index, Some((shard, message)), clock);
+                } else if let ToCoordinator::Decided { result: Err(refusal), .. } = &message {
+                    self.context.recent_attempts.note_late_decision(attempt, Err(refusal), now);
                 }
             }
             ToCoordinator::OutcomeFinalized { request_id, .. }
             | ToCoordinator::Control { request_id, .. }
             | ToCoordinator::KeysScanned { request_id, .. }
             | ToCoordinator::Read { request_id, .. } => {
-                routes.heard(shard, from.node, false, now);
+                routes.heard(shard, from.node, now);
                 if let Some(index) = self.note_reply(request_id, shard, pressure, true, now) {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
+            ToCoordinator::ReadBatch { .. }
+            | ToCoordinator::LeaderAck { .. }
+            | ToCoordinator::ReceiptLogged { .. } => unreachable!("these are always flat"),
         }
-        self.wake_calls_awaiting(shard, clock);
-        self.start_admitted(clock);
+        self.note_news_from(shard, clock);
     }
 
-    /// Starts to bring the call that this message is for into the processor's cache.
+    fn receive_pong(&mut self, shard: GroupId, node: NodeId, clock: &Clock) {
+        let now = clock.now();
+        if self.context.routes.leader(shard) != Some(node) {
+            self.next_sweep = now;
+            self.note_new_leader(shard, node, now);
+        }
+        self.context.routes.heard_after_ping(shard, node, true, now);
+        self.context.routes.note_majority(shard, now);
+    }
+
+    /// Starts to bring the transaction that this reply is for into the processor's cache.
     #[inline]
-    pub fn prefetch(&self, message: &ToCoordinator) {
-        if let ToCoordinator::Prepared { attempt, .. }
-        | ToCoordinator::Decided { attempt, .. }
-        | ToCoordinator::ReceiptLogged { attempt } = *message
-            && let Some(&index) = self.current.get(&attempt.into())
+    pub fn prefetch_ref(&self, reply: &ToCoordinatorRef) {
+        if let ToCoordinatorRef::Prepared(Prepared { attempt, .. })
+        | ToCoordinatorRef::Decided(Decided { attempt, .. }) = *reply
+            && let Some(index) = self.call_for(attempt.into())
         {
             tallyport_model::prefetch(&self.calls[index]);
         }
     }
 
+    #[inline(never)]
     fn wake_calls_awaiting(&mut self, shard: GroupId, clock: &mut Clock) {
         let waiting = &mut self.awaiting_leader[usize::from(shard.0)];
-        if waiting.is_empty() || self.context.routes.silence(shard, clock.now()) > Duration::ZERO {
+        if self.context.routes.silence(shard, clock.now()) > Duration::ZERO {
             return;
         }
         for (index, serial) in std::mem::take(waiting) {
             let call = self.calls.get_mut(index).filter(|call| call.serial == serial);
             if call.is_some_and(|call| call.awaits_leader.take_if(|it| *it == shard).is_some()) {
-                self.drive(index, None, clock);
+                self.proceed(index, None, clock);
             }
         }
     }

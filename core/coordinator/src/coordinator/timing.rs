@@ -13,26 +13,36 @@ impl Coordinator {
         self.slow_threshold = threshold;
     }
 
-    pub(super) fn report_if_contended(&mut self, index: usize, now: Instant) {
-        if let Call { ticket, task: Task::Write(write), timer, .. } = &self.calls[index]
-            && write.is_batch()
-            && (write.retries > 0 || !timer.times_until(now).get(RequestStage::Lock).is_zero())
-        {
-            self.context.effects.push(Effect::Contended(*ticket));
+    /// Says, before a call's answer, whether it was a batch that met others, and whether it was slow.
+    #[inline]
+    pub(super) fn report_on(&mut self, index: usize, now: Instant) {
+        let Call { submitted, task, .. } = &self.calls[index];
+        let is_slow = self.slow_threshold.is_some_and(|threshold| now >= *submitted + threshold);
+        let is_batch = matches!(task, Task::Write(write) if write.is_batch());
+        if is_slow || is_batch {
+            self.report_stages(index, is_slow, now);
         }
     }
 
-    pub(super) fn report_if_slow(&mut self, index: usize, now: Instant) {
-        let Call { ticket, submitted, timer, .. } = &self.calls[index];
-        if self.slow_threshold.is_some_and(|threshold| now - *submitted >= threshold) {
-            let stages = timer.times_until(now);
-            self.context.effects.push(Effect::Slow { ticket: *ticket, stages });
+    #[inline(never)]
+    fn report_stages(&mut self, index: usize, is_slow: bool, now: Instant) {
+        let Call { ticket, ref task, ref timer, .. } = self.calls[index];
+        let stages = timer.times_until(now);
+        if let Task::Write(write) = task
+            && write.is_batch()
+            && (write.retries() > 0 || !stages.get(RequestStage::Lock).is_zero())
+        {
+            self.context.effects.push(Effect::Contended(ticket));
+        }
+        if is_slow {
+            self.context.effects.push(Effect::Slow { ticket, stages });
         }
     }
 }
 
 impl Call {
     /// The call has done all that it can, and this is what it now waits for.
+    #[inline]
     pub(super) fn note_stage(&mut self, now: Instant) {
         let stage = match &self.task {
             _ if self.admission.is_queued() => RequestStage::Admission,
@@ -44,7 +54,7 @@ impl Call {
         };
         self.timer.enter(stage, now);
         if let Task::Write(write) = &self.task {
-            self.timer.set_retries(write.retries);
+            self.timer.set_retries(write.retries());
         }
     }
 }

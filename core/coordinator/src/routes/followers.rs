@@ -18,7 +18,8 @@ const AVOIDANCE: Duration = Duration::from_secs(5);
 pub(super) struct Followers {
     /// The leader for which `order` was worked out.
     leader: Option<NodeId>,
-    order: [Option<NodeId>; 2],
+    /// Each with whether it is on this node.
+    order: [Option<(NodeId, bool)>; 2],
     /// Until when the second is asked in place of the first.
     avoid_first_until: Instant,
 }
@@ -31,13 +32,14 @@ impl Followers {
 
 impl Routes {
     /// There is none if the leader is on this node, since its own round is then as quick, and is
-    /// shared by all of the node's coordinators.
+    /// shared by all of the node's coordinators. It also says whether the follower is on this node.
+    #[inline]
     pub fn follower_to_ask(
         &mut self,
         shard: GroupId,
         tuning: &Tuning,
         now: Instant,
-    ) -> Option<NodeId> {
+    ) -> Option<(NodeId, bool)> {
         let leader = self.leader(shard)?;
         if self.routes[usize::from(shard.0)].followers.leader != Some(leader) {
             let order = self.order_followers(shard, leader, tuning);
@@ -52,16 +54,17 @@ impl Routes {
     /// The follower's ack was late or of no use, so the next read asks the other one.
     pub fn avoid_follower(&mut self, shard: GroupId, follower: NodeId, now: Instant) {
         let followers = &mut self.routes[usize::from(shard.0)].followers;
-        let is_first = followers.order[0] == Some(follower);
+        let is_first = followers.order[0].is_some_and(|(node, _)| node == follower);
         followers.avoid_first_until = if is_first { now + AVOIDANCE } else { now };
     }
 
+    #[cold]
     fn order_followers(
         &self,
         shard: GroupId,
         leader: NodeId,
         tuning: &Tuning,
-    ) -> [Option<NodeId>; 2] {
+    ) -> [Option<(NodeId, bool)>; 2] {
         let Some(directory) = &self.directory else { return [None; 2] };
         let is_local = |node| directory.is_local(node);
         if is_local(leader) {
@@ -75,6 +78,6 @@ impl Routes {
         }
         nodes.retain(|&node| node != leader && (may_be_remote || is_local(node)));
         nodes.sort_by_key(|&node| (!is_local(node), node < leader, node));
-        [0, 1].map(|place| nodes.get(place).copied())
+        [0, 1].map(|place| nodes.get(place).map(|&node| (node, is_local(node))))
     }
 }

@@ -20,16 +20,17 @@ use tallyport_model::{
     history::{HistoryRequest, QueryResult, ShardQuery},
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
-    step::{Output, Reason, Step},
+    step::{Outputs, Steps},
 };
 
 use super::{
     download::{Arrival, Download, Fetch},
     history::{self, HistoryTask, Next, Queries},
+    read,
 };
 use crate::{
-    admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
-    routes::Sent, shard_batches::ShardBatches,
+    admission::Resource, context::TaskContext, deadline::Deadline, parts::Parts,
+    progress::Progress, routes::Sent,
 };
 
 /// A request about history holds more memory than this in records only while it has its permit.
@@ -62,7 +63,7 @@ enum Purpose {
     Fix(Pin),
     /// Large replies are first only measured, and then asked for once there is room for their
     /// `large_bytes`.
-    Read { pin: Pin, shard_batches: ShardBatches, large_bytes: Option<usize> },
+    Read { pin: Pin, parts: Parts, large_bytes: Option<usize> },
     /// An operator's request, whose responses are passed back unread.
     Relay(ControlRequest),
     /// The round that collects the shards' clocks, before a request that names a timestamp above this
@@ -77,14 +78,10 @@ impl Broadcast {
         Broadcast::new(Purpose::Open, slots.shards(), slots)
     }
 
-    pub fn read(pin: Pin, steps: Vec<Step>, slots: &SlotMap) -> Broadcast {
-        let shard_batches = ShardBatches::divide(steps, &slots.as_of(pin.shards));
-        let asked: Vec<_> = shard_batches.batches.iter().map(|batch| batch.shard).collect();
-        Broadcast::new(
-            Purpose::Read { pin, shard_batches, large_bytes: None },
-            asked.into_iter(),
-            slots,
-        )
+    pub fn read(pin: Pin, steps: Steps, slots: &SlotMap) -> Broadcast {
+        let parts = Parts::divide(steps, &slots.as_of(pin.shards));
+        let asked: Vec<_> = parts.iter().map(|part| part.shard).collect();
+        Broadcast::new(Purpose::Read { pin, parts, large_bytes: None }, asked.into_iter(), slots)
     }
 
     pub fn relay(control: ControlRequest, only: Option<GroupId>, slots: &SlotMap) -> Broadcast {
@@ -134,10 +131,10 @@ impl Broadcast {
         let slots = context.routes.slots.clone();
         let known = std::mem::replace(&mut self.shards, slots.shard_count());
         // Another coordinator may have made the pin, after a split that this one had yet to hear of.
-        if let Purpose::Read { pin, shard_batches, .. } = &mut self.purpose
-            && shard_batches.follow_splits(&slots.as_of(pin.shards))
+        if let Purpose::Read { pin, parts, .. } = &mut self.purpose
+            && parts.follow_splits(&slots.as_of(pin.shards))
         {
-            self.awaited = shard_batches.batches.iter().map(|batch| (batch.shard, None)).collect();
+            self.awaited = parts.iter().map(|part| (part.shard, None)).collect();
             (self.request_id, self.responses) = Default::default();
         }
         match &self.purpose {
@@ -166,9 +163,9 @@ impl Broadcast {
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
     /// held back for the sake of clients.
-    pub fn shard_batches(&self) -> Option<&ShardBatches> {
+    pub fn parts(&self) -> Option<&Parts> {
         match &self.purpose {
-            Purpose::Read { shard_batches, .. } => Some(shard_batches),
+            Purpose::Read { parts, .. } => Some(parts),
             _ => None,
         }
     }
@@ -217,6 +214,7 @@ impl Broadcast {
     }
 
     /// `has_permit` means that it has the permit that it last asked for.
+    #[inline(never)]
     pub fn poll(
         &mut self,
         deadline: Deadline,
@@ -465,12 +463,12 @@ impl Broadcast {
                 (self.request_id, self.record_bytes) = (None, task.memory());
                 return self.poll(deadline, has_permit, context, clock);
             }
-            Purpose::Read { pin, shard_batches, large_bytes } => {
+            Purpose::Read { pin, parts, large_bytes } => {
                 let mut measured = 0;
                 for (shard, response) in responses {
-                    match (shard_batches.find(shard), response) {
+                    match (parts.find(shard), response) {
                         (Some(index), ControlResponse::Outputs(outputs)) => {
-                            shard_batches.batches[index].outputs = Some(outputs)
+                            parts.set_outputs(index, Outputs::from(outputs).view());
                         }
                         (_, ControlResponse::Large { bytes }) if large_bytes.is_none() => {
                             measured += bytes as usize;
@@ -480,17 +478,13 @@ impl Broadcast {
                     }
                 }
                 if measured > context.tuning.max_reply_bytes {
-                    let outputs = vec![Output::Failed(Reason::TooLarge); shard_batches.answered()];
-                    return Progress::Done(Answer::Snapshot {
-                        at: pin.at,
-                        outputs: outputs.into(),
-                    });
+                    return Progress::Done(read::too_large(pin.at, parts));
                 }
                 if !self.awaited.is_empty() {
                     (*large_bytes, self.request_id) = (Some(measured), None);
                     return self.poll(deadline, false, context, clock);
                 }
-                let outputs = shard_batches.merge().collect::<Option<_>>();
+                let outputs = parts.take_outputs();
                 let snapshot = outputs.map(|outputs| Answer::Snapshot { at: pin.at, outputs });
                 return Progress::Done(snapshot.unwrap_or(Answer::Unavailable));
             }
@@ -554,14 +548,14 @@ impl Purpose {
         match self {
             Purpose::Open => ControlRequest::OpenPin(PinId(request_id)),
             Purpose::Fix(pin) => ControlRequest::FixPin(*pin),
-            Purpose::Read { pin, shard_batches, large_bytes } => {
-                let index = shard_batches.find(shard).expect("only its batches' shards are asked");
+            Purpose::Read { pin, parts, large_bytes } => {
+                let index = parts.find(shard).expect("only its parts' shards are asked");
                 let control = if large_bytes.is_some() {
                     ControlRequest::Read
                 } else {
                     ControlRequest::ReadIfSmall
                 };
-                control(*pin, shard_batches.batches[index].steps.clone())
+                control(*pin, parts.steps(&parts[index]).to_vec())
             }
             Purpose::Relay(control) => control.clone(),
             Purpose::Vouch(..) => ControlRequest::History(ShardQuery::Status),

@@ -5,7 +5,7 @@
 //! an abort and a fence is the ID's outcome for ever.
 
 use tallyport_model::{
-    Clock, GroupId, Instant, coverage,
+    Blob, Clock, GroupId, Instant, coverage,
     protocol::{Refusal, RequestId, ToCoordinator, ToShard},
     request::{Answer, Outcome, Receipt},
     step::{Reason, StepError},
@@ -42,11 +42,17 @@ impl FinalizeOutcome {
         }
     }
 
+    /// The ID, and the fingerprint of the transaction for which it is asked about.
+    pub fn transaction(&self) -> Option<(&Blob, u64)> {
+        Some((&self.request.id, self.request.fingerprint?))
+    }
+
     /// The shard that holds the ID's receipt.
     pub fn shard(&self) -> GroupId {
         self.request.shard
     }
 
+    #[inline(never)]
     pub fn poll(
         &mut self,
         deadline: Deadline,

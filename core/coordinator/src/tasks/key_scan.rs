@@ -86,6 +86,7 @@ impl KeyScanTask {
         self.awaited.iter().find(|(asked, _)| *asked == shard)?.1
     }
 
+    #[inline(never)]
     pub fn poll(
         &mut self,
         deadline: Deadline,

@@ -8,80 +8,86 @@
 //! Keys that expire together are deleted one by one. If a pass finds one gone and another not, the
 //! same snapshot is read again, without any key whose time is as early as that of the one that went.
 //!
-//! A first pass is good only if its leaders had no successors when it began. The coordinator
-//! [asks a follower](follower_checks) of each shard while it asks the leader, so that costs no time.
-
-pub mod follower_checks;
+//! A first pass is good only if its leaders had no successors when it began. It leaves with a
+//! [wave](crate::waves), which shows that. Whatever a read sends by itself asks the leader for a round.
 
 use tallyport_model::{
-    Clock, GroupId, SlotMap, Timestamp, coverage,
-    protocol::{
-        Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator, ToShard,
-    },
+    Clock, GroupId, Instant, SlotMap, Timestamp, coverage,
+    protocol::{Confirmation, ReadPass, Refusal, RequestId, ToCoordinator},
+    records,
     request::Answer,
-    step::{Lifetimes, Op, Output, Reason, Step, UnixMillis},
+    step::{Lifetimes, Output, Outputs, OutputsRef, Reason, Steps, Traits},
 };
 
-use self::follower_checks::{Asked, FollowerChecks};
 use crate::{
-    admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
-    routes::Sent, shard_batches::ShardBatches,
+    admission::Resource, context::TaskContext, deadline::Deadline, parts::Parts, progress::Progress,
 };
 
 /// One read, over all of its passes.
 pub struct Read {
-    pub shard_batches: ShardBatches,
+    pub parts: Parts,
     /// The ID of the pass in flight.
     pub request_id: Option<RequestId>,
     /// The snapshot's timestamp.
     at: Timestamp,
     pass: ReadPass,
-    follower_checks: FollowerChecks,
     /// The newest commit that any shard has reported on these keys.
     newest: Timestamp,
     /// Whether a shard no longer had the versions at `at`.
     too_old: bool,
     lifetimes: Lifetimes,
-    /// The shards that have said that their replies need room, and how much.
+    large: Option<Box<Large>>,
+    max_large_bytes: usize,
+}
+
+/// What is known of the replies that need room.
+#[derive(Default)]
+struct Large {
+    /// The shards that have said that theirs do, and how much.
     sizes: Vec<(GroupId, usize)>,
     /// Their sum, once every shard has answered. It may not exceed `max_large_bytes`.
-    large_bytes: Option<usize>,
-    pub max_large_bytes: usize,
+    bytes: Option<usize>,
 }
 
 impl Read {
-    pub fn new(steps: Vec<Step>, slots: &SlotMap, max_large_bytes: usize) -> Read {
-        let (shard_batches, zero) = (ShardBatches::divide(steps, slots), Timestamp(0));
+    #[inline]
+    pub fn new(steps: Steps, slots: &SlotMap, max_large_bytes: usize) -> Read {
         Read {
-            shard_batches,
+            parts: Parts::divide(steps, slots),
             request_id: None,
-            at: zero,
+            at: Timestamp(0),
             pass: ReadPass::First,
-            follower_checks: FollowerChecks::default(),
-            newest: zero,
+            newest: Timestamp(0),
             too_old: false,
             lifetimes: Lifetimes::default(),
-            sizes: Vec::new(),
-            large_bytes: None,
+            large: None,
             max_large_bytes,
         }
     }
 
-    /// Takes over a first pass that began in a batch, and what its shards have said of expiry.
-    pub fn resume_first_pass(&mut self, request_id: RequestId, expired: Option<UnixMillis>) {
+    #[inline]
+    pub fn is_first_pass(&self) -> bool {
+        matches!(self.pass, ReadPass::First)
+    }
+
+    /// Whether its next pass is one that leaves with a wave.
+    #[inline]
+    pub fn needs_wave(&self) -> bool {
+        self.request_id.is_none() && self.is_first_pass() && self.large_bytes().is_none()
+    }
+
+    /// That pass is leaving, under this ID.
+    #[inline]
+    pub fn begin_in_wave(&mut self, request_id: RequestId) {
         (self.request_id, self.at) = (Some(request_id), request_id.issued_at);
-        self.lifetimes.expired = expired;
     }
 
-    /// That pass has asked this shard, and perhaps a follower, and has no outputs from it yet.
-    pub fn resume_waiting(&mut self, shard: GroupId, sent: Option<Sent>, follower: Option<Asked>) {
-        let index = self.shard_batches.find(shard).expect("a read is promoted before slots move");
-        self.shard_batches.batches[index].sent = sent;
-        if let Some(asked) = follower {
-            self.follower_checks.add(index, shard, asked);
-        }
+    #[inline]
+    fn large_bytes(&self) -> Option<usize> {
+        self.large.as_ref()?.bytes
     }
 
+    #[inline]
     pub fn poll(
         &mut self,
         deadline: Deadline,
@@ -90,152 +96,173 @@ impl Read {
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
-
-        if self.shard_batches.follow_splits(&context.routes.slots) {
+        if self.request_id.is_some()
+            && self.parts.missing() == 0
+            && let Some(answer) = self.conclude_out_of_line(context)
+        {
+            return Progress::Done(answer);
+        }
+        if self.parts.follow_splits(&context.routes.slots) {
             coverage::reached("split: a read is divided anew");
-            self.sizes.clear();
+            self.large.iter_mut().for_each(|large| large.sizes.clear());
             self.begin(ReadPass::First);
         }
-        if self.shard_batches.is_outdated {
+        if self.parts.is_outdated {
             return Progress::Done(Answer::Outdated);
         }
-
-        // Use the replies that followers have confirmed, and ask again where they have not.
-        while let Some((index, reading)) = self.follower_checks.take_confirmed() {
-            if let Some(progress) = self.accept(index, reading, context, clock) {
-                return progress;
-            }
-        }
-        while let Some(index) = self.follower_checks.take_failed(&mut context.routes, now) {
-            self.shard_batches.batches[index].sent = None;
-        }
-
-        // Large replies are only measured at first. Once all their sizes are known, the read starts
-        // again, and it does so whenever it has lost its permit.
-        if self.large_bytes.is_none() && self.is_sized() {
-            self.large_bytes = Some(self.sizes.iter().map(|(_, bytes)| bytes).sum());
-            if self.large_bytes > Some(self.max_large_bytes) {
-                let outputs = vec![Output::Failed(Reason::TooLarge); self.shard_batches.answered()];
-                return Progress::Done(Answer::Snapshot { at: self.at, outputs: outputs.into() });
-            }
-        }
-        if self.large_bytes.is_some() && !has_permit {
-            self.begin(ReadPass::First);
+        if self.large.is_some()
+            && let Some(answer) = self.weigh_replies(has_permit)
+        {
+            return Progress::Done(answer);
         }
 
         // The read needs a leader for each shard, time, and a permit if its replies are large.
-        let mut missing = self.shard_batches.batches.iter().filter(|batch| batch.outputs.is_none());
-        if let Some(batch) = missing.find(|batch| !context.reach_or_presume(batch.shard, now)) {
-            return Progress::AwaitingLeader(batch.shard);
+        let mut missing = self.parts.iter().filter(|part| !part.has_outputs());
+        if let Some(part) = missing.find(|part| !context.reach_or_presume(part.shard, now)) {
+            return Progress::AwaitingLeader(part.shard);
         }
-        let mut missing = self.shard_batches.batches.iter().filter(|batch| batch.outputs.is_none());
-        if deadline.has_passed(now)
-            && deadline.ends_task(missing.all(|it| !context.is_due(it.shard, it.sent, now)), now)
-        {
+        if deadline.has_passed(now) && deadline.ends_task(self.awaits_replies(context, now), now) {
             return Progress::Done(Answer::Overloaded);
         }
-        if let Some(bytes) = self.large_bytes.filter(|_| !has_permit) {
+        if let Some(bytes) = self.large_bytes().filter(|_| !has_permit) {
             return Progress::NeedsPermit(Resource::LargeReads, bytes);
         }
+        if self.needs_wave() && !self.parts.is_empty() {
+            return Progress::JoiningWave;
+        }
+        self.send_alone(deadline, context, clock)
+    }
 
-        // Send this pass to each shard that has not had it, or has probably lost it.
+    #[cold]
+    fn awaits_replies(&self, context: &TaskContext, now: Instant) -> bool {
+        self.parts.iter().all(|it| it.has_outputs() || !context.is_due(it.shard, it.sent, now))
+    }
+
+    /// Large replies are only measured at first. Once all their sizes are known, the read starts
+    /// again, and it does so whenever it has lost its permit.
+    #[cold]
+    fn weigh_replies(&mut self, has_permit: bool) -> Option<Answer> {
+        let Large { sizes, bytes } = self.large.as_deref_mut()?;
+        let mut missing = self.parts.iter().filter(|part| !part.has_outputs());
+        let is_sized = !sizes.is_empty()
+            && missing.all(|part| sizes.iter().any(|(shard, _)| *shard == part.shard));
+        if bytes.is_none() && is_sized {
+            *bytes = Some(sizes.iter().map(|(_, bytes)| bytes).sum());
+            if *bytes > Some(self.max_large_bytes) {
+                return Some(too_large(self.at, &self.parts));
+            }
+        }
+        if bytes.is_some() && !has_permit {
+            self.begin(ReadPass::First);
+        }
+        None
+    }
+
+    /// Sends this pass to each shard that has not had it, or has probably lost it.
+    #[inline(never)]
+    fn send_alone(
+        &mut self,
+        deadline: Deadline,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) -> Progress {
+        let (now, is_first_pass) = (clock.now(), self.is_first_pass());
         let request_id = *self.request_id.get_or_insert_with(|| {
             let request_id = context.new_request_id(clock);
-            if self.pass == ReadPass::First {
+            if is_first_pass {
                 self.at = request_id.issued_at;
             }
             request_id
         });
-        let is_first_pass = self.pass == ReadPass::First;
-        let is_alone = is_first_pass && self.shard_batches.batches.len() == 1;
-        let pass = if is_alone { ReadPass::Alone } else { self.pass };
-        for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
-            if batch.outputs.is_some() || !context.is_due(batch.shard, batch.sent, now) {
+        if self.parts.is_empty() {
+            return Progress::Done(Answer::Snapshot { at: self.at, outputs: Outputs::new() });
+        }
+        for index in 0..self.parts.len() {
+            let part = &self.parts[index];
+            if part.has_outputs() || !context.is_due(part.shard, part.sent, now) {
                 continue;
             }
-            let confirmation = match is_first_pass {
-                true => self.follower_checks.begin(index, batch.shard, request_id, context, now),
-                false => Confirmation::ReadIndex,
-            };
-            let (large, steps) = (self.large_bytes.is_some(), batch.steps.clone());
-            let (at, time_left) = (self.at, deadline.time_left(now));
-            let message = ToShard::Read {
+            let is_alone = is_first_pass && self.parts.len() == 1;
+            let message = records::Read {
                 request_id,
-                at,
-                pass,
-                large,
-                confirmation,
-                steps: steps.into(),
-                time_left,
+                at: self.at,
+                pass: if is_alone { ReadPass::Alone } else { self.pass },
+                large: self.large_bytes().is_some(),
+                confirmation: Confirmation::ReadIndex,
+                time_left: deadline.time_left(now),
+                steps: self.parts.steps(part),
             };
-            batch.sent = context.send(batch.shard, message, now);
+            let sent = context.ask(part.shard, &message, now);
+            let part = &mut self.parts[index];
+            (part.sent, part.is_sent_alone) = (sent, true);
         }
-        self.finish().unwrap_or(Progress::Waiting)
+        Progress::Waiting
     }
 
-    pub fn receive(
-        &mut self,
-        shard: GroupId,
-        reply: ToCoordinator,
-        context: &mut TaskContext,
-        clock: &mut Clock,
-    ) -> Option<Progress> {
-        let ToCoordinator::Read { result, .. } = reply else { return None };
-        let index = self
-            .shard_batches
-            .find(shard)
-            .filter(|&index| self.shard_batches.batches[index].outputs.is_none())?;
-        let reading = match result {
-            Ok(reading) => reading,
-            Err(Refusal::Large { bytes }) if self.large_bytes.is_none() => {
+    /// The part for this shard, unless that has answered this pass.
+    #[inline]
+    pub fn awaited_part(&self, shard: GroupId) -> Option<usize> {
+        self.parts.iter().position(|part| part.shard == shard && !part.has_outputs())
+    }
+
+    /// Takes a shard's refusal.
+    pub fn receive(&mut self, shard: GroupId, reply: ToCoordinator) -> Option<Progress> {
+        let ToCoordinator::Read { result: Err(refusal), .. } = reply else { return None };
+        self.awaited_part(shard)?;
+        match refusal {
+            Refusal::Large { bytes } if self.large_bytes().is_none() => {
                 coverage::reached("a read needs room for its reply");
-                self.sizes.retain(|(other, _)| *other != shard);
-                self.sizes.push((shard, bytes as usize));
-                return None;
+                let sizes = &mut self.large.get_or_insert_default().sizes;
+                sizes.retain(|(other, _)| *other != shard);
+                sizes.push((shard, bytes as usize));
+                None
             }
-            Err(Refusal::Blocked) => return Some(Progress::Done(Answer::Unavailable)),
-            Err(_) => return Some(Progress::Done(Answer::Overloaded)),
-        };
-        let reading =
-            self.follower_checks.hold_if_unconfirmed(index, reading, context, clock.now())?;
-        self.accept(index, reading, context, clock)
-    }
-
-    /// Takes a follower's answer, and returns whether the read should be polled.
-    pub fn receive_ack(&mut self, shard: GroupId, ack: Option<LeaderAck>) -> bool {
-        self.follower_checks.receive_ack(shard, ack)
-    }
-
-    /// Takes one shard's part of this pass, from a leader that is confirmed.
-    fn accept(
-        &mut self,
-        index: usize,
-        reading: ReadResult,
-        context: &mut TaskContext,
-        clock: &mut Clock,
-    ) -> Option<Progress> {
-        if self.pass == ReadPass::First {
-            context.routes.note_majority(self.shard_batches.batches[index].shard, clock.now());
+            Refusal::Blocked => Some(Progress::Done(Answer::Unavailable)),
+            _ => Some(Progress::Done(Answer::Overloaded)),
         }
-        self.at = reading.at;
-        self.newest = self.newest.max(reading.newest);
-        self.lifetimes.merge(reading.lifetimes);
-        self.too_old |= reading.outputs.is_none();
-        self.shard_batches.batches[index].outputs =
-            Some(reading.outputs.unwrap_or_default().to_vec());
-        clock.observe(self.at.max(self.newest));
+    }
 
-        if self.is_complete()
-            && let Some(pass) = self.further_pass()
-        {
+    /// Takes one shard's part of this pass, from a leader that is confirmed. It has no outputs if the
+    /// versions at `at` are gone.
+    #[inline]
+    pub fn accept(
+        &mut self,
+        part: usize,
+        (at, newest): (Timestamp, Timestamp),
+        lifetimes: Lifetimes,
+        outputs: Option<OutputsRef>,
+    ) {
+        (self.at, self.newest) = (at, self.newest.max(newest));
+        self.lifetimes.merge(lifetimes);
+        self.too_old |= outputs.is_none();
+        self.parts.set_outputs(part, outputs.unwrap_or_default());
+    }
+
+    /// Every shard has answered this pass. Returns the answer, unless a further pass must follow.
+    #[inline]
+    pub fn conclude(&mut self, context: &mut TaskContext) -> Option<Answer> {
+        let may_need_more =
+            self.newest > self.at || self.too_old || self.lifetimes.soonest.is_some();
+        if may_need_more && let Some(pass) = self.further_pass() {
             context.counters.rereads += 1;
             self.at = self.at.max(self.newest);
             self.begin(pass);
+            return None;
         }
-        self.finish()
+        let outputs = self.parts.take_outputs();
+        Some(
+            outputs
+                .map_or(Answer::Unavailable, |outputs| Answer::Snapshot { at: self.at, outputs }),
+        )
+    }
+
+    #[inline(never)]
+    fn conclude_out_of_line(&mut self, context: &mut TaskContext) -> Option<Answer> {
+        self.conclude(context)
     }
 
     /// The pass that must follow this one, which every shard has answered.
+    #[cold]
     fn further_pass(&self) -> Option<ReadPass> {
         let (is_torn, expired) = match self.pass {
             ReadPass::Expiring(time) => {
@@ -262,35 +289,22 @@ impl Read {
     }
 
     fn is_of_one_key(&self) -> bool {
-        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
-        self.shard_batches.keys().nth(1).is_none()
-            && !steps.any(|it| matches!(it.op, Op::Keyspace(_)))
+        let steps = self.parts.all_steps();
+        steps.first().is_none_or(|first| steps.iter().all(|step| step.has_key_of(first)))
+            && !steps.has(Traits::KEYSPACE)
     }
 
     /// Forgets what the shards have said in this pass.
+    #[cold]
     fn begin(&mut self, pass: ReadPass) {
         (self.request_id, self.pass, self.too_old) = (None, pass, false);
         self.lifetimes = Lifetimes::default();
-        self.shard_batches.reset();
-        self.follower_checks = FollowerChecks::default();
+        self.parts.reset();
     }
+}
 
-    /// Whether some replies are still to be fetched, and the size of each is known.
-    fn is_sized(&self) -> bool {
-        let mut missing = self.shard_batches.batches.iter().filter(|batch| batch.outputs.is_none());
-        !self.sizes.is_empty()
-            && missing.all(|batch| self.sizes.iter().any(|(shard, _)| *shard == batch.shard))
-    }
-
-    fn is_complete(&self) -> bool {
-        self.shard_batches.batches.iter().all(|batch| batch.outputs.is_some())
-    }
-
-    fn finish(&mut self) -> Option<Progress> {
-        self.is_complete().then(|| {
-            let outputs = self.shard_batches.merge().collect::<Option<_>>();
-            let snapshot = outputs.map(|outputs| Answer::Snapshot { at: self.at, outputs });
-            Progress::Done(snapshot.unwrap_or(Answer::Unavailable))
-        })
-    }
+/// The answer to a read whose replies would be too large.
+pub fn too_large(at: Timestamp, parts: &Parts) -> Answer {
+    let outputs = std::iter::repeat_n(Output::Failed(Reason::TooLarge), parts.answered());
+    Answer::Snapshot { at, outputs: outputs.collect() }
 }

@@ -73,7 +73,11 @@ impl StageTimes {
 
     /// Adds to a stage's total, which saturates at about 71 minutes.
     pub fn add(&mut self, stage: RequestStage, time: Duration) {
-        let micros = u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
+        self.add_micros(stage, u32::try_from(time.as_micros()).unwrap_or(u32::MAX));
+    }
+
+    #[inline]
+    fn add_micros(&mut self, stage: RequestStage, micros: u32) {
         self.micros[stage as usize] = self.micros[stage as usize].saturating_add(micros);
     }
 }
@@ -88,18 +92,23 @@ pub struct StageTimer {
 
 impl StageTimer {
     /// Begins to time a request, which is now in `stage`.
+    #[inline]
     pub fn start(stage: RequestStage, now: Instant) -> StageTimer {
         StageTimer { times: StageTimes::default(), stage, since: now }
     }
 
     /// Charges the time so far to the current stage, and moves to `stage`.
+    #[inline]
     pub fn enter(&mut self, stage: RequestStage, now: Instant) {
         if stage != self.stage {
-            *self = StageTimer { times: self.times_until(now), stage, since: now };
+            let micros = u32::try_from(now.0.saturating_sub(self.since.0) / 1000);
+            self.times.add_micros(self.stage, micros.unwrap_or(u32::MAX));
+            (self.stage, self.since) = (stage, now);
         }
     }
 
     /// Records how many attempts have followed the first.
+    #[inline]
     pub fn set_retries(&mut self, retries: u16) {
         self.times.retries = retries;
     }

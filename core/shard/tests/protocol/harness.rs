@@ -18,6 +18,7 @@ use tallyport_model::{
     history::QueryResult,
     protocol::{Commit, Confirmation, LeaderAck, RequestId, ToCoordinator, ToShard},
     quorum_recovery::RevivedIntent,
+    records::Recipient,
     request::{Answer, Outcome, Request, Ticket},
 };
 use tallyport_shard::{self as shard, Effect};
@@ -550,18 +551,19 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
             if coordinator.deadline().is_some_and(|due| due <= self.now) {
                 coordinator.tick(clock);
             }
-            coordinator.send_reads(clock);
+            coordinator.send_reads(clock, |_| None);
+            letters.extend(coordinator.outgoing().take_messages().into_iter().map(
+                |(to, message)| {
+                    let Recipient::At(to) = to else { unreachable!("only a shard names a slot") };
+                    Letter { from, to: to.endpoint, message }
+                },
+            ));
             for effect in coordinator.effects() {
                 match effect {
-                    coordinator::Effect::Send { to, message } => letters.push(Letter {
-                        from,
-                        to: to.endpoint,
-                        message: Message::Shard(message),
-                    }),
                     coordinator::Effect::Joined(_) => {}
                     coordinator::Effect::Contended(ticket) => self.contended.push(ticket),
                     coordinator::Effect::Event(_) | coordinator::Effect::Slow { .. } => {}
-                    coordinator::Effect::Answer { ticket, answer } => {
+                    coordinator::Effect::Answer { ticket, answer, .. } => {
                         if let Answer::Snapshot { at, .. } = answer {
                             self.last_snapshot = at;
                         }

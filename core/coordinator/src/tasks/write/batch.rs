@@ -10,9 +10,9 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, Instant, SlotMap, coverage,
-    protocol::{Attempt, ToShard},
+    protocol::ToShard,
     request::{Answer, Ties},
-    step::{Output, Step},
+    step::{Outputs, StepsRef},
 };
 
 use super::Write;
@@ -26,18 +26,19 @@ pub struct Batch {
     /// The participants of this attempt that may drop something, and have not said that they did not.
     awaited: Vec<GroupId>,
     /// The outputs, once the anchor has committed.
-    outputs: Option<Vec<Output>>,
+    outputs: Option<Outputs>,
 }
 
 impl Batch {
     /// What to tell a participant in its Prepare: its tied keys, if it has any loose one.
-    pub fn prepare(&mut self, shard: GroupId, steps: &[Step]) -> Option<BTreeSet<Blob>> {
-        let keys = || steps.iter().map(|step| &step.key);
+    #[inline(never)]
+    pub fn prepare(&mut self, shard: GroupId, steps: StepsRef) -> Option<BTreeSet<Blob>> {
+        let keys = || steps.iter().map(|step| step.key());
         if keys().all(|key| self.tied.contains(key)) {
             return None;
         }
         self.awaited.push(shard);
-        Some(keys().filter(|&key| self.tied.contains(key)).cloned().collect())
+        Some(keys().filter_map(|key| self.tied.get(key)).cloned().collect())
     }
 
     /// Whether the two rounds that are left would leave it in doubt, if each took a little longer than
@@ -48,6 +49,7 @@ impl Batch {
     }
 
     /// A new attempt begins, whose steps are divided by these slots.
+    #[inline(never)]
     pub fn begin_attempt(&mut self, slots: &SlotMap) {
         // mutant: ties_of_an_earlier_division
         self.tied = self.ties.tied_keys(|key| slots.owner_of_key(key));
@@ -59,7 +61,7 @@ impl Batch {
         self.awaited.retain(|&other| other != shard);
     }
 
-    pub fn note_committed(&mut self, outputs: Vec<Output>) {
+    pub fn note_committed(&mut self, outputs: Outputs) {
         self.outputs = Some(outputs);
     }
 
@@ -70,8 +72,9 @@ impl Batch {
 
 impl Write {
     /// Makes this transaction a batch, in which only these keys must be written together.
-    pub fn into_batch(self, ties: Ties) -> Write {
-        Write { batch: Some(Box::new(Batch { ties, ..Batch::default() })), ..self }
+    pub fn into_batch(mut self: Box<Write>, ties: Ties) -> Box<Write> {
+        self.batch = Some(Box::new(Batch { ties, ..Batch::default() }));
+        self
     }
 
     pub fn is_batch(&self) -> bool {
@@ -79,9 +82,9 @@ impl Write {
     }
 
     /// Participants report unasked, unless a message is lost or a leader changes.
+    #[inline(never)]
     pub(super) fn await_parts(
         &mut self,
-        attempt: Attempt,
         deadline: Deadline,
         context: &mut TaskContext,
         now: Instant,
@@ -96,7 +99,7 @@ impl Write {
             coverage::reached("a batch's part is not applied in time");
             return Progress::Done(Answer::Unknown);
         }
-        let parts = self.shard_batches.batches.iter_mut();
+        let (parts, attempt) = (self.parts.iter_mut(), self.txn_meta.attempt);
         for part in parts.filter(|part| batch.awaited.contains(&part.shard)) {
             if !context.is_due(part.shard, part.sent, now) {
                 continue;

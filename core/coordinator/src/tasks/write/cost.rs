@@ -5,7 +5,7 @@
 
 use tallyport_model::{
     Threshold,
-    step::{Op, Step, WriteOp, weigh},
+    step::{Op, StepRef, StepsRef, Traits, WriteOp},
 };
 
 /// Writes that touch no more rows than this are bounded well enough by their number.
@@ -26,23 +26,33 @@ pub struct Cost {
 
 impl Cost {
     #[inline]
-    pub fn of(steps: &[Step]) -> Cost {
+    pub fn of(steps: StepsRef) -> Cost {
+        match steps.len() <= FEW_ROWS.get() && !steps.has(Traits::RARE) {
+            true => Cost { bytes: steps.weight(), has_many_rows: false, keys: 0 },
+            false => Cost::step_by_step(steps),
+        }
+    }
+
+    #[inline(never)]
+    fn step_by_step(mut steps: StepsRef) -> Cost {
         // A retry begins with reservations, which must not make it larger than its first try.
-        let reservations =
-            steps.iter().take_while(|step| matches!(step.op, Op::Reserve(_))).count();
-        let steps = &steps[reservations..];
-        let (bytes, rows) = (weigh(steps), steps.iter().map(rows_of).sum::<usize>());
+        if steps.has(Traits::RESERVE) {
+            let is_reservation = |step: &StepRef| matches!(step.rare_op(), Some(Op::Reserve(_)));
+            steps = steps.split_at(steps.iter().take_while(is_reservation).count()).1;
+        }
+        let (bytes, rows) = (steps.weight(), steps.iter().map(rows_of).sum::<usize>());
         if rows <= FEW_ROWS.get() {
             return Cost { bytes, has_many_rows: false, keys: 0 };
         }
-        let keys = steps.chunk_by(|a, b| a.key == b.key).count();
+        let neighbours = steps.iter().zip(steps.iter().skip(1));
+        let keys = 1 + neighbours.filter(|(step, next)| !step.has_key_of(*next)).count();
         Cost { bytes: bytes + (rows + keys) * ROW_WEIGHT, has_many_rows: true, keys }
     }
 }
 
-fn rows_of(step: &Step) -> usize {
-    match &step.op {
-        Op::WriteOp { edit, .. } if let WriteOp::Draw { count, .. } = **edit => {
+fn rows_of(step: StepRef) -> usize {
+    match step.writes().then(|| step.rare_op()).flatten() {
+        Some(Op::WriteOp { edit, .. }) if let WriteOp::Draw { count, .. } = *edit => {
             count.clamp(1, MOST_POPPED) as usize
         }
         _ => 1,

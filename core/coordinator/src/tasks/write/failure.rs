@@ -5,17 +5,19 @@
 //! running a copy of the same request.
 
 use tallyport_model::{
-    Instant, coverage,
+    Clock, Instant, coverage,
     protocol::Refusal,
     request::{Answer, Outcome},
-    step::{Op, Output, Reason, Step, StepError, Stop},
+    step::{Op, OutputRef, Outputs, OutputsRef, Reason, Step, StepError, Steps, Stop, Traits},
 };
 
 use super::{Phase, Write};
 use crate::{
     admission::hash_of,
     context::TaskContext,
+    deadline::Deadline,
     progress::{OutcomeRequest, Progress, Purpose},
+    recent_attempts::State,
     tasks::{finalize_outcome, read::Read},
 };
 
@@ -23,9 +25,15 @@ use crate::{
 const MAX_DOUBLINGS: u8 = 10;
 
 /// Why a shard failed an attempt's steps.
-pub(super) enum Failure {
+enum Failure {
     Step(StepError),
     Stopped(Box<Stop>),
+}
+
+/// A failure, and the read that is finding out whether stale input was its cause.
+pub struct UnprovenFailure {
+    failure: Failure,
+    pub read: Read,
 }
 
 impl Failure {
@@ -40,10 +48,17 @@ impl Failure {
 impl Write {
     /// The anchor no longer knows. An earlier copy of the Decide may have committed, so nothing is
     /// released, and only a receipt can make another attempt safe.
-    pub(super) fn handle_forgotten_attempt(&mut self, now: Instant) -> Option<Progress> {
+    pub(super) fn handle_forgotten_attempt(
+        &mut self,
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> Option<Progress> {
         coverage::reached("an anchor has forgotten an attempt");
+        if self.committed_at.is_none() {
+            self.note_end(State::TooOld, OutputsRef::default(), context, now);
+        }
         self.in_doubt = true;
-        self.shard_batches.reset();
+        self.parts.reset();
         self.phase = Phase::Idle { until: now };
         self.idempotency_key.is_none().then_some(Progress::Done(Answer::Unknown))
     }
@@ -61,11 +76,14 @@ impl Write {
             Refusal::Settled(it) if let Outcome::Aborted(error) = &it.outcome => Some(error),
             _ => None,
         };
-        self.lost_on = error.and_then(|error| {
-            let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
-            let step = steps.find(|step| step.position == error.position && step.is_condition())?;
-            Some(hash_of(&step.key))
+        let lost_on = error.and_then(|error| {
+            let mut steps = self.parts.all_steps().iter();
+            let step = steps.find(|it| it.position() == error.position && it.is_condition())?;
+            Some(hash_of(step.key()))
         });
+        if lost_on.is_some() {
+            self.guards.get_or_insert_default().lost_on = lost_on;
+        }
         Some(match refusal {
             Refusal::Settled(receipt) => {
                 Progress::Done(finalize_outcome::answer(*receipt, fingerprint))
@@ -100,9 +118,9 @@ impl Write {
     /// has changed since.
     fn handle_step_error(&mut self, failure: Failure, context: &TaskContext) -> Option<Progress> {
         // An earlier script may write the failed step's key without declaring it. Only its session can tell.
-        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
-        let position = failure.error().position;
-        if steps.any(|it| it.script().is_some() && it.op.writes() && it.position < position) {
+        let (steps, position) = (self.parts.all_steps(), failure.error().position);
+        let mut earlier_writes = steps.iter().filter(|it| it.writes() && it.position() < position);
+        if steps.has(Traits::SCRIPT) && earlier_writes.any(|it| it.to_step().script().is_some()) {
             coverage::reached("a failure after a script is left to its session");
             return Some(self.give_up(Answer::Outdated, context));
         }
@@ -113,7 +131,7 @@ impl Write {
         }
         coverage::reached("a failure is checked for being out of date");
         let read = Read::new(version_checks, &context.routes.slots, usize::MAX);
-        self.unproven_failure = Some((failure, Box::new(read)));
+        self.unproven_failure = Some(Box::new(UnprovenFailure { failure, read }));
         None
     }
 
@@ -121,10 +139,12 @@ impl Write {
     ///
     /// A script's reads are checked by value. They need the writes before them, and a value may have
     /// changed and changed back. So then all of the steps are tried, and must fail again.
-    fn version_checks(&self, error: StepError) -> Vec<Step> {
+    fn version_checks(&self, error: StepError) -> Steps {
         let checks_values = self.checks_values(error);
-        let mut checks = Vec::new();
-        for steps in self.shard_batches.batches.iter().map(|batch| &batch.steps) {
+        let mut checks = Steps::new();
+        let parts = self.parts.iter().map(|part| self.parts.steps(part));
+        let parts = parts.filter(|steps| checks_values || steps.has(Traits::WATCH));
+        for steps in parts.map(|steps| steps.to_vec()) {
             for (number, step) in steps.iter().enumerate() {
                 let is_seen = || steps.get(number + 1).and_then(Step::expected_output).is_some();
                 let answered = match step.op {
@@ -136,7 +156,7 @@ impl Write {
                     _ => step.position == error.position || is_seen(),
                 };
                 if answered || checks_values {
-                    checks.push(Step { answered, ..step.clone() });
+                    checks.push_step(&Step { answered, ..step.clone() });
                 }
             }
         }
@@ -145,14 +165,30 @@ impl Write {
 
     /// A request that is too large is not made smaller by reading it again.
     fn checks_values(&self, error: StepError) -> bool {
-        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
+        let steps = self.parts.all_steps();
         !matches!(error.reason, Reason::TooLarge | Reason::Watch)
-            && steps.any(|step| step.expected_output().is_some())
+            && steps.has(Traits::SCRIPT)
+            && steps.iter().any(|step| step.to_step().expected_output().is_some())
     }
 
     /// The read that [`Write::handle_step_error`] began, while it is under way.
+    #[inline]
     pub fn read_of_versions(&mut self) -> Option<&mut Read> {
-        self.unproven_failure.as_mut().map(|(_, read)| &mut **read)
+        self.unproven_failure.as_mut().map(|unproven| &mut unproven.read)
+    }
+
+    #[cold]
+    pub(super) fn poll_unproven_failure(
+        &mut self,
+        deadline: Deadline,
+        has_permit: bool,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) -> Progress {
+        let read = self.read_of_versions().expect("a step has failed");
+        // mutant: failure_check_permit
+        let progress = read.poll(deadline, has_permit, context, clock);
+        self.resolve_unproven_failure(progress, context)
     }
 
     /// Takes the progress of the read that [`Write::handle_step_error`] began.
@@ -162,24 +198,23 @@ impl Write {
         context: &TaskContext,
     ) -> Progress {
         let Progress::Done(answer) = progress else { return progress };
-        let (failure, _) = self.unproven_failure.take().expect("its read has just ended");
+        let failure = self.unproven_failure.take().expect("its read has just ended").failure;
         let error = failure.error();
-        let stands = |outputs: &[Output]| match self.checks_values(error) {
+        let stands = |outputs: &Outputs| match self.checks_values(error) {
             true => {
-                let has = |reason| outputs.contains(&Output::Failed(reason));
+                let has = |reason| outputs.iter().any(|it| it == OutputRef::Failed(reason));
                 has(error.reason) && !has(Reason::Outdated) && !has(Reason::Watch)
             }
-            false => outputs.iter().all(|it| *it == Output::Nil),
+            false => outputs.iter().all(|it| it == OutputRef::Nil),
         };
         match answer {
-            Answer::Snapshot { outputs, .. } if stands(&outputs.to_vec()) => {
-                self.fail(failure, context)
-            }
+            Answer::Snapshot { outputs, .. } if stands(&outputs) => self.fail(failure, context),
             Answer::Snapshot { outputs, .. } => {
                 let checks = self.version_checks(error);
-                let mut results = checks.iter().filter(|step| step.answered).zip(outputs.to_vec());
-                match results.find(|(_, output)| *output == Output::Failed(Reason::Watch)) {
-                    Some((&Step { position, .. }, _)) => {
+                let mut results = checks.iter().filter(|step| step.answered()).zip(outputs.iter());
+                match results.find(|(_, output)| *output == OutputRef::Failed(Reason::Watch)) {
+                    Some((step, _)) => {
+                        let position = step.position();
                         self.abort(StepError { reason: Reason::Watch, position }, context)
                     }
                     None => self.give_up(Answer::Outdated, context),
@@ -191,13 +226,14 @@ impl Write {
 
     /// Ends a transaction that has queued for too long. If it made no attempt, no shard is asked.
     pub fn shed(&self, error: Answer, context: &TaskContext) -> Progress {
-        match self.first_start_ts {
-            Some(_) => self.give_up(error, context),
-            None => Progress::Done(error),
+        match self.attempts {
+            0 => Progress::Done(error),
+            _ => self.give_up(error, context),
         }
     }
 
     /// Aborts the transaction. If it has an ID, the abort is final only once a receipt records it.
+    #[cold]
     pub(super) fn abort(&self, error: StepError, context: &TaskContext) -> Progress {
         self.fail(Failure::Step(error), context)
     }
@@ -212,10 +248,11 @@ impl Write {
     }
 
     /// Ends a transaction with an error, unless another copy of the request has an outcome.
+    #[cold]
     pub fn give_up(&self, error: Answer, context: &TaskContext) -> Progress {
         // The error says "no effect", which nobody can know while an attempt is under way.
         // mutant: attempt_under_way_is_in_doubt
-        if self.phase.attempt().is_some() {
+        if self.attempt().is_some() {
             return Progress::Done(Answer::Unknown);
         }
         self.finalize(Purpose::CheckReceipt(error.clone()), context)
@@ -232,22 +269,16 @@ impl Write {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{
-        Slot, Timestamp,
-        protocol::{Attempt, TxnMeta},
-    };
+    use tallyport_model::SlotMap;
 
     use super::*;
     use crate::Tuning;
 
     #[test]
     fn a_transaction_whose_decide_is_under_way_cannot_be_shed() {
-        let (context, first_start_ts) = (TaskContext::new(1, Tuning::default()), Timestamp(1));
-        let mut write =
-            Write::new(Vec::new(), None, &tallyport_model::SlotMap::even(2), Instant(0));
-        let txn_meta = TxnMeta { attempt: Attempt::default(), first_start_ts, anchor: Slot(0) };
-        write.first_start_ts = Some(first_start_ts);
-        write.phase = Phase::Deciding(write.decide(txn_meta, first_start_ts));
+        let context = TaskContext::new(1, Tuning::default());
+        let mut write = Write::new(Steps::new(), None, &SlotMap::even(2), Instant(0));
+        (write.attempts, write.phase) = (1, Phase::Deciding);
         let progress = write.shed(Answer::Overloaded, &context);
         assert!(matches!(progress, Progress::Done(Answer::Unknown)));
     }

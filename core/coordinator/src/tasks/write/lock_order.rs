@@ -9,12 +9,15 @@ use smallvec::SmallVec;
 use tallyport_model::{
     GroupId, Instant, Threshold, coverage,
     protocol::{LockRank, ToShard},
-    step::weigh,
-    step::{Op, Step},
+    step::{OpRef, StepRef, StepsRef, Traits},
 };
 
 use super::{Phase, Write};
-use crate::{Tuning, context::TaskContext, shard_batches::ShardBatch};
+use crate::{
+    Tuning,
+    context::TaskContext,
+    parts::{Part, Parts},
+};
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
 const RECEIPT_WEIGHT: usize = 256;
@@ -22,71 +25,89 @@ const RECEIPT_WEIGHT: usize = 256;
 const MANY_SHARDS: Threshold = Threshold::new(64, 2);
 /// This is below the rank of every shard.
 const CLAIM_RANK: LockRank = LockRank(0);
-/// A batch of more steps than this is not searched for claims.
+/// A part of more steps than this is not searched for claims.
 const MAX_CLAIM_STEPS: usize = 16;
 
 impl Write {
-    /// Marks the batches that others are likely to want too, if there are several. Those take their
+    /// Chooses the order of an attempt's locks, and returns the index of its anchor.
+    #[inline]
+    pub(super) fn plan_locks(&mut self, context: &TaskContext, now: Instant) -> usize {
+        let steps = self.parts.all_steps();
+        // mutant: hot_keys_plan_locks
+        let may_meet_others = context.hot_keys.may_include_any(steps) || steps.answered() > 0;
+        let is_planned = self.parts.len() > 1 && (may_meet_others || self.is_contended);
+        let contended = is_planned.then(|| self.plan_contended_locks(context, now)).flatten();
+        contended.unwrap_or_else(|| self.costliest_part())
+    }
+
+    #[inline(never)]
+    fn plan_contended_locks(&mut self, context: &TaskContext, now: Instant) -> Option<usize> {
+        self.choose_lock_order(context, now);
+        self.contended_part(context, now)
+    }
+
+    /// Marks the parts that others are likely to want too, if there are several. Those take their
     /// locks one after another, in order of rank and then of shard, so attempts that agree on the
     /// ranks cannot deadlock. A deadlock is costly on a hot key, because a whole queue stands
     /// behind it.
     ///
     /// Counters that are read back are ordered before they are known to be hot only if that adds no
-    /// round of consensus, which is when one of the two ordered batches is the anchor.
+    /// round of consensus, which is when one of the two ordered parts is the anchor.
     pub(super) fn choose_lock_order(&mut self, context: &TaskContext, now: Instant) {
-        let batches = &mut self.shard_batches.batches;
-        let is_hot = |batch: &ShardBatch| {
-            context.hot_keys.includes_any(&batch.steps, now, context.tuning.hot_key_ttl)
-        };
-        let count =
-            |batches: &[ShardBatch]| batches.iter().filter(|batch| batch.is_ordered).count();
-        for batch in batches.iter_mut() {
-            batch.is_ordered = is_hot(batch) || reads_back_counter(&batch.steps);
-        }
-        if count(batches) > 2 {
-            batches.iter_mut().for_each(|batch| batch.is_ordered = is_hot(batch));
-        }
-        if count(batches) == 1 {
-            batches.iter_mut().for_each(|batch| batch.is_ordered = false);
-        }
-        if count(batches) > 0 {
-            for batch in batches.iter_mut() {
-                batch.rank = rank_of(batch, context, now);
-                batch.is_ordered |= batch.rank == CLAIM_RANK;
+        let (parts, ttl) = (&mut self.parts, context.tuning.hot_key_ttl);
+        let mut mark = |with_counters: bool| {
+            for index in 0..parts.len() {
+                let steps = parts.steps(&parts[index]);
+                parts[index].is_ordered = context.hot_keys.includes_any(steps, now, ttl)
+                    || with_counters && reads_back_counter(steps);
             }
+            parts.iter().filter(|part| part.is_ordered).count()
+        };
+        let count = match mark(true) {
+            3.. => mark(false),
+            few => few,
+        };
+        if count < 2 {
+            return parts.iter_mut().for_each(|part| part.is_ordered = false);
+        }
+        self.is_contended = true;
+        for index in 0..parts.len() {
+            let rank = rank_of(parts, &parts[index], context, now);
+            let part = &mut parts[index];
+            (part.rank, part.is_ordered) = (rank, part.is_ordered || rank == CLAIM_RANK);
         }
     }
 
     /// The ordered participant whose turn it is to be locked. The others are usually locked meanwhile,
     /// which saves a round. But a wait for one of those would keep a hot key from its whole queue.
+    #[inline(never)]
     pub(super) fn next_in_lock_order(&self) -> Option<GroupId> {
-        let unlocked = || self.participants().filter(|batch| batch.outputs.is_none());
+        let unlocked = || self.participants().filter(|part| !part.has_outputs());
         let next = unlocked().filter(|it| it.is_ordered).min_by_key(|it| it.lock_order())?;
-        let is_early = self.has_cold_conflict && unlocked().any(|batch| !batch.is_ordered);
+        let is_early = self.has_cold_conflict && unlocked().any(|part| !part.is_ordered);
         (is_claim(next) || !is_early).then_some(next.shard)
     }
 
     /// An attempt that is waiting for a lock may be part of a deadlock if it has been wounded, or if
     /// it has taken its locks in another order than the rest. So it gives way.
+    #[inline(never)]
     pub(super) fn yield_if_deadlock_is_possible(
         &mut self,
         context: &mut TaskContext,
         now: Instant,
     ) {
         // mutant: wound_spares_runners
-        if self.shard_batches.batches.iter().all(|batch| !batch.is_waiting) {
+        if self.parts.iter().all(|part| !part.is_waiting) {
             return;
         }
-        let waits_unordered =
-            self.shard_batches.batches.iter().any(|batch| batch.is_waiting && !batch.is_ordered);
+        let waits_unordered = self.parts.iter().any(|part| part.is_waiting && !part.is_ordered);
         self.has_cold_conflict |= waits_unordered;
         let extra = match self.meets_only_hot_keys && !self.locks_read_back_counter() {
             true => grace_in_queue(context, now),
             false => Duration::ZERO,
         };
         // Reservations are taken in no order of shards, so a wait for one gets no grace.
-        let is_held_back =
-            self.shard_batches.batches.iter().any(|it| it.is_waiting && it.is_held_back);
+        let is_held_back = self.parts.iter().any(|it| it.is_waiting && it.is_held_back);
         if self.gives_way_at.is_some_and(|at| now >= at + extra || waits_unordered || is_held_back)
         {
             coverage::reached("a wounded attempt gives way");
@@ -99,11 +120,10 @@ impl Write {
             return;
         }
         match &self.phase {
-            Phase::Idle { .. } | Phase::Committed { .. } => {}
+            Phase::Idle { .. } | Phase::Committed(_) => {}
             Phase::Preparing { .. } => self.abandon(context, now),
-            Phase::Deciding(decide) => {
-                let (anchor, attempt) =
-                    (&mut self.shard_batches.batches[self.anchor], decide.txn_meta.attempt);
+            Phase::Deciding => {
+                let (anchor, attempt) = (&mut self.parts[self.anchor], self.txn_meta.attempt);
                 anchor.is_waiting = false;
                 context.send(anchor.shard, ToShard::CancelWait { attempt }, now);
             }
@@ -113,13 +133,13 @@ impl Write {
     /// Such counters are locked in order even while they are too cool for coordinators to agree on that
     /// order. Their deadlocks are then common, and each would lengthen the [`grace_in_queue`] of the next.
     fn locks_read_back_counter(&self) -> bool {
-        self.participants().any(|batch| reads_back_counter(&batch.steps))
+        self.participants().any(|part| reads_back_counter(self.parts.steps(part)))
     }
 
     /// It has to wait, in a lock or for admission, so the hot keys that it overwrites stay hot.
     pub fn renew_hot_keys(&self, context: &mut TaskContext, now: Instant) {
         if !self.cost.has_many_rows {
-            context.hot_keys.renew(self.shard_batches.batches.iter().flat_map(|it| &it.steps), now);
+            context.hot_keys.renew(self.parts.all_steps(), now);
         }
     }
 
@@ -141,12 +161,12 @@ impl Write {
     /// it lets an attempt hold that key or wait for it.
     fn is_out_of_order(&self, context: &TaskContext, now: Instant) -> bool {
         let (hot_keys, ttl) = (&context.hot_keys, context.tuning.hot_key_ttl);
-        let asked = self.shard_batches.batches.iter().filter(|batch| batch.sent.is_some());
+        let asked = self.parts.iter().filter(|part| part.sent.is_some());
         let hot: SmallVec<[_; 4]> = asked
-            .filter(|it| it.is_ordered || hot_keys.includes_any(&it.steps, now, ttl))
+            .filter(|it| it.is_ordered || hot_keys.includes_any(self.parts.steps(it), now, ttl))
             .collect();
-        let place = |batch: &&ShardBatch| (rank_of(batch, context, now), batch.shard);
-        let awaited = hot.iter().filter(|batch| batch.is_waiting).map(place).min();
+        let place = |part: &&Part| (rank_of(&self.parts, part, context, now), part.shard);
+        let awaited = hot.iter().filter(|part| part.is_waiting).map(place).min();
         awaited.is_some() && awaited < hot.iter().map(place).max()
     }
 
@@ -161,76 +181,72 @@ impl Write {
         let Some(waiting) = self.participants().find(|it| it.is_waiting && !is_claim(it)) else {
             return false;
         };
-        let mut unsent = self.shard_batches.batches.iter().filter(|batch| batch.sent.is_none());
-        unsent.any(|batch| batch.steps.iter().any(Step::is_condition))
-            && (waiting.steps.iter().any(Step::overwrites) || context.check_budget.try_spend(now))
+        let mut unsent = self.parts.iter().filter(|part| part.sent.is_none());
+        unsent.any(|part| self.parts.steps(part).iter().any(StepRef::is_condition))
+            && (self.parts.steps(waiting).has(Traits::OVERWRITES)
+                || context.check_budget.try_spend(now))
     }
 
-    /// The anchor takes its locks last and holds none. So it is the last of the ordered batches, or
-    /// else the one with a hot key, or else the one whose intents would cost most to log.
-    pub(super) fn choose_anchor(&self, context: &TaskContext, now: Instant) -> usize {
-        let (batches, indexes) = (&self.shard_batches.batches, 0..self.shard_batches.batches.len());
-        let cost = |&index: &usize| {
-            let receipt = if self.receipt == Some(index) { RECEIPT_WEIGHT } else { 0 };
-            receipt + weigh(&batches[index].steps)
-        };
-        let ordered = indexes.clone().filter(|&index| batches[index].is_ordered);
-        let last = ordered.max_by_key(|&index| batches[index].lock_order());
-        let is_hot = |batch: &ShardBatch| {
-            context
-                .hot_keys
-                .hottest_exclusive(&batch.steps, now, context.tuning.hot_key_ttl)
-                .is_some()
-        };
-        let contended = last.or_else(|| batches.iter().position(is_hot));
+    /// The anchor takes its locks last and holds none. So it is the last of the ordered parts, or
+    /// else the one with a hot key.
+    fn contended_part(&self, context: &TaskContext, now: Instant) -> Option<usize> {
+        let (parts, hot_keys, ttl) = (&self.parts, &context.hot_keys, context.tuning.hot_key_ttl);
+        let first_with =
+            |test: &dyn Fn(StepsRef) -> bool| parts.iter().position(|part| test(parts.steps(part)));
         // In a large cluster, no one coordinator meets a key often enough to know that it is hot.
-        let may_be_hot = |batch: &ShardBatch| {
-            reads_back_counter(&batch.steps)
-                && context.routes.shards() as usize >= MANY_SHARDS.get()
+        let is_large = usize::from(context.routes.shards()) >= MANY_SHARDS.get();
+        let ordered = (0..parts.len()).filter(|&index| parts[index].is_ordered);
+        (ordered.max_by_key(|&index| parts[index].lock_order()))
+            .or_else(|| first_with(&|steps| hot_keys.needs_any_exclusively(steps, now, ttl)))
+            .or_else(|| first_with(&|steps| is_large && reads_back_counter(steps)))
+            // One that only adds to a hot key would keep it from those who need its value.
+            .or_else(|| first_with(&|steps| hot_keys.includes_any(steps, now, ttl)))
+    }
+
+    /// Failing that, the anchor is the part whose intents would cost most to log.
+    #[inline]
+    fn costliest_part(&self) -> usize {
+        let cost = |&(index, part): &(usize, &Part)| {
+            let receipt = if self.receipt == Some(index) { RECEIPT_WEIGHT } else { 0 };
+            receipt + part.summary.weight as usize
         };
-        let contended = contended.or_else(|| batches.iter().position(may_be_hot));
-        // One that only adds to a hot key would keep it from those who need its value.
-        let shares_hot_key = |batch: &ShardBatch| {
-            context.hot_keys.includes_any(&batch.steps, now, context.tuning.hot_key_ttl)
-        };
-        let contended = contended.or_else(|| batches.iter().position(shares_hot_key));
-        contended.or_else(|| indexes.max_by_key(cost)).expect("a write has a batch")
+        self.parts.iter().enumerate().max_by_key(cost).expect("a write has a part").0
     }
 }
 
-/// Whether nothing else is locked until this batch has been. See [`rank_of`].
-pub(super) fn is_claim(batch: &ShardBatch) -> bool {
-    batch.is_ordered && batch.rank == CLAIM_RANK
+/// Whether nothing else is locked until this part has been. See [`rank_of`].
+pub(super) fn is_claim(part: &Part) -> bool {
+    part.is_ordered && part.rank == CLAIM_RANK
 }
 
-/// A batch's place in the order of locks, which is its shard's unless it is a *claim*: it overwrites a key
+/// A part's place in the order of locks, which is its shard's unless it is a *claim*: it overwrites a key
 /// that it guards, and needs no other hot key. Claims go first, so that of all who race for a key, only
 /// the winner takes a turn of the hot keys that they share.
 ///
 /// A counter that is read back counts as such a key before it is hot. Attempts that claim nothing lock it
 /// in its shard's place, and each of those could deadlock with a claim that had taken it first.
-fn rank_of(batch: &ShardBatch, context: &TaskContext, now: Instant) -> LockRank {
-    let (steps, TaskContext { hot_keys, tuning, .. }) = (&batch.steps, context);
-    let is_claimed = |Step { key, .. }: &Step| {
-        let on_key = || steps.iter().filter(|step| step.key == *key);
-        on_key().any(Step::is_condition) && on_key().any(Step::overwrites)
+fn rank_of(parts: &Parts, part: &Part, context: &TaskContext, now: Instant) -> LockRank {
+    let (steps, TaskContext { hot_keys, tuning, .. }) = (parts.steps(part), context);
+    let is_claimed = |step: StepRef| {
+        let on_key = || steps.iter().filter(|other| other.has_key_of(step));
+        on_key().any(StepRef::is_condition) && on_key().any(StepRef::overwrites)
     };
-    let is_hot = |step| hot_keys.includes_any(std::slice::from_ref(step), now, tuning.hot_key_ttl);
+    let is_hot = |step| hot_keys.includes(step, now, tuning.hot_key_ttl);
     let is_claim = steps.len() <= MAX_CLAIM_STEPS
         && steps.iter().any(|step| step.overwrites() && is_claimed(step))
         && steps.iter().all(|step| is_claimed(step) || !is_hot(step))
         && !reads_back_counter(steps);
-    if is_claim { CLAIM_RANK } else { LockRank(hot_keys.rank_of(batch.shard).0.saturating_add(1)) }
+    if is_claim { CLAIM_RANK } else { LockRank(hot_keys.rank_of(part.shard).0.saturating_add(1)) }
 }
 
-/// For how long an attempt that was wounded on this batch may go on waiting for later ordered batches.
+/// For how long an attempt that was wounded on this part may go on waiting for later ordered parts.
 ///
 /// While a hot key has a queue, nearly every group that shares it is wounded, and nearly every group
 /// waits for its next key. If they all gave way, their retries would keep those queues long for ever.
 /// Locks that are taken in order deadlock only when coordinators disagree about the order, so such a
 /// wait is first given time to end. The holders of a delegated counter had that time before the wound.
-pub(super) fn grace_after_wound(batch: &ShardBatch, tuning: &Tuning) -> Duration {
-    match batch.is_ordered && !reads_back_counter(&batch.steps) {
+pub(super) fn grace_after_wound(parts: &Parts, index: usize, tuning: &Tuning) -> Duration {
+    match parts[index].is_ordered && !reads_back_counter(parts.steps(&parts[index])) {
         true => tuning.ordered_wound_grace,
         false => Duration::ZERO,
     }
@@ -243,9 +259,13 @@ fn grace_in_queue(context: &TaskContext, now: Instant) -> Duration {
 }
 
 /// Whether a step returns the value of a counter to which it, or the step before it, adds.
-fn reads_back_counter(steps: &[Step]) -> bool {
-    let is_add = |step: &Step| matches!(step.op, Op::Add { .. });
-    let reads = |step: &Step| step.answered && step.is_counter_operation();
-    let after_add = |it: &[Step]| is_add(&it[0]) && it[0].key == it[1].key && reads(&it[1]);
-    steps.iter().any(|step| is_add(step) && step.answered) || steps.windows(2).any(after_add)
+fn reads_back_counter(steps: StepsRef) -> bool {
+    let mut last_add = None;
+    steps.answered() > 0
+        && steps.iter().any(|step| {
+            let is_add = matches!(step.op(), OpRef::Add { .. });
+            let before = std::mem::replace(&mut last_add, is_add.then_some(step));
+            let is_after_add = before.is_some_and(|add| add.has_key_of(step));
+            step.answered() && (is_add || is_after_add && step.is_counter_operation())
+        })
 }

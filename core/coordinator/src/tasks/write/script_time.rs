@@ -11,20 +11,25 @@ use tallyport_model::{
 use super::Write;
 
 impl Write {
+    #[cold]
     pub(super) fn withhold_unordered_time(&mut self) {
-        let batches = &mut self.shard_batches.batches;
-        let shards_with =
-            |test: fn(&Step) -> bool| batches.iter().filter(|it| it.steps.iter().any(test)).count();
-        let scripted = shards_with(|step| step.script().is_some());
-        if scripted == 0 || shards_with(|step| step.script().is_some() || step.has_order()) == 1 {
+        let parts = &self.parts;
+        let shards_with = |test: fn(&Step) -> bool| {
+            let has_one = |part: &_| parts.steps(part).iter().any(|it| test(&it.to_step()));
+            parts.iter().filter(|part| has_one(part)).count()
+        };
+        if parts.len() == 1
+            || shards_with(|step| step.script().is_some()) == 0
+            || shards_with(|step| step.script().is_some() || step.has_order()) == 1
+        {
             return;
         }
-        for step in batches.iter_mut().flat_map(|batch| &mut batch.steps) {
+        self.parts.edit_steps(|step| {
             if let Op::Script(op) = &mut step.op
                 && let ScriptOp::Run(script) = &mut **op
             {
                 script.wall = Timestamp(0);
             }
-        }
+        });
     }
 }

@@ -121,6 +121,12 @@ impl Steps {
         StepsRef { bytes: &self.bytes, summary: self.summary }
     }
 
+    /// Gives up its buffer, which [`StepsRef::from_parts`] can read again.
+    #[inline]
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+
     /// The bytes that its buffer holds on to.
     pub fn memory(&self) -> usize {
         self.bytes.capacity()

@@ -1,0 +1,421 @@
+//! A request's steps, grouped by shard in one buffer, and the outputs that its shards have given.
+//!
+//! A request for one shard keeps the buffer in which it came, and its outputs go to the answer as they are.
+
+use std::ops::{Deref, DerefMut, Range};
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    GroupId, Slot, SlotMap,
+    protocol::LockRank,
+    step::{
+        KeyspaceOp, Op, OutputRef, Outputs, OutputsRef, Step, Steps, StepsRef, Summary, Traits,
+    },
+};
+
+use crate::routes::Sent;
+
+/// What a request asks of one shard, and how far that has come.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub shard: GroupId,
+    /// A slot of that shard's, by which other shards can name it.
+    pub slot: Slot,
+    steps: Span,
+    pub summary: Summary,
+    /// The message of this attempt or pass, once it has left.
+    pub sent: Option<Sent>,
+    outputs: Span,
+    output_count: u32,
+    has_outputs: bool,
+    /// Whether a read has sent it by itself, to be confirmed by a round.
+    pub is_sent_alone: bool,
+    /// Whether the shard has said that this message is waiting for a lock.
+    pub is_waiting: bool,
+    /// Whether it has said so twice, as it does of a wait for a reservation.
+    pub is_held_back: bool,
+    /// Whether it has also said that the wait is nearly over.
+    pub is_next_in_line: bool,
+    /// Whether it is among those of a write that take their locks one after another.
+    pub is_ordered: bool,
+    /// If it is, the rank of its shard when the attempt began.
+    pub rank: LockRank,
+}
+
+const _: () = assert!(size_of::<Part>() <= 64, "a part fits in a cache line");
+
+/// A stretch of a buffer. No request or reply comes near 4 GiB.
+#[derive(Clone, Copy, Default)]
+struct Span {
+    start: u32,
+    end: u32,
+}
+
+impl Span {
+    #[inline]
+    fn of(start: usize, end: usize) -> Span {
+        Span { start: start as u32, end: u32::try_from(end).expect("it is under 4 GiB") }
+    }
+
+    #[inline]
+    fn range(self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+impl Part {
+    #[inline]
+    fn new(shard: GroupId, slot: Slot) -> Part {
+        Part {
+            shard,
+            slot,
+            steps: Span::default(),
+            summary: Summary::default(),
+            sent: None,
+            outputs: Span::default(),
+            output_count: 0,
+            has_outputs: false,
+            is_sent_alone: false,
+            is_waiting: false,
+            is_held_back: false,
+            is_next_in_line: false,
+            is_ordered: false,
+            rank: LockRank::default(),
+        }
+    }
+
+    /// Whether its shard has answered in this attempt or pass.
+    #[inline]
+    pub fn has_outputs(&self) -> bool {
+        self.has_outputs
+    }
+
+    /// Ordered parts take their locks from the least of these to the greatest.
+    pub fn lock_order(&self) -> (LockRank, GroupId) {
+        // mutant: lock_rank
+        (self.rank, self.shard)
+    }
+}
+
+/// A request's parts, in the order in which its steps first name their shards.
+pub struct Parts {
+    list: SmallVec<[Part; 1]>,
+    /// The flat steps of each part in turn.
+    steps: Vec<u8>,
+    summary: Summary,
+    /// The outputs of each part that has answered, in the order of their coming.
+    outputs: Outputs,
+    /// For each answered step, the part that it went to. It is empty if they all went to the first.
+    order: Vec<u16>,
+    /// How many parts have outputs.
+    answered_parts: u16,
+    /// How many shards there were when the steps were divided.
+    pub shards: u16,
+    /// Whether they count the keys of an earlier division's shards, and so would miss some.
+    pub is_outdated: bool,
+}
+
+impl Deref for Parts {
+    type Target = [Part];
+
+    #[inline]
+    fn deref(&self) -> &[Part] {
+        &self.list
+    }
+}
+
+impl DerefMut for Parts {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [Part] {
+        &mut self.list
+    }
+}
+
+impl Parts {
+    #[inline]
+    pub fn divide(steps: Steps, slots: &SlotMap) -> Parts {
+        let (summary, mut rest) = (steps.summary(), steps.iter());
+        let first = rest.next().map(|step| Part {
+            steps: Span::of(0, steps.as_bytes().len()),
+            summary,
+            ..Part::new(slots.owner(step.slot()), step.slot())
+        });
+        let only = first.filter(|first| {
+            rest.all(|step| step.slot() == first.slot || slots.owner(step.slot()) == first.shard)
+        });
+        let mut parts = Parts {
+            list: only.map_or_else(SmallVec::new, |part| SmallVec::from_buf([part])),
+            steps: steps.into_bytes(),
+            summary,
+            outputs: Outputs::new(),
+            order: Vec::new(),
+            answered_parts: 0,
+            shards: slots.shard_count(),
+            is_outdated: false,
+        };
+        if only.is_none() {
+            parts.group(slots);
+        }
+        if summary.traits.intersects(Traits::KEYSPACE) {
+            parts.is_outdated = slots.formed_with() < slots.shard_count() && parts.miscounts();
+        }
+        parts
+    }
+
+    /// Makes the parts of a request for several shards, and brings the steps of each together.
+    #[inline(never)]
+    fn group(&mut self, slots: &SlotMap) {
+        let mut list: Vec<Part> = Vec::with_capacity(if self.summary.count <= 6 { 4 } else { 8 });
+        let mut order = Vec::with_capacity(self.summary.answered as usize);
+        // The part and the length of each run of steps that have one slot.
+        let mut runs: SmallVec<[(u16, u32); 16]> = SmallVec::new();
+        let mut steps = self.all_steps().iter().peekable();
+        while let Some(first) = steps.peek() {
+            let (slot, mut length) = (first.slot(), 0);
+            let shard = slots.owner(slot);
+            let index = list.iter().position(|part| part.shard == shard).unwrap_or_else(|| {
+                list.push(Part::new(shard, slot));
+                list.len() - 1
+            });
+            let part = &mut list[index];
+            while let Some(step) = steps.next_if(|step| step.slot() == slot) {
+                part.summary.add(step);
+                length += step.as_bytes().len() as u32;
+                if step.answered() {
+                    order.push(index as u16);
+                }
+            }
+            part.steps.end += length;
+            runs.push((index as u16, length));
+        }
+
+        let (is_grouped, mut start) = (runs.len() == list.len(), 0);
+        for Part { steps, .. } in &mut list {
+            let end = start + steps.end;
+            (*steps, start) = (Span { start, end: if is_grouped { end } else { start } }, end);
+        }
+        if !is_grouped {
+            let (mut grouped, mut rest) = (vec![0; self.steps.len()], &self.steps[..]);
+            for (index, length) in runs {
+                let (span, run) = (&mut list[usize::from(index)].steps, length as usize);
+                grouped[span.end as usize..][..run].copy_from_slice(&rest[..run]);
+                (span.end, rest) = (span.end + length, &rest[run..]);
+            }
+            self.steps = grouped;
+        }
+        (self.list, self.order) = (SmallVec::from_vec(list), order);
+    }
+
+    /// Each count of all keys has one step for each shard. That names the shard's last slot, so a shard that
+    /// has split turns the step away, and the next division gives it to the child alone.
+    #[cold]
+    fn miscounts(&self) -> bool {
+        let is_count = |op: &Op| matches!(op, Op::Keyspace(KeyspaceOp::Count));
+        let count = |part| self.steps(part).iter().filter_map(|it| it.rare_op()).filter(is_count);
+        let mut counts = self.iter().map(|part| count(part).count());
+        let expected = if self.len() == self.shards.into() { counts.next() } else { Some(0) };
+        counts.any(|count| Some(count) != expected)
+    }
+
+    /// Divides the steps anew if one of their shards has split, and then forgets all that was sent.
+    /// Returns whether it has.
+    #[inline]
+    pub fn follow_splits(&mut self, slots: &SlotMap) -> bool {
+        self.shards != slots.shard_count() && self.divide_anew(slots)
+    }
+
+    #[cold]
+    fn divide_anew(&mut self, slots: &SlotMap) -> bool {
+        let shards = std::mem::replace(&mut self.shards, slots.shard_count());
+        if !self.iter().any(|part| slots.has_split_since(part.shard, shards)) {
+            return false;
+        }
+        let mut rest: Vec<_> = self.iter().map(|part| self.steps(part).iter()).collect();
+        let mut steps = Steps::with_capacity(self.steps.len());
+        for index in self.part_of_each_output() {
+            for step in &mut rest[index] {
+                steps.push_ref(step);
+                if step.answered() {
+                    break;
+                }
+            }
+        }
+        steps.extend(rest.into_iter().flatten());
+        *self = Parts::divide(steps, slots);
+        true
+    }
+
+    /// Changes some steps, but not their keys, and not which of them are answered.
+    #[cold]
+    pub fn edit_steps(&mut self, mut edit: impl FnMut(&mut Step)) {
+        let mut all = Steps::with_capacity(self.steps.len());
+        for index in 0..self.len() {
+            let mut steps = self.steps(&self[index]).to_vec();
+            steps.iter_mut().for_each(&mut edit);
+            let (steps, start) = (Steps::from(steps), all.as_bytes().len());
+            all.append(steps.view());
+            self[index].steps = Span::of(start, all.as_bytes().len());
+            self[index].summary = steps.summary();
+        }
+        (self.summary, self.steps) = (all.summary(), all.into_bytes());
+    }
+
+    /// The part for the shard that owns `slot`, added if there is none.
+    #[inline]
+    pub fn find_or_add(&mut self, slot: Slot, slots: &SlotMap) -> usize {
+        let shard = slots.owner(slot);
+        self.find(shard).unwrap_or_else(|| {
+            self.list.push(Part::new(shard, slot));
+            self.len() - 1
+        })
+    }
+
+    #[inline]
+    pub fn find(&self, shard: GroupId) -> Option<usize> {
+        self.iter().position(|part| part.shard == shard)
+    }
+
+    /// The steps of one of its parts.
+    #[inline]
+    pub fn steps(&self, part: &Part) -> StepsRef<'_> {
+        StepsRef::from_parts(&self.steps[part.steps.range()], part.summary)
+    }
+
+    /// The steps of each part in turn.
+    #[inline]
+    pub fn all_steps(&self) -> StepsRef<'_> {
+        StepsRef::from_parts(&self.steps, self.summary)
+    }
+
+    /// How many outputs the whole request has.
+    #[inline]
+    pub fn answered(&self) -> usize {
+        self.summary.answered as usize
+    }
+
+    /// How many parts have no outputs yet.
+    #[inline]
+    pub fn missing(&self) -> usize {
+        self.len() - usize::from(self.answered_parts)
+    }
+
+    #[inline]
+    pub fn set_outputs(&mut self, index: usize, outputs: OutputsRef) {
+        let start = self.outputs.as_bytes().len();
+        match start {
+            _ if outputs.is_empty() => {}
+            0 if self.len() == 1 => self.outputs = outputs.to_outputs(),
+            _ => self.gather(outputs),
+        }
+        let part = &mut self.list[index];
+        assert!(!part.has_outputs, "a shard's outputs are taken twice");
+        part.outputs = Span::of(start, self.outputs.as_bytes().len());
+        (part.output_count, part.has_outputs) = (outputs.len() as u32, true);
+        self.answered_parts += 1;
+    }
+
+    #[inline(never)]
+    fn gather(&mut self, outputs: OutputsRef) {
+        if self.outputs.memory() == 0 {
+            self.outputs = Outputs::with_capacity(outputs.as_bytes().len().max(112));
+        }
+        self.outputs.append(outputs);
+    }
+
+    /// Forgets all that was sent and answered.
+    pub fn reset(&mut self) {
+        for part in &mut self.list {
+            let Part { steps, summary, is_ordered, rank, .. } = *part;
+            *part = Part { steps, summary, is_ordered, rank, ..Part::new(part.shard, part.slot) };
+        }
+        (self.outputs, self.answered_parts) = (Outputs::new(), 0);
+    }
+
+    /// The outputs in the order of the steps, unless a shard has given too few.
+    #[inline]
+    pub fn take_outputs(&mut self) -> Option<Outputs> {
+        if self.len() == 1 && self.outputs.len() == self.answered() {
+            return Some(std::mem::take(&mut self.outputs));
+        }
+        let mut all = Outputs::with_capacity(self.outputs.as_bytes().len());
+        self.merge_outputs(&mut all).then_some(all)
+    }
+
+    /// Appends the outputs in the order of the steps, with a gap for each that has not been given.
+    /// Returns whether there is no gap.
+    #[inline(never)]
+    pub fn merge_outputs(&self, all: &mut Outputs) -> bool {
+        let given = self.iter().map(|part| {
+            let bytes = &self.outputs.as_bytes()[part.outputs.range()];
+            OutputsRef::from_parts(bytes, part.output_count as usize)
+        });
+        let (mut given, mut is_whole) = (given.collect::<SmallVec<[_; 8]>>(), true);
+        // mutant: outputs_in_order
+        for index in self.part_of_each_output() {
+            if given[index].is_empty() {
+                all.push(OutputRef::Gap);
+                is_whole = false;
+            } else {
+                all.append(given[index].take_first(1));
+            }
+        }
+        is_whole
+    }
+
+    #[inline]
+    fn part_of_each_output(&self) -> impl Iterator<Item = usize> {
+        (0..self.answered()).map(|nth| self.order.get(nth).map_or(0, |&index| index.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{Split, step::Output};
+
+    use super::*;
+
+    /// Every third step is not answered, and each key is named by two steps in a row.
+    fn steps(count: u32) -> Vec<Step> {
+        let step = |position: u32| Step {
+            key: i64::from(position / 2).into(),
+            op: Op::Get { field: None },
+            position,
+            answered: !position.is_multiple_of(3),
+        };
+        (0..count).map(step).collect()
+    }
+
+    /// Each shard gets its own steps in their order, and answers them with their positions.
+    fn assert_round_trip(mut parts: Parts, steps: &[Step], slots: &SlotMap) {
+        let position = |step: &Step| step.answered.then_some(Output::Integer(step.position.into()));
+        for index in (0..parts.len()).rev() {
+            let (own, shard) = (parts.steps(&parts[index]), parts[index].shard);
+            let expected = steps.iter().filter(|step| slots.owner_of_key(&step.key) == shard);
+            assert_eq!(own, Steps::from_iter(expected.cloned()).view());
+            let outputs = Outputs::from_iter(own.to_vec().iter().filter_map(position));
+            assert!(outputs.is_empty() || parts.take_outputs().is_none());
+            parts.set_outputs(index, outputs.view());
+        }
+        assert_eq!(parts.missing(), 0);
+        assert_eq!(parts.take_outputs(), Some(steps.iter().filter_map(position).collect()));
+    }
+
+    #[test]
+    fn outputs_come_back_in_the_order_of_the_steps() {
+        for (count, shards) in [(0, 3), (2, 3), (4, 100), (40, 1), (40, 3), (400, 100)] {
+            let (steps, slots) = (steps(count), SlotMap::even(shards));
+            assert_round_trip(Parts::divide(steps.clone().into(), &slots), &steps, &slots);
+        }
+    }
+
+    #[test]
+    fn they_still_do_after_a_split() {
+        for shards in [1, 3] {
+            let (steps, slots) = (steps(60), SlotMap::even(shards));
+            let mut parts = Parts::divide(steps.clone().into(), &slots);
+            let slots = slots.with_split(Split { parent: GroupId(0), at: Slot(2000) }).unwrap();
+            assert!(parts.follow_splits(&slots));
+            assert_round_trip(parts, &steps, &slots);
+        }
+    }
+}

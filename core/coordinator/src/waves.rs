@@ -1,0 +1,202 @@
+//! The first passes of one turn's reads, which are a *wave*, and the followers that confirm their leaders.
+//!
+//! A wave's reads share a timestamp and an ID. Each shard gets one [batch](tallyport_model::read_batch)
+//! for the simple ones, and one of its followers is asked once for them all.
+//!
+//! ```text
+//! coordinator --ReadBatch, Read--> leader      "good if you get this ack from that follower"
+//! coordinator --LeaderAckRequest-> follower    "I know of no term after this one"
+//! ```
+//!
+//! Both speak after the reads began, so if they are a majority and agree on the term, no successor
+//! had been elected by then. No clock is involved. It is the leader that knows who votes, so it
+//! names the ack that is enough. If there is none, it makes a ReadIndex round before it replies. If
+//! the ack is late or different, each read is sent again by itself, and asks for such a round.
+
+use slab::Slab;
+use tallyport_model::{
+    Address, GroupId, Instant, NodeId, Pressure,
+    protocol::{Confirmation, LeaderAck, RequestId},
+    read_batch::Member,
+    records::Held,
+    step::Steps,
+};
+
+use crate::{
+    request_ids::{Owner, RequestIds},
+    routes::Sent,
+};
+
+/// So many finished waves are kept for their memory, and so many batches.
+const MAX_SPARE_WAVES: usize = 16;
+const MAX_SPARE_BATCHES: usize = 256;
+/// What an emptied batch may keep.
+const MAX_SPARE_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct Waves {
+    /// The index and the serial number of each call whose read will leave with the next wave.
+    pub joining: Vec<(usize, u64)>,
+    pub sent: Slab<Wave>,
+    spare: Vec<Wave>,
+}
+
+#[derive(Default)]
+pub struct Wave {
+    pub request_id: RequestId,
+    pub sent_at: Instant,
+    /// The index of each member's call, by its number. The call may since have ended.
+    pub members: Vec<u32>,
+    /// How many members are still in this pass, and one more while the wave itself is being worked on.
+    users: usize,
+    pub followers: Vec<Follower>,
+    /// The leaders' replies that wait for their followers' acks.
+    pub held: Vec<HeldReply>,
+}
+
+/// A follower that has been asked for its ack.
+pub struct Follower {
+    pub shard: GroupId,
+    pub node: NodeId,
+    /// Its answer, once that has come.
+    pub answer: Option<Option<LeaderAck>>,
+}
+
+pub struct HeldReply {
+    pub shard: GroupId,
+    pub pressure: Pressure,
+    pub reply: Held,
+    /// When its reads are sent again, unless they have been. A late ack may still confirm it.
+    pub until: Option<Instant>,
+}
+
+/// Whether a leader's reply may be used.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Confirmed,
+    /// The follower has yet to answer.
+    Pending,
+    /// No ack will confirm it.
+    Refuted,
+}
+
+impl Wave {
+    #[inline]
+    pub fn follower(&self, shard: GroupId) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.shard == shard)
+    }
+
+    #[inline]
+    pub fn judge(&self, shard: GroupId, required: Option<LeaderAck>) -> Verdict {
+        // mutant: ack_awaited
+        let Some(required) = required else { return Verdict::Confirmed };
+        match self.follower(shard).map(|follower| follower.answer) {
+            Some(Some(Some(ack))) if ack.satisfies(required) => Verdict::Confirmed,
+            Some(None) => Verdict::Pending,
+            Some(Some(_)) | None => Verdict::Refuted,
+        }
+    }
+}
+
+impl Waves {
+    /// Makes a wave, which the caller must [leave](Waves::leave).
+    #[inline]
+    pub fn open(&mut self, request_id: RequestId, ids: &mut RequestIds, now: Instant) -> usize {
+        let spare = self.spare.pop().unwrap_or_default();
+        let index = self.sent.insert(Wave { request_id, sent_at: now, users: 1, ..spare });
+        ids.claim(request_id, Owner::Wave(index as u32));
+        index
+    }
+
+    /// Keeps a wave until a matching [`Waves::leave`].
+    #[inline]
+    pub fn enter(&mut self, index: usize) {
+        self.sent[index].users += 1;
+    }
+
+    #[inline]
+    pub fn leave(&mut self, index: usize, ids: &mut RequestIds) {
+        let wave = &mut self.sent[index];
+        wave.users -= 1;
+        if wave.users == 0 {
+            self.end(index, ids);
+        }
+    }
+
+    #[inline(never)]
+    fn end(&mut self, index: usize, ids: &mut RequestIds) {
+        let mut wave = self.sent.remove(index);
+        ids.release(wave.request_id);
+        if self.spare.len() < MAX_SPARE_WAVES {
+            wave.members.clear();
+            wave.followers.clear();
+            wave.held.clear();
+            self.spare.push(wave);
+        }
+    }
+
+    /// How many calls keep a wave, when none is being worked on.
+    pub fn users(&self) -> usize {
+        self.sent.iter().map(|(_, wave)| wave.users).sum()
+    }
+}
+
+/// The batches of the wave that is being sent. Their buffers serve one wave after another.
+#[derive(Default)]
+pub struct Batches {
+    /// The first `len` are in use.
+    all: Vec<Batch>,
+    len: usize,
+    /// For each shard, the place that its batch last had.
+    places: Vec<u16>,
+}
+
+pub struct Batch {
+    pub shard: GroupId,
+    pub route: Option<(Address, Sent)>,
+    pub confirmation: Confirmation,
+    pub members: Vec<Member>,
+    pub steps: Steps,
+}
+
+impl Batches {
+    pub fn set_shards(&mut self, shards: u16) {
+        self.places.resize(shards.into(), 0);
+    }
+
+    /// The shard's batch. If it has none yet, `begin` says where that goes and how it is confirmed.
+    #[inline]
+    pub fn of(
+        &mut self,
+        shard: GroupId,
+        begin: impl FnOnce() -> (Option<(Address, Sent)>, Confirmation),
+    ) -> &mut Batch {
+        let place = &mut self.places[usize::from(shard.0)];
+        if self.all[..self.len].get(usize::from(*place)).is_none_or(|it| it.shard != shard) {
+            let (route, confirmation) = begin();
+            match self.all.get_mut(self.len) {
+                Some(it) => (it.shard, it.route, it.confirmation) = (shard, route, confirmation),
+                None => {
+                    let (members, steps) = Default::default();
+                    self.all.push(Batch { shard, route, confirmation, members, steps });
+                }
+            }
+            (*place, self.len) = (self.len as u16, self.len + 1);
+        }
+        &mut self.all[usize::from(*place)]
+    }
+
+    /// Shows each batch to `send`, and empties it.
+    #[inline]
+    pub fn drain(&mut self, mut send: impl FnMut(&Batch)) {
+        for batch in &mut self.all[..std::mem::take(&mut self.len)] {
+            send(batch);
+            batch.members.clear();
+            batch.steps.clear();
+            if batch.steps.memory() > MAX_SPARE_BYTES {
+                batch.steps = Steps::new();
+            }
+        }
+        self.all.truncate(MAX_SPARE_BATCHES);
+    }
+}

@@ -1,0 +1,259 @@
+//! A reply finds its own call and no other, and a call that sweeps pass over still meets its timers.
+
+mod common;
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_coordinator::{Coordinator, Directory, Tuning};
+use tallyport_model::{
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, Slot, SlotMap,
+    Timestamp,
+    protocol::{
+        Attempt, Confirmation, LeaderAck, LockRank, RequestId, Status, ToCoordinator, ToShard,
+        WriteResult,
+    },
+    read_batch::BatchResult,
+    request::{Answer, IdempotencyKey, Request, Ticket},
+    step::{Op, Output, Outputs, Step, Steps},
+};
+
+use crate::common::{Effect, effects_of};
+
+/// One key on each shard.
+const KEYS: [&str; 2] = ["bar", "foo"];
+const ACK: LeaderAck = LeaderAck { replica: ReplicaId(2), incarnation: 1, term: 1 };
+
+struct TwoShards;
+
+impl Directory for TwoShards {
+    fn slots(&self) -> SlotMap {
+        SlotMap::even(2)
+    }
+
+    fn replicas(&self, _: GroupId) -> Vec<NodeId> {
+        (1..=3).map(NodeId).collect()
+    }
+}
+
+/// A coordinator whose shards are both led by node 1.
+struct Rig {
+    coordinator: Coordinator,
+    clock: Clock,
+    tickets: u64,
+    sent: Vec<(Address, ToShard)>,
+    answers: Vec<Answer>,
+}
+
+impl Rig {
+    fn new(tuning: Tuning) -> Rig {
+        let mut coordinator = Coordinator::new(1, tuning).with_read_batches();
+        coordinator.set_routes(Arc::new(TwoShards));
+        let (clock, (sent, answers)) = (Clock::new(Instant(0), Timestamp(0)), Default::default());
+        let mut rig = Rig { coordinator, clock, tickets: 0, sent, answers };
+        rig.hear_leaders();
+        rig.pass(10);
+        rig.hear_leaders();
+        rig
+    }
+
+    fn end_turn(&mut self) {
+        for effect in effects_of(&mut self.coordinator, &mut self.clock) {
+            match effect {
+                Effect::Send { to, message } => self.sent.push((to, message)),
+                Effect::Answer { answer } => self.answers.push(answer),
+            }
+        }
+        self.coordinator.verify().unwrap();
+    }
+
+    fn submit(&mut self, request: Request) {
+        self.tickets += 1;
+        self.coordinator.submit(Ticket(self.tickets), request, &mut self.clock);
+        self.end_turn();
+    }
+
+    fn hear_from(&mut self, node: u64, shard: u16, message: ToCoordinator) {
+        let from = Address { node: NodeId(node), endpoint: Endpoint::Group(GroupId(shard)) };
+        self.coordinator.receive(from, message, Pressure(0), &mut self.clock);
+        self.end_turn();
+    }
+
+    fn hear(&mut self, shard: u16, message: ToCoordinator) {
+        self.hear_from(1, shard, message);
+    }
+
+    fn hear_leaders(&mut self) {
+        (0..2).for_each(|shard| self.hear(shard, ToCoordinator::LeaderPong));
+    }
+
+    fn pass(&mut self, millis: u64) {
+        self.clock.advance(self.clock.now() + Duration::from_millis(millis));
+        self.coordinator.tick(&mut self.clock);
+        self.end_turn();
+    }
+
+    /// Takes the messages that have been sent, and keeps what `pick` makes of them.
+    fn take<T>(&mut self, pick: impl Fn(Address, ToShard) -> Option<T>) -> Vec<T> {
+        self.sent.drain(..).filter_map(|(to, message)| pick(to, message)).collect()
+    }
+
+    /// Reads the first key. Returns the leader's reply to its batch, which gives this value.
+    fn read(&mut self, value: i64, required_ack: Option<LeaderAck>) -> (RequestId, ToCoordinator) {
+        self.submit(Request::Read(steps(&KEYS[..1], Op::Get { field: None }, true)));
+        let mut replies = self.take(|_, message| {
+            let ToShard::ReadBatch { request_id, members, .. } = message else { return None };
+            let outputs = [Output::Integer(value)].into();
+            let result = BatchResult { members, outputs, expired: None, required_ack };
+            Some((request_id, ToCoordinator::ReadBatch { request_id, result }))
+        });
+        replies.pop().unwrap()
+    }
+
+    fn values(&self) -> Vec<Output> {
+        let values = self.answers.iter().flat_map(|answer| match answer {
+            Answer::Snapshot { outputs, .. } => outputs.to_vec(),
+            other => panic!("a read got {other:?}"),
+        });
+        values.collect()
+    }
+
+    /// Writes both keys, and lets shard 0 prepare. Shard 1 is the anchor.
+    fn decide(&mut self) -> Attempt {
+        self.submit(write(&KEYS, None));
+        let attempt = self.take(prepared_attempt)[0];
+        self.hear(0, vote(attempt));
+        assert_eq!(self.take(|_, it| matches!(it, ToShard::Decide(_)).then_some(())).len(), 1);
+        attempt
+    }
+
+    fn status(&mut self, attempt: Attempt) -> Option<Status> {
+        self.hear(0, ToCoordinator::StatusWanted { attempt, participant: Slot(0) });
+        self.take(|_, it| if let ToShard::Status { status, .. } = it { Some(status) } else { None })
+            .pop()
+    }
+}
+
+fn steps(keys: &[&str], op: Op, answered: bool) -> Steps {
+    keys.iter()
+        .map(|&key| Step { key: key.into(), op: op.clone(), position: 1, answered })
+        .collect()
+}
+
+fn write(keys: &[&str], fingerprint: Option<u64>) -> Request {
+    let key = |fingerprint| IdempotencyKey { id: "foo".into(), fingerprint, memo: "".into() };
+    let steps = steps(keys, Op::Delete { field: None }, false);
+    Request::Write { steps, idempotency_key: fingerprint.map(key) }
+}
+
+fn prepared_attempt(_: Address, message: ToShard) -> Option<Attempt> {
+    if let ToShard::Prepare { txn_meta, .. } = message { Some(txn_meta.attempt) } else { None }
+}
+
+fn vote(attempt: Attempt) -> ToCoordinator {
+    let result = Ok(WriteResult { at: attempt.start_ts, outputs: Outputs::new() });
+    ToCoordinator::Prepared { attempt, result, edited_bytes: 0, lifetimes: Default::default() }
+}
+
+fn commit(attempt: Attempt) -> ToCoordinator {
+    let result = Ok(WriteResult { at: Timestamp(1 << 40), outputs: Outputs::new() });
+    ToCoordinator::Decided { attempt, result }
+}
+
+#[test]
+fn a_repeated_reply_to_a_batch_does_not_answer_the_read_that_has_taken_a_members_place() {
+    let mut rig = Rig::new(Tuning::default());
+    // The read of the other shard keeps the first wave alive.
+    let other = Request::Read(steps(&KEYS[1..], Op::Get { field: None }, true));
+    rig.coordinator.submit(Ticket(0), other, &mut rig.clock);
+    let (_, first) = rig.read(1, None);
+    rig.hear(0, first.clone());
+    let (_, second) = rig.read(2, None);
+    rig.hear(0, first);
+    rig.hear(0, second);
+    assert_eq!(rig.values(), [1, 2].map(Output::Integer));
+}
+
+#[test]
+fn a_read_whose_ack_is_late_asks_for_a_round_once_and_still_takes_the_ack() {
+    let mut rig = Rig::new(Tuning::default());
+    let (request_id, reply) = rig.read(1, Some(ACK));
+    rig.hear(0, reply);
+    (0..5).for_each(|_| rig.pass(10));
+    let asked = rig.take(|_, message| match message {
+        ToShard::Read { confirmation, .. } => Some(confirmation),
+        _ => None,
+    });
+    assert_eq!((asked, rig.values()), (vec![Confirmation::ReadIndex], vec![]));
+    rig.hear_from(2, 0, ToCoordinator::LeaderAck { request_id, ack: Some(ACK) });
+    assert_eq!(rig.values(), [Output::Integer(1)]);
+}
+
+#[test]
+fn a_vote_for_another_coordinators_attempt_of_the_same_moment_counts_for_nothing() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.submit(write(&KEYS, None));
+    let attempt = rig.take(prepared_attempt)[0];
+    rig.hear(0, vote(Attempt { incarnation: 2, ..attempt }));
+    assert_eq!(rig.sent, []);
+}
+
+#[test]
+fn a_quiet_read_goes_to_a_new_leader_at_once() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.read(1, None);
+    rig.hear_from(3, 0, ToCoordinator::LeaderPong);
+    rig.pass(1);
+    let asked = rig.take(|to, it| matches!(it, ToShard::Read { .. }).then_some(to.node));
+    assert_eq!(asked, [NodeId(3)]);
+}
+
+#[test]
+fn a_quiet_write_whose_prepare_is_lost_tries_again_in_time() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.submit(write(&KEYS, None));
+    let first = rig.take(prepared_attempt);
+    let waited = (10..2000).step_by(10).find(|_| {
+        rig.hear_leaders();
+        rig.pass(10);
+        rig.take(prepared_attempt).iter().any(|attempt| !first.contains(attempt))
+    });
+    assert_eq!(waited, Some(Tuning::default().resend_timeout.as_millis()));
+}
+
+#[test]
+fn a_participant_that_asks_is_told_of_a_commit() {
+    let mut rig = Rig::new(Tuning::default());
+    let attempt = rig.decide();
+    assert_eq!(rig.status(attempt), None);
+    rig.hear(1, commit(attempt));
+    assert!(matches!(rig.status(attempt), Some(Status::Committed(_))));
+}
+
+#[test]
+fn it_is_told_even_of_a_commit_that_came_after_the_request_had_ended() {
+    let mut rig = Rig::new(Tuning::default());
+    let attempt = rig.decide();
+    rig.pass(3000);
+    assert_eq!((rig.status(attempt), &rig.answers[..]), (None, &[Answer::Unknown][..]));
+    rig.hear(1, commit(attempt));
+    assert!(matches!(rig.status(attempt), Some(Status::Committed(_))));
+}
+
+#[test]
+fn only_a_request_with_the_same_fingerprint_joins_a_call_though_their_hashes_are_equal() {
+    let mut rig = Rig::new(Tuning::default());
+    // The lowest bit is not part of the hash.
+    [2, 3, 2].into_iter().for_each(|it| rig.submit(write(&KEYS[1..], Some(it))));
+    assert_eq!(Vec::from_iter(rig.coordinator.joined_copies()), [Ticket(3)]);
+}
+
+#[test]
+fn a_write_of_a_hot_key_has_a_window_of_its_own_and_is_decided_on_that_keys_shard() {
+    let mut rig = Rig::new(Tuning { initial_window: 1, ..Tuning::default() });
+    rig.decide();
+    let (key, rank) = (KEYS[0].into(), LockRank(1));
+    rig.hear(0, ToCoordinator::Hot { key, heat: 100, rank, is_settled: true });
+    rig.submit(write(&KEYS, None));
+    let prepared = rig.take(|to, it| prepared_attempt(to, it).map(|_| to.endpoint));
+    assert_eq!(prepared, [Endpoint::Group(GroupId(1))]);
+}
