@@ -19,6 +19,8 @@ use crate::{
 
 /// A page goes on to further shards for this fraction of a request's time. Its names are yet to be read.
 const PAGE_TIME_DIVISOR: u32 = 8;
+/// It always goes on to so many, so that a stall in a small cluster does not shorten it.
+const MIN_PAGE_SHARDS: u32 = 64;
 
 pub struct KeyScanTask {
     asked: Scope,
@@ -35,6 +37,8 @@ pub struct KeyScanTask {
     found_bytes: usize,
     /// When it first asked a shard.
     began: Option<Instant>,
+    /// How many shards it has come to the end of.
+    shards_done: u32,
     /// The division by which it goes. A pin keeps the one under which it was made.
     slots: SlotMap,
     /// How many shards there were when it began.
@@ -64,6 +68,7 @@ impl KeyScanTask {
             found,
             found_bytes: 0,
             began: None,
+            shards_done: 0,
             slots: slots.clone(),
             shards,
         }
@@ -170,9 +175,11 @@ impl KeyScanTask {
             *count = count.saturating_sub(key_scan.names.len() as u32);
             let bytes = key_scan.names.iter().map(|name| size_of_val(name) + name.heap_bytes());
             self.found_bytes += bytes.sum::<usize>();
+            self.shards_done += u32::from(key_scan.next.is_none());
             let time = context.tuning.deadline / PAGE_TIME_DIVISOR;
             // mutant: sparse_page_ends
             let is_long_page = self.began.is_some_and(|began| now - began >= time)
+                && self.shards_done >= MIN_PAGE_SHARDS
                 && matches!(self.asked, Scope::Names { count, .. } if count <= MAX_PAGE_NAMES);
             let wants_more =
                 *count > 0 && self.found_bytes < context.tuning.max_reply_bytes && !is_long_page;
