@@ -350,7 +350,7 @@ impl Parts {
             OutputsRef::from_parts(bytes, part.output_count as usize)
         });
         let (mut given, mut is_whole) = (given.collect::<SmallVec<[_; 8]>>(), true);
-        // mutant: outputs_in_order
+        // mutant: parts_merge_in_order
         for index in self.part_of_each_output() {
             if given[index].is_empty() {
                 all.push(OutputRef::Gap);
