@@ -24,7 +24,7 @@ a round trip whenever one follower is not enough. So the read says which node wa
 - Otherwise it makes a round, as before. That covers learners, joint configurations, five voters, dead followers and nodes that were declared lost, and the coordinator need know of none of them.
 
 A follower gives no ack while it is blank, knows of no leader, or has yet to verify its disk. If the ack differs, or is later than the reply by as long again as the reply took (10 ms at least),
-[the coordinator](../../core/coordinator/src/tasks/read/follower_checks.rs) sends the read again and asks for a round. It then prefers the other follower for five seconds.
+[the coordinator](../../core/coordinator/src/waves.rs) sends the read again and asks for a round. It then prefers the other follower for five seconds.
 
 The reply still waits for the log to commit what it saw, and for the read-timestamp bound. Failed guards, lookups of transaction records, scans and pins still use rounds.
 

@@ -10,7 +10,7 @@ a call of 888 bytes, a task, an entry in two tables, a plan that pins its keys, 
 
 ## The design
 
-The [coordinator](../../core/coordinator/src/coordinator/read_batches.rs) keeps a turn's reads in one array, the *wave*. Each [leader](../../core/shard/src/txn/read_batch.rs) answers those of them whose keys are settled, through the same overlay that runs any step.
+The [coordinator](../../core/coordinator/src/coordinator/reads.rs) keeps a turn's reads in one array, the *wave*. Each [leader](../../core/shard/src/txn/read_batch.rs) answers those of them whose keys are settled, through the same overlay that runs any step.
 There were three ways to deal with the rest.
 
 | a read that must wait | cost |
