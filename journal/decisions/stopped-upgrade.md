@@ -21,7 +21,7 @@ Only the third was built. It buys no speed by itself.
 ## Raising the version
 
 The planner could have logged the new version after the start. But the map's group may have no majority then, and the nodes would meanwhile store new forms on disks that an old release still opens.
-So `ShardMap::cluster_version` reads any stored version below 3 as 3. Every node's record requires version 3 from its first save, which needs no other node, and which makes the old releases refuse the directory. A cluster that stopped in the midst of finalizing needs no case of its own.
+So `ShardMap::cluster_version` reads any stored version below 3 as 3. A node saves its record as it starts, requiring version 3, which needs no other node and makes the old releases refuse the directory. At first it was left to the next ordinary save, but a trial showed that a node without peers makes none. A cluster that stopped in the midst of finalizing needs no case of its own.
 
 ## What finalizing did besides opening gates
 

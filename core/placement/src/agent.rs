@@ -160,6 +160,7 @@ impl Agent {
             rng,
             out,
         };
+        agent.local_map_store.raise_version(disk.node.as_deref(), now, &mut agent.out);
         agent.check_not_lost(now);
         Ok(agent)
     }

@@ -297,6 +297,15 @@ impl LocalMapStore {
         self.saving.as_ref().map_or(Duration::ZERO, |_| now - self.save_began)
     }
 
+    /// Saves the record at once if an earlier release wrote `stored`, so that such a release is refused
+    /// from now on, even if this node reaches no other.
+    pub fn raise_version(&mut self, stored: Option<&[u8]>, now: Instant, out: &mut Outbox) {
+        if self.record.map.is_some() && required_version(stored) < Version::OLDEST {
+            self.save_at = Some(now);
+            self.tick(now, out);
+        }
+    }
+
     /// Saves the record though it has not changed, if it has not been saved lately, to see that the disk works.
     pub fn probe(&mut self, now: Instant) {
         if self.is_saved() && now - self.save_began >= self.save_delay {

@@ -33,6 +33,21 @@ fn on_disks(harness: &Harness) -> Vec<Version> {
 }
 
 #[test]
+fn a_disk_of_an_earlier_release_requires_the_oldest_version_once_opened_even_alone() {
+    for (prefix, version) in [(&[][..], Version::FIRST), (&[2, 2], Version(2))] {
+        let mut harness = Harness::formed(3);
+        (0..3).for_each(|node| harness.kill(node));
+        // A record begins with the version that it requires, unless that is the first.
+        let record = harness.nodes[0].disk.record.as_mut().unwrap();
+        *record = [prefix, &record[2..]].concat().into();
+        assert_eq!(on_disks(&harness)[0], version);
+        harness.start(0);
+        harness.run(seconds(1));
+        assert_eq!(on_disks(&harness)[0], Version::OLDEST);
+    }
+}
+
+#[test]
 fn a_cluster_is_formed_at_the_newest_version_that_all_its_nodes_speak() {
     for (upgraded, version) in [(2, OLD), (3, NEXT)] {
         let mut harness = Harness::unformed(1, 3);
