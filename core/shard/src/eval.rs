@@ -2,6 +2,7 @@
 //!
 //! Evaluation works on overlays and takes no locks. It changes nothing until it is committed.
 
+pub mod basic;
 mod edit;
 mod ordered;
 pub mod plan;

@@ -367,8 +367,8 @@ impl PinnedSnapshot {
                 let text = then.value.text().filter(|_| then.value.is_long_text(key.space));
                 patch.insert(Blob::new(&row_keys::contents(&head)), text.cloned());
             }
-            for (field, value) in then.fields {
-                patch.insert(Blob::new(&row_keys::field(&head, &field)), value);
+            for (field, value) in then.fields.iter() {
+                patch.insert(Blob::new(&row_keys::field(&head, field)), value.clone());
             }
         }
         Some(PinnedSnapshot { view, patch, key_count, retention_cutoff, end: None })

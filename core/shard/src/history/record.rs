@@ -225,7 +225,7 @@ fn key_changes(
     if (old_text.is_some() || new_text.is_some()) && !is_same {
         push(Target::Key, old_text, new_text, is_counter(None));
     }
-    for (field, after) in &new.fields {
+    for (field, after) in new.fields.iter() {
         let (name, after) = (&field.name, after.as_ref());
         let mut before = key.fields.row(field).filter(|_| !new.deletes_all_fields);
         if before.is_some() && (after.is_none() || key.meta.kind != new.meta.kind) {

@@ -356,7 +356,7 @@ impl Cache {
     pub fn commit(
         &mut self,
         id: KeyId,
-        overlay: Overlay,
+        mut overlay: Overlay,
         stamp: Stamp,
         shared: impl Fn(Option<&Blob>) -> bool,
         outbox: &mut Outbox,
@@ -373,7 +373,7 @@ impl Cache {
             self.discarded.extend(key.fields.discard());
         }
         let logged = outbox.size();
-        key.commit(overlay, stamp.at, shared, &mut self.undo_log, outbox);
+        key.commit(&mut overlay, stamp.at, shared, &mut self.undo_log, outbox);
         self.key_bytes += key.bytes();
         let written = outbox.size() - logged;
         self.committed_bytes += written;

@@ -6,6 +6,8 @@
 //! the engine's rows, and knows which ranges of them it holds in full, so a scan or a random draw
 //! loads only the range that it needs. The buffer holds no places, so ordered rows are always a tree.
 
+mod packed;
+
 use std::{
     cell::OnceCell,
     collections::{BTreeMap, btree_map},
@@ -16,11 +18,12 @@ use tallyport_model::{
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
 
+pub use self::packed::{Name, Packed};
 use crate::{cost::MAX_OUTPUT_BYTES, ids::BatchId, row_keys::FieldKey};
 
 /// Beyond either of these, searching and rewriting a buffer costs more than a tree does.
 pub const MAX_PACKED_FIELDS: Threshold = Threshold::new(128, 2);
-pub const MAX_PACKED_BYTES: usize = 8 << 10;
+pub const MAX_PACKED_BYTES: usize = packed::MAX_BYTES;
 /// Roughly what a field of a tree costs besides its bytes, half-empty nodes included.
 pub const FIELD_OVERHEAD: usize = 144;
 /// A hash with more bytes than this is large, however few its fields.
@@ -38,7 +41,7 @@ pub enum Fields {
     #[default]
     Unknown,
     /// All of them, each of which lies where its name hashes to.
-    Packed(Pairs),
+    Packed(Packed),
     Tree(Box<Tree>),
 }
 
@@ -87,9 +90,15 @@ impl Discarded {
 
 impl Fields {
     pub fn none() -> Fields {
-        Fields::Packed(Pairs::default())
+        Fields::Packed(Packed::default())
     }
 
+    #[inline]
+    pub fn packed(&self) -> Option<&Packed> {
+        if let Fields::Packed(packed) = self { Some(packed) } else { None }
+    }
+
+    #[inline]
     pub fn is_complete(&self) -> bool {
         match self {
             Fields::Unknown => false,
@@ -105,9 +114,8 @@ impl Fields {
 
     /// Whether the field's value, or its absence, is in memory.
     #[inline]
-    pub fn knows(&self, name: &Blob) -> bool {
-        self.is_complete()
-            || matches!(self, Fields::Tree(tree) if tree.knows(&FieldKey::of(name.clone())))
+    pub fn knows(&self, name: &[u8]) -> bool {
+        self.is_complete() || matches!(self, Fields::Tree(tree) if tree.knows_named(name))
     }
 
     /// As [`Fields::knows`], for a field at any place.
@@ -132,23 +140,24 @@ impl Fields {
     pub fn row(&self, field: &FieldKey) -> Option<&[u8]> {
         match self {
             Fields::Unknown => None,
-            Fields::Packed(pairs) => pairs.get(&field.name).filter(|_| field.is_hashed()),
-            Fields::Tree(tree) => Some(&tree.fields.get(field)?.value),
+            Fields::Packed(packed) => packed.get(hashed(field)?),
+            Fields::Tree(tree) => tree.get(field),
         }
     }
 
     /// The value of the field that lies where this name hashes to.
-    pub fn get(&self, name: &Blob) -> Option<&[u8]> {
+    #[inline]
+    pub fn get_named(&self, name: Name) -> Option<&[u8]> {
         match self {
             Fields::Unknown => None,
-            Fields::Packed(pairs) => pairs.get(name),
-            Fields::Tree(tree) => Some(&tree.fields.get(&FieldKey::of(name.clone()))?.value),
+            Fields::Packed(packed) => packed.get(name),
+            Fields::Tree(tree) => tree.get(&FieldKey::new(name.place, name.bytes.into())),
         }
     }
 
     pub fn all(&self) -> Pairs {
         match self {
-            Fields::Packed(pairs) => pairs.clone(),
+            Fields::Packed(packed) => packed.pairs().to_pairs(),
             Fields::Tree(tree) if tree.keeps_packed() => {
                 tree.packed.get_or_init(|| pack(self.entries_from(0))).clone()
             }
@@ -180,8 +189,11 @@ impl Fields {
     pub fn entries_from_key(&self, from: FieldKey) -> Box<dyn Iterator<Item = Entry<'_>> + '_> {
         match self {
             Fields::Unknown => Box::new(std::iter::empty()),
-            Fields::Packed(pairs) => {
-                let all = pairs.iter().map(|(name, value)| (step::place(name).into(), name, value));
+            Fields::Packed(packed) => {
+                let all = packed
+                    .pairs()
+                    .iter()
+                    .map(|(name, value)| (step::place(name).into(), name, value));
                 let mut entries: Vec<Entry> = all
                     .filter(|&(place, name, _)| (place, name) >= (from.place, &*from.name))
                     .collect();
@@ -195,10 +207,11 @@ impl Fields {
         }
     }
 
+    #[inline]
     pub fn heap_bytes(&self) -> usize {
         match self {
             Fields::Unknown => 0,
-            Fields::Packed(pairs) => pairs.size(),
+            Fields::Packed(packed) => packed.heap_bytes(),
             Fields::Tree(tree) => {
                 let copies = if tree.keeps_packed() { 2 } else { 1 };
                 copies * tree.bytes + FIELD_OVERHEAD * tree.entries()
@@ -207,19 +220,31 @@ impl Fields {
     }
 
     /// `written_in` is the batch that holds the change, or 0 if the engine has it.
-    pub fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: BatchId) {
+    #[inline]
+    pub fn set(&mut self, key: &FieldKey, value: Option<&Blob>, written_in: BatchId) {
+        if let Fields::Packed(packed) = self {
+            let pairs = packed.pairs();
+            let fits =
+                |it: &Blob| is_small(pairs.count + 1, pairs.size() + key.name.len() + it.len());
+            match (hashed(key), value) {
+                (Some(name), _) if value.is_none_or(fits) => {
+                    return packed.set(name, value.map(|it| &**it));
+                }
+                (None, None) => return,
+                _ => {}
+            }
+        }
+        self.set_in_tree(key, value, written_in);
+    }
+
+    #[inline(never)]
+    fn set_in_tree(&mut self, key: &FieldKey, value: Option<&Blob>, written_in: BatchId) {
         match self {
             Fields::Unknown => *self = Fields::Tree(Box::default()),
-            Fields::Packed(_) if value.is_none() && !key.is_hashed() => {}
-            Fields::Packed(pairs) => {
-                let growth = value.as_ref().map(|value| key.name.len() + value.len());
-                let fits = |bytes| is_small(pairs.len() + 1, pairs.size() + bytes);
-                if growth.is_none_or(|bytes| fits(bytes) && key.is_hashed()) {
-                    return *pairs = pairs.with(&key.name, value.as_deref());
-                }
+            Fields::Packed(packed) => {
                 // Any of them may be as new as this one, and so may a deletion.
                 let mut tree = Tree { complete: true, forgot_in: written_in, ..Tree::default() };
-                for (name, value) in pairs.iter() {
+                for (name, value) in packed.pairs().iter() {
                     tree.set(FieldKey::of(name.into()), Some(value.into()), written_in);
                 }
                 *self = Fields::Tree(Box::new(tree));
@@ -227,7 +252,7 @@ impl Fields {
             Fields::Tree(_) => {}
         }
         if let Fields::Tree(tree) = self {
-            tree.set(key, value, written_in);
+            tree.set(key.clone(), value.cloned(), written_in);
         }
     }
 
@@ -247,7 +272,15 @@ impl Fields {
     }
 
     /// Every field that exists is now in memory.
+    #[inline]
     pub fn mark_complete(&mut self) {
+        if self.packed().is_none() {
+            self.complete_and_pack();
+        }
+    }
+
+    #[inline(never)]
+    fn complete_and_pack(&mut self) {
         match self {
             Fields::Unknown => *self = Fields::none(),
             Fields::Packed(_) => {}
@@ -259,7 +292,7 @@ impl Fields {
                 if is_small(tree.fields.len(), tree.bytes)
                     && tree.fields.keys().all(FieldKey::is_hashed)
                 {
-                    *self = Fields::Packed(self.all());
+                    *self = Fields::Packed(Packed::of(self.all().view()));
                 }
             }
         }
@@ -303,6 +336,16 @@ impl Tree {
 
     fn keeps_packed(&self) -> bool {
         self.complete && self.entries() > MAX_SORTED_FIELDS && self.bytes <= MAX_OUTPUT_BYTES
+    }
+
+    #[inline(never)]
+    fn get(&self, key: &FieldKey) -> Option<&[u8]> {
+        Some(&self.fields.get(key)?.value)
+    }
+
+    #[inline(never)]
+    fn knows_named(&self, name: &[u8]) -> bool {
+        self.knows(&FieldKey::of(name.into()))
     }
 
     fn knows(&self, key: &FieldKey) -> bool {
@@ -397,6 +440,13 @@ pub fn pack<'a>(entries: impl Iterator<Item = Entry<'a>>) -> Pairs {
     first.into_iter().chain(pairs).collect()
 }
 
+/// The field's name, if that tells its place.
+#[inline]
+fn hashed(field: &FieldKey) -> Option<Name<'_>> {
+    field.is_hashed().then(|| Name { bytes: &field.name, place: field.place as u32 })
+}
+
+#[inline]
 fn is_small(fields: usize, bytes: usize) -> bool {
     fields <= MAX_PACKED_FIELDS.get() && bytes <= MAX_PACKED_BYTES
 }
@@ -408,16 +458,16 @@ mod tests {
     #[test]
     fn a_scan_does_not_pass_over_the_fields_that_are_known_to_be_absent() {
         let (mut fields, key) = (Fields::Unknown, |name: i64| FieldKey::of(name.into()));
-        (0..10).for_each(|name| fields.set(key(name), Some(name.into()), BatchId::NONE));
-        (5..2000).for_each(|name| fields.set(key(name), None, BatchId(2)));
-        fields.set(key(6), Some(6.into()), BatchId(3));
+        (0..10).for_each(|name| fields.set(&key(name), Some(&name.into()), BatchId::NONE));
+        (5..2000).for_each(|name| fields.set(&key(name), None, BatchId(2)));
+        fields.set(&key(6), Some(&6.into()), BatchId(3));
         let Fields::Tree(tree) = &fields else { panic!() };
         assert_eq!(tree.fields.range(FieldKey::at(0)..).count(), 6);
 
         // A deletion is remembered until the engine has it, and everything is counted until then.
         let mut known_after = |stored| {
             fields.shed(BatchId(stored), usize::MAX);
-            ([4, 5, 6].map(|name| fields.knows(&name.into())), fields.heap_bytes())
+            ([4, 5, 6].map(|name| fields.knows(&Blob::from(name))), fields.heap_bytes())
         };
         assert_eq!(known_after(1).0, [false, true, true]);
         assert_eq!(known_after(2), ([false, false, true], 2 + FIELD_OVERHEAD));
@@ -427,7 +477,7 @@ mod tests {
     fn a_large_tree_is_shed_and_freed_a_part_at_a_time() {
         let mut fields = Fields::Unknown;
         for name in 100_000..300_000 {
-            fields.set(FieldKey::of(name.into()), Some(Blob::default()), BatchId::NONE);
+            fields.set(&FieldKey::of(name.into()), Some(&Blob::default()), BatchId::NONE);
         }
         let each = 6 + FIELD_OVERHEAD;
         for left in [199_000, 198_000] {
@@ -446,8 +496,8 @@ mod tests {
             for _ in 0..3000 {
                 let name = Blob::from(random.i64(0..names));
                 let value = random.bool().then(|| Blob::new(&vec![7; random.usize(..longest)]));
-                fields.set(FieldKey::of(name.clone()), value.clone(), BatchId(1));
-                assert_eq!(fields.get(&name), value.as_deref());
+                fields.set(&FieldKey::of(name.clone()), value.as_ref(), BatchId(1));
+                assert_eq!(fields.get_named(Name::of(&name)), value.as_deref());
                 match value {
                     Some(value) => model.insert(name, value),
                     None => model.remove(&name),

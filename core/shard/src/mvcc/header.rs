@@ -7,6 +7,7 @@ use tallyport_model::{
     Blob, Clock, Threshold, Timestamp,
     codec::{self, Malformed},
     collections::CollectionKind,
+    step::Reason,
 };
 
 use crate::row_keys::Space;
@@ -54,6 +55,16 @@ impl Value {
     #[inline]
     pub fn fields(&self) -> usize {
         if let Value::Hash { fields, .. } = *self { fields as usize } else { 0 }
+    }
+
+    /// How many fields it has, unless it is a string.
+    #[inline]
+    pub fn count(&self) -> Result<u64, Reason> {
+        match *self {
+            Value::Missing => Ok(0),
+            Value::Hash { fields, .. } => Ok(fields),
+            Value::String(_) | Value::LongString { .. } => Err(Reason::WrongType),
+        }
     }
 
     /// Whether it is a string that is stored in a row of its own. Receipts never are.

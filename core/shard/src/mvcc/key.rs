@@ -8,7 +8,7 @@ use crate::{
     ids::BatchId,
     locks::ContentionRate,
     mvcc::{
-        fields::Fields,
+        fields::{Fields, Name},
         header::{KeyMeta, Value},
         undo_log::{Chain, UndoLog},
     },
@@ -118,7 +118,7 @@ impl Key {
     pub fn get(&self, field: Option<&Blob>) -> Option<&[u8]> {
         match field {
             None => self.value.text().map(|text| &**text),
-            Some(name) => self.fields.get(name),
+            Some(name) => self.fields.get_named(Name::of(name)),
         }
     }
 
@@ -149,7 +149,7 @@ impl Key {
     pub fn load_field(&mut self, field: FieldKey, value: Option<Blob>) {
         // mutant: stale_load
         if !self.fields.knows_row(&field) {
-            self.fields.set(field, value, BatchId::NONE);
+            self.fields.set(&field, value.as_ref(), BatchId::NONE);
         }
     }
 

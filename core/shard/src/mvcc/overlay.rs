@@ -3,19 +3,20 @@
 //! An overlay is a key with uncommitted changes laid over it: a transaction's own writes,
 //! or the undoing of commits that are newer than a snapshot.
 
-use std::collections::BTreeMap;
+mod changed;
 
 use tallyport_model::{
     Blob, Threshold,
     collections::CollectionKind,
     cpu_cost::CpuCost,
     integer,
-    step::{Op, Output, Pairs, Reason, ScriptOp, Test},
+    step::{Op, OpRef, Output, OutputRef, Pairs, Reason, ScriptOp},
 };
 
+use self::changed::ChangedFields;
 use crate::{
     mvcc::{
-        fields::{self, Entry, MAX_PACKED_FIELDS},
+        fields::{self, Entry, MAX_PACKED_FIELDS, Name},
         header::{Growth, KeyMeta, MAX_HEAD_BYTES, Value},
         key::Key,
         undo_log::Undo,
@@ -32,7 +33,7 @@ const LONG_KEY_BYTES: Threshold = Threshold::new(256, 1);
 const MAX_REMOVED_AT_ONCE: u64 = 1024;
 /// To copy or compare so many bytes of names takes about as long as to pass over a field.
 pub const NAME_BYTES_PER_EFFORT: u64 = 256;
-const UNLOADED_STRING: &str = "a string is loaded before it is read";
+pub const UNLOADED_STRING: &str = "a string is loaded before it is read";
 
 /// A string that steps are editing in place.
 pub struct Edited(pub Vec<u8>);
@@ -53,7 +54,7 @@ impl Pool {
 pub struct Overlay {
     pub value: Value,
     pub meta: KeyMeta,
-    pub fields: BTreeMap<FieldKey, Option<Blob>>,
+    pub fields: ChangedFields,
     /// A bound on how many of those are removals, which a listing must pass over. One with a long name
     /// counts as several.
     pub removed: u64,
@@ -72,11 +73,12 @@ pub struct Overlay {
 }
 
 impl Overlay {
+    #[inline]
     pub fn of(key: &Key) -> Overlay {
         Overlay {
             value: key.value.clone(),
             meta: key.meta,
-            fields: BTreeMap::new(),
+            fields: ChangedFields::default(),
             removed: 0,
             written: false,
             replaces_value: false,
@@ -90,62 +92,18 @@ impl Overlay {
     pub fn run(&mut self, key: &Key, op: &Op) -> Result<Output, Reason> {
         CpuCost::Step.count();
         let field = op.field();
-        let is_hash = self.meta.kind == CollectionKind::HASH;
-        if !is_hash && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
+        if let Some(inline) = OpRef::inline(op) {
+            return self.run_basic(key, op, inline);
+        }
+        if field.is_some() && self.meta.kind != CollectionKind::HASH {
             // A timed check leaves that failure to the write, which has a position to blame.
             let is_timed = matches!(op, Op::Script(op) if matches!(**op, ScriptOp::Timed(_)));
             return if is_timed { Ok(Output::Nil) } else { Err(Reason::WrongType) };
         }
-        let flag = |set: bool| Output::Integer(set.into());
-        let text = |value: Option<Blob>| value.map_or(Output::Nil, Output::String);
         Ok(match op {
-            Op::Guard { test, .. } if self.passes(key, field, test)? => Output::Nil,
-            Op::Guard { .. } => return Err(Reason::Guard),
             Op::Watch { since } | Op::Unchanged { since } if key.version <= *since => Output::Nil,
             Op::Unchanged { .. } => return Err(Reason::Outdated),
             Op::Watch { .. } => return Err(Reason::Watch),
-            Op::Get { field: Some(_) } => text(self.get(key, field)?.map(Blob::new)),
-            Op::Get { .. } => text(self.get(key, None)?.and_then(|_| self.string())),
-            Op::GetIfString => text(self.string()),
-            Op::Exists { .. } => flag(self.exists(key, field)?),
-            Op::Count => Output::Integer(self.count()? as i64),
-            Op::Fields => {
-                self.count()?;
-                Output::Fields(self.pairs(key))
-            }
-            // One search of the hash tells both whether the field was there and how much it took.
-            Op::Set { field: Some(name), value } => {
-                let was = self.get(key, field)?;
-                let (is_new, growth) = (was.is_none(), Growth::of(name, was, Some(value)));
-                self.grow_by_row(growth, FieldKey::of(name.clone()), Some(value.clone()));
-                flag(is_new)
-            }
-            Op::Delete { field: Some(name) } => {
-                let growth = self.get(key, field)?.map(|was| Growth::of(name, Some(was), None));
-                flag(
-                    growth
-                        .map(|it| self.grow_by_row(it, FieldKey::of(name.clone()), None))
-                        .is_some(),
-                )
-            }
-            Op::Set { value, .. } => {
-                let existed = self.exists(key, field)?;
-                self.replace(key, field, value.clone());
-                flag(!existed)
-            }
-            Op::Delete { .. } => {
-                let existed = self.exists(key, field)?;
-                // Even so, none of a large hash's fields may be looked for afterwards.
-                if existed || self.huge && field.is_none() {
-                    self.set(key, field, None);
-                }
-                flag(existed)
-            }
-            Op::Add { amount, .. } => {
-                let sum = self.integer(key, field)?.checked_add(*amount).ok_or(Reason::Overflow)?;
-                self.set(key, field, Some(sum.into()));
-                Output::Integer(sum)
-            }
             // Its plan runs this, with all of its overlays.
             Op::Keyspace(_) => return Err(Reason::Error),
             Op::Script(op) => match &**op {
@@ -161,7 +119,26 @@ impl Overlay {
             Op::Reserve(_) => Output::Nil,
             Op::ReadOp(look) => self.look(key, look)?,
             Op::WriteOp { edit, .. } => self.edit(key, field, edit)?,
-            Op::Collection(_) => unreachable!("a plan runs the steps on ordered rows"),
+            _ => unreachable!("a plan runs the steps on ordered rows"),
+        })
+    }
+
+    /// Runs a [basic operation](crate::eval::basic). A long string is shared, and not copied.
+    fn run_basic(&mut self, key: &Key, op: &Op, inline: OpRef) -> Result<Output, Reason> {
+        let field = op.field().map(|name| &**name);
+        Ok(match *op {
+            Op::Set { ref value, .. } => {
+                Output::Integer(self.put(key, field, Some(value.clone()))?)
+            }
+            Op::Delete { .. } => Output::Integer(self.put(key, field, None)?),
+            Op::Add { amount, .. } => Output::Integer(self.add_integer(key, field, amount)?),
+            _ => match self.view(key).look(inline)? {
+                Some(OutputRef::String(_)) if field.is_none() => {
+                    self.string().map_or(Output::Nil, Output::String)
+                }
+                Some(output) => output.to_output(),
+                None => Output::Fields(self.pairs(key)),
+            },
         })
     }
 
@@ -268,38 +245,12 @@ impl Overlay {
         }
     }
 
-    fn passes(&self, key: &Key, field: Option<&Blob>, test: &Test) -> Result<bool, Reason> {
-        Ok(match test {
-            Test::Exists => self.exists(key, field)?,
-            Test::Absent => !self.exists(key, field)?,
-            Test::Equal(bytes) => self.get(key, field)? == Some(&**bytes),
-            Test::NotEqual(bytes) => self.get(key, field)? != Some(&**bytes),
-            Test::Less(bound) => self.integer(key, field)? < *bound,
-            Test::AtMost(bound) => self.integer(key, field)? <= *bound,
-            Test::Greater(bound) => self.integer(key, field)? > *bound,
-            Test::AtLeast(bound) => self.integer(key, field)? >= *bound,
-        })
-    }
-
     pub fn get<'a>(
         &'a self,
         key: &'a Key,
         field: Option<&Blob>,
     ) -> Result<Option<&'a [u8]>, Reason> {
-        match (&self.value, field) {
-            (Value::Missing, _) => Ok(None),
-            (Value::String(text), None) => Ok(Some(self.edited().unwrap_or(text))),
-            (Value::LongString { .. }, None) => panic!("{UNLOADED_STRING}"),
-            (Value::Hash { .. }, Some(name)) => {
-                let beneath = || key.get(field).filter(|_| !self.deletes_all_fields);
-                if self.fields.is_empty() {
-                    return Ok(beneath());
-                }
-                let changed = self.fields.get(&FieldKey::of(name.clone()));
-                Ok(changed.map_or_else(beneath, Option::as_deref))
-            }
-            _ => Err(Reason::WrongType),
-        }
+        self.view(key).get(field.map(|name| Name::of(name)))
     }
 
     /// The kind of collection that it is, if it is one.
@@ -335,22 +286,11 @@ impl Overlay {
     }
 
     pub fn exists(&self, key: &Key, field: Option<&Blob>) -> Result<bool, Reason> {
-        match field {
-            None => Ok(self.value != Value::Missing),
-            Some(_) => Ok(self.get(key, field)?.is_some()),
-        }
-    }
-
-    fn integer(&self, key: &Key, field: Option<&Blob>) -> Result<i64, Reason> {
-        self.get(key, field)?.map_or(Ok(0), |text| integer(text).ok_or(Reason::NotInteger))
+        self.view(key).exists(field.map(|name| Name::of(name)))
     }
 
     pub fn count(&self) -> Result<u64, Reason> {
-        match self.value {
-            Value::Missing => Ok(0),
-            Value::Hash { fields, .. } => Ok(fields),
-            Value::String(_) | Value::LongString { .. } => Err(Reason::WrongType),
-        }
+        self.value.count()
     }
 
     /// All of its fields. The name of an ordered row begins with its place.
@@ -389,7 +329,7 @@ impl Overlay {
         key: &'a Key,
         from: FieldKey,
     ) -> impl Iterator<Item = (u64, &'a [u8], Option<&'a [u8]>)> + use<'a> {
-        let mut changes = self.fields.range(&from..).peekable();
+        let mut changes = self.fields.starting_at(&from).peekable();
         let beneath = (!self.deletes_all_fields).then(|| key.fields.entries_from_key(from));
         let mut beneath = beneath.into_iter().flatten().peekable();
         std::iter::from_fn(move || {
@@ -405,6 +345,7 @@ impl Overlay {
     }
 
     /// As [`Overlay::set`], but a key starts afresh: it is no collection, and does not expire.
+    #[inline]
     pub fn replace(&mut self, key: &Key, field: Option<&Blob>, value: Blob) {
         self.set(key, field, Some(value));
         if field.is_none() {
@@ -412,21 +353,29 @@ impl Overlay {
         }
     }
 
+    #[inline]
     pub fn set(&mut self, key: &Key, field: Option<&Blob>, value: Option<Blob>) {
         if let Some(name) = field {
             return self.set_row(key, FieldKey::of(name.clone()), value);
         }
+        if self.huge || self.value.fields() > 0 {
+            self.remove_all_fields(key);
+        }
+        (self.edited, self.replaces_value) = (None, true);
+        self.write_value(value.map_or(Value::Missing, Value::String));
+    }
+
+    #[cold]
+    fn remove_all_fields(&mut self, key: &Key) {
         // This counts even for a key that is deleted whole, since a replay may differ in that.
         self.removed += (self.value.fields() as u64).min(MAX_REMOVED_AT_ONCE);
         if self.huge {
-            (self.deletes_all_fields, self.fields) = (true, BTreeMap::new());
-        } else if let Value::Hash { .. } = self.value {
+            (self.deletes_all_fields, self.fields) = (true, ChangedFields::default());
+        } else {
             assert!(key.fields.is_complete(), "a hash is loaded before its fields are deleted");
             let deletion = |(place, name, _)| (FieldKey { place, name: Blob::new(name) }, None);
             self.fields = key.fields.entries_from(0).map(deletion).collect();
         }
-        (self.edited, self.replaces_value) = (None, true);
-        self.write_value(value.map_or(Value::Missing, Value::String));
     }
 
     /// Sets or deletes a field at any place.

@@ -194,7 +194,10 @@ impl Plan {
                         bytes += need::memory_for_all(&key.value);
                         key.has(&Part::LongString) && key.fields.is_complete()
                     }
-                    Need::Rows { .. } => key.fields.is_complete(),
+                    Need::Rows { returns_all } => {
+                        bytes += if returns_all { need::memory_for_all(&key.value) } else { 0 };
+                        key.fields.is_complete()
+                    }
                     _ => false,
                 }
             })

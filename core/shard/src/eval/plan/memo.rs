@@ -51,7 +51,7 @@ fn old_rows_at_hand(key: &Key, overlay: &Overlay, work: &RowWork) -> usize {
     if overlay.deletes_all_fields {
         return 0;
     }
-    let in_memory = overlay.fields.keys().filter(|row| key.fields.row(row).is_some());
+    let in_memory = overlay.fields.iter().filter(|(row, _)| key.fields.row(row).is_some());
     let only_deduced = work.deduced.iter().filter(|(row, _)| key.fields.row(row).is_none());
     in_memory.count() + only_deduced.count()
 }

@@ -93,8 +93,8 @@ impl<'a> Prefetch<'a> {
             self.found.push((cache, id, uses_fields));
         }
         for &(cache, id, uses_fields) in &self.found {
-            if uses_fields && let Fields::Packed(pairs) = &cache[id].fields {
-                pairs.prefetch();
+            if uses_fields && let Fields::Packed(packed) = &cache[id].fields {
+                packed.prefetch_directory();
             }
         }
         for (leader, intent) in &self.intents {

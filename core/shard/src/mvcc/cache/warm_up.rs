@@ -80,7 +80,7 @@ impl Cache {
             self.change(id, |key| match (which, change, value) {
                 (_, Change::DeleteAll { .. }, _) => key.delete_all_fields(),
                 (KeyRow::Field(field), _, value) => {
-                    key.fields.set(field, value.map(Blob::new), batch)
+                    key.fields.set(&field, value.map(Blob::new).as_ref(), batch)
                 }
                 (_, _, Some(text)) => key.value = Value::String(text.into()),
                 (_, _, None) => {}

@@ -72,59 +72,34 @@ impl Key {
     }
 
     /// Makes `overlay` the newest version and logs its rows. `shared` tells the counters that were
-    /// only added to.
+    /// only added to. The overlay is left with the old value.
+    #[inline]
     pub fn commit(
         &mut self,
-        overlay: Overlay,
+        overlay: &mut Overlay,
         at: Timestamp,
         shared: impl Fn(Option<&Blob>) -> bool,
         undo_log: &mut UndoLog,
         outbox: &mut Outbox,
     ) {
-        let row = self.row();
+        let row = &self.row();
         self.written_in = outbox.open_batch();
         self.version = self.version.max(at);
 
         let is_emptied = overlay.empties_long_key(self);
-        if overlay.deletes_all_fields || is_emptied {
-            outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&row) });
-        }
-        if overlay.deletes_all_fields {
-            coverage::reached("a vast hash is deleted whole");
-            self.delete_all_fields();
-        }
-        if self.loses_unloaded_string(&overlay) {
-            // The old string was never loaded, so older snapshots start again.
-            // mutant: unloaded_string
-            self.known_from = self.version;
-        }
-        if overlay.meta != self.meta {
-            self.remember(at, Undo::KeyMeta { was: self.meta }, undo_log);
-            self.change_meta(overlay.meta, &row, outbox);
+        if is_emptied || !self.can_undo(overlay) || overlay.meta != self.meta {
+            self.begin_rare_commit(overlay, at, row, undo_log, outbox);
         }
         // A key is never a string and a hash at once, in either direction of the undo log.
         let text = overlay.value.text();
         if let (Some(was), None) = (self.value.text(), text) {
             self.remember(at, Undo::String { was: Some(was.clone()) }, undo_log);
         }
-        for (field, value) in overlay.fields {
-            let (name, row) = (&field.name, &row_keys::field(&row, &field));
-            let was = self.fields.row(&field).map(Blob::new);
-            match (&was, &value) {
-                (None, None) => continue,
-                (_, None) if is_emptied => coverage::reached("one change empties a long key"),
-                (_, None) => outbox.log(Change::Delete { row }),
-                (None, Some(value)) => outbox.log(Change::Create { row, value }),
-                (_, Some(value)) => outbox.log(Change::Put { row, value }),
-            }
-            let growth = Growth::of(name, was.as_deref(), value.as_deref());
-            let undo = match difference(was.as_ref(), value.as_ref(), shared(Some(name))) {
-                Some(amount) => Undo::Added { field: Some(name.clone()), amount },
-                None => Undo::Field { place: field.place as u32, name: name.clone(), was, growth },
-            };
-            self.remember(at, undo, undo_log);
-            self.fields.set(field, value, self.written_in);
-        }
+        overlay.fields.for_each(|field, value| {
+            let row = (!is_emptied || value.is_some()).then_some(&row[..]);
+            let is_shared = shared(Some(&field.name));
+            self.commit_field((field, value), (at, is_shared), row, undo_log, outbox);
+        });
         if text.is_some() {
             let undo = match difference(self.value.text(), text, shared(None)) {
                 Some(amount) => Undo::Added { field: None, amount },
@@ -133,11 +108,66 @@ impl Key {
             self.remember(at, undo, undo_log);
         }
 
-        let was = std::mem::replace(&mut self.value, overlay.value);
-        self.log_value(&was, &row, outbox);
+        std::mem::swap(&mut self.value, &mut overlay.value);
+        self.log_value(&overlay.value, row, outbox);
         if !matches!(self.value, Value::Hash { .. }) {
             self.fields.mark_complete();
         }
+    }
+
+    /// Deletes fields in bulk, notes what cannot be undone, and changes the key's kind or lifetime.
+    #[cold]
+    fn begin_rare_commit(
+        &mut self,
+        overlay: &Overlay,
+        at: Timestamp,
+        row: &[u8],
+        undo_log: &mut UndoLog,
+        outbox: &mut Outbox,
+    ) {
+        if overlay.deletes_all_fields || overlay.empties_long_key(self) {
+            outbox.log(Change::DeleteAll { prefix: &row_keys::contents(row) });
+        }
+        if overlay.deletes_all_fields {
+            coverage::reached("a vast hash is deleted whole");
+            self.delete_all_fields();
+        }
+        if self.loses_unloaded_string(overlay) {
+            // The old string was never loaded, so older snapshots start again.
+            // mutant: unloaded_string
+            self.known_from = self.version;
+        }
+        if overlay.meta != self.meta {
+            self.remember(at, Undo::KeyMeta { was: self.meta }, undo_log);
+            self.change_meta(overlay.meta, row, outbox);
+        }
+    }
+
+    /// There is no `head` if the field's removal has been logged already.
+    #[inline(never)]
+    fn commit_field(
+        &mut self,
+        (field, value): (&FieldKey, Option<&Blob>),
+        (at, is_shared): (Timestamp, bool),
+        head: Option<&[u8]>,
+        undo_log: &mut UndoLog,
+        outbox: &mut Outbox,
+    ) {
+        let (name, was) = (&field.name, self.fields.row(field).map(Blob::new));
+        match (head.map(|head| row_keys::field(head, field)).as_deref(), &was, value) {
+            (_, None, None) => return,
+            (None, ..) => coverage::reached("one change empties a long key"),
+            (Some(row), _, None) => outbox.log(Change::Delete { row }),
+            (Some(row), None, Some(value)) => outbox.log(Change::Create { row, value }),
+            (Some(row), _, Some(value)) => outbox.log(Change::Put { row, value }),
+        }
+        let growth = Growth::of(name, was.as_deref(), value.map(|it| &**it));
+        let undo = match difference(was.as_ref(), value, is_shared) {
+            Some(amount) => Undo::Added { field: Some(name.clone()), amount },
+            None => Undo::Field { place: field.place as u32, name: name.clone(), was, growth },
+        };
+        self.remember(at, undo, undo_log);
+        self.fields.set(field, value, self.written_in);
     }
 
     pub fn remember(&mut self, at: Timestamp, undo: Undo, undo_log: &mut UndoLog) {

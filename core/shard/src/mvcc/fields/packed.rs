@@ -1,0 +1,210 @@
+//! A small hash in one buffer, which is searched by a byte of each name's hash and edited in place.
+//!
+//! ```text
+//! the pairs in byte order, as a reply has them | where each pair starts, in two bytes | each pair's tag
+//! ```
+
+use std::ops::Range;
+
+use tallyport_model::{
+    codec, prefetch,
+    step::{self, PairsRef},
+};
+
+/// What the directory takes for each pair.
+const ENTRY_BYTES: usize = 3;
+/// A pair's two lengths each fit in two bytes, and so does its start.
+pub const MAX_BYTES: usize = 8 << 10;
+
+#[derive(Default)]
+pub struct Packed {
+    bytes: Vec<u8>,
+    count: u32,
+}
+
+/// A field's name, and the place to which that hashes.
+#[derive(Clone, Copy)]
+pub struct Name<'a> {
+    pub bytes: &'a [u8],
+    pub place: u32,
+}
+
+impl<'a> Name<'a> {
+    #[inline]
+    pub fn of(bytes: &'a [u8]) -> Name<'a> {
+        Name { bytes, place: step::place(bytes) }
+    }
+}
+
+impl Packed {
+    /// The pairs must be in byte order, and few and short enough to be packed.
+    pub fn of(pairs: PairsRef) -> Packed {
+        let mut bytes = Vec::with_capacity(pairs.packed.len() + ENTRY_BYTES * pairs.count);
+        bytes.extend_from_slice(pairs.packed);
+        let mut start = 0;
+        for (name, value) in pairs.iter() {
+            bytes.extend(u16::try_from(start).expect("the hash is small").to_le_bytes());
+            start += encoded_size(name) + encoded_size(value);
+        }
+        bytes.extend(pairs.iter().map(|(name, _)| step::place(name) as u8));
+        Packed { bytes, count: pairs.count as u32 }
+    }
+
+    #[inline]
+    pub fn pairs(&self) -> PairsRef<'_> {
+        PairsRef { count: self.count as usize, packed: &self.bytes[..self.starts_at()] }
+    }
+
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+
+    /// Starts to fetch what a search reads first.
+    #[inline]
+    pub fn prefetch_directory(&self) {
+        prefetch(&self.bytes[self.starts_at()..]);
+    }
+
+    #[inline]
+    pub fn get(&self, name: Name) -> Option<&[u8]> {
+        self.find(name).map(|(_, value)| value)
+    }
+
+    /// Sets or removes a field.
+    pub fn set(&mut self, name: Name, value: Option<&[u8]>) {
+        let (nth, old) = match (self.find(name), value) {
+            (None, None) => return,
+            (Some((nth, was)), _) => (nth, encoded_size(name.bytes) + encoded_size(was)),
+            (None, Some(_)) => (self.count_before(name.bytes), 0),
+        };
+        let new = value.map_or(0, |value| encoded_size(name.bytes) + encoded_size(value));
+        let (had, has) = (usize::from(old > 0), usize::from(new > 0));
+        let start = self.starts().get(nth).map_or(self.starts_at(), |&it| offset(it));
+        let (start_at, tag_at) = (self.starts_at() + 2 * nth, self.tags_at() + nth);
+
+        self.fit(self.bytes.len() + new + ENTRY_BYTES * has - old - ENTRY_BYTES * had);
+        if had != has {
+            self.resize(tag_at..tag_at + had, has).fill(name.place as u8);
+            let entry = self.resize(start_at..start_at + 2 * had, 2 * has);
+            entry.copy_from_slice(&(start as u16).to_le_bytes()[..2 * has]);
+            self.count = self.count + has as u32 - had as u32;
+        }
+        let room = self.resize(start..start + old, new);
+        if let Some(value) = value {
+            put(value, put(name.bytes, room));
+        }
+        let later = self.starts_at() + 2 * (nth + has)..self.tags_at();
+        let shift = (new as u16).wrapping_sub(old as u16);
+        for start in self.bytes[later].as_chunks_mut().0 {
+            *start = u16::from_le_bytes(*start).wrapping_add(shift).to_le_bytes();
+        }
+    }
+
+    /// The field's number and its value.
+    fn find(&self, name: Name) -> Option<(usize, &[u8])> {
+        memchr::memchr_iter(name.place as u8, &self.bytes[self.tags_at()..]).find_map(|nth| {
+            let mut pair = &self.bytes[offset(self.starts()[nth])..];
+            let is_it = codec::take_bytes(&mut pair) == Some(name.bytes);
+            Some((nth, is_it.then(|| codec::take_bytes(&mut pair))??))
+        })
+    }
+
+    fn count_before(&self, name: &[u8]) -> usize {
+        let name_at = |start| codec::take_bytes(&mut &self.bytes[offset(start)..]);
+        self.starts().partition_point(|&start| name_at(start) < Some(name))
+    }
+
+    /// Leaves room for a few more fields, so that a hash whose size wavers is not moved each time.
+    #[inline]
+    fn fit(&mut self, length: usize) {
+        if length > self.bytes.capacity() {
+            self.bytes.reserve_exact(length + length / 8 - self.bytes.len());
+        } else if length < self.bytes.capacity() / 2 {
+            self.bytes.shrink_to(length);
+        }
+    }
+
+    /// Gives a part of the buffer a new length, and returns that part.
+    #[inline(never)]
+    fn resize(&mut self, part: Range<usize>, length: usize) -> &mut [u8] {
+        let (before, end) = (self.bytes.len(), part.start + length);
+        if end != part.end {
+            let after = before + length - part.len();
+            self.bytes.resize(after.max(before), 0);
+            self.bytes.copy_within(part.end..before, end);
+            self.bytes.truncate(after);
+        }
+        &mut self.bytes[part.start..end]
+    }
+
+    #[inline]
+    fn starts(&self) -> &[[u8; 2]] {
+        self.bytes[self.starts_at()..self.tags_at()].as_chunks().0
+    }
+
+    #[inline]
+    fn starts_at(&self) -> usize {
+        self.bytes.len() - ENTRY_BYTES * self.count as usize
+    }
+
+    #[inline]
+    fn tags_at(&self) -> usize {
+        self.bytes.len() - self.count as usize
+    }
+}
+
+#[inline]
+fn offset(start: [u8; 2]) -> usize {
+    u16::from_le_bytes(start).into()
+}
+
+#[inline]
+fn encoded_size(text: &[u8]) -> usize {
+    text.len() + if text.len() < 0x80 { 1 } else { 2 }
+}
+
+/// As [`codec::put_bytes`], into room that has been made. Returns what is left of that.
+#[inline]
+fn put<'a>(text: &[u8], room: &'a mut [u8]) -> &'a mut [u8] {
+    assert!(text.len() <= MAX_BYTES, "only a short field is packed");
+    let (encoded, rest) = room.split_at_mut(encoded_size(text));
+    let (length, contents) = encoded.split_at_mut(encoded.len() - text.len());
+    match length {
+        [only] => *only = text.len() as u8,
+        _ => length.copy_from_slice(&[text.len() as u8 | 0x80, (text.len() >> 7) as u8]),
+    }
+    contents.copy_from_slice(text);
+    rest
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tallyport_model::step::Pairs;
+
+    use super::*;
+
+    /// With a hundred names, many share a tag.
+    #[test]
+    fn a_hash_that_is_edited_in_place_is_the_one_that_would_be_packed_afresh() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let names = Vec::from_iter((0..100).map(|it| vec![it as u8; it % 7 * it % 140]));
+        let (mut packed, mut model) = (Packed::default(), BTreeMap::new());
+        for _ in 0..5000 {
+            let name = &names[random.usize(..names.len())][..];
+            let value = random.bool().then(|| vec![random.u8(..); random.usize(..140)]);
+            packed.set(Name::of(name), value.as_deref());
+            match value {
+                Some(value) => model.insert(name, value),
+                None => model.remove(name),
+            };
+            let pairs = Pairs::from_iter(model.iter().map(|(name, value)| (*name, &**value)));
+            assert_eq!(packed.bytes, Packed::of(pairs.view()).bytes);
+            for name in &names {
+                assert_eq!(packed.get(Name::of(name)), model.get(&**name).map(|it| &**it));
+            }
+        }
+    }
+}
