@@ -7,9 +7,9 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot, SlotMap,
+    Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, SlotMap,
     placement::ShardMap,
-    protocol::{ToCoordinator, ToShard},
+    protocol::ToCoordinator,
     pubsub,
     records::{Outgoing, Recipient, ToCoordinatorRef},
     request::{Answer, Request, Ticket},
@@ -245,7 +245,6 @@ impl CoordinatorHost {
 
     /// Sends all that a shard has written. A message for another shard is dropped if no leader of that
     /// is known, and the shard will send it again.
-    #[expect(dead_code, reason = "shards do not write records yet")]
     pub fn post_for_shard(&mut self, from: GroupId, outgoing: &mut Outgoing, router: &mut Router) {
         for (to, record) in outgoing.iter() {
             let to = match to {
@@ -259,21 +258,6 @@ impl CoordinatorHost {
             }
         }
         outgoing.clear();
-    }
-
-    /// Sends one shard's message to another, whose leader only the coordinator keeps track of.
-    /// With no leader known it is dropped, and the shard will send it again.
-    pub fn send_between_shards(
-        &mut self,
-        from: GroupId,
-        to: Slot,
-        message: ToShard,
-        routine: bool,
-        router: &mut Router,
-    ) {
-        if let Some(to) = self.coordinator.route(to, routine, &router.clock) {
-            router.send(Endpoint::Group(from), to, Message::Shard(message));
-        }
     }
 
     pub fn tick(&mut self, router: &mut Router) {

@@ -224,20 +224,54 @@ impl Replica {
         shards: u16,
         request: &mut ToShardRef,
         ctx: &mut WorkerContext,
-        _quick_load: &mut QuickLoad,
+        quick_load: &mut QuickLoad,
     ) {
-        self.serve(from, shards, (*request).to_owned(), ctx);
+        let is_leading =
+            self.leads_shard() && !self.awaits_survivors() && self.can_date_commits(ctx);
+        if !is_leading || self.raft.is_full() {
+            return self.serve(from, shards, (*request).to_owned(), ctx);
+        }
+        let _activity = self.enter();
+        self.note_caller(from);
+        self.give_to_leader(from, shards, request, ctx, quick_load);
+    }
+
+    #[inline(never)]
+    fn give_to_leader(
+        &mut self,
+        from: Address,
+        shards: u16,
+        request: &mut ToShardRef,
+        ctx: &mut WorkerContext,
+        quick_load: &mut QuickLoad,
+    ) {
+        let (leader, now) = (self.leader_state.leader_mut().expect("it leads"), ctx.router.now());
+        if !leader.is_addressee_ref(from, shards, request, now) {
+            return;
+        }
+        if !ctx.step_limiter.admits(request, now) {
+            let message = (*request).to_owned();
+            if !matches!(message, ToShard::Read { .. }) {
+                return leader.refuse_as_busy(from, message, &mut ctx.router.clock);
+            }
+            return ctx
+                .step_limiter
+                .turn_away(Part { shard: self.group, from, shards, message }, now);
+        }
+        if let Some(confirmation) = request.confirmation_mut() {
+            let required = match *confirmation {
+                Confirmation::FollowerAsked(node) => self.raft.required_ack(node),
+                Confirmation::ReadIndex | Confirmation::AckRequired(_) => None,
+            };
+            *confirmation = required.map_or(Confirmation::ReadIndex, Confirmation::AckRequired);
+        }
+        self.leader_state.receive(from, request, ctx, quick_load);
     }
 
     /// Gives a request to the leader. If this replica does not lead, the request is redirected, or
     /// is kept if the replica is about to lead.
-    pub fn serve(
-        &mut self,
-        from: Address,
-        shards: u16,
-        mut message: ToShard,
-        ctx: &mut WorkerContext,
-    ) {
+    #[inline(never)]
+    pub fn serve(&mut self, from: Address, shards: u16, message: ToShard, ctx: &mut WorkerContext) {
         let _activity = self.enter();
         // Replicas that cannot write at all cannot keep a leader either, so they warn the sender
         // themselves.
@@ -259,27 +293,16 @@ impl Replica {
         }
         self.note_caller(from);
         let can_date_commits = self.can_date_commits(ctx);
-        if let Some(leader) = self.leader_state.leader_mut().filter(|_| can_date_commits) {
-            if !leader.is_addressee(from, shards, &message, ctx.router.now()) {
-                return;
-            }
-            if !ctx.step_limiter.admits(&message, ctx.router.now()) {
-                if !matches!(message, ToShard::Read { .. }) {
-                    return leader.refuse_as_busy(from, message, &mut ctx.router.clock);
-                }
-                let part = Part { shard: self.group, from, shards, message };
-                return ctx.step_limiter.turn_away(part, ctx.router.now());
-            }
-            if let ToShard::Read { confirmation, .. } | ToShard::ReadBatch { confirmation, .. } =
-                &mut message
+        if self.leads_shard() && can_date_commits {
+            let flat = |mut view: ToShardRef| {
+                self.give_to_leader(from, shards, &mut view, ctx, &mut |_, _| None)
+            };
+            if message.with_view(flat).is_none()
+                && let Some(leader) = self.leader_state.leader_mut()
+                && leader.is_addressee(from, shards, &message, ctx.router.now())
             {
-                let required = match *confirmation {
-                    Confirmation::FollowerAsked(node) => self.raft.required_ack(node),
-                    Confirmation::ReadIndex | Confirmation::AckRequired(_) => None,
-                };
-                *confirmation = required.map_or(Confirmation::ReadIndex, Confirmation::AckRequired);
+                leader.receive(from, message, &mut ctx.router.clock);
             }
-            leader.receive(from, message, &mut ctx.router.clock);
         } else if !self.expects_to_lead() {
             redirect(self.group, self.leader(), from, shards, message, &mut ctx.router);
         } else if self.pending.len() < ctx.tuning.max_pending_messages {
@@ -550,22 +573,6 @@ impl Replica {
             shard,
         }
     }
-}
-
-/// Adds the keys of a request that this leader is about to be given.
-pub(crate) fn prefetch<'a>(
-    prefetch: &mut shard::Prefetch<'a>,
-    leader: &'a shard::Leader,
-    request: &ToShardRef,
-) {
-    let steps = match request {
-        ToShardRef::Prepare(it) => it.steps,
-        ToShardRef::Decide(it) => it.steps,
-        ToShardRef::Read(it) => it.steps,
-        ToShardRef::ReadBatch(it) => it.steps,
-        _ => return,
-    };
-    steps.iter().take(8).for_each(|step| prefetch.add_key(leader, step.key(), true));
 }
 
 /// Answers a message that reached a node which does not lead `shard`, naming the leader if it is

@@ -3,35 +3,22 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, GroupId, ScriptPace, Slot, Timestamp,
+    GroupId, ScriptPace, Timestamp,
     event::Event,
-    protocol::{Attempt, Refusal, ToCoordinator, ToShard},
-    rows::Query,
+    protocol::{Attempt, Refusal},
+    rows::{Query, Row},
     split::SplitReport,
     step::Evaluator,
 };
 
 use crate::LoadId;
 
-/// What a leader asks its node to do.
+/// Answers a query on the spot, or says nothing if that would take I/O or too much of the turn.
+pub type Engine<'a> = dyn FnMut(&Query) -> Option<Vec<Row>> + 'a;
+
+/// What a leader asks its node to do, besides sending its [messages](crate::Leader::outgoing).
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Effect {
-    /// Send a message to a coordinator.
-    Reply {
-        /// The coordinator that asked, or that holds the intent in question.
-        to: Address,
-        /// It is safe to send now: the log has committed all that it reveals.
-        message: ToCoordinator,
-    },
-    /// Send a message to another shard's leader.
-    Tell {
-        /// Any slot of that shard.
-        to: Slot,
-        /// It may be lost, since the leader sends again whatever it needs answered.
-        message: ToShard,
-        /// A first `Resolve` or its acknowledgement: nothing yet suggests that the way is lost.
-        routine: bool,
-    },
     /// Read rows from the engine, and answer with [`Leader::loaded`](crate::Leader::loaded).
     Load {
         /// To be handed back exactly once, unless the leader is dropped first.
@@ -63,13 +50,6 @@ pub enum Effect {
     Event(Event),
     /// Read other nodes' wall clocks soon, since a key waits for them to show that its time has come.
     ReadClocks,
-    /// Send a message to the leader of another group, which has just been heard from.
-    TellLeader {
-        /// That leader.
-        to: Address,
-        /// It may be lost.
-        message: ToShard,
-    },
     /// Send [`Ask`](tallyport_model::split::Message::Ask) to every replica of this group.
     AskChild(GroupId),
 }

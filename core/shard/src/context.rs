@@ -7,9 +7,9 @@ use tallyport_model::{
 };
 
 use crate::{
-    Effect, Tuning,
+    Tuning,
     mvcc::cache::Cache,
-    outbox::Outbox,
+    outbox::{Letter, Outbox},
     txn::{intents::Intents, records::TxnRecords},
 };
 
@@ -55,10 +55,10 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// The effect that answers the caller with this report.
-    pub fn reply(self, response: ControlResponse) -> Effect {
+    /// The message that answers the caller with this report.
+    pub fn reply(self, response: ControlResponse) -> Letter {
         let message =
             ToCoordinator::Control { request_id: self.request_id, response: Box::new(response) };
-        Effect::Reply { to: self.from, message }
+        Letter::Reply { to: self.from, message }
     }
 }

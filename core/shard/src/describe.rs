@@ -16,7 +16,7 @@ use tallyport_model::{
 use crate::{
     mvcc::header::{self, KeyMeta, Value},
     row_keys::{self, FieldKey, KeyRow, RecordRow, Space},
-    txn::{intents::IntentRow, records::decisions_in},
+    txn::{intents::decode_row, records::decisions_in},
 };
 
 type Lines<'a> = &'a mut dyn FnMut(Arguments);
@@ -92,7 +92,7 @@ fn describe_change(change: Change, line: Lines) -> Result<(), Malformed> {
 fn describe_record(row: &[u8], value: &[u8], line: Lines) -> Result<(), Malformed> {
     match RecordRow::parse(row)? {
         RecordRow::Intent(attempt) => {
-            let (_, _, _, steps, id, ..): IntentRow = codec::decode(value)?;
+            let (_, _, _, steps, id, ..) = decode_row(value)?;
             for step in steps.iter().filter(|step| step.op.writes()) {
                 line(format_args!("PREPARED {attempt:?} {:?} {:?}", step.key, step.op));
             }

@@ -18,18 +18,20 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
     protocol::{Attempt, ToCoordinator, ToShard},
+    records::{Outgoing, Read, Resolved, ToShardRef},
     rows::{MAX_ENTRY_BYTES, Query, Row},
     verify,
 };
 
 use crate::{
-    Counters, Effect, Report, Standby, Tuning,
+    Counters, Effect, Engine, Report, Standby, Tuning,
     backup::{
         pin::Pins,
         pinned_read::PinnedReads,
         restore::{Restoration, RestoreTarget},
     },
     context::{Caller, context},
+    eval::plan::Draft,
     history::History,
     ids::{BatchId, LoadId, RoundId},
     keyspace::{clocks, expiry::Expirer, gate::Gate, polled::Polled, scan::Scans},
@@ -47,7 +49,7 @@ use crate::{
         cache::{self, BlockedRequest, Cache},
         census::Census,
     },
-    outbox::Outbox,
+    outbox::{Letter, Outbox},
     row_keys::{self, RecordRow},
     split::Splitter,
     txn::{
@@ -55,8 +57,9 @@ use crate::{
         context::txn_context,
         delegation::{self, DelegatedSums},
         intents::Intents,
-        job::{Job, Prepare, Requester, table::Jobs},
+        job::{Job, Requester, table::Jobs},
         kept_commits::KeptCommits,
+        read_batch::Answers,
         readers::{ReadRequest, Readers},
         receipt_gc::ReceiptGc,
         records::TxnRecords,
@@ -72,7 +75,8 @@ const COLLECTIONS_PER_SWEEP: u32 = 8;
 /// One shard's state machine, from its leader's election until the next.
 ///
 /// It does no I/O. In each turn its node gives it messages, rows and ticks, and then takes its
-/// [batch](Leader::take_batch), its [round](Leader::take_round) and its [effects](Leader::effects).
+/// [batch](Leader::take_batch), its [round](Leader::take_round), its [messages](Leader::outgoing) and its
+/// [effects](Leader::effects).
 /// The node counts batches and rounds from 1, in the order in which it takes them.
 pub struct Leader {
     /// The node that it runs on, if it has been told.
@@ -82,6 +86,9 @@ pub struct Leader {
     pub(crate) splitter: Splitter,
 
     pub(crate) tuning: Tuning,
+    /// The buffers in which a request runs if it need not wait. The draft is missing while it is lent out.
+    pub(crate) draft: Option<Box<Draft>>,
+    pub(crate) answers: Answers,
     pub(crate) cache: Cache,
     pub(crate) txn_records: TxnRecords,
     pub(crate) kept_commits: KeptCommits,
@@ -165,11 +172,13 @@ impl Leader {
             locks: LockTable::new(&tuning),
             reservations: Reservations::default(),
             tuning,
+            draft: Some(Box::default()),
+            answers: Answers::default(),
             cache,
             acknowledgements: Acknowledgements::new(txn_records.start()),
             txn_records,
             kept_commits: KeptCommits::default(),
-            outbox: Outbox::after(followed),
+            outbox: Outbox::succeeding(followed),
             intents: Intents::default(),
             jobs: Jobs::default(),
             readers: Readers::default(),
@@ -258,42 +267,73 @@ impl Leader {
         self.restoration.needs_claim = is_required;
     }
 
-    /// Takes a message from a coordinator or another shard.
+    /// Takes a flat message from a coordinator or another shard. What it needs of the engine is first
+    /// asked for on the spot.
     ///
     /// A leader ack must have been checked, and taken away unless it makes a majority.
+    pub fn receive_ref(
+        &mut self,
+        from: Address,
+        message: &ToShardRef,
+        engine: &mut Engine,
+        clock: &mut Clock,
+    ) {
+        if self.entry_size().is_at_limit() {
+            return;
+        }
+        match message {
+            ToShardRef::Prepare(prepare) => self.prepare(from, prepare, engine, clock),
+            ToShardRef::Decide(decide) => self.decide(from, decide, engine, clock),
+            ToShardRef::Resolve(it) => {
+                self.resolve(it.attempt, (it.anchor, it.participant), it.to_commit(), engine, clock)
+            }
+            &ToShardRef::Resolved(Resolved { attempt, participant }) => {
+                self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
+                self.kept_commits.forget(attempt, participant, &mut self.outbox);
+            }
+            ToShardRef::Read(read) => self.receive_read(from, read, clock),
+            ToShardRef::ReadBatch(batch) => self.read_batch(from, batch, engine, clock),
+            // The worker answers this for any replica.
+            ToShardRef::AckRequest(_) => {}
+        }
+        self.wake_waiters(clock);
+        self.serve_reservations(clock);
+        self.cache.trim_for_loads();
+    }
+
+    #[inline(never)]
+    fn receive_read(&mut self, from: Address, read: &Read, clock: &mut Clock) {
+        let Read { request_id, at, pass, large, confirmation, time_left, steps } = *read;
+        if row_keys::can_hold_all(steps, None, self.range) {
+            let deadline = time_left.deadline(clock.now());
+            let request = ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
+            self.read_in_order(request, steps.to_vec(), clock);
+        }
+    }
+
+    /// As [`Leader::receive_ref`], for a message of any kind, and with nothing at hand in the engine.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
+        if message.with_view(|view| self.receive_ref(from, &view, &mut |_| None, clock)).is_some() {
+            return;
+        }
         if !row_keys::can_name_keys_of(&message, self.range) || self.entry_size().is_at_limit() {
             return;
         }
         let now = clock.now();
         let requester = |left: TimeLeft| Requester { from, deadline: left.deadline(now) };
         match message {
-            ToShard::Prepare { txn_meta, participant, steps, id, far_id, tied, time_left } => {
-                let prepare = Prepare { txn_meta, participant, far_id, tied };
-                self.prepare(requester(time_left), prepare, steps.to_vec(), id, clock)
-            }
-            ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
+            ToShard::Prepare { .. }
+            | ToShard::Decide(_)
+            | ToShard::Resolved { .. }
+            | ToShard::Read { .. }
+            | ToShard::ReadBatch { .. }
+            | ToShard::LeaderAckRequest { .. } => unreachable!("these are always flat"),
             ToShard::FinalizeOutcome { request_id, id, receipt, time_left } => {
                 self.finalize_outcome(requester(time_left), request_id, &id, receipt, clock)
             }
-            ToShard::Read { request_id, at, pass, large, confirmation, steps, time_left } => {
-                let deadline = time_left.deadline(now);
-                let request =
-                    ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
-                self.read_in_order(request, steps.to_vec(), clock);
-            }
-            ToShard::ReadBatch { request_id, confirmation, members, steps } => {
-                self.read_batch((from, request_id), confirmation, (members, steps.to_vec()), clock);
-            }
-            // The worker answers this for any replica.
-            ToShard::LeaderAckRequest { .. } => {}
             ToShard::Release { attempt } => self.abort(attempt, clock),
             ToShard::Resolve { attempt, anchor, participant, commit } => {
-                self.resolve(attempt, anchor, participant, commit, clock);
-            }
-            ToShard::Resolved { attempt, participant } => {
-                self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
-                self.kept_commits.forget(attempt, participant, &mut self.outbox);
+                self.resolve(attempt, (anchor, participant), commit, &mut |_| None, clock);
             }
             ToShard::KeepCommit { attempt, participant } => {
                 self.keep_commit(attempt, participant, now)
@@ -331,7 +371,7 @@ impl Leader {
             ToShard::AppliedWanted { attempt } => self.repeat_applied(attempt, from),
             ToShard::LeaderPing => {
                 let message = ToCoordinator::LeaderPong;
-                self.outbox.send_confirmed(BatchId::NONE, Effect::Reply { to: from, message });
+                self.outbox.send_confirmed(BatchId::NONE, Letter::Reply { to: from, message });
             }
         }
         self.wake_waiters(clock);
@@ -511,7 +551,18 @@ impl Leader {
         self.outbox.confirmed(RoundId(round));
     }
 
-    /// Takes what the node must now do, in order. Call it at the end of each turn.
+    /// The messages that may now leave, in order. The node takes them out at the end of each turn.
+    pub fn outgoing(&mut self) -> &mut Outgoing {
+        &mut self.outbox.outgoing
+    }
+
+    /// Whether [`Leader::effects`] has any to give.
+    #[inline]
+    pub fn has_effects(&self) -> bool {
+        !self.outbox.ready.is_empty()
+    }
+
+    /// Takes what else the node must now do, in order. Call it at the end of each turn.
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.outbox.ready.drain(..)
     }

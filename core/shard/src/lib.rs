@@ -48,7 +48,7 @@ mod transferee_warm_up;
 mod txn;
 mod wait;
 
-pub use api::{Counters, Effect, Report, Tuning};
+pub use api::{Counters, Effect, Engine, Report, Tuning};
 pub use describe::describe;
 pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};

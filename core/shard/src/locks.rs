@@ -14,33 +14,39 @@
 //! conflicts is [to be wounded](LockTable::take_holders_to_wound). That does not depend on how the
 //! holder got past the waiter, nor on which of its locks the waiter sleeps on.
 //!
+//! A key that has a few holders and no waiter has only [light] holds. It gets a [`Lock`] when somebody
+//! needs more than to learn that it may go ahead.
+//!
 //! No operation here looks at more than a few holders or waiters, unless it ends the wait of each
 //! one that it looks at. A key with thousands of them therefore costs no more for each request than
 //! a key with ten.
 
 mod contention_rate;
 pub mod escrow;
+mod light;
 mod line;
 mod lock;
 mod mode;
+mod requests;
 mod small_set;
 mod verify;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, HashMap, Instant, Slot, Timestamp,
+    Blob, HashMap, Instant, Slot, Timestamp, coverage,
     protocol::{Attempt, RequestId},
     step::StepError,
 };
 
-use self::escrow::Escrow;
 pub use self::{
     contention_rate::{ContentionRate, ShardRank},
     line::{Line, Occupancy},
     lock::{Delegation, Lock},
     mode::Mode,
+    requests::{add_requests, only_adds},
 };
+use self::{escrow::Escrow, light::LightHolds};
 use crate::{Tuning, ids::KeyId};
 
 /// The priority of the deletion of an expired key. It is older than any attempt.
@@ -81,6 +87,11 @@ impl LockRequest {
     pub fn can_be_delegated(&self) -> bool {
         // mutant: delegation_needs_output
         self.mode == Mode::Exclusive && self.escrow.is_some_and(|escrow| escrow.returns_value)
+    }
+
+    /// Whether its holder would keep the lock from all others.
+    pub fn is_unshareable(&self) -> bool {
+        self.mode == Mode::Exclusive && !self.can_be_delegated()
     }
 
     /// What it adds to its counter, if it asks for delegation.
@@ -167,6 +178,7 @@ pub enum HolderStatus {
 /// Every lock that is held or waited for. The keys are pinned by the plans that asked for them.
 pub struct LockTable {
     locks: HashMap<LockId, Box<Lock>>,
+    light: LightHolds,
     /// The locks whose waiters may be able to go on. Each is here at most once.
     to_wake: Vec<LockId>,
     /// The locks' wound timers. An entry that differs from its lock's `wound_due` is obsolete.
@@ -185,14 +197,96 @@ impl LockTable {
     pub fn new(tuning: &Tuning) -> LockTable {
         LockTable {
             locks: HashMap::default(),
+            light: LightHolds::new(),
             to_wake: Vec::new(),
             wound_timers: BTreeSet::new(),
             grace: Grace { ordinary: tuning.wound_grace, delegated: tuning.delegation_grace },
         }
     }
 
+    /// The lock, unless its key is free or has only light holds. So it shows every waiter, and every holder
+    /// that is wounded, stuck, inherited or delegated, but other holders only if the key is inflated.
+    #[inline]
     pub fn get(&self, id: &LockId) -> Option<&Lock> {
+        self.light.may_be_inflated(id.key).then(|| self.find(id))?
+    }
+
+    #[inline(never)]
+    fn find(&self, id: &LockId) -> Option<&Lock> {
         self.locks.get(id).map(|lock| &**lock)
+    }
+
+    /// As [`LockTable::get`], for one who must see every holder, and has [inflated](Self::inflate) the key.
+    pub fn get_inflated(&self, id: &LockId) -> Option<&Lock> {
+        assert!(self.light.on(id.key).next().is_none(), "{id:?} has not been inflated");
+        self.get(id)
+    }
+
+    /// Moves a key's light holds into the table. It gains no others while it has any lock there.
+    #[inline]
+    pub fn inflate(&mut self, key: KeyId) {
+        if self.light.on(key).next().is_some() {
+            self.move_to_table(key);
+        }
+    }
+
+    #[cold]
+    fn move_to_table(&mut self, key: KeyId) {
+        coverage::reached("a key's light holds are inflated");
+        let holds = Vec::from_iter(std::iter::from_fn(|| self.light.pop(key)));
+        for hold in holds.iter().rev() {
+            self.entry(&hold.request.lock).add_holder(&hold.holder, &hold.request, hold.since);
+        }
+    }
+
+    /// Every holder and every waiter has a lock on the whole key.
+    #[inline]
+    fn is_inflated(&self, key: KeyId) -> bool {
+        self.get(&LockId::whole(key)).is_some()
+    }
+
+    /// Whether a request that has just come can have its lock, in the mode that it asks for.
+    #[inline(always)]
+    pub fn is_granted_at_once(
+        &self,
+        waiter: impl FnOnce() -> LockWaiter,
+        request: &LockRequest,
+        counter: impl FnOnce() -> Option<i64>,
+        tuning: &Tuning,
+    ) -> bool {
+        self.light.is_surely_free(request.lock.key) || self.admits(waiter, request, counter, tuning)
+    }
+
+    #[inline(never)]
+    fn admits(
+        &self,
+        waiter: impl FnOnce() -> LockWaiter,
+        request: &LockRequest,
+        counter: impl FnOnce() -> Option<i64>,
+        tuning: &Tuning,
+    ) -> bool {
+        let Some(lock) = self.get(&request.lock) else {
+            return self.light.admit(request, counter, tuning.max_sharers);
+        };
+        // It might ask for delegation instead.
+        let waiter = Some(waiter()).filter(|it| !(it.holds && request.can_be_delegated()));
+        // mutant: inflated_locks_at_once
+        waiter.is_some_and(|it| lock.check(it, request, counter, tuning) == LockResult::Granted)
+    }
+
+    /// Whether a write to this field, or to any part of the key, could commit at or below `position`.
+    #[inline(always)]
+    pub fn blocks_reader(&self, key: KeyId, field: Option<&[u8]>, position: Timestamp) -> bool {
+        !self.light.is_surely_free(key) && self.has_early_writer(key, field, position)
+    }
+
+    #[inline(never)]
+    fn has_early_writer(&self, key: KeyId, field: Option<&[u8]>, position: Timestamp) -> bool {
+        if !self.is_inflated(key) {
+            return self.light.block_reader(key, field, position);
+        }
+        let pending = self.pending_write(key, field.map(Blob::new).as_ref());
+        pending.and_then(|id| self.get(&id)).is_some_and(|lock| lock.blocks_reader(position))
     }
 
     pub fn get_mut(&mut self, id: &LockId) -> Option<&mut Lock> {
@@ -201,7 +295,9 @@ impl LockTable {
 
     /// Whether any intent holds the key or one of its fields.
     pub fn is_held(&self, key: KeyId) -> bool {
-        self.get(&LockId::whole(key)).is_some_and(Lock::is_held)
+        // mutant: light_hold_is_held
+        self.light.on(key).next().is_some()
+            || self.get(&LockId::whole(key)).is_some_and(Lock::is_held)
     }
 
     /// Whether an intent that an earlier leader logged holds the key or one of its fields.
@@ -209,10 +305,10 @@ impl LockTable {
         self.get(&LockId::whole(key)).is_some_and(Lock::has_inherited_holder)
     }
 
-    /// The lock on which a write to this field, or to any part of the key, is pending.
+    /// The lock on which a write to this field, or to any part of an inflated key, is pending.
     pub fn pending_write(&self, key: KeyId, field: Option<&Blob>) -> Option<LockId> {
         let whole = LockId::whole(key);
-        let lock = self.get(&whole).filter(|lock| lock.has_writer())?;
+        let lock = self.get_inflated(&whole).filter(|lock| lock.has_writer())?;
         if field.is_none() || !lock.is_held_in(Mode::WriteField) {
             return Some(whole);
         }
@@ -220,6 +316,7 @@ impl LockTable {
         self.get(&id).is_some_and(Lock::has_writer).then_some(id)
     }
 
+    #[inline(never)]
     pub fn grant(&mut self, holder: &LockHolder, requests: &[LockRequest], now: Instant) {
         for request in requests {
             // mutant: wound_joiner
@@ -227,13 +324,31 @@ impl LockTable {
         }
     }
 
+    /// As [`LockTable::grant`], but by light holds wherever it can. None may be delegated.
+    #[inline]
+    pub fn grant_lightly(&mut self, holder: &LockHolder, requests: &[LockRequest], now: Instant) {
+        for on_key in requests.chunk_by(|a, b| a.lock.key == b.lock.key) {
+            let key = on_key[0].lock.key;
+            // mutant: inflated_key_takes_no_light_hold
+            if self.light.has_room(key, on_key.len()) && !self.is_inflated(key) {
+                on_key.iter().for_each(|request| self.light.add(holder, request, now));
+            } else {
+                self.grant(holder, on_key, now);
+            }
+        }
+    }
+
+    #[inline]
     pub fn release(&mut self, holder: &LockHolder, requests: &[LockRequest]) {
         for request in requests {
-            self.change(&request.lock, |lock| lock.remove_holder(holder, request));
+            if !self.light.remove(&request.lock, holder.owner.attempt) {
+                self.change(&request.lock, |lock| lock.remove_holder(holder, request));
+            }
         }
     }
 
     /// Changes a holder, and keeps its locks' indexes in step.
+    #[inline]
     pub fn update(
         &mut self,
         holder: &mut LockHolder,
@@ -242,8 +357,16 @@ impl LockTable {
     ) {
         let before = *holder;
         change(holder);
-        for request in requests {
-            self.change(&request.lock, |lock| lock.update_holder(&before, holder, request));
+        for on_key in requests.chunk_by(|a, b| a.lock.key == b.lock.key) {
+            // mutant: stuck_holder_is_inflated
+            if holder.status != before.status {
+                self.inflate(on_key[0].lock.key);
+            }
+            if !self.light.update(on_key[0].lock.key, holder) {
+                for request in on_key {
+                    self.change(&request.lock, |it| it.update_holder(&before, holder, request));
+                }
+            }
         }
     }
 
@@ -314,7 +437,7 @@ impl LockTable {
         let lock = self.locks.get_mut(&id).expect("a lock stays until it has been woken");
         lock.is_to_wake = false;
         if lock.is_unused() {
-            self.locks.remove(&id);
+            self.remove(&id);
         }
         Some(id)
     }
@@ -324,30 +447,50 @@ impl LockTable {
         let Some(lock) = self.locks.get_mut(id) else { return Vec::new() };
         let readers = lock.take_unblocked_readers();
         if lock.is_unused() {
-            self.locks.remove(id);
+            self.remove(id);
         }
         readers
     }
 
     pub fn is_empty(&self) -> bool {
-        self.locks.is_empty()
+        self.locks.is_empty() && self.light.is_empty()
+    }
+
+    /// Whether any lock's waiters may be able to go on.
+    #[inline]
+    pub fn has_any_to_wake(&self) -> bool {
+        !self.to_wake.is_empty()
+    }
+
+    fn entry(&mut self, id: &LockId) -> &mut Lock {
+        self.locks.entry(id.clone()).or_insert_with(|| {
+            self.light.count_inflated(id.key, 1);
+            Box::default()
+        })
+    }
+
+    fn remove(&mut self, id: &LockId) {
+        self.locks.remove(id);
+        self.light.count_inflated(id.key, -1);
     }
 
     /// The only way in which a lock gains a holder or a waiter, so that none escapes wound-wait.
     #[inline]
     fn add_to(&mut self, id: &LockId, now: Instant, add: impl FnOnce(&mut Lock)) {
-        let lock = self.locks.entry(id.clone()).or_default();
+        self.inflate(id.key);
+        let (grace, lock) = (self.grace, self.entry(id));
         add(lock);
-        if let Some(due) = lock.set_wound_timer(now + self.grace.ordinary, self.grace.delegated) {
+        if let Some(due) = lock.set_wound_timer(now + grace.ordinary, grace.delegated) {
             self.wound_timers.insert((due, id.clone()));
         }
     }
 
+    #[inline(never)]
     fn change(&mut self, id: &LockId, change: impl FnOnce(&mut Lock)) {
         let lock = self.locks.get_mut(id).expect("only a lock that is in use is changed");
         change(lock);
         if lock.is_unused() {
-            self.locks.remove(id);
+            self.remove(id);
         } else if lock.is_awaited() && !std::mem::replace(&mut lock.is_to_wake, true) {
             self.to_wake.push(id.clone());
         }

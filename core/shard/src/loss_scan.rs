@@ -44,7 +44,7 @@ use crate::{
     row_keys::{self, RecordRow, Space},
     split::{Ownership, child, cut_in},
     txn::{
-        intents::IntentRow,
+        intents::decode_row,
         records::{Marks, Record},
     },
 };
@@ -565,8 +565,7 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (first_start, anchor, participant, steps, id, coordinator, _, _): IntentRow =
-            codec::decode(row)?;
+        let (first_start, anchor, participant, steps, id, coordinator, _, _) = decode_row(row)?;
         Ok(Intent {
             first_start,
             anchor: self.slots.owner(anchor),

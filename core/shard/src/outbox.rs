@@ -10,8 +10,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::Serialize;
 use tallyport_model::{
-    Timestamp, codec,
-    protocol::ToCoordinator,
+    Address, Slot, Timestamp, codec,
+    protocol::{ToCoordinator, ToShard},
+    records::{Outgoing, Recipient},
     rows::{Change, Changes},
 };
 
@@ -20,7 +21,25 @@ use crate::{
     ids::{BatchId, RoundId},
 };
 
-const MAX_SPARE_EFFECTS: usize = 256;
+const MAX_SPARE_BUFFERS: usize = 4;
+
+/// An owned message and its receiver. Those that every trade needs are written as views instead.
+pub enum Letter {
+    /// To a coordinator.
+    Reply { to: Address, message: ToCoordinator },
+    /// To the leader of the shard that owns a slot. See [`Recipient::Slot`].
+    Tell { to: Slot, message: ToShard, routine: bool },
+    /// To the leader of another group, which has just been heard from.
+    TellLeader { to: Address, message: ToShard },
+    /// To the leader's own node. It can wait as a message does.
+    Effect(Effect),
+}
+
+impl From<Effect> for Letter {
+    fn from(effect: Effect) -> Letter {
+        Letter::Effect(effect)
+    }
+}
 
 #[derive(Default)]
 pub struct Outbox {
@@ -35,32 +54,35 @@ pub struct Outbox {
     taken: BatchId,
     committed: BatchId,
     /// The front waits for batch `committed + 1`.
-    awaiting_batch: VecDeque<Vec<Effect>>,
-    /// The emptied list of a batch that has committed, for the next one to use.
-    spare: Vec<Effect>,
+    awaiting_batch: VecDeque<Outgoing>,
+    held_effects: Vec<(RoundId, BatchId, Effect)>,
+    /// Emptied buffers, for later batches and rounds to use.
+    spare: Vec<Outgoing>,
     rounds_wanted: RoundId,
     rounds_begun: RoundId,
     rounds_confirmed: RoundId,
+    /// In the order of their rounds.
     awaiting_round: VecDeque<Unconfirmed>,
-    /// How many of those only tell a coordinator who leads.
-    leadership_notices: usize,
+    /// The sum of their `answers`.
+    unconfirmed: usize,
     highest_read: Timestamp,
+    /// The messages that may leave, and what else the node is to do.
+    pub outgoing: Outgoing,
     pub ready: Vec<Effect>,
 }
 
+/// Messages that wait for a round, and then for a batch.
 struct Unconfirmed {
     round: RoundId,
     batch: BatchId,
-    effect: Effect,
-}
-
-fn is_leadership_notice(effect: &Effect) -> bool {
-    matches!(effect, Effect::Reply { message: ToCoordinator::LeaderPong, .. })
+    messages: Outgoing,
+    /// How many of them do more than tell a coordinator who leads.
+    answers: usize,
 }
 
 impl Outbox {
     /// One whose first batch comes after this one.
-    pub fn after(batch: BatchId) -> Outbox {
+    pub fn succeeding(batch: BatchId) -> Outbox {
         Outbox { inherited: batch, taken: batch, committed: batch, ..Outbox::default() }
     }
 
@@ -105,6 +127,7 @@ impl Outbox {
         self.urgent || self.awaiting_batch.len() as u64 > self.taken.0 - self.committed.0
     }
 
+    #[inline(never)]
     pub fn log(&mut self, change: Change) {
         self.changes.push(change);
     }
@@ -115,37 +138,100 @@ impl Outbox {
         self.changes.push(Change::Put { row, value: &self.scratch });
     }
 
-    /// Puts a row that does not exist, and will probably be deleted soon.
-    pub fn create(&mut self, row: &[u8], value: &impl Serialize) {
+    /// Lets `write` make a row's value, and logs the change that `change` makes of that.
+    #[inline(always)]
+    pub fn log_with<'a>(
+        &'a mut self,
+        write: impl FnOnce(&mut Vec<u8>),
+        change: impl FnOnce(&'a [u8]) -> Change<'a>,
+    ) {
+        self.scratch.clear();
+        write(&mut self.scratch);
+        self.changes.push(change(&self.scratch));
+    }
+
+    /// Encodes a value in a buffer that is used again.
+    #[inline]
+    pub fn encode(&mut self, value: &impl Serialize) -> &[u8] {
         self.scratch.clear();
         codec::encode_into(value, &mut self.scratch);
-        self.changes.push(Change::Create { row, value: &self.scratch });
+        &self.scratch
     }
 
-    pub fn send(&mut self, effect: Effect) {
-        self.ready.push(effect);
+    pub fn send(&mut self, letter: impl Into<Letter>) {
+        self.post(RoundId::NONE, BatchId::NONE, letter.into());
     }
 
-    pub fn send_after(&mut self, batch: BatchId, effect: Effect) {
-        self.expedite(batch);
-        self.send_eventually(batch, effect);
+    pub fn send_after(&mut self, batch: BatchId, letter: impl Into<Letter>) {
+        self.post(RoundId::NONE, batch, letter.into());
+    }
+
+    pub fn send_after_round(&mut self, round: RoundId, batch: BatchId, letter: Letter) {
+        self.post(round, batch, letter);
+    }
+
+    pub fn send_confirmed(&mut self, batch: BatchId, letter: impl Into<Letter>) {
+        let round = self.ask_for_round();
+        self.post(round, batch, letter.into());
     }
 
     /// As [`Outbox::send_after`], but worth no log entry of its own.
     pub fn send_eventually(&mut self, batch: BatchId, effect: Effect) {
-        match self.await_batch(batch) {
-            Some(awaiting) => awaiting.push(effect),
-            None => self.send(effect),
+        self.eventually(batch);
+        self.hold_effect(RoundId::NONE, batch, effect);
+    }
+
+    #[inline(never)]
+    fn post(&mut self, round: RoundId, batch: BatchId, letter: Letter) {
+        match letter {
+            Letter::Reply { to, message: pong @ ToCoordinator::LeaderPong }
+                if !self.has_confirmed(round) =>
+            {
+                self.await_round(round, batch, 0).push(to, &pong)
+            }
+            Letter::Reply { to, message } => self.after_round(round, batch).push(to, &message),
+            Letter::Tell { to: slot, message, routine } => {
+                self.after_round(round, batch).push(Recipient::Slot { slot, routine }, &message)
+            }
+            Letter::TellLeader { to, message } => self.after_round(round, batch).push(to, &message),
+            Letter::Effect(effect) => {
+                self.expedite(batch);
+                self.hold_effect(round, batch, effect);
+            }
         }
     }
 
-    /// Counts the batch as awaited, and returns the messages that wait for it, unless it has committed.
-    pub fn await_batch(&mut self, batch: BatchId) -> Option<&mut Vec<Effect>> {
-        let place = batch.0.checked_sub(self.committed.next().0)? as usize;
-        if self.awaiting_batch.len() <= place {
-            self.awaiting_batch.resize_with(place + 1, || std::mem::take(&mut self.spare));
+    fn hold_effect(&mut self, round: RoundId, batch: BatchId, effect: Effect) {
+        match self.has_confirmed(round) && self.has_committed(batch) {
+            true => self.ready.push(effect),
+            false => self.held_effects.push((round, batch, effect)),
         }
-        Some(&mut self.awaiting_batch[place])
+    }
+
+    /// Where a message goes that may leave once the open batch has committed.
+    #[inline]
+    pub fn once_logged(&mut self) -> &mut Outgoing {
+        // mutant: hold_replies
+        self.after(self.open_batch())
+    }
+
+    /// The same for any batch.
+    #[inline]
+    pub fn after(&mut self, batch: BatchId) -> &mut Outgoing {
+        self.expedite(batch);
+        self.eventually(batch)
+    }
+
+    /// As [`Outbox::after`], for what is worth no log entry of its own. The batch now counts as awaited.
+    #[inline(never)]
+    pub fn eventually(&mut self, batch: BatchId) -> &mut Outgoing {
+        let Some(place) = batch.0.checked_sub(self.committed.next().0) else {
+            return &mut self.outgoing;
+        };
+        while self.awaiting_batch.len() <= place as usize {
+            self.awaiting_batch.push_back(self.spare.pop().unwrap_or_default());
+        }
+        &mut self.awaiting_batch[place as usize]
     }
 
     /// The first round that will begin after now, if anybody asks for one.
@@ -168,21 +254,34 @@ impl Outbox {
         self.rounds_wanted
     }
 
-    pub fn send_after_round(&mut self, round: RoundId, batch: BatchId, effect: Effect) {
+    /// Where one answer goes that may leave after this round and this batch.
+    #[inline]
+    pub fn after_round(&mut self, round: RoundId, batch: BatchId) -> &mut Outgoing {
         if round <= self.rounds_confirmed {
             // mutant: vouched_waits
-            return self.send_after(batch, effect);
+            return self.after(batch);
         }
-        self.expedite(batch);
-        self.leadership_notices += usize::from(is_leadership_notice(&effect));
-        let before = self.awaiting_round.iter().rposition(|held| held.round <= round);
-        self.awaiting_round
-            .insert(before.map_or(0, |it| it + 1), Unconfirmed { round, batch, effect });
+        self.await_round(round, batch, 1)
     }
 
-    pub fn send_confirmed(&mut self, batch: BatchId, effect: Effect) {
-        let round = self.ask_for_round();
-        self.send_after_round(round, batch, effect);
+    #[inline(never)]
+    fn await_round(&mut self, round: RoundId, batch: BatchId, answers: usize) -> &mut Outgoing {
+        self.expedite(batch);
+        let batch = batch.max(self.committed);
+        let before = self.awaiting_round.iter().rposition(|held| held.round <= round);
+        let is_alike = |&place: &usize| {
+            let held = &self.awaiting_round[place];
+            held.round == round && held.batch.max(self.committed) == batch
+        };
+        let place = before.filter(is_alike).unwrap_or_else(|| {
+            let (place, messages) =
+                (before.map_or(0, |it| it + 1), self.spare.pop().unwrap_or_default());
+            self.awaiting_round.insert(place, Unconfirmed { round, batch, messages, answers: 0 });
+            place
+        });
+        self.unconfirmed += answers;
+        self.awaiting_round[place].answers += answers;
+        &mut self.awaiting_round[place].messages
     }
 
     pub fn expedite(&mut self, batch: BatchId) {
@@ -192,7 +291,7 @@ impl Outbox {
     /// The answers that wait for a round. Every coordinator asks a new leader whether it leads, and
     /// those notices are left out, so that they do not take the place of reads.
     pub fn unconfirmed(&self) -> usize {
-        self.awaiting_round.len() - self.leadership_notices
+        self.unconfirmed
     }
 
     pub fn take_batch(&mut self) -> Bytes {
@@ -213,35 +312,50 @@ impl Outbox {
         assert!(batch <= self.taken, "{batch:?} committed before it was taken");
         while self.committed < batch {
             self.committed = self.committed.next();
-            let Some(mut effects) = self.awaiting_batch.pop_front() else { continue };
-            for effect in &mut effects {
-                if let Effect::Reply { message, .. } = effect
-                    && let ToCoordinator::Prepared { result: Ok(done), .. } = message
-                {
-                    // mutant: skip_raises_prepared
-                    done.at = done.at.max(self.highest_read);
-                }
-            }
-            self.ready.append(&mut effects);
-            if effects.capacity() <= MAX_SPARE_EFFECTS {
-                self.spare = effects;
-            }
+            let Some(mut messages) = self.awaiting_batch.pop_front() else { continue };
+            // mutant: skip_raises_prepared
+            messages.raise_prepared_clocks(self.highest_read);
+            self.outgoing.append(&mut messages);
+            self.keep_spare(messages);
+        }
+        if !self.held_effects.is_empty() {
+            self.release_effects();
+        }
+    }
+
+    #[cold]
+    fn release_effects(&mut self) {
+        for (round, batch, effect) in std::mem::take(&mut self.held_effects) {
+            self.hold_effect(round, batch, effect);
         }
     }
 
     pub fn confirmed(&mut self, round: RoundId) {
         assert!(round <= self.rounds_begun, "{round:?} confirmed before it began");
         self.rounds_confirmed = self.rounds_confirmed.max(round);
-        while let Some(held) = self.awaiting_round.pop_front_if(|held| held.round <= round) {
-            self.leadership_notices -= usize::from(is_leadership_notice(&held.effect));
-            self.send_eventually(held.batch, held.effect);
+        while let Some(mut held) = self.awaiting_round.pop_front_if(|held| held.round <= round) {
+            self.unconfirmed -= held.answers;
+            // mutant: confirmed_waits_for_batch
+            self.eventually(held.batch).append(&mut held.messages);
+            self.keep_spare(held.messages);
+        }
+        if !self.held_effects.is_empty() {
+            self.release_effects();
+        }
+    }
+
+    #[inline]
+    fn keep_spare(&mut self, mut buffer: Outgoing) {
+        if self.spare.len() < MAX_SPARE_BUFFERS {
+            buffer.clear();
+            self.spare.push(buffer);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Address, Endpoint, NodeId};
+    use tallyport_model::{Endpoint, NodeId};
 
     use super::*;
 
@@ -251,11 +365,11 @@ mod tests {
         let to = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
         outbox.send_confirmed(
             BatchId::NONE,
-            Effect::Reply { to, message: ToCoordinator::LeaderPong },
+            Letter::Reply { to, message: ToCoordinator::LeaderPong },
         );
-        assert_eq!((outbox.unconfirmed(), outbox.ready.len()), (0, 0));
+        assert_eq!((outbox.unconfirmed(), outbox.outgoing.iter().count()), (0, 0));
         assert!(outbox.take_round());
         outbox.confirmed(RoundId(1));
-        assert_eq!((outbox.unconfirmed(), outbox.ready.len()), (0, 1));
+        assert_eq!((outbox.unconfirmed(), outbox.outgoing.iter().count()), (0, 1));
     }
 }

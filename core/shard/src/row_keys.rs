@@ -48,7 +48,7 @@ use tallyport_model::{
     key_scan::Cursor,
     protocol::{Attempt, ToShard},
     rows::names::{self, Prefix, RECEIPT_TIME_BYTES, UNTIMED_RECEIPTS},
-    step::UnixMillis,
+    step::{StepRef, StepsRef, UnixMillis},
 };
 pub use tallyport_model::{
     collections::FieldKey,
@@ -196,49 +196,55 @@ pub fn can_name(key: &[u8]) -> bool {
     key.len() <= usize::from(u16::MAX)
 }
 
-/// Whether every key and ID that the message is about can have rows in a shard that owns `range`.
-pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
-    let can_hold = |key: &Blob| can_name(key) && range.contains(Slot::of(key));
-    let (steps, id) = match message {
-        ToShard::Prepare { steps, id, .. } => (steps.view(), id.as_ref()),
-        ToShard::Decide(decide) => {
-            let id = decide.idempotency_key.as_ref().map(|it| &it.id);
-            if !id.is_none_or(|id| can_name(id)) {
-                return false;
-            }
-            (decide.steps.view(), id.filter(|_| decide.receipt_at.is_none()))
-        }
-        ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. } => (steps.view(), None),
-        ToShard::FinalizeOutcome { id, .. } | ToShard::CheckReceipt { id, .. } => {
-            (Default::default(), Some(id))
-        }
-        ToShard::Control { control, .. } => match &**control {
-            ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
-                return steps.iter().all(|step| can_hold(&step.key));
-            }
-            ControlRequest::Restore(_, phase) => return phase.names().all(can_hold),
-            ControlRequest::History(ShardQuery::Key(query)) => return can_hold(&query.key),
-            _ => return true,
-        },
-        _ => return true,
-    };
-    id.is_none_or(can_hold)
-        && steps.iter().all(|step| can_name(step.key()) && range.contains(step.slot()))
+/// Whether these steps' keys, and this ID, can have rows in a shard that owns `range`.
+pub fn can_hold_all(steps: StepsRef, id: Option<&[u8]>, range: SlotRange) -> bool {
+    let mut last = None;
+    let keys = steps.iter().map(StepRef::key).filter(|&key| last.replace(key) != Some(key));
+    keys.chain(id).all(|key| can_name(key) && range.contains(Slot::of(key)))
 }
 
+/// The same for every key and ID that a message is about, if it is not a flat one.
+pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
+    let can_hold = |key: &Blob| can_name(key) && range.contains(Slot::of(key));
+    match message {
+        ToShard::FinalizeOutcome { id, .. } | ToShard::CheckReceipt { id, .. } => can_hold(id),
+        ToShard::Control { control, .. } => match &**control {
+            ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
+                steps.iter().all(|step| can_hold(&step.key))
+            }
+            ControlRequest::Restore(_, phase) => phase.names().all(can_hold),
+            ControlRequest::History(ShardQuery::Key(query)) => can_hold(&query.key),
+            _ => true,
+        },
+        _ => true,
+    }
+}
+
+#[inline]
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
+    match space {
+        Space::Data => join(&[&[space as u8], &place(slot, key), key]),
+        Space::Receipts => receipt(slot, key, made_at(key)),
+    }
+}
+
+/// The head of an ID that was [made](made_at) then.
+#[inline(never)]
+pub fn receipt(slot: Slot, id: &[u8], made_at: Option<UnixMillis>) -> RowName {
+    match made_at.map(UnixMillis::to_be_bytes) {
+        Some(time) => {
+            join(&[TIMED_RECEIPTS, &time[time.len() - RECEIPT_TIME_BYTES..], &place(slot, id), id])
+        }
+        None => join(&[UNTIMED_RECEIPTS, &place(slot, id), id]),
+    }
+}
+
+/// A key's cursor and its length.
+#[inline]
+fn place(slot: Slot, key: &[u8]) -> [u8; 6] {
     let [a, b, c, d] = Cursor::of(slot, key).0.to_be_bytes();
     let [high, low] = (key.len() as u16).to_be_bytes();
-    let place = [a, b, c, d, high, low];
-    match space {
-        Space::Data => join(&[&[space as u8], &place, key]),
-        Space::Receipts => match made_at(key).map(UnixMillis::to_be_bytes) {
-            Some(time) => {
-                join(&[TIMED_RECEIPTS, &time[time.len() - RECEIPT_TIME_BYTES..], &place, key])
-            }
-            None => join(&[UNTIMED_RECEIPTS, &place, key]),
-        },
-    }
+    [a, b, c, d, high, low]
 }
 
 /// Splits the name of any of a key's rows into its cursor, the key, and what follows that.

@@ -37,7 +37,7 @@ use tallyport_model::{
 pub use self::count::Tally;
 pub(crate) use self::handover::ledger_rows;
 use self::{copy::Transfer, load_sample::LoadSample};
-use crate::{Effect, ids::BatchId};
+use crate::{ids::BatchId, outbox::Letter};
 
 /// The shard map's instruction to make one split.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -203,6 +203,6 @@ impl Splitter {
     }
 }
 
-fn send(to: Address, message: Message) -> Effect {
-    Effect::TellLeader { to, message: ToShard::Split(Box::new(message)) }
+fn send(to: Address, message: Message) -> Letter {
+    Letter::TellLeader { to, message: ToShard::Split(Box::new(message)) }
 }

@@ -5,6 +5,8 @@
 //! anything durable. Whoever is kept waiting by an intent asks its anchor for the outcome.
 
 pub mod acknowledgements;
+mod at_once;
+mod commit;
 pub mod context;
 pub mod delegation;
 pub mod intents;
@@ -12,7 +14,7 @@ pub mod job;
 pub mod kept_commits;
 mod lines;
 mod read;
-mod read_batch;
+pub mod read_batch;
 pub mod readers;
 pub mod receipt_gc;
 pub mod records;

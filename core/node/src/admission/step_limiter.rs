@@ -18,7 +18,8 @@ use std::time::Duration;
 
 use tallyport_model::{
     Instant,
-    protocol::{RequestId, ToShard},
+    protocol::RequestId,
+    records::{Read, ToShardRef},
 };
 
 use super::{
@@ -64,11 +65,11 @@ impl StepLimiter {
 
     /// Whether to take this message.
     #[inline]
-    pub fn admits(&mut self, message: &ToShard, now: Instant) -> bool {
+    pub fn admits(&mut self, message: &ToShardRef, now: Instant) -> bool {
         let (id, steps) = match message {
-            ToShard::Prepare { txn_meta, steps, .. } => (txn_meta.attempt.into(), steps.len()),
-            ToShard::Decide(decide) => (decide.txn_meta.attempt.into(), decide.steps.len()),
-            ToShard::Read { request_id, steps, .. } if steps.len() > STEPS_PER_TURN => {
+            ToShardRef::Prepare(it) => (it.txn_meta.attempt.into(), it.steps.len()),
+            ToShardRef::Decide(it) => (it.txn_meta.attempt.into(), it.steps.len()),
+            ToShardRef::Read(Read { request_id, steps, .. }) if steps.len() > STEPS_PER_TURN => {
                 if self.next_read.id().is_some_and(|it| it < *request_id)
                     && !self.is_under_way(*request_id)
                 {
@@ -160,7 +161,13 @@ mod tests {
         step::{Op, Step},
     };
 
+    use tallyport_model::protocol::ToShard;
+
     use super::*;
+
+    fn admits(limiter: &mut StepLimiter, message: &ToShard, now: Instant) -> bool {
+        message.with_view(|view| limiter.admits(&view, now)).expect("it is flat")
+    }
 
     fn request(number: u64) -> RequestId {
         RequestId { issued_at: Timestamp(number), ..RequestId::default() }
@@ -250,7 +257,7 @@ mod tests {
 
     fn turn_away(limiter: &mut StepLimiter, number: u64, shard: u16, now: Instant) {
         let message = read(number, 20_000);
-        assert!(!limiter.admits(&message, now));
+        assert!(!admits(limiter, &message, now));
         let from = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
         limiter.turn_away(Part { shard: GroupId(shard), from, shards: 2, message }, now);
     }
@@ -259,7 +266,7 @@ mod tests {
     fn due(limiter: &mut StepLimiter, now: Instant) -> Vec<(u64, u16, u16)> {
         let parts =
             limiter.take_due_read(now).into_iter().map(|Part { shard, message, .. }| {
-                assert!(limiter.admits(&message, now));
+                assert!(admits(limiter, &message, now));
                 let ToShard::Read { request_id, time_left, .. } = message else { panic!() };
                 (request_id.issued_at.0, shard.0, time_left.0)
             });
@@ -270,7 +277,7 @@ mod tests {
     fn the_oldest_huge_read_goes_next_in_whatever_order_they_come() {
         for [first, others @ ..] in [[2, 1, 3, 4], [3, 4, 2, 1], [4, 2, 1, 3]] {
             let mut limiter = StepLimiter::default();
-            assert!(limiter.admits(&read(first, 20_000), at(0)));
+            assert!(admits(&mut limiter, &read(first, 20_000), at(0)));
             for (number, shard) in others.into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 1)]) {
                 turn_away(&mut limiter, number, shard, at(0));
             }
@@ -286,18 +293,21 @@ mod tests {
     #[test]
     fn a_kept_read_whose_time_has_run_out_holds_up_no_other() {
         let mut limiter = StepLimiter::default();
-        assert!(limiter.admits(&read(2, 20_000), at(0)));
+        assert!(admits(&mut limiter, &read(2, 20_000), at(0)));
         turn_away(&mut limiter, 1, 0, at(0));
         limiter.end_turn(at(0), at(900), |_| false);
         assert_eq!(due(&mut limiter, at(1400)), []);
-        assert!(limiter.admits(&read(3, 20_000), at(1400)));
+        assert!(admits(&mut limiter, &read(3, 20_000), at(1400)));
     }
 
     #[test]
     fn a_read_counts_only_if_it_would_fill_a_turn() {
         let mut limiter = StepLimiter::default();
         let reads = [read(1, 2000), read(2, 20_000), read(3, 20_000), read(4, 2000)];
-        assert_eq!(reads.map(|read| limiter.admits(&read, at(10))), [true, true, false, true]);
+        assert_eq!(
+            reads.map(|read| admits(&mut limiter, &read, at(10))),
+            [true, true, false, true]
+        );
     }
 
     #[test]

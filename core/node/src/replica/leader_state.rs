@@ -18,6 +18,7 @@ use tallyport_model::{
     disk::{DiskOp, DiskRequest},
     leader_transfer::Cached,
     protocol::{Attempt, ToShard},
+    records::ToShardRef,
     rows::{Query, Row},
     split, verify,
 };
@@ -25,7 +26,9 @@ use tallyport_placement as placement;
 use tallyport_replication::Followed;
 use tallyport_shard::{self as shard, Leader, Standby};
 
-use crate::{Effect, QuickLoad, Stop, context::WorkerContext, worker_message::WorkerReport};
+use crate::{
+    Counters, Effect, QuickLoad, Stop, context::WorkerContext, worker_message::WorkerReport,
+};
 
 /// A leader's loads are served on the worker's own thread until they have cost this much, counting
 /// each row as so many bytes more than it holds. The rest go to the disk's threads, which ends the
@@ -44,6 +47,8 @@ pub(crate) struct LeaderState {
     views: BTreeMap<u64, u64>,
     /// The leader's loads, between being asked for and being tried.
     wanted: Vec<(shard::LoadId, Query)>,
+    /// What is left of [`QUICK_LOAD_BYTES`] until its effects are next routed.
+    allowance: usize,
     /// The [stranded batches](Leader::stranded_batches) of a leader that is handing over to this replica.
     pub stranded: Vec<Attempt>,
     /// The Raft term of this leadership.
@@ -86,6 +91,7 @@ impl LeaderState {
             last_load: 0,
             views: BTreeMap::new(),
             wanted: Vec::new(),
+            allowance: QUICK_LOAD_BYTES,
             stranded: Vec::new(),
             term: 0,
             earlier_batches: 0,
@@ -306,22 +312,42 @@ impl LeaderState {
         }
     }
 
-    /// Passes on the leader's effects, and serves its loads, until it has no more.
+    /// Gives a flat message to the leader, with the engine to ask on the spot.
+    #[inline]
+    pub fn receive(
+        &mut self,
+        from: Address,
+        message: &ToShardRef,
+        ctx: &mut WorkerContext,
+        quick_load: &mut QuickLoad,
+    ) {
+        let Machine::Shard(leader) = &mut self.machine else { unreachable!("it leads") };
+        let (group, allowance, counters) =
+            (self.group, &mut self.allowance, &mut ctx.router.counters);
+        let engine =
+            &mut |query: &Query| load_quickly(quick_load, (group, query), allowance, counters);
+        leader.receive_ref(from, message, engine, &mut ctx.router.clock);
+    }
+
+    /// Passes on the leader's messages and effects, and serves its loads, until it has no more.
+    #[inline]
     pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
-        let mut allowance = QUICK_LOAD_BYTES;
-        loop {
-            self.route_leader_effects(ctx);
-            if self.wanted.is_empty() {
-                return;
-            }
+        self.route_leader_effects(ctx);
+        if !self.wanted.is_empty() {
+            self.serve_loads(ctx, quick_load);
+        }
+        self.allowance = QUICK_LOAD_BYTES;
+    }
+
+    #[inline(never)]
+    fn serve_loads(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+        while !self.wanted.is_empty() {
             let mut wanted = std::mem::take(&mut self.wanted);
             for (load, query) in wanted.drain(..) {
-                if allowance > 0
-                    && let Some(rows) = quick_load(self.group, &query)
+                let (allowance, counters) = (&mut self.allowance, &mut ctx.router.counters);
+                if let Some(rows) =
+                    load_quickly(quick_load, (self.group, &query), allowance, counters)
                 {
-                    let cost = rows.iter().map(|row| ROW_COST + row.size()).sum::<usize>();
-                    allowance = allowance.saturating_sub(cost.max(ROW_COST));
-                    ctx.router.counters.quick_loads += 1;
                     self.finish_load(LoadPurpose::Leader(load), rows, ctx);
                 } else {
                     ctx.router.counters.slow_loads += 1;
@@ -329,29 +355,26 @@ impl LeaderState {
                 }
             }
             self.wanted = wanted;
+            self.route_leader_effects(ctx);
         }
     }
 
     fn route_leader_effects(&mut self, ctx: &mut WorkerContext) {
         let Machine::Shard(leader) = &mut self.machine else { return };
+        if !leader.outgoing().is_empty() {
+            ctx.coordinator_host.post_for_shard(self.group, leader.outgoing(), &mut ctx.router);
+        }
+        if leader.has_effects() {
+            self.carry_out_effects(ctx);
+        }
+    }
+
+    #[inline(never)]
+    fn carry_out_effects(&mut self, ctx: &mut WorkerContext) {
+        let Machine::Shard(leader) = &mut self.machine else { return };
         let mut for_views = Vec::new();
         for effect in leader.effects() {
             match effect {
-                shard::Effect::Reply { to, message } => {
-                    ctx.router.send(Endpoint::Group(self.group), to, Message::Coordinator(message));
-                }
-                shard::Effect::Tell { to, message, routine } => {
-                    ctx.coordinator_host.send_between_shards(
-                        self.group,
-                        to,
-                        message,
-                        routine,
-                        &mut ctx.router,
-                    );
-                }
-                shard::Effect::TellLeader { to, message } => {
-                    ctx.router.send(Endpoint::Group(self.group), to, Message::Shard(message));
-                }
                 shard::Effect::AskChild(child) => {
                     for node in ctx.division.nodes_of(child) {
                         let to = Address { node, endpoint: Endpoint::Group(child) };
@@ -468,4 +491,19 @@ impl LeaderState {
         self.machine = Machine::Planner;
         Ok(())
     }
+}
+
+/// Asks the engine for rows that it has at hand, and takes their cost from the allowance.
+#[inline]
+fn load_quickly(
+    quick_load: &mut QuickLoad,
+    (group, query): (GroupId, &Query),
+    allowance: &mut usize,
+    counters: &mut Counters,
+) -> Option<Vec<Row>> {
+    let rows = (*allowance > 0).then(|| quick_load(group, query))??;
+    let cost = rows.iter().map(|row| ROW_COST + row.size()).sum::<usize>();
+    *allowance = allowance.saturating_sub(cost.max(ROW_COST));
+    counters.quick_loads += 1;
+    Some(rows)
 }

@@ -143,7 +143,7 @@ impl Worker {
                     if let Some(leader) =
                         self.replica_set.get(shard).and_then(Replica::shard_leader) =>
                 {
-                    replica::prefetch(&mut prefetch, leader, request);
+                    prefetch.add_message(leader, request);
                     if prefetch.is_full() {
                         break;
                     }

@@ -76,7 +76,8 @@ impl Replayer {
         if (round.to, round.chunks, round.is_whole) == (to, number, false) {
             round.is_whole = is_last;
             if !items.is_empty() {
-                outbox.create(&row_keys::staged(number), items);
+                let row = &row_keys::staged(number);
+                outbox.log(Change::Create { row, value: &codec::encode(items) });
                 (round.chunks, self.staged_in) = (number + 1, outbox.open_batch());
             }
         }
@@ -184,7 +185,7 @@ impl Replayer {
                     self.is_stuck = true;
                     break;
                 };
-                ctx.cache.commit(id, overlay, stamp, |_| false, ctx.outbox);
+                ctx.cache.commit(id, &mut { overlay }, stamp, &[], ctx.outbox);
             }
             if let Some(Item::Outcome(entry)) = self.items.pop_front().filter(|_| is_own) {
                 write_entry(entry, stamp.at, ctx.outbox);

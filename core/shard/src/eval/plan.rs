@@ -2,6 +2,7 @@
 //!
 //! A plan pins its keys until it is handed back to [`Plan::finish`].
 
+mod draft;
 mod load;
 mod memo;
 mod need;
@@ -23,6 +24,7 @@ use tallyport_model::{
 };
 
 pub use self::{
+    draft::{Draft, FlatSteps},
     load::Limits,
     order::{RequestIndex, RequestOutputs},
     trial::Trial,
@@ -34,20 +36,18 @@ use self::{
 use crate::{
     cost::{MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
     eval::sample::Draws,
+    history::Writes,
     ids::{BatchId, KeyId},
     keyspace::steps::Keyspace,
-    locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
+    locks::{LockRequest, LockTable, add_requests},
     mvcc::{
-        cache::{Cache, Stamp},
+        cache::Cache,
         census::ReadPoint,
         overlay::{Overlay, Pool},
     },
-    outbox::Outbox,
     row_keys::{FieldKey, Space},
 };
 
-/// A request that names more fields of one hash than this locks the whole hash.
-const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
 /// A request's steps in one shard run in one turn, so it may have no more than this.
 const MAX_STEPS: usize = 125_000;
 /// So many steps fit in a log entry, whatever their keys and values.
@@ -91,7 +91,7 @@ pub struct Evaluation {
 impl Evaluation {
     /// Puts every row that it replaces in memory, where history and the undo log look for old values.
     #[inline]
-    pub fn supply_old_rows(&mut self, cache: &mut Cache) {
+    fn supply_old_rows(&mut self, cache: &mut Cache) {
         while let Some((key, row, value)) = self.deduced.pop() {
             // mutant: deduced_rows_are_undone
             cache.learn(key, row, value);
@@ -222,6 +222,11 @@ impl Plan {
         self.keys.iter().copied().chain(self.receipt)
     }
 
+    /// The keys of its steps.
+    pub fn data_keys(&self) -> &[KeyId] {
+        &self.keys
+    }
+
     pub fn steps_with_keys(&self) -> impl Iterator<Item = (&Step, KeyId)> {
         self.steps.iter().zip(self.places.iter().map(|&place| self.keys[place as usize]))
     }
@@ -240,43 +245,14 @@ impl Plan {
         self.keys().map(|key| cache[key].certain_after).max().unwrap_or(BatchId::NONE)
     }
 
-    /// The least that must be locked for the steps to stay true, in order of key with the receipt
-    /// last. A hash whose fields are written is locked whole if `is_indivisible` says so, which is
-    /// also told whether the steps may remove a field.
-    pub fn lock_requests(&self, is_indivisible: impl Fn(KeyId, bool) -> bool) -> Vec<LockRequest> {
-        let mut steps: SmallVec<[_; 8]> = self.steps_with_keys().collect();
-        steps.sort_by(|(a, a_key), (b, b_key)| (a_key, a.op.field()).cmp(&(b_key, b.op.field())));
-        let writes = |steps: &[(&Step, KeyId)]| steps.iter().any(|(step, _)| step.op.writes());
-        let whole = |key, mode| LockRequest::new(LockId::whole(key), mode);
-
+    /// See [`add_requests`].
+    pub fn lock_requests(
+        &self,
+        is_indivisible: impl Fn(KeyId, &dyn Fn() -> bool) -> bool,
+    ) -> Vec<LockRequest> {
+        let mut steps: SmallVec<[_; 8]> = self.places.iter().copied().zip(&self.steps).collect();
         let mut requests = Vec::with_capacity(self.keys.len() + 2);
-        for on_key in steps.chunk_by(|(_, a), (_, b)| a == b) {
-            let (first, key) = on_key[0];
-            let names_only_fields = first.op.field().is_some();
-            let by_field = on_key.chunk_by(|(a, _), (b, _)| a.op.field() == b.op.field());
-            let most = if names_only_fields { MAX_FIELD_LOCKS.get() } else { 1 };
-            let removes = || on_key.iter().any(|(step, _)| matches!(step.op, Op::Delete { .. }));
-            if by_field.clone().count() > most
-                || names_only_fields && writes(on_key) && is_indivisible(key, removes())
-            {
-                requests.push(whole(key, Mode::unshared(writes(on_key))));
-                continue;
-            }
-            if names_only_fields {
-                // mutant: field_meets_key
-                requests.push(whole(key, Mode::on_hash(writes(on_key))));
-            }
-            for steps in by_field {
-                let lock = LockId { key, field: steps[0].0.op.field().cloned() };
-                let escrow = Escrow::of(steps.iter().map(|(step, _)| *step));
-                let commutes = steps.iter().all(|(step, _)| step.commutes());
-                let mode = if commutes { Mode::on_counter } else { Mode::unshared };
-                requests
-                    .push(LockRequest { escrow, ..LockRequest::new(lock, mode(writes(steps))) });
-            }
-        }
-        // mutant: receipt_claimed
-        requests.extend(self.receipt.map(|key| whole(key, Mode::Exclusive)));
+        add_requests(&mut steps, (&self.keys, self.receipt), is_indivisible, &mut requests);
         requests
     }
 
@@ -505,47 +481,14 @@ impl Plan {
         Some(codec::decode(encoded).expect("receipts are checked as they are loaded"))
     }
 
-    /// Makes an evaluation real, at timestamp `at`. Its results may be revealed after `certain_after`.
-    pub fn commit(
-        &self,
-        evaluation: Evaluation,
-        requests: &[LockRequest],
-        stamp: Stamp,
+    /// What it takes to make an evaluation real.
+    pub fn writes<'a>(
+        &'a self,
+        evaluation: &'a mut Evaluation,
+        requests: &'a [LockRequest],
         cache: &mut Cache,
-        outbox: &mut Outbox,
-    ) {
-        let times = self.has_script_ops().then(|| self.times());
-        for (&key, overlay) in
-            self.keys.iter().zip(evaluation.overlays).filter(|(_, overlay)| overlay.written)
-        {
-            let shared = |field: Option<&Blob>| self.only_adds(requests, key, field);
-            cache.commit(key, overlay, stamp, shared, outbox);
-            if let Some(&time) = times.as_ref().and_then(|times| times.get(&key)) {
-                cache.note_told(stamp.at, time);
-            }
-        }
-    }
-
-    /// Whether the steps use this key or field only as a counter, which others may then share.
-    #[inline]
-    pub fn only_adds(&self, requests: &[LockRequest], key: KeyId, field: Option<&Blob>) -> bool {
-        let on_data = &requests[..requests.len() - usize::from(self.receipt.is_some())];
-        let from_key = &on_data[on_data.partition_point(|it| it.lock.key < key)..];
-        let mut on_key = from_key.iter().take_while(|it| it.lock.key == key);
-        on_key.any(|it| it.escrow.is_some() && it.lock.field.as_ref() == field)
-    }
-
-    pub fn store_receipt(
-        &self,
-        receipt: &Receipt,
-        stamp: Stamp,
-        cache: &mut Cache,
-        outbox: &mut Outbox,
-    ) {
-        let key = self.receipt.expect("only a plan with an ID stores a receipt");
-        assert!(cache[key].value.text().is_none(), "a receipt never changes");
-        let mut overlay = Overlay::of(&cache[key]);
-        overlay.set(&cache[key], None, Some(Blob::new(&codec::encode(receipt))));
-        cache.commit(key, overlay, stamp, |_| false, outbox);
+    ) -> Writes<'a> {
+        evaluation.supply_old_rows(cache);
+        Writes { keys: &self.keys, overlays: &mut evaluation.overlays, requests, plan: Some(self) }
     }
 }

@@ -27,9 +27,9 @@ use super::{
     seek::Seek,
 };
 use crate::{
-    Effect,
     context::{Caller, Context},
     ids::LoadFor,
+    outbox::Letter,
     txn::intents::Intents,
 };
 
@@ -375,7 +375,7 @@ impl History {
         self.send_once_confirmed(caller.reply(response), clock, ctx);
     }
 
-    fn send_once_confirmed(&mut self, effect: Effect, clock: &Clock, ctx: &mut Context) {
+    fn send_once_confirmed(&mut self, effect: impl Into<Letter>, clock: &Clock, ctx: &mut Context) {
         // mutant: feed_read_bound
         ctx.txn_records.cover(clock.reading(), ctx.tuning, ctx.outbox);
         let open = ctx.outbox.open_batch();

@@ -20,8 +20,14 @@ use crate::{
     context::Context,
     cost::MAX_OLD_VALUE_BYTES,
     eval::plan::{Evaluation, Plan},
-    locks::LockRequest,
-    mvcc::{cache::Stamp, header::Value, key::Key, overlay::Overlay},
+    ids::KeyId,
+    locks::{LockRequest, only_adds},
+    mvcc::{
+        cache::{ReceiptPlace, Stamp},
+        header::Value,
+        key::Key,
+        overlay::Overlay,
+    },
     row_keys,
     txn::intents::Intents,
 };
@@ -50,11 +56,28 @@ impl Shortcuts {
     }
 }
 
-/// What a plan has been found to do, and the locks under which it does so.
+/// What some steps have been found to do, and the locks under which they do so.
 pub struct Writes<'a> {
-    pub plan: &'a Plan,
-    pub evaluation: Evaluation,
+    pub keys: &'a [KeyId],
+    /// One for each key.
+    pub overlays: &'a mut [Overlay],
+    /// In the order of the keys. Any on the receipt comes last.
     pub requests: &'a [LockRequest],
+    /// The steps' plan, unless they ran in a draft.
+    pub plan: Option<&'a Plan>,
+}
+
+/// Each key, with the locks on it and on its fields.
+#[inline(always)]
+fn with_locks<'a>(
+    keys: &'a [KeyId],
+    mut requests: &'a [LockRequest],
+) -> impl Iterator<Item = (KeyId, &'a [LockRequest])> {
+    keys.iter().map(move |&key| {
+        let count = requests.iter().take_while(|it| it.lock.key == key).count();
+        assert!(count > 0, "every key of the steps is locked");
+        (key, requests.split_off(..count).expect("so many have been counted"))
+    })
 }
 
 /// The transaction to which a write belongs.
@@ -76,28 +99,36 @@ impl Origin<'_> {
 
 impl History {
     /// Makes an evaluation real, and records it if history is on.
-    #[inline]
+    #[inline(never)]
     pub fn apply_writes(
         &mut self,
         origin: Origin,
-        mut writes: Writes,
+        writes: Writes,
         stamp: Stamp,
         clock: &Clock,
         ctx: &mut Context,
     ) {
-        writes.evaluation.supply_old_rows(ctx.cache);
         if self.is_recorded(stamp.at) {
             self.record_writes(origin, &writes, stamp.at, clock, ctx);
         }
-        writes.plan.commit(writes.evaluation, writes.requests, stamp, ctx.cache, ctx.outbox);
+        let Writes { keys, overlays, requests, plan } = writes;
+        let times = plan.filter(|plan| plan.has_script_ops()).map(Plan::times);
+        for ((id, requests), overlay) in with_locks(keys, requests).zip(overlays) {
+            if overlay.written {
+                ctx.cache.commit(id, overlay, stamp, requests, ctx.outbox);
+                if let Some(&time) = times.as_ref().and_then(|times| times.get(&id)) {
+                    ctx.cache.note_told(stamp.at, time);
+                }
+            }
+        }
     }
 
-    /// Stores the outcome under the plan's ID, and records it if history is on.
+    /// Stores the outcome under its ID, and records it if history is on.
     #[inline]
     pub fn store_receipt(
         &mut self,
         Origin { attempt, prepared_at, .. }: Origin,
-        plan: &Plan,
+        place: ReceiptPlace,
         receipt: &Receipt,
         stamp: Stamp,
         clock: &Clock,
@@ -109,13 +140,13 @@ impl History {
                 // This is no commit, so nothing else keeps a successor's clock above its record.
                 ctx.txn_records.cover(stamp.at, ctx.tuning, ctx.outbox);
             }
-            let receipt = plan.receipt.map(|id| (ctx.cache[id].name.clone(), receipt.clone()));
+            let receipt = Some((ctx.cache.id_at(&place).into(), receipt.clone()));
             let position = Position::of(attempt, stamp.at);
             let time = self.date(stamp.at, prepared_at, clock, ctx.outbox);
             let part = Transaction { position, time, receipt, keys: Vec::new() };
             self.pages.add_record(part, Vec::new(), Vec::new(), prepared_at.is_none(), clock);
         }
-        plan.store_receipt(receipt, stamp, ctx.cache, ctx.outbox);
+        ctx.cache.store_receipt(place, receipt, stamp, ctx.outbox);
     }
 
     /// Takes note of a new intent whose writes would leave no room in their log entry for a record.
@@ -148,10 +179,11 @@ impl History {
         self.is_recording() && at > self.settings.kept_after
     }
 
+    #[inline(never)]
     fn record_writes(
         &mut self,
         Origin { attempt, peers, prepared_at }: Origin,
-        Writes { plan, evaluation, requests }: &Writes,
+        writes: &Writes,
         at: Timestamp,
         clock: &Clock,
         ctx: &mut Context,
@@ -159,9 +191,10 @@ impl History {
         // Deleting is how a full disk is cured, so it must not copy what it deletes.
         let mut allowance = if ctx.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
         let (mut keys, mut emptied) = (Vec::new(), Vec::new());
-        for (id, overlay) in plan.written(evaluation) {
+        let all = with_locks(writes.keys, writes.requests).zip(&*writes.overlays);
+        for ((id, requests), overlay) in all.filter(|(_, overlay)| overlay.written) {
             let key = &ctx.cache[id];
-            let is_counter = |field: Option<&Blob>| plan.only_adds(requests, id, field);
+            let is_counter = |field: Option<&Blob>| only_adds(requests, field);
             let mut changes = key_changes(key, overlay, at, is_counter, &mut allowance);
             self.shortcuts.shorten(&mut changes, key, at);
             if overlay.replaces_value && key.value.fields() > 0 && !overlay.deletes_all_fields {

@@ -226,6 +226,12 @@ pub fn is_far_off(time: UnixMillis, clock: &Clock) -> bool {
     time > clock.wall_limit().saturating_add(HORIZON_MILLIS)
 }
 
+/// Whether a key with this time is sure to last for as long as a request that came by then.
+#[inline(never)]
+pub fn outlives_request(time: UnixMillis, came_by: Option<UnixMillis>, clock: &Clock) -> bool {
+    came_by.is_some_and(|it| it <= time) && is_far_off(time, clock) && time >= clock.wall_reached()
+}
+
 pub fn expiry_times<'a>(plan: &'a Plan, cache: &'a Cache) -> impl Iterator<Item = UnixMillis> + 'a {
     plan.keys().filter_map(|id| cache[id].meta.expires).map(|at| at.get())
 }

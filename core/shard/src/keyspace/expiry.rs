@@ -125,7 +125,7 @@ pub fn finish_expiry(
     clock: &mut Clock,
     ctx: &mut Context,
 ) {
-    let plan = writes.plan;
+    let plan = writes.plan.expect("an expiry is a job");
     if plan.keys().all(|id| ctx.cache[id].meta.is_overdue(clock)) {
         coverage::reached("a key expires");
         let stamp = Stamp::issue(clock, ctx.outbox);
@@ -141,7 +141,7 @@ pub fn finish_expiry(
         let origin = Origin::here(Attempt { incarnation, ..attempt });
         history.apply_writes(origin, writes, stamp, clock, ctx);
         // Like every commit it leaves a record, so the log says what was deleted, and when.
-        let outputs = vec![Output::String(plan.steps[0].key.clone())];
+        let outputs = [Output::String(plan.steps[0].key.clone())];
         let (result, unresolved) =
             (Ok(WriteResult { at: stamp.at, outputs: outputs.into() }), Default::default());
         let record = Record {

@@ -24,7 +24,7 @@ use crate::{
     context::{Caller, Context},
     ids::{BatchId, LoadFor, LoadId},
     mvcc::key::Key,
-    outbox::Outbox,
+    outbox::{Letter, Outbox},
     row_keys::{self, Space},
 };
 
@@ -201,8 +201,8 @@ impl Scans {
     }
 }
 
-fn reply(Caller { from: to, request_id }: Caller, key_scan: KeyScan) -> Effect {
-    Effect::Reply { to, message: ToCoordinator::KeysScanned { request_id, key_scan } }
+fn reply(Caller { from: to, request_id }: Caller, key_scan: KeyScan) -> Letter {
+    Letter::Reply { to, message: ToCoordinator::KeysScanned { request_id, key_scan } }
 }
 
 impl Scan {

@@ -11,10 +11,7 @@
 //!   [limit](EntrySize::is_at_limit), messages are dropped as the network might drop them.
 
 use tallyport_model::{
-    coverage,
-    protocol::{Refusal, WriteResult},
-    request::MAX_RECEIPT_BYTES,
-    rows::MAX_ENTRY_BYTES,
+    coverage, protocol::Refusal, request::MAX_RECEIPT_BYTES, rows::MAX_ENTRY_BYTES, step::Outputs,
 };
 
 use crate::{
@@ -96,18 +93,13 @@ impl EntrySize {
     /// What a transaction record keeps of a commit's answer, in case the `Decide` is sent again. Only a
     /// transaction without an ID can have more outputs than that.
     #[inline]
-    pub fn keep_for_record(
-        self,
-        done: &WriteResult,
-        reply_bytes: usize,
-        outbox: &mut Outbox,
-    ) -> WriteResult {
+    pub fn keep_for_record(self, outputs: &Outputs, bytes: usize, outbox: &mut Outbox) -> Outputs {
         // mutant: record_without_reply
-        if reply_bytes <= MAX_RECEIPT_BYTES {
-            return done.clone();
+        if bytes <= MAX_RECEIPT_BYTES {
+            return outputs.clone();
         }
-        self.count_reply(reply_bytes, outbox);
-        WriteResult { at: done.at, outputs: Default::default() }
+        self.count_reply(bytes, outbox);
+        Outputs::new()
     }
 
     /// Counts a reply against the open batch, which must then be taken even if it holds nothing.

@@ -7,7 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_model::step::{Op, Reason, Step, StepError, Test};
+use tallyport_model::step::{OpRef, Reason, StepError};
+
+use super::requests::Access;
+use crate::eval::basic::bounds_of;
 
 const MIN: i128 = i64::MIN as i128;
 const MAX: i128 = i64::MAX as i128;
@@ -80,12 +83,30 @@ impl Pool {
         }
     }
 
-    fn floor(&self) -> i128 {
-        self.floors.0.last_key_value().map_or(MIN, |(&floor, _)| floor)
+    pub fn pending(&self) -> Pending {
+        let floor = self.floors.0.last_key_value().map_or(MIN, |(&floor, _)| floor);
+        let ceiling = self.ceilings.0.first_key_value().map_or(MAX, |(&ceiling, _)| ceiling);
+        Pending { falls: self.falls, rises: self.rises, floor, ceiling }
     }
+}
 
-    fn ceiling(&self) -> i128 {
-        self.ceilings.0.first_key_value().map_or(MAX, |(&ceiling, _)| ceiling)
+/// All that a newcomer must know of the attempts that are pending on a counter.
+#[derive(Clone, Copy)]
+pub struct Pending {
+    falls: i128,
+    rises: i128,
+    floor: i128,
+    ceiling: i128,
+}
+
+impl Pending {
+    pub const NONE: Pending = Pending { falls: 0, rises: 0, floor: MIN, ceiling: MAX };
+
+    pub fn include(&mut self, escrow: &Escrow) {
+        let (floor, ceiling) = escrow.limits();
+        self.falls += escrow.amount.min(0);
+        self.rises += escrow.amount.max(0);
+        (self.floor, self.ceiling) = (self.floor.max(floor), self.ceiling.min(ceiling));
     }
 }
 
@@ -101,7 +122,8 @@ pub enum Verdict {
 
 impl Escrow {
     /// None unless all of the steps are operations on a counter.
-    pub fn of<'a>(steps: impl Iterator<Item = &'a Step>) -> Option<Escrow> {
+    #[inline]
+    pub fn of<'a>(steps: impl Iterator<Item = impl Access<'a>>) -> Option<Escrow> {
         let mut escrow = Escrow {
             amount: 0,
             least: MIN,
@@ -111,23 +133,18 @@ impl Escrow {
             returns_value: false,
         };
         for step in steps {
-            escrow.returns_value |= step.answered && !step.is_condition();
-            let (least, most, reason) = match step.is_counter_operation().then_some(&step.op)? {
-                Op::Get { .. } => continue,
-                Op::Add { amount, .. } => {
-                    escrow.amount += i128::from(*amount);
-                    (MIN, MAX, Reason::Overflow)
+            let op = step.on_counter()?;
+            escrow.returns_value |= step.answered() && !matches!(op, OpRef::Guard { .. });
+            let ((least, most), reason) = match op {
+                OpRef::Get { .. } => continue,
+                OpRef::Add { amount, .. } => {
+                    escrow.amount += i128::from(amount);
+                    ((MIN, MAX), Reason::Overflow)
                 }
-                Op::Guard { test, .. } => match *test {
-                    Test::Less(bound) => (MIN, i128::from(bound) - 1, Reason::Guard),
-                    Test::AtMost(bound) => (MIN, bound.into(), Reason::Guard),
-                    Test::Greater(bound) => (i128::from(bound) + 1, MAX, Reason::Guard),
-                    Test::AtLeast(bound) => (bound.into(), MAX, Reason::Guard),
-                    _ => return None,
-                },
+                OpRef::Guard { test, .. } => (bounds_of(test)?, Reason::Guard),
                 _ => return None,
             };
-            let fault = Some(StepError { reason, position: step.position });
+            let fault = Some(StepError { reason, position: step.position() });
             if least - escrow.amount > escrow.least {
                 (escrow.least, escrow.too_low) = (least - escrow.amount, fault);
             }
@@ -144,11 +161,11 @@ impl Escrow {
     }
 
     /// May this attempt join those `pending` on a counter whose settled value is `value`?
-    pub fn judge(&self, value: i64, pending: &Pool) -> Verdict {
+    pub fn judge(&self, value: i64, pending: Pending) -> Verdict {
         let (low, high) = (i128::from(value) + pending.falls, i128::from(value) + pending.rises);
         // mutant: escrow_holders
-        let floor = self.limits().0.max(pending.floor());
-        let ceiling = self.limits().1.min(pending.ceiling());
+        let floor = self.limits().0.max(pending.floor);
+        let ceiling = self.limits().1.min(pending.ceiling);
         match (self.too_low, self.too_high) {
             (Some(fault), _) if high < self.least => Verdict::Refused(fault),
             (_, Some(fault)) if low > self.most => Verdict::Refused(fault),
@@ -167,6 +184,8 @@ impl Escrow {
 
 #[cfg(test)]
 mod tests {
+    use tallyport_model::step::{Op, Step, Test};
+
     use super::*;
 
     fn escrow(ops: &[Op]) -> Escrow {
@@ -195,16 +214,16 @@ mod tests {
 
     #[test]
     fn the_last_unit_is_neither_oversold_nor_falsely_sold_out() {
-        assert_eq!(take(1).judge(2, &pool_of(&[take(1)])), Verdict::Granted);
-        assert_eq!(take(1).judge(2, &pool_of(&[take(1), take(1)])), Verdict::Uncertain);
+        assert_eq!(take(1).judge(2, pool_of(&[take(1)]).pending()), Verdict::Granted);
+        assert_eq!(take(1).judge(2, pool_of(&[take(1), take(1)]).pending()), Verdict::Uncertain);
         let sold_out = Verdict::Refused(StepError { reason: Reason::Guard, position: 1 });
-        assert_eq!(take(3).judge(2, &pool_of(&[take(1)])), sold_out);
+        assert_eq!(take(3).judge(2, pool_of(&[take(1)]).pending()), sold_out);
     }
 
     #[test]
     fn an_unguarded_add_may_not_break_a_pending_guard() {
-        assert_eq!(escrow(&[add(-1)]).judge(5, &pool_of(&[take(5)])), Verdict::Uncertain);
-        assert_eq!(escrow(&[add(1)]).judge(5, &pool_of(&[take(5)])), Verdict::Granted);
+        assert_eq!(escrow(&[add(-1)]).judge(5, pool_of(&[take(5)]).pending()), Verdict::Uncertain);
+        assert_eq!(escrow(&[add(1)]).judge(5, pool_of(&[take(5)]).pending()), Verdict::Granted);
     }
 
     #[test]
@@ -212,17 +231,23 @@ mod tests {
         let choosy = escrow(&[Op::Guard { field: None, test: Test::AtLeast(9) }]);
         let mut pool = pool_of(&[choosy, choosy, take(1)]);
         pool.remove(&choosy);
-        assert_eq!(take(1).judge(10, &pool), Verdict::Uncertain);
+        assert_eq!(take(1).judge(10, pool.pending()), Verdict::Uncertain);
         pool.remove(&choosy);
-        assert_eq!(take(9).judge(10, &pool), Verdict::Granted);
-        assert_eq!(take(10).judge(10, &pool), Verdict::Uncertain);
+        assert_eq!(take(9).judge(10, pool.pending()), Verdict::Granted);
+        assert_eq!(take(10).judge(10, pool.pending()), Verdict::Uncertain);
     }
 
     #[test]
     fn no_intermediate_sum_may_overflow() {
         let there_and_back = escrow(&[add(10), add(-10)]);
         let pending = [escrow(&[add(5)])];
-        assert_eq!(there_and_back.judge(i64::MAX - 15, &pool_of(&pending)), Verdict::Granted);
-        assert_eq!(there_and_back.judge(i64::MAX - 14, &pool_of(&pending)), Verdict::Uncertain);
+        assert_eq!(
+            there_and_back.judge(i64::MAX - 15, pool_of(&pending).pending()),
+            Verdict::Granted
+        );
+        assert_eq!(
+            there_and_back.judge(i64::MAX - 14, pool_of(&pending).pending()),
+            Verdict::Uncertain
+        );
     }
 }

@@ -305,7 +305,7 @@ impl Lock {
             return LockResult::Waits;
         }
         let escrow = request.escrow.as_ref().expect("only modes on a counter come this far");
-        match counter().map(|value| escrow.judge(value, &self.pool)) {
+        match counter().map(|value| escrow.judge(value, self.pool.pending())) {
             None => LockResult::Uncertain,
             Some(Verdict::Granted) if self.holders.len() >= tuning.max_sharers => {
                 LockResult::Crowded

@@ -33,13 +33,35 @@ impl LockTable {
             let users = users.remove(id).unwrap_or_default();
             self.verify_lock(id, lock, &users, now).map_err(|fault| format!("{id:?}: {fault}"))?;
         }
-        verify!(users.is_empty(), "{:?} are in use and not in the table", users.keys());
+        let mut holds = 0;
+        for (id, users) in &users {
+            self.verify_light(id, users).map_err(|fault| format!("{id:?}: {fault}"))?;
+            holds += users.holders.len();
+        }
+        verify!(holds == self.light.iter().count(), "a light hold has no intent");
         let to_wake = self.locks.values().filter(|lock| lock.is_to_wake).count();
         verify!(to_wake == self.to_wake.len(), "the list of locks to wake is wrong");
         Ok(())
     }
 
+    /// Checks a lock that is in use and is not in the table.
+    fn verify_light(&self, id: &LockId, users: &Users) -> Consistency {
+        let is_inflated = self.locks.contains_key(&LockId::whole(id.key));
+        verify!(users.waiters.is_empty() && !is_inflated, "it is in use and not in the table");
+        for (holder, request) in &users.holders {
+            let is_held = self.light.on(id.key).any(|hold| {
+                (&hold.request.lock, hold.request.mode) == (id, request.mode)
+                    && (hold.holder.owner, hold.holder.commits_above)
+                        == (holder.owner, holder.commits_above)
+            });
+            let is_plain = holder.status == HolderStatus::Running && !holder.is_inherited;
+            verify!(is_held && is_plain, "{holder:?} has no hold that stands for it");
+        }
+        users.verify_holders_are_compatible()
+    }
+
     fn verify_lock(&self, id: &LockId, lock: &Lock, users: &Users, now: Instant) -> Consistency {
+        verify!(self.light.may_be_inflated(id.key), "it cannot be found");
         lock.verify(users)?;
         users.verify_holders_are_compatible()?;
         if !lock.is_to_wake {

@@ -5,6 +5,7 @@
 
 mod index;
 mod keys;
+mod new_receipts;
 pub mod prefetch;
 mod reservations;
 mod warm_up;
@@ -14,7 +15,7 @@ use std::{collections::VecDeque, ops, time::Duration};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, Clock, HashMap, Instant, Timestamp,
+    Blob, Clock, HashMap, Instant, Slot, SlotRange, Timestamp,
     codec::{self, Malformed},
     coverage,
     protocol::{Attempt, RequestId},
@@ -23,16 +24,18 @@ use tallyport_model::{
     step::Timed,
 };
 
+pub use self::new_receipts::{ReceiptPlace, UnusedId};
 use self::{
     index::{Index, NameHash},
     keys::Keys,
+    new_receipts::NewReceipts,
     reservations::Reservations,
 };
 use crate::{
-    Effect, Tuning,
+    Effect, Engine, Tuning,
     cost::Cost,
     ids::{BatchId, CacheLoad, KeyId, LoadFor, LoadId},
-    locks::LockId,
+    locks::{LockId, LockRequest, only_adds},
     mvcc::{
         census::{Census, ReadPoint},
         expiry_index::ExpiryIndex,
@@ -92,6 +95,9 @@ pub struct Cache {
     keys: Keys,
     data: Index,
     receipts: Index,
+    new_receipts: NewReceipts,
+    /// How many loads the engine has answered on the spot since the cache was last trimmed for them.
+    loads_at_once: usize,
     loads: Slab<(KeyId, Part)>,
     blocked_requests: HashMap<(KeyId, Part), BlockedRequests>,
     /// Recent commits, oldest first, each with the entries that it added to the undo log and the
@@ -135,6 +141,8 @@ impl Cache {
             keys: Keys::default(),
             data: Index::default(),
             receipts: Index::default(),
+            new_receipts: NewReceipts::default(),
+            loads_at_once: 0,
             loads: Slab::new(),
             blocked_requests: HashMap::default(),
             commits: VecDeque::new(),
@@ -175,19 +183,60 @@ impl Cache {
             self.keys[id.0 as usize].recently_used = true;
             return id;
         }
-        let key = Key::new(space, name.clone());
+        let mut key = Key::new(space, name.clone());
+        // mutant: new_receipt_is_found
+        if space == Space::Receipts {
+            self.new_receipts.fill(hash, &mut key);
+        }
         self.key_bytes += key.bytes();
         let id = KeyId(self.keys.insert(key) as u32);
         index.insert(hash, id);
         id
     }
 
-    /// As [`Cache::find`] for a key of data, but it adds none.
+    /// As [`Cache::find`] for a key of data, if it lies in `range` and its head is in memory or at hand.
+    #[inline(never)]
+    pub fn find_loaded(
+        &mut self,
+        name: &[u8],
+        range: SlotRange,
+        engine: &mut Engine,
+    ) -> Option<KeyId> {
+        match self.data.find(NameHash::of(name), |id| *self[id].name == *name) {
+            Some(id) if self[id].has(&Part::Head) && range.contains(self[id].slot) => {
+                self[id].recently_used = true;
+                Some(id)
+            }
+            _ => self.find_and_load(name, range, engine),
+        }
+    }
+
+    #[cold]
+    fn find_and_load(
+        &mut self,
+        name: &[u8],
+        range: SlotRange,
+        engine: &mut Engine,
+    ) -> Option<KeyId> {
+        // mutant: loaded_at_once_in_range
+        let id = range.contains(Slot::of(name)).then(|| self.find(Space::Data, &name.into()))?;
+        self.load_at_once(id, &Part::Head, engine).map(|()| id)
+    }
+
+    /// Loads one row, if the engine has it at hand. One that is malformed is left for a load to report.
+    pub fn load_at_once(&mut self, id: KeyId, part: &Part, engine: &mut Engine) -> Option<()> {
+        self.loads_at_once += 1;
+        let rows = (!self.is_overgrown(id)).then(|| engine(&self.query_for(id, part)))??;
+        self.take_rows(id, part, rows, None).ok()
+    }
+
+    /// Makes room for what has been [loaded at once](Cache::load_at_once), now that its request has ended.
     #[inline]
-    pub fn find_if_present(&mut self, name: &Blob) -> Option<KeyId> {
-        let id = self.data.find(NameHash::of(name), |id| self[id].name == *name)?;
-        self[id].recently_used = true;
-        Some(id)
+    pub fn trim_for_loads(&mut self) {
+        if self.loads_at_once > 0 {
+            let loads = std::mem::take(&mut self.loads_at_once);
+            self.trim(loads * LOAD_STEPS);
+        }
     }
 
     /// A key's version, if its head is in memory. Otherwise the engine's copy is current.
@@ -234,10 +283,18 @@ impl Cache {
         self[id].pins += 1;
     }
 
+    #[inline]
     pub fn unpin(&mut self, id: KeyId) {
         self[id].pins -= 1;
-        // A receipt is hardly ever wanted twice.
-        if self[id].space == Space::Receipts && self.may_evict(&self[id]) {
+        if self[id].space == Space::Receipts {
+            self.let_go(id);
+        }
+    }
+
+    /// Evicts a key unless it is needed. A receipt is hardly ever wanted twice.
+    #[inline(never)]
+    pub fn let_go(&mut self, id: KeyId) {
+        if self.may_evict(&self[id]) {
             self.evict(id);
         }
     }
@@ -257,8 +314,17 @@ impl Cache {
             blocked_requests.push(blocked_request);
             return true;
         }
+        let query = self.query_for(id, &part);
+        self[id].loads += 1;
+        self.blocked_requests.insert((id, part.clone()), smallvec![blocked_request]);
+        let load = CacheLoad(self.loads.insert((id, part)) as u32);
+        outbox.send(Effect::Load { load: LoadId(LoadFor::Cache(load)), query });
+        true
+    }
+
+    fn query_for(&self, id: KeyId, part: &Part) -> Query {
         let head = self[id].row();
-        let query = match &part {
+        match part {
             Part::Head => Query::Row(Blob::new(&head)),
             Part::LongString => Query::Row(Blob::new(&row_keys::contents(&head))),
             Part::Field(field) => Query::Row(Blob::new(&row_keys::field(&head, field))),
@@ -274,12 +340,7 @@ impl Cache {
                     heads: false,
                 }))
             }
-        };
-        self[id].loads += 1;
-        self.blocked_requests.insert((id, part.clone()), smallvec![blocked_request]);
-        let load = CacheLoad(self.loads.insert((id, part)) as u32);
-        outbox.send(Effect::Load { load: LoadId(LoadFor::Cache(load)), query });
-        true
+        }
     }
 
     pub fn loaded(
@@ -302,11 +363,22 @@ impl Cache {
         let is_cut_short =
             matches!(part, Part::Page { rows: most, .. } if Range::is_full(most, &rows));
         let last = rows.last().filter(|_| is_cut_short).map(|row| row.name.clone());
-        let mut rows = correct(rows, last.as_ref());
+        self[id].loads -= 1;
+        self.take_rows(id, &part, correct(rows, last.as_ref()), last)?;
+        Ok(self.blocked_requests.remove(&(id, part)).expect("every load has a blocked request"))
+    }
+
+    /// `last` is the name of the last row of a page, unless no more follow.
+    fn take_rows(
+        &mut self,
+        id: KeyId,
+        part: &Part,
+        mut rows: Vec<Row>,
+        last: Option<Blob>,
+    ) -> Result<(), Malformed> {
         let latest_deletion = self.latest_deletion;
         self.change(id, |key| {
-            key.loads -= 1;
-            match &part {
+            match part {
                 // mutant: heir_stale_head
                 Part::Head if key.has(&Part::Head) => {
                     coverage::reached("the log overtakes a standby's load");
@@ -343,8 +415,7 @@ impl Cache {
                 }
             }
             Ok(())
-        })?;
-        Ok(self.blocked_requests.remove(&(id, part)).expect("every load has a blocked request"))
+        })
     }
 
     /// Takes a stored field that a step has deduced, as if it had been loaded.
@@ -352,16 +423,17 @@ impl Cache {
         self.change(id, |key| key.load_field(field, Some(value)));
     }
 
-    /// See [`Key::commit`].
+    /// See [`Key::commit`]. `requests` are the locks under which this key was written.
+    #[inline(never)]
     pub fn commit(
         &mut self,
         id: KeyId,
-        mut overlay: Overlay,
+        overlay: &mut Overlay,
         stamp: Stamp,
-        shared: impl Fn(Option<&Blob>) -> bool,
+        requests: &[LockRequest],
         outbox: &mut Outbox,
     ) {
-        self.keep_count(id, &overlay, outbox.open_batch());
+        self.keep_count(id, overlay, outbox.open_batch());
         let (key, remembered) = (&mut self.keys[id.0 as usize], self.undo_log.len());
         let is_counted =
             key.space == Space::Data && self.census.note_commit(id, key, &overlay.value, stamp.at);
@@ -373,7 +445,13 @@ impl Cache {
             self.discarded.extend(key.fields.discard());
         }
         let logged = outbox.size();
-        key.commit(&mut overlay, stamp.at, shared, &mut self.undo_log, outbox);
+        key.commit(
+            overlay,
+            stamp.at,
+            |field| only_adds(requests, field),
+            &mut self.undo_log,
+            outbox,
+        );
         self.key_bytes += key.bytes();
         let written = outbox.size() - logged;
         self.committed_bytes += written;
@@ -416,7 +494,7 @@ impl Cache {
     }
 
     pub fn bytes(&self) -> usize {
-        self.key_bytes + self.undo_log.bytes + self.census.bytes()
+        self.key_bytes + self.new_receipts.bytes + self.undo_log.bytes + self.census.bytes()
     }
 
     fn keep_count(&mut self, id: KeyId, overlay: &Overlay, batch: BatchId) {
@@ -446,6 +524,7 @@ impl Cache {
 
     pub fn note_stored(&mut self, batch: BatchId) {
         self.stored = batch;
+        self.new_receipts.note_stored(batch);
         self.expiry_index.stored(batch);
         while self.created.pop_front_if(|(created_in, _)| *created_in <= batch).is_some() {}
     }
@@ -461,19 +540,21 @@ impl Cache {
 
     /// Whether any receipt is in memory, as all are that the engine may lack.
     pub fn has_receipts(&self) -> bool {
-        self.receipts.keys().any(|id| self[id].value != Value::Missing)
+        !self.new_receipts.is_empty()
+            || self.receipts.keys().any(|id| self[id].value != Value::Missing)
     }
 
     /// Forgets every receipt, since others have been written past the cache. Returns whether it could.
     pub fn forget_receipts(&mut self) -> bool {
         let idle: Vec<_> = self.receipts.keys().filter(|&id| self.may_evict(&self[id])).collect();
         idle.into_iter().for_each(|id| self.evict(id));
-        self.receipts.keys().next().is_none()
+        self.receipts.keys().next().is_none() && self.new_receipts.is_empty()
     }
 
     /// Forgets every key, unless one is in use, because the engine now holds `key_count` others.
     pub fn restart(&mut self, key_count: u64) -> bool {
-        let is_idle = self.keys.iter().all(|(_, key)| self.may_evict(key));
+        let is_idle =
+            self.new_receipts.is_empty() && self.keys.iter().all(|(_, key)| self.may_evict(key));
         if is_idle {
             let latest_deletion =
                 self.keys.iter().map(|(_, key)| key.version).fold(self.latest_deletion, Ord::max);

@@ -7,10 +7,11 @@ use tallyport_model::{
     Blob, Clock, Threshold, Timestamp,
     codec::{self, Malformed},
     collections::CollectionKind,
+    rows::Change,
     step::Reason,
 };
 
-use crate::row_keys::Space;
+use crate::{outbox::Outbox, row_keys::Space};
 
 /// A longer string has a row of its own, so that heads are cheap to load whatever their keys hold.
 const MAX_INLINE_BYTES: Threshold = Threshold::new(4 << 10, 50);
@@ -136,6 +137,18 @@ impl KeyMeta {
     pub fn is_overdue(&self, clock: &Clock) -> bool {
         self.expires.is_some_and(|at| at.get() < clock.wall_reached())
     }
+}
+
+/// Logs a head. The value must be [as the head holds it](Value::in_head).
+#[inline(never)]
+pub fn log(row: &[u8], version: Timestamp, value: &Value, meta: KeyMeta, outbox: &mut Outbox) {
+    let write = |out: &mut Vec<u8>| {
+        codec::encode_into(&(version, value), out);
+        if meta != KeyMeta::default() {
+            codec::encode_into(&meta, out);
+        }
+    };
+    outbox.log_with(write, |value| Change::Put { row, value });
 }
 
 pub fn decode(mut row: &[u8]) -> Result<(Timestamp, Value, KeyMeta), Malformed> {

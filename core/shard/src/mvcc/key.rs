@@ -9,7 +9,7 @@ use crate::{
     locks::ContentionRate,
     mvcc::{
         fields::{Fields, Name},
-        header::{KeyMeta, Value},
+        header::{self, KeyMeta, Value},
         undo_log::{Chain, UndoLog},
     },
     outbox::Outbox,
@@ -105,6 +105,7 @@ impl Key {
             + self.fields.heap_bytes()
     }
 
+    #[inline(always)]
     pub fn has(&self, part: &Part) -> bool {
         match part {
             Part::Head => self.loaded,
@@ -172,8 +173,7 @@ impl Key {
     fn log_value(&self, was: &Value, head: &[u8], outbox: &mut Outbox) {
         match &*self.value.in_head(self.space) {
             Value::Missing => outbox.log(Change::Delete { row: head }),
-            value if self.meta == KeyMeta::default() => outbox.put(head, &(self.version, value)),
-            value => outbox.put(head, &(self.version, value, self.meta)),
+            value => header::log(head, self.version, value, self.meta, outbox),
         }
         if self.value.is_long_text(self.space) {
             if let Some(text) = self.value.text().filter(|_| self.value != *was) {

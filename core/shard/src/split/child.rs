@@ -13,12 +13,18 @@ use tallyport_model::{
     codec::{self, Malformed},
     coverage,
     protocol::ToShard,
+    records::Outgoing,
     rows::{Change, Changes, MAX_ENTRY_BYTES, Row, names::Prefix},
     split::{Chunk, Handover, Message, Progress, Session},
 };
 
 use super::{Ownership, copy::WINDOW, send};
-use crate::{Effect, ids::BatchId, outbox::Outbox, row_keys, txn::records::TxnRecords};
+use crate::{
+    ids::BatchId,
+    outbox::{Letter, Outbox},
+    row_keys,
+    txn::records::TxnRecords,
+};
 
 /// How often it reports to a parent that says nothing. A parent's new leader finds it in no other way.
 const REPORT_INTERVAL: Duration = Duration::from_millis(150);
@@ -208,7 +214,7 @@ impl Child {
         }
         if self.last_batch.is_some_and(|last| last <= BatchId(batch)) && !self.is_finished {
             self.is_finished = true;
-            self.outbox.ready.extend(self.parent.map(|to| send(to, Message::Serving)));
+            self.parent.into_iter().for_each(|to| self.outbox.send(send(to, Message::Serving)));
         }
     }
 
@@ -244,13 +250,13 @@ impl Child {
             Some(parent) => send(parent, progress),
             None => {
                 let message = ToShard::Split(Box::new(progress));
-                Effect::Tell { to: self.parent_slot, message, routine: false }
+                Letter::Tell { to: self.parent_slot, message, routine: false }
             }
         });
     }
 
-    /// Takes the messages that are to be sent.
-    pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
-        self.outbox.ready.drain(..)
+    /// The messages that are to be sent. The caller takes them out.
+    pub fn outgoing(&mut self) -> &mut Outgoing {
+        &mut self.outbox.outgoing
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tallyport_model::{Slot, protocol::ToShard};
+use tallyport_model::{Slot, records::ToShardRef};
 
 const SAMPLES: usize = 256;
 /// A prime, so that requests which come in a fixed pattern are all sampled.
@@ -18,18 +18,18 @@ pub struct LoadSample {
 
 impl LoadSample {
     #[inline]
-    pub fn note(&mut self, message: &ToShard) {
+    pub fn note(&mut self, message: &ToShardRef) {
         let steps = match message {
-            ToShard::Prepare { steps, .. }
-            | ToShard::Read { steps, .. }
-            | ToShard::ReadBatch { steps, .. } => steps,
-            ToShard::Decide(decide) => &decide.steps,
+            ToShardRef::Prepare(it) => &it.steps,
+            ToShardRef::Decide(it) => &it.steps,
+            ToShardRef::Read(it) => &it.steps,
+            ToShardRef::ReadBatch(it) => &it.steps,
             _ => return,
         };
         self.requests += 1;
         if self.requests.is_multiple_of(ONE_IN) && !steps.is_empty() {
             let number = self.requests / ONE_IN;
-            let slot = steps.iter().nth(number % steps.len()).expect("there are so many").slot();
+            let slot = steps.iter().nth(number % steps.len()).expect("it has so many").slot();
             match self.slots.len() < SAMPLES {
                 true => self.slots.push(slot),
                 false => self.slots[number % SAMPLES] = slot,

@@ -7,13 +7,23 @@
 use tallyport_model::{
     Address, Blob, Endpoint, Instant, Slot, coverage,
     protocol::{Attempt, Refusal, ToCoordinator, ToShard, WriteResult},
-    step::{Lifetimes, Step},
+    records::ToShardRef,
+    step::{Lifetimes, Step, StepRef, StepsRef},
 };
 
-use crate::{Effect, Leader, keyspace::steps::keyspace_ops, txn::records::Record};
+use super::Splitter;
+use crate::{Leader, keyspace::steps::keyspace_ops, outbox::Letter, txn::records::Record};
+
+impl Splitter {
+    /// Whether the shard has given slots away, or is to.
+    #[inline]
+    fn is_involved(&self) -> bool {
+        !self.ownership.children.is_empty() || !self.orders.is_empty()
+    }
+}
 
 impl Leader {
-    /// Whether to [receive](Leader::receive) a message from a sender that knows of so many shards. If
+    /// Whether to [receive](Leader::receive) a message that is not flat, from a sender that knows of so many shards. If
     /// not, it has been dealt with.
     pub fn is_addressee(
         &mut self,
@@ -22,11 +32,53 @@ impl Leader {
         message: &ToShard,
         now: Instant,
     ) -> bool {
-        let splitter = &mut self.splitter;
-        splitter.load_sample.note(message);
-        if splitter.ownership.children.is_empty() && splitter.orders.is_empty() {
-            return true;
-        }
+        !self.splitter.is_involved() || self.screen_by_slots(from, shards, message, now)
+    }
+
+    /// As [`Leader::is_addressee`], for a flat message.
+    #[inline]
+    pub fn is_addressee_ref(
+        &mut self,
+        from: Address,
+        shards: u16,
+        message: &ToShardRef,
+        now: Instant,
+    ) -> bool {
+        self.splitter.load_sample.note(message);
+        !self.splitter.is_involved()
+            || self.is_clear_of_splits(message)
+            || self.screen_by_slots(from, shards, &(*message).to_owned(), now)
+    }
+
+    /// Whether all of its splits are over, and the message is about no slot that has gone.
+    #[inline(never)]
+    fn is_clear_of_splits(&self, message: &ToShardRef) -> bool {
+        let Splitter { orders, doubted, ownership, .. } = &self.splitter;
+        let (steps, id, participant) = match *message {
+            ToShardRef::Prepare(it) => (it.steps, it.id, None),
+            ToShardRef::Decide(it) => (
+                it.steps,
+                it.idempotency_key.filter(|_| it.receipt_at.is_none()).map(|key| key.id),
+                None,
+            ),
+            ToShardRef::Read(it) => (it.steps, None, None),
+            ToShardRef::ReadBatch(it) => (it.steps, None, None),
+            ToShardRef::Resolve(it) => (StepsRef::default(), None, Some(it.participant)),
+            ToShardRef::Resolved(_) | ToShardRef::AckRequest(_) => Default::default(),
+        };
+        let mut slots = steps.iter().map(StepRef::slot).chain(id.map(Slot::of)).chain(participant);
+        // mutant: flat_message_is_screened
+        orders.is_empty() && doubted.is_empty() && !slots.any(|it| ownership.has_given_away(it))
+    }
+
+    #[cold]
+    fn screen_by_slots(
+        &mut self,
+        from: Address,
+        shards: u16,
+        message: &ToShard,
+        now: Instant,
+    ) -> bool {
         if self.entry_size().is_at_limit() || self.is_held_by_doubt(message) {
             return false;
         }
@@ -41,7 +93,7 @@ impl Leader {
                     false if self.would_delay_cut(&steps.to_vec(), id.as_ref(), now) => Refusal::Busy,
                     false => return true,
                 };
-                self.refuse_prepare(from, txn_meta.attempt, refusal);
+                self.refuse_moved_prepare(from, txn_meta.attempt, refusal);
             }
             ToShard::Decide(decide) => {
                 let key = decide.idempotency_key.as_ref().filter(|_| decide.receipt_at.is_none());
@@ -156,11 +208,11 @@ impl Leader {
 
     /// A second copy of a `Prepare` whose intent the cut has carried is refused too. So a coordinator
     /// releases a shard that answers `Wounded`.
-    fn refuse_prepare(&mut self, from: Address, attempt: Attempt, refusal: Refusal) {
+    fn refuse_moved_prepare(&mut self, from: Address, attempt: Attempt, refusal: Refusal) {
         if !self.intents.contains(&attempt) && !self.jobs.contains(&attempt) {
             let (result, lifetimes) = (Err(refusal), Lifetimes::default());
             let message = ToCoordinator::Prepared { attempt, result, edited_bytes: 0, lifetimes };
-            self.outbox.send_after(self.splitter.cut_in, Effect::Reply { to: from, message });
+            self.outbox.send_after(self.splitter.cut_in, Letter::Reply { to: from, message });
         }
     }
 
@@ -170,25 +222,23 @@ impl Leader {
         if self.txn_records.record(attempt).is_none() && !self.txn_records.is_forgotten(attempt) {
             self.txn_records.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
         }
-        self.txn_records
-            .record(attempt)
-            .map_or(Err(Refusal::TooOld), |(record, _)| record.result.clone())
+        self.txn_records.record(attempt).map_or(Err(Refusal::TooOld), |(record, _)| record.result)
     }
 
     fn reply_after_cut(&mut self, to: Address, message: ToCoordinator) {
-        self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to, message });
+        self.outbox.send_after(self.outbox.open_batch(), Letter::Reply { to, message });
     }
 
     pub(super) fn tell_of_split(&mut self, to: Address) {
         let message = ToCoordinator::LeaderPong;
-        self.outbox.send_confirmed(self.splitter.cut_in, Effect::Reply { to, message });
+        self.outbox.send_confirmed(self.splitter.cut_in, Letter::Reply { to, message });
     }
 
     /// A worker that lacks the map of the split would route the message back here.
     fn pass_on(&mut self, from: Address, to: Slot, message: &ToShard) {
         if Some(from.endpoint) != self.splitter.group.map(Endpoint::Group) {
             coverage::reached("split: the end of an intent is passed on to the child");
-            let tell = Effect::Tell { to, message: message.clone(), routine: true };
+            let tell = Letter::Tell { to, message: message.clone(), routine: true };
             self.outbox.send_after(self.splitter.cut_in, tell);
         }
     }

@@ -14,9 +14,14 @@ use std::{
 use tallyport_model::{
     HashMap, Instant, Slot, Timestamp, coverage,
     protocol::{Attempt, ToShard},
+    records::{Outgoing, Recipient, Resolved},
 };
 
-use crate::{Effect, Leader, ids::BatchId, outbox::Outbox};
+use crate::{
+    Leader,
+    ids::BatchId,
+    outbox::{Letter, Outbox},
+};
 
 /// How often the kept commits are checked against the voters' logs.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,9 +68,9 @@ impl Acknowledgements {
         // mutant: hold_resolved
         let batch = outbox.open_batch();
         if self.voters.is_empty() {
-            return outbox.send_eventually(batch, owed.resolved());
+            return owed.send(outbox.eventually(batch));
         }
-        outbox.await_batch(batch);
+        outbox.eventually(batch);
         self.uncommitted.push_back((batch, owed));
     }
 
@@ -87,12 +92,12 @@ impl Acknowledgements {
                     spans.insert(owed.attempt, span);
                     waiting.push_back((now + patience, span, owed));
                 }
-                None => outbox.send(owed.resolved()),
+                None => owed.send(&mut outbox.outgoing),
             }
         }
         let mut release = |owed: &Acknowledgement, outbox: &mut Outbox| {
             spans.remove(&owed.attempt);
-            outbox.send(owed.resolved());
+            owed.send(&mut outbox.outgoing);
         };
         while let Some((_, span, owed)) =
             waiting.pop_front_if(|(due, span, _)| *due <= now || !exposes(span))
@@ -101,7 +106,7 @@ impl Acknowledgements {
                 coverage::reached("an anchor is told to keep a commit");
                 let Acknowledgement { attempt, anchor: to, participant, .. } = owed;
                 let message = ToShard::KeepCommit { attempt, participant };
-                outbox.send(Effect::Tell { to, message, routine: false });
+                outbox.send(Letter::Tell { to, message, routine: false });
                 kept.entry(attempt).or_insert((span, owed));
             } else {
                 release(&owed, outbox);
@@ -116,9 +121,10 @@ impl Acknowledgements {
 }
 
 impl Acknowledgement {
-    fn resolved(&self) -> Effect {
-        let message = ToShard::Resolved { attempt: self.attempt, participant: self.participant };
-        Effect::Tell { to: self.anchor, message, routine: self.prepared_in.is_some() }
+    #[inline(never)]
+    fn send(&self, out: &mut Outgoing) {
+        let to = Recipient::Slot { slot: self.anchor, routine: self.prepared_in.is_some() };
+        out.push(to, &Resolved { attempt: self.attempt, participant: self.participant });
     }
 }
 

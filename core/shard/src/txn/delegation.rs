@@ -51,22 +51,17 @@ impl DelegatedSums {
         }
     }
 
-    /// Replaces delegated values by true ones, supposing that their attempt commits next. Returns
-    /// what to [add](DelegatedSums::add) if it does, or nothing if a sum has been forgotten.
-    pub fn evaluate(&self, outputs: &mut [Output]) -> Option<Vec<(DelegationId, i64)>> {
-        let mut amounts = Vec::new();
-        for output in outputs {
-            let Output::Delegated(delegated) = output else { continue };
-            let DelegatedValue { delegation, value, is_string, amount } = **delegated;
-            // mutant: delegation_new_leader
-            let is_first = || (delegation.began >= self.known_from).then_some(0);
-            let value = value.wrapping_add(self.sums.get(&delegation).copied().or_else(is_first)?);
-            *output = if is_string { Output::String(value.into()) } else { Output::Integer(value) };
-            amounts.push((delegation, amount));
-        }
-        Some(amounts)
+    /// What a delegated value is if its attempt commits next, unless the sum has been forgotten.
+    pub fn true_value(
+        &self,
+        DelegatedValue { delegation, value, .. }: DelegatedValue,
+    ) -> Option<i64> {
+        // mutant: delegation_new_leader
+        let is_first = || (delegation.began >= self.known_from).then_some(0);
+        Some(value.wrapping_add(self.sums.get(&delegation).copied().or_else(is_first)?))
     }
 
+    /// Takes the amounts of an attempt that has committed.
     pub fn add(&mut self, amounts: Vec<(DelegationId, i64)>, now: Instant) {
         for (delegation, amount) in amounts {
             let sum = self.sums.entry(delegation).or_insert_with(|| {
@@ -111,7 +106,7 @@ pub fn prefer_delegation(requests: &mut [LockRequest], locks: &LockTable, cache:
 /// Whether [`prefer_delegation`] would change this request.
 pub fn is_preferred(request: &LockRequest, locks: &LockTable, cache: &Cache) -> bool {
     request.can_be_delegated()
-        && locks.get(&request.lock).is_some()
+        && locks.get_inflated(&request.lock).is_some()
         && cache.counter(&request.lock).is_some()
 }
 

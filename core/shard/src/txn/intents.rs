@@ -5,14 +5,13 @@
 mod carry;
 mod loose;
 mod pushes;
+mod row;
 
 use std::{
-    borrow::Cow,
     collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
-use serde::{Serialize, Serializer};
 use tallyport_model::{
     Address, Blob, Clock, HashMap, Instant, Slot, Timestamp,
     activity::Action,
@@ -20,14 +19,15 @@ use tallyport_model::{
     coverage, prefetch,
     protocol::{Attempt, Commit, TxnMeta},
     rows::Change,
-    step::{Op, Step, Test, UnixMillis},
+    step::{Step, StepsRef, UnixMillis},
     stored::{StoredAddress, StoredCommit},
 };
 
+pub use self::row::decode_row;
 use super::context::TxnContext;
 use crate::{
     Tuning,
-    eval::plan::Plan,
+    eval::plan::{Draft, FlatSteps, Plan},
     ids::{BatchId, KeyId},
     locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Mode, Owner},
     mvcc::{cache::Cache, header::Value, key::Key},
@@ -40,8 +40,12 @@ use crate::{
 /// less than the time after which a coordinator sends that request again.
 const STALLED_AFTER: Duration = Duration::from_millis(400);
 
+/// So many ended intents leave their buffers to later ones.
+const MAX_SPARE: usize = 256;
+
 #[derive(Default)]
 pub struct Intents {
+    spare: Vec<(FlatSteps, Vec<LockRequest>)>,
     pub(super) open: HashMap<Attempt, Box<Intent>>,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
     unlogged: VecDeque<(BatchId, Attempt, Timestamp)>,
@@ -54,7 +58,9 @@ pub struct Intent {
     pub anchor: Slot,
     /// This shard, as the anchor knows it.
     pub participant: Slot,
-    pub(super) plan: Plan,
+    /// Its steps, unless it has a plan. One that was made from a draft gets that only if it must wait.
+    pub(super) flat: FlatSteps,
+    pub(super) plan: Option<Box<Plan>>,
     /// If it is part of a batch and has [loose] keys, its other keys.
     pub(super) tied: TiedKeys,
     patience: Patience,
@@ -85,21 +91,72 @@ pub struct Intent {
     pub(super) wait: Option<Wait>,
 }
 
+/// An intent's steps.
+enum Work<'a> {
+    Flat(&'a FlatSteps),
+    Planned(&'a Plan),
+}
+
 impl Intent {
-    /// Its [`IntentRow`].
-    pub(super) fn row<'a>(&'a self, id: Option<&'a Blob>) -> impl Serialize + 'a {
-        let (first_start_ts, steps) =
-            (self.holder.owner.priority.start_ts, Steps(&self.plan.steps));
-        (
-            first_start_ts,
-            self.anchor,
-            self.participant,
-            steps,
-            id,
-            StoredAddress::from(self.coordinator),
-            &self.far_id,
-            &self.tied,
-        )
+    #[inline]
+    fn work(&self) -> Work<'_> {
+        self.plan.as_deref().map_or(Work::Flat(&self.flat), Work::Planned)
+    }
+
+    /// The keys of its steps, in the order of its locks.
+    #[inline]
+    pub(super) fn data_keys(&self) -> &[KeyId] {
+        self.plan.as_ref().map_or(&self.flat.keys, |plan| plan.data_keys())
+    }
+
+    #[inline]
+    pub(super) fn receipt(&self) -> Option<KeyId> {
+        self.plan.as_ref().map_or(self.flat.receipt, |plan| plan.receipt)
+    }
+
+    /// Every key, the receipt included.
+    #[inline]
+    pub(super) fn keys(&self) -> impl Iterator<Item = KeyId> {
+        self.data_keys().iter().copied().chain(self.receipt())
+    }
+
+    fn has_step(&self, is_chosen: impl Fn(&Step) -> bool) -> bool {
+        match self.work() {
+            Work::Flat(flat) => flat.steps.iter().any(|step| is_chosen(&step.to_step())),
+            Work::Planned(plan) => plan.steps.iter().any(is_chosen),
+        }
+    }
+
+    /// Its plan, which is made now if it has none.
+    #[cold]
+    pub(super) fn make_plan(&mut self, cache: &mut Cache) -> &mut Plan {
+        if self.plan.is_none() {
+            coverage::reached("a flat intent is given a plan");
+            let id = self.flat.receipt.map(|id| cache[id].name.clone());
+            let plan = Plan::new(self.flat.steps.to_vec(), id.as_ref(), cache);
+            self.unpin(cache);
+            // mutant: planned_intent_sorts_locks
+            self.requests.sort_by_key(|it| (Some(it.lock.key) == plan.receipt, it.lock.key));
+            (self.flat, self.plan) = (FlatSteps::default(), Some(Box::new(plan)));
+        }
+        self.plan.as_mut().expect("it has just been given one")
+    }
+
+    #[inline]
+    fn unpin(&mut self, cache: &mut Cache) {
+        match self.plan.take() {
+            Some(plan) => plan.finish(cache),
+            None => self.keys().for_each(|key| cache.unpin(key)),
+        }
+    }
+
+    /// Logs its row, which is new unless `exists`.
+    #[inline]
+    pub(super) fn log(&self, exists: bool, cache: &Cache, outbox: &mut Outbox) {
+        let row = &row_keys::intent(self.holder.owner.attempt);
+        let change =
+            |value| if exists { Change::Put { row, value } } else { Change::Create { row, value } };
+        outbox.log_with(|out| self.write_row(cache, out), change);
     }
 
     /// Whether it will soon change for one who awaits it, even if its anchor is lost. Either it is known
@@ -117,7 +174,7 @@ impl Intent {
     /// inherited intent has held its keys since before `at`, so it knows better. Otherwise a key
     /// that it creates would seem to have changed since, and fail a watch.
     pub(super) fn lower_missing_versions(&self, at: Timestamp, cache: &mut Cache) {
-        for id in self.plan.keys() {
+        for id in self.keys() {
             let key = &mut cache[id];
             if key.value == Value::Missing {
                 key.version = key.version.min(at.max(self.emptied.unwrap_or_default()));
@@ -127,20 +184,22 @@ impl Intent {
 
     /// Whether it has counted, listed or flushed all of the shard's keys.
     pub fn spans_shard(&self) -> bool {
-        crate::keyspace::steps::keyspace_ops(&self.plan.steps).next().is_some()
+        let spans =
+            |plan: &Plan| crate::keyspace::steps::keyspace_ops(&plan.steps).next().is_some();
+        self.plan.as_deref().is_some_and(spans)
     }
 
     /// Starts to fetch what resolving it will read, and returns its keys.
     #[inline]
-    pub fn prefetch(&self) -> impl Iterator<Item = KeyId> {
-        prefetch(&*self.plan.steps);
+    pub fn prefetch(&self) -> &[KeyId] {
+        prefetch(self.flat.steps.as_bytes());
         prefetch(&*self.requests);
-        self.plan.keys()
+        self.data_keys()
     }
 
     /// Whether it may change this key.
     pub fn writes(&self, key: &Blob) -> bool {
-        self.plan.steps.iter().any(|step| step.op.writes() && step.key == *key)
+        self.has_step(|step| step.op.writes() && step.key == *key)
     }
 }
 
@@ -150,8 +209,6 @@ pub struct NewIntent {
     pub txn_meta: TxnMeta,
     pub participant: Slot,
     pub far_id: Option<Blob>,
-    pub plan: Plan,
-    pub requests: Vec<LockRequest>,
     pub tied: TiedKeys,
 }
 
@@ -168,22 +225,6 @@ struct PendingLookup {
     serial: u64,
     at: Timestamp,
     sent: Instant,
-}
-
-/// An intent's steps as they are logged. A guard that has passed is needed only for its claim, so
-/// the value that it compared is left out.
-struct Steps<'a>(&'a [Step]);
-
-impl Serialize for Steps<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.0.iter().map(|step| match &step.op {
-            Op::Guard { field, test: Test::Equal(_) | Test::NotEqual(_) } => {
-                let op = Op::Guard { field: field.clone(), test: Test::Exists };
-                Cow::Owned(Step { key: step.key.clone(), op, ..*step })
-            }
-            _ => Cow::Borrowed(step),
-        }))
-    }
 }
 
 /// For an intent that has loose keys, the others.
@@ -272,7 +313,7 @@ impl Intents {
 
     /// The owners of the intents that have such a step, oldest first.
     pub fn owners_of(&self, is_chosen: impl Fn(&Step) -> bool) -> Vec<Owner> {
-        let chosen = self.open.values().filter(|it| it.plan.steps.iter().any(&is_chosen));
+        let chosen = self.open.values().filter(|it| it.has_step(&is_chosen));
         let mut owners = Vec::from_iter(chosen.map(|intent| intent.holder.owner));
         owners.sort_unstable();
         owners
@@ -296,27 +337,63 @@ impl Intents {
 }
 
 impl Intents {
-    /// `arrived` is when the Prepare did.
-    pub(super) fn log_intent(
+    /// Makes an intent of a job. `arrived` is when its Prepare did.
+    pub(super) fn log_plan(
         &mut self,
         new: NewIntent,
+        (plan, requests): (Plan, Vec<LockRequest>),
         arrived: Instant,
         clock: &Clock,
         ctx: &mut TxnContext,
     ) {
-        let attempt = new.txn_meta.attempt;
+        let mut intent = Intent::new(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
+        // mutant: guard_intent/2
+        (intent.plan, intent.requests) = (Some(Box::new(plan)), requests);
+        ctx.locks.grant(&intent.holder, &intent.requests, clock.now());
+        self.log_intent(intent, arrived, clock, ctx);
+    }
+
+    /// Makes an intent of the steps that a draft has just evaluated.
+    #[inline]
+    pub(super) fn log_draft(
+        &mut self,
+        new: NewIntent,
+        (steps, receipt): (StepsRef, Option<KeyId>),
+        draft: &mut Draft,
+        clock: &Clock,
+        ctx: &mut TxnContext,
+    ) {
+        let mut intent = Intent::new(new, clock.now(), ctx.outbox.open_batch(), ctx.tuning);
+        if let Some(spare) = self.spare.pop() {
+            (intent.flat, intent.requests) = spare;
+        }
+        // mutant: guard_intent
+        draft.keep(steps, &mut intent.flat, &mut intent.requests);
+        intent.flat.receipt = receipt;
+        intent.keys().for_each(|key| ctx.cache.pin(key));
+        // mutant: flat_intent_holds
+        ctx.locks.grant_lightly(&intent.holder, &intent.requests, clock.now());
+        self.log_intent(intent, clock.now(), clock, ctx);
+    }
+
+    #[inline(never)]
+    fn log_intent(
+        &mut self,
+        mut intent: Box<Intent>,
+        arrived: Instant,
+        clock: &Clock,
+        ctx: &mut TxnContext,
+    ) {
+        let attempt = intent.holder.owner.attempt;
         ctx.counters.prepares += 1;
-        let batch = ctx.outbox.open_batch();
-        self.unlogged.push_back((batch, attempt, clock.reading()));
+        self.unlogged.push_back((intent.logged_in, attempt, clock.reading()));
         // If the time ran from the grant, each Prepare that a dead coordinator had left in a lock's
         // queue would hold the lock for that long in turn.
         let suspect_at = arrived + ctx.tuning.coordinator_timeout;
-        let intent = self.hold(new, clock.now(), batch, ctx);
         // mutant: date_counted_back
         (intent.suspect_at, intent.logged_at) = (suspect_at, clock.wall_earliest());
-        let intent = &self.open[&attempt];
-        let id = intent.plan.receipt.map(|id| &ctx.cache[id].name);
-        ctx.outbox.create(&row_keys::intent(attempt), &intent.row(id));
+        intent.log(false, ctx.cache, ctx.outbox);
+        self.open.insert(attempt, intent);
     }
 
     /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on
@@ -340,45 +417,45 @@ impl Intents {
         ctx: &mut TxnContext,
     ) -> Result<(), Malformed> {
         coverage::reached("a new leader inherits an intent");
-        let (first_start_ts, anchor, participant, steps, id, coordinator, far_id, tied): IntentRow =
-            codec::decode(row)?;
+        let (first_start_ts, anchor, participant, steps, id, coordinator, far_id, tied) =
+            decode_row(row)?;
         let plan = Plan::new(steps, id.as_ref(), ctx.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
-        let requests = plan.lock_requests(|_, _| false);
-        let txn_meta = TxnMeta { attempt, first_start_ts, anchor };
-        let coordinator = coordinator.into();
-        let new = NewIntent { coordinator, txn_meta, participant, far_id, tied, plan, requests };
-        self.hold(new, clock.now(), BatchId::NONE, ctx);
+        let (txn_meta, coordinator) =
+            (TxnMeta { attempt, first_start_ts, anchor }, coordinator.into());
+        let new = NewIntent { coordinator, txn_meta, participant, far_id, tied };
+        let mut intent = Intent::new(new, clock.now(), BatchId::NONE, ctx.tuning);
+        (intent.requests, intent.plan) = (plan.lock_requests(|_, _| false), Some(Box::new(plan)));
+        ctx.locks.grant(&intent.holder, &intent.requests, clock.now());
+        self.open.insert(attempt, intent);
         Ok(())
     }
+}
 
-    fn hold(
-        &mut self,
-        new: NewIntent,
-        arrived: Instant,
-        logged_in: BatchId,
-        ctx: &mut TxnContext,
-    ) -> &mut Intent {
-        let NewIntent { coordinator, txn_meta, participant, far_id, tied, plan, requests } = new;
+impl Intent {
+    /// It has no steps and no locks yet.
+    #[inline(always)]
+    fn new(new: NewIntent, arrived: Instant, logged_in: BatchId, tuning: &Tuning) -> Box<Intent> {
+        let NewIntent { coordinator, txn_meta, participant, far_id, tied } = new;
         let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
         let is_inherited = logged_in == BatchId::NONE;
-        // mutant: guard_intent
         // mutant: skip_not_inherited
         let commits_above = is_inherited.then_some(Timestamp(0));
         let owner = Owner { priority, attempt };
         let holder =
             LockHolder { owner, status: HolderStatus::Running, is_inherited, commits_above };
-        ctx.locks.grant(&holder, &requests, arrived);
         // An inherited intent has already stood through an election.
-        let suspect_at = arrived + ctx.tuning.coordinator_timeout / 4;
-        let intent = Box::new(Intent {
+        let suspect_at =
+            if is_inherited { arrived + tuning.coordinator_timeout / 4 } else { arrived };
+        Box::new(Intent {
             anchor: txn_meta.anchor,
             participant,
-            plan,
+            flat: FlatSteps::default(),
+            plan: None,
             tied,
             patience: Patience::Untried,
             is_awaited: false,
-            requests,
+            requests: Vec::new(),
             holder,
             coordinator,
             far_id,
@@ -392,37 +469,49 @@ impl Intents {
             lookup: None,
             commit: None,
             wait: None,
-        });
-        self.open.entry(attempt).insert_entry(intent).into_mut()
+        })
     }
+}
 
+impl Intents {
     /// A hash can vanish under an intent on one of its fields, and leaves no row to say when.
     /// `on_emptied` is told of each that such an intent may bring back.
+    #[inline]
     pub(super) fn note_emptied(
         &mut self,
-        plan: &Plan,
+        keys: &[KeyId],
         mut on_emptied: impl FnMut(&Key),
         ctx: &mut TxnContext,
     ) {
         // A commit that creates a field and deletes it again is a write, though it leaves no history.
-        let batch = ctx.outbox.open_batch();
-        let keys = plan.keys().map(|id| (id, &ctx.cache[id]));
-        for (id, key) in
-            keys.filter(|(_, key)| key.value == Value::Missing && key.written_in == batch)
-        {
-            let lock = ctx.locks.get(&LockId::whole(id));
-            if lock.is_some_and(|lock| lock.is_held_in(Mode::WriteField)) {
-                on_emptied(key);
+        for &id in keys {
+            let key = &ctx.cache[id];
+            if matches!(key.value, Value::Missing) && key.written_in == ctx.outbox.open_batch() {
+                self.note_emptied_key(id, &mut on_emptied, ctx);
             }
-            for attempt in lock.iter().flat_map(|it| it.holders()) {
-                if let Some(intent) = self.open.get_mut(&attempt)
-                    && intent.emptied < Some(key.version)
-                {
-                    coverage::reached("a hash is emptied under an intent");
-                    intent.emptied = Some(key.version);
-                    // mutant: emptied_hash
-                    ctx.outbox.put(&row_keys::emptied(attempt), &key.version);
-                }
+        }
+    }
+
+    #[inline(never)]
+    fn note_emptied_key(
+        &mut self,
+        id: KeyId,
+        on_emptied: &mut dyn FnMut(&Key),
+        ctx: &mut TxnContext,
+    ) {
+        ctx.locks.inflate(id);
+        let (key, lock) = (&ctx.cache[id], ctx.locks.get_inflated(&LockId::whole(id)));
+        if lock.is_some_and(|lock| lock.is_held_in(Mode::WriteField)) {
+            on_emptied(key);
+        }
+        for attempt in lock.iter().flat_map(|it| it.holders()) {
+            if let Some(intent) = self.open.get_mut(&attempt)
+                && intent.emptied < Some(key.version)
+            {
+                coverage::reached("a hash is emptied under an intent");
+                intent.emptied = Some(key.version);
+                // mutant: emptied_hash
+                ctx.outbox.put(&row_keys::emptied(attempt), &key.version);
             }
         }
     }
@@ -438,10 +527,11 @@ impl Intents {
         self.release_intent(attempt, intent, ctx);
     }
 
+    #[inline(never)]
     pub(super) fn release_intent(
         &mut self,
         attempt: Attempt,
-        intent: Box<Intent>,
+        mut intent: Box<Intent>,
         ctx: &mut TxnContext,
     ) {
         ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
@@ -453,7 +543,12 @@ impl Intents {
         }
         ctx.txn_records.resolve(attempt);
         ctx.locks.release(&intent.holder, &intent.requests);
-        intent.plan.finish(ctx.cache);
+        let is_flat = intent.plan.is_none();
+        intent.unpin(ctx.cache);
+        if is_flat && self.spare.len() < MAX_SPARE && intent.flat.clear() {
+            intent.requests.clear();
+            self.spare.push((intent.flat, intent.requests));
+        }
     }
 
     /// Takes the row that says when a hash was last emptied under this intent.

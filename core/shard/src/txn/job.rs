@@ -1,4 +1,5 @@
 //! Prepare, Decide, Seal and expiry. Each is a *job* that needs all of its keys at once.
+//! A Prepare or a Decide becomes one only if it cannot [run at once](super::at_once).
 //!
 //! A job loads its keys, [waits](wound_wait) for its locks, and runs or is refused. A Prepare logs an
 //! intent, which keeps the locks. A Decide is the anchor's part and the decision in one log entry, so
@@ -31,6 +32,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
+pub(super) use self::locking::is_indivisible;
 use super::{intents::TiedKeys, records::TxnRecords};
 use crate::{
     Tuning,

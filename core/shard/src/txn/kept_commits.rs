@@ -14,7 +14,11 @@ use tallyport_model::{
     stored::StoredCommit,
 };
 
-use crate::{Effect, Leader, Tuning, outbox::Outbox, row_keys};
+use crate::{
+    Leader, Tuning,
+    outbox::{Letter, Outbox},
+    row_keys,
+};
 
 /// Every new leader loads these rows. A commit that would take them over this size is not kept.
 const MAX_BYTES: usize = 4 << 20;
@@ -58,7 +62,15 @@ impl KeptCommits {
         self.commits.insert((attempt, participant), commit);
     }
 
+    #[inline]
     pub fn forget(&mut self, attempt: Attempt, participant: Slot, outbox: &mut Outbox) {
+        if !self.commits.is_empty() {
+            self.remove(attempt, participant, outbox);
+        }
+    }
+
+    #[cold]
+    fn remove(&mut self, attempt: Attempt, participant: Slot, outbox: &mut Outbox) {
         if let Some(commit) = self.commits.remove(&(attempt, participant)) {
             coverage::reached("a kept commit is forgotten");
             self.bytes -= size(&commit);
@@ -79,7 +91,7 @@ impl KeptCommits {
         let mut commits = self.commits.range(first..);
         for (&(attempt, participant), commit) in commits.by_ref().take(tuning.cleanup_budget) {
             let message = ToShard::Resolve { attempt, anchor, participant, commit: commit.clone() };
-            outbox.send(Effect::Tell { to: participant, message, routine: false });
+            outbox.send(Letter::Tell { to: participant, message, routine: false });
         }
         self.next_reminded = commits.next().map(|(&next, _)| next);
         self.next_reminder = now + self.next_reminded.map_or(REMINDER_INTERVAL, |_| tuning.resend);

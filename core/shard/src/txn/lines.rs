@@ -10,9 +10,8 @@ use tallyport_model::{
 
 use super::context::TxnContext;
 use crate::{
-    Effect,
     locks::{Line, Lock, LockId, Mode, Occupancy},
-    outbox::Outbox,
+    outbox::{Letter, Outbox},
 };
 
 /// A line does not pin its key, so it goes by the lock's name, and its ID may be out of date.
@@ -115,5 +114,5 @@ fn occupancy(lock: Option<&Lock>, ctx: &TxnContext) -> Occupancy {
 
 fn tell(to: Address, name: &LockName, room: Room, outbox: &mut Outbox) {
     let message = ToCoordinator::Room { lock: Box::new(name.clone()), room };
-    outbox.send(Effect::Reply { to, message });
+    outbox.send(Letter::Reply { to, message });
 }

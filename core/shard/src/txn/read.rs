@@ -22,7 +22,7 @@ use super::{
     readers::{self, ReadRequest, Reader},
 };
 use crate::{
-    Effect, Leader,
+    Leader,
     context::context,
     eval::plan::{Limits, Plan, RequestOutputs},
     keyspace::{
@@ -31,6 +31,7 @@ use crate::{
         steps::keyspace_ops,
     },
     mvcc::{cache::BlockedRequest, census::ReadPoint},
+    outbox::Letter,
     wait::{Halt, Wait},
 };
 
@@ -193,7 +194,7 @@ impl Leader {
         let point = ReadPoint { at: reader.request.at, expired_through: reader.expired_through };
         let mut outputs = reader.plan.read(point, &self.cache);
         if let (ReadPass::GuardCheck, Some(outputs)) = (reader.request.pass, &mut outputs) {
-            readers::hide_unsettled(&reader.plan, outputs, &self.cache, &self.locks, clock);
+            readers::hide_unsettled(&reader.plan, outputs, &self.cache, &mut self.locks, clock);
         }
         let bytes = outputs.as_ref().map_or(0, RequestOutputs::size);
         if bytes > room {
@@ -217,7 +218,7 @@ impl Leader {
         // mutant: read_below_unlogged/6
         let batch = max_read_ts.max(certain_after);
         let message = ToCoordinator::Read { request_id, result: Ok(reading) };
-        self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });
+        self.outbox.send_after_round(round, batch, Letter::Reply { to: from, message });
         plan.finish(&mut self.cache);
     }
 

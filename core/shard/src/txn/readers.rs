@@ -10,7 +10,6 @@ use tallyport_model::{
 
 use super::{context::TxnContext, intents::Intents, job::table::Jobs};
 use crate::{
-    Effect,
     eval::plan::{Plan, RequestOutputs},
     ids::RoundId,
     keyspace::{
@@ -19,6 +18,7 @@ use crate::{
     },
     locks::{LockId, LockTable, Mode},
     mvcc::{cache::Cache, header::Value},
+    outbox::Letter,
     row_keys::Space,
     wait::Wait,
 };
@@ -87,7 +87,7 @@ impl Reader {
     pub(super) fn refuse(self, refusal: Refusal, ctx: &mut TxnContext) {
         let message =
             ToCoordinator::Read { request_id: self.request.request_id, result: Err(refusal) };
-        ctx.outbox.send(Effect::Reply { to: self.request.from, message });
+        ctx.outbox.send(Letter::Reply { to: self.request.from, message });
         self.plan.finish(ctx.cache);
     }
 
@@ -152,6 +152,10 @@ impl Readers {
             ReadPass::Alone | ReadPass::First => clock.issue(),
         };
         ctx.outbox.note_read(position);
+        reader.plan.keys().for_each(|key| ctx.locks.inflate(key));
+        if keyspace_ops(&reader.plan.steps).next().is_some() {
+            intents.values().flat_map(|it| it.data_keys()).for_each(|&key| ctx.locks.inflate(key));
+        }
         let blocking = locks_blocking(&reader.plan, position, intents, ctx);
         if has_stuck_writer(&blocking, ctx.locks) {
             coverage::reached("a read meets a stuck intent");
@@ -187,7 +191,7 @@ impl Readers {
             let contended =
                 reader.locks.iter().find_map(|id| jobs.contention(id, now, intents, ctx));
             let message = ToCoordinator::Waiting { request_id, contended };
-            ctx.outbox.send(Effect::Reply { to: reader.request.from, message });
+            ctx.outbox.send(Letter::Reply { to: reader.request.from, message });
 
             let mut writers = Vec::new();
             for id in &reader.locks {
@@ -253,10 +257,11 @@ pub(super) fn hide_unsettled(
     plan: &Plan,
     outputs: &mut RequestOutputs,
     cache: &Cache,
-    locks: &LockTable,
+    locks: &mut LockTable,
     clock: &Clock,
 ) {
     for (index, step, key) in plan.answered_steps() {
+        locks.inflate(key);
         // mutant: guard_check_of_overdue_key
         if locks.pending_write(key, step.op.field()).is_some() || cache[key].meta.is_overdue(clock)
         {
@@ -277,7 +282,8 @@ fn locks_blocking(
 ) -> Vec<LockId> {
     let steps = plan.steps_with_keys();
     let written = steps.filter_map(|(step, key)| ctx.locks.pending_write(key, step.op.field()));
-    let blocks = |id: &LockId| ctx.locks.get(id).is_some_and(|it| it.blocks_reader(position));
+    let blocks =
+        |id: &LockId| ctx.locks.get_inflated(id).is_some_and(|it| it.blocks_reader(position));
     let mut blocking: Vec<_> = written.filter(blocks).collect();
     if keyspace_ops(&plan.steps).next().is_some() {
         // mutant: count_awaits_intents

@@ -106,7 +106,13 @@ impl ReceiptGc {
     }
 
     fn has_retired(&self, id: &[u8]) -> bool {
-        row_keys::made_at(id).is_some_and(|made| made < self.logged.retention_cutoff)
+        self.retires(row_keys::made_at(id))
+    }
+
+    /// Whether an ID that was made then is behind the retention cutoff.
+    #[inline]
+    pub fn retires(&self, made_at: Option<UnixMillis>) -> bool {
+        made_at.is_some_and(|made| made < self.logged.retention_cutoff)
     }
 
     /// Whether the plan's ID is behind the retention cutoff. If an attempt prepared under it just in time,

@@ -12,27 +12,31 @@
 //! All that one batch adds is one row, a *page*, and is collected as one.
 
 mod by_start;
+mod page;
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, HashMap, Instant, Slot, Timestamp,
+    Blob, Instant, Slot, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
     coverage,
     protocol::{Attempt, Commit, Refusal, Relay, ToShard, WriteResult},
+    records::{Outgoing, Recipient, Resolve},
     request::{Outcome, Receipt},
     rows::Change,
-    step::Output,
     stored::StoredDecision,
     verify,
 };
 
-use self::by_start::ByStart;
+use self::{
+    by_start::ByStart,
+    page::{Entry, Kind, Page, Pages, Position},
+};
 use crate::{
-    Effect, Tuning,
+    Tuning,
     ids::BatchId,
     outbox::Outbox,
     row_keys::{self, RecordRow},
@@ -103,10 +107,6 @@ impl Record {
         Record { result, anchor, unresolved, receipt: None, keeper, first_start: None }
     }
 
-    fn output_bytes(&self) -> usize {
-        self.result.as_ref().map_or(0, |done| done.outputs.size())
-    }
-
     /// What to tell `participant`, if the attempt committed.
     pub fn commit_for(&self, participant: Slot) -> Option<Commit> {
         let done = self.result.as_ref().ok()?;
@@ -119,13 +119,22 @@ impl Record {
         Some(Commit { at: done.at, receipt, relay })
     }
 
-    fn resolves(&self, attempt: Attempt, routine: bool) -> impl Iterator<Item = Effect> {
-        self.unresolved.iter().filter_map(move |&participant| {
-            let commit = self.commit_for(participant)?;
-            let anchor = self.keeper.unwrap_or(self.anchor);
-            let message = ToShard::Resolve { attempt, anchor, participant, commit };
-            Some(Effect::Tell { to: participant, message, routine })
-        })
+    /// Writes a `Resolve` for each participant that has yet to resolve it.
+    fn send_resolves(&self, attempt: Attempt, routine: bool, out: &mut Outgoing) {
+        let Ok(WriteResult { at, .. }) = self.result else { return };
+        let anchor = self.keeper.unwrap_or(self.anchor);
+        for &participant in &self.unresolved {
+            let to = Recipient::Slot { slot: participant, routine };
+            if self.receipt.as_ref().is_some_and(|owed| owed.to == participant) {
+                let commit = self.commit_for(participant).expect("it has committed");
+                out.push(to, &ToShard::Resolve { attempt, anchor, participant, commit });
+            } else {
+                out.push(
+                    to,
+                    &Resolve { attempt, anchor, participant, at, receipt: None, relay: None },
+                );
+            }
+        }
     }
 }
 
@@ -168,29 +177,6 @@ fn records_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, Re
     lines.filter_map(|(attempt, record): (_, Option<Record>)| Some((attempt, record?)))
 }
 
-struct StoredRecord {
-    attempt: Attempt,
-    record: Record,
-    batch: BatchId,
-}
-
-/// Where a record is: its page, and its place in that page's `decided`.
-#[derive(Clone, Copy)]
-struct Position {
-    page: u64,
-    place: usize,
-}
-
-#[derive(Default)]
-struct Page {
-    decided: Vec<StoredRecord>,
-    resolved: Vec<Attempt>,
-    /// How many of `decided` still have unresolved participants.
-    unresolved_records: usize,
-    /// Whether it is old enough to be collected.
-    collectable: bool,
-}
-
 #[derive(Default)]
 pub struct TxnRecords {
     marks: Marks,
@@ -198,15 +184,11 @@ pub struct TxnRecords {
     /// The read-timestamp bound before the last raise, the batch that holds it, and the batch with the raise.
     old_max_read_ts: (Timestamp, BatchId),
     max_read_ts_batch: BatchId,
-    /// The records themselves are in their pages, where those of one batch share cache lines.
-    records: ByStart<Position>,
+    pages: Pages,
+    records: ByStart,
+    resolved: ByStart,
     /// The size of the outputs in all the records.
     pub output_bytes: usize,
-    resolved: ByStart<()>,
-    pages: HashMap<u64, Page>,
-    open_page: u64,
-    /// The open page's row: each attempt, with its record if it was decided here.
-    lines: Vec<u8>,
     awaiting_gc: VecDeque<(Instant, u64)>,
     /// When each page is next checked for unacknowledged Resolves, and which check that is.
     reminders: VecDeque<(Instant, u64, u32)>,
@@ -221,31 +203,32 @@ impl TxnRecords {
     }
 
     /// Pages must come in order.
-    pub fn recover_page(
-        &mut self,
-        number: u64,
-        mut row: &[u8],
-        now: Instant,
-    ) -> Result<(), Malformed> {
-        self.open_page = number;
-        if self.pages.contains_key(&number) {
+    pub fn recover_page(&mut self, number: u64, row: &[u8], now: Instant) -> Result<(), Malformed> {
+        if self.pages.closed.contains_key(&number) {
             return Err(Malformed::new(format_args!("page {number} of the records is repeated")));
         }
-        self.pages.insert(number, Page::default());
-        while !row.is_empty() {
-            let (attempt, record): (_, Option<Record>) = codec::take(&mut row)?;
+        self.pages.open_number = number;
+        self.pages.open.lines.extend_from_slice(row);
+        let mut rest = row;
+        while !rest.is_empty() {
+            let start = row.len() - rest.len();
+            let (attempt, record): (_, Option<Record>) = codec::take(&mut rest)?;
             if record.as_ref().is_some_and(|it| it.keeper.is_some()) {
                 self.overrule_refusal(attempt);
             }
-            if record.is_some() && self.records.contains_key(&attempt) {
+            if record.is_some() && self.has_record(attempt) {
                 return Err(Malformed::new(format_args!("{attempt:?} has two records")));
             }
-            self.insert(attempt, record, BatchId::NONE);
+            match record {
+                Some(record) => self.insert_record(attempt, record, start),
+                None => self.insert_resolved(attempt, start),
+            }
         }
+        self.pages.close();
         self.awaiting_gc.push_back((now, number));
         // The newest are the likeliest to be still blocking somebody.
         self.reminders.push_front((now, number, 1));
-        self.open_page =
+        self.pages.open_number =
             number.checked_add(1).ok_or_else(|| Malformed::new("a page's number is too high"))?;
         Ok(())
     }
@@ -263,10 +246,12 @@ impl TxnRecords {
     /// owed any, every Resolve is sent again.
     pub fn become_leader(&mut self) {
         let first_unresolved = self.marks.first_unresolved;
-        for (_, page) in self.pages.iter_mut().filter(|(number, _)| **number < first_unresolved) {
+        for (_, page) in
+            self.pages.closed.iter_mut().filter(|(number, _)| **number < first_unresolved)
+        {
             page.unresolved_records = 0;
         }
-        self.open_page = self.open_page.max(first_unresolved);
+        self.pages.open_number = self.pages.open_number.max(first_unresolved);
     }
 
     /// Where a new leader's clock starts. It is above the GC threshold too, and above all that the GC threshold
@@ -274,7 +259,7 @@ impl TxnRecords {
     pub fn start(&self) -> Timestamp {
         let Marks { gc_threshold, max_read_ts, highest_commit, .. } = self.marks;
         let start_timestamps =
-            self.records.keys().chain(self.resolved.keys()).map(|attempt| attempt.start_ts);
+            self.pages.iter().flat_map(|(_, page)| &page.entries).map(|it| it.attempt.start_ts);
         // mutant: ceiling
         // mutant: above_commits
         // mutant: start_floor
@@ -294,24 +279,39 @@ impl TxnRecords {
         attempt.start_ts < self.marks.gc_threshold
     }
 
+    #[inline]
     pub fn has_resolved(&self, attempt: Attempt) -> bool {
-        self.resolved.contains_key(&attempt)
+        self.resolved.get(attempt).is_some_and(|at| self.is_at(attempt, Kind::Resolved, at))
+    }
+
+    #[inline]
+    pub fn has_record(&self, attempt: Attempt) -> bool {
+        self.records.get(attempt).is_some_and(|at| self.is_at(attempt, Kind::Decided, at))
+    }
+
+    #[inline(never)]
+    fn is_at(&self, attempt: Attempt, kind: Kind, position: Position) -> bool {
+        self.pages.entry(attempt, kind, position).is_some()
     }
 
     /// The attempt's record, and the batch that must commit before it is revealed.
-    pub fn record(&self, attempt: Attempt) -> Option<(&Record, BatchId)> {
-        let Position { page, place } = *self.records.get(&attempt)?;
-        let stored = &self.pages[&page].decided[place];
-        Some((&stored.record, stored.batch))
+    #[cold]
+    pub fn record(&self, attempt: Attempt) -> Option<(Record, BatchId)> {
+        let (page, entry) = self.pages.entry(attempt, Kind::Decided, self.records.get(attempt)?)?;
+        Some((page.record(entry), page.batch))
     }
 
     /// The commit point, once the open batch commits. The participants hear only then.
+    #[inline(never)]
     pub fn decide(&mut self, attempt: Attempt, record: Record, outbox: &mut Outbox) {
-        let batch = outbox.open_batch();
-        // mutant: hold_resolve
-        record.resolves(attempt, true).for_each(|resolve| outbox.send_after(batch, resolve));
-        codec::encode_into(&(attempt, Some(&record)), &mut self.lines);
-        self.insert(attempt, Some(record), batch);
+        let (batch, start) = (outbox.open_batch(), self.pages.open.lines.len());
+        if !record.unresolved.is_empty() {
+            // mutant: hold_resolve
+            record.send_resolves(attempt, true, outbox.after(batch));
+        }
+        codec::encode_into(&(attempt, Some(&record)), &mut self.pages.open.lines);
+        self.pages.open.batch = batch;
+        self.insert_record(attempt, record, start);
     }
 
     /// Makes room for a copy of the attempt's commit. That proves that no group ever committed a refusal
@@ -321,12 +321,9 @@ impl TxnRecords {
         if self.record(attempt).is_none_or(|(record, _)| record.result.is_ok()) {
             return;
         }
-        let position = self.records.remove(&attempt).expect("it has a record");
-        let page = self.pages.get_mut(&position.page).expect("a record goes with its page");
-        page.decided.swap_remove(position.place);
-        if let Some(moved) = page.decided.get(position.place) {
-            self.records.insert(moved.attempt, position);
-        }
+        let Position { page, place } = self.records.get(attempt).expect("it has a record");
+        self.pages.get_mut(page).expect("it has a record").entries[place].kind = Kind::Overruled;
+        self.records.forget(attempt);
     }
 
     /// Makes sure that the attempt never prepares here again. The GC threshold may see to that by itself.
@@ -337,40 +334,68 @@ impl TxnRecords {
     }
 
     /// Remembers that the attempt was resolved, however old it is, unless it has a record.
+    #[inline(never)]
     pub fn remember_resolved(&mut self, attempt: Attempt) {
-        if !self.has_resolved(attempt) && !self.records.contains_key(&attempt) {
-            codec::encode_into(&(attempt, None::<&Record>), &mut self.lines);
-            self.insert(attempt, None, BatchId::NONE);
+        if !self.has_resolved(attempt) && !self.has_record(attempt) {
+            let start = self.pages.open.lines.len();
+            codec::encode_into(&(attempt, None::<()>), &mut self.pages.open.lines);
+            self.insert_resolved(attempt, start);
         }
     }
 
-    fn insert(&mut self, attempt: Attempt, record: Option<Record>, batch: BatchId) {
-        let page = self.pages.entry(self.open_page).or_default();
-        let Some(record) = record else {
-            page.resolved.push(attempt);
-            self.resolved.insert(attempt, ());
-            return;
-        };
-        self.output_bytes += record.output_bytes();
-        page.unresolved_records += usize::from(!record.unresolved.is_empty());
-        let position = Position { page: self.open_page, place: page.decided.len() };
-        page.decided.push(StoredRecord { attempt, record, batch });
-        let earlier = self.records.insert(attempt, position);
-        assert!(earlier.is_none(), "{attempt:?} was decided twice");
+    #[inline]
+    fn insert_resolved(&mut self, attempt: Attempt, start: usize) {
+        let (kind, at, unresolved) = (Kind::Resolved, Timestamp(0), SmallVec::new());
+        self.insert(Entry { attempt, kind, start: start as u32, at, keeper: None, unresolved });
     }
 
+    #[inline]
+    fn insert_record(&mut self, attempt: Attempt, record: Record, start: usize) {
+        let Record { result, keeper, unresolved, .. } = record;
+        let at = result.as_ref().map_or(Timestamp(0), |done| done.at);
+        if let Ok(WriteResult { outputs, .. }) = &result
+            && !outputs.is_empty()
+        {
+            let bytes = outputs.size();
+            self.output_bytes += bytes;
+            self.pages.open.output_bytes += bytes;
+        }
+        self.pages.open.unresolved_records += usize::from(!unresolved.is_empty());
+        self.insert(Entry {
+            attempt,
+            kind: Kind::Decided,
+            start: start as u32,
+            at,
+            keeper,
+            unresolved,
+        });
+    }
+
+    #[inline(always)]
+    fn insert(&mut self, entry: Entry) {
+        let (pages, Entry { attempt, kind, .. }) = (&self.pages, &entry);
+        let position = Position { page: pages.open_number, place: pages.open.entries.len() };
+        let index = if *kind == Kind::Decided { &mut self.records } else { &mut self.resolved };
+        let is_live = |attempt, position| pages.entry(attempt, *kind, position).is_some();
+        let earlier = index.insert(*attempt, position, &is_live).filter(|_| *kind == Kind::Decided);
+        assert!(earlier.is_none_or(|at| !is_live(*attempt, at)), "{attempt:?} was decided twice");
+        self.pages.open.entries.push(entry);
+    }
+
+    #[inline]
     pub fn acknowledge(&mut self, attempt: Attempt, participant: Slot, outbox: &mut Outbox) {
-        let Some(&Position { page: number, place }) = self.records.get(&attempt) else { return };
-        let page = self.pages.get_mut(&number).expect("a record goes with its page");
-        let record = &mut page.decided[place].record;
-        let Some(place) = record.unresolved.iter().position(|&it| it == participant) else {
-            return;
-        };
-        record.unresolved.swap_remove(place);
+        let Some(Position { page: number, place }) = self.records.get(attempt) else { return };
+        let Some(page) = self.pages.get_mut(number) else { return };
+        let entry = page.entries.get_mut(place).filter(|entry| entry.attempt == attempt);
+        let Some(Entry { unresolved, .. }) = entry else { return };
+        let Some(place) = unresolved.iter().position(|&it| it == participant) else { return };
+        unresolved.swap_remove(place);
         // An earlier leader has already counted those before the mark.
-        if record.unresolved.is_empty() && number >= self.marks.first_unresolved {
+        if unresolved.is_empty() && number >= self.marks.first_unresolved {
             page.unresolved_records -= 1;
-            self.collect(number, outbox);
+            if page.collectable {
+                self.collect(number, outbox);
+            }
         }
     }
 
@@ -404,26 +429,27 @@ impl TxnRecords {
         }
     }
 
+    #[inline]
     pub fn unlogged_bytes(&self) -> usize {
-        self.lines.len() + usize::from(self.marks != self.logged_marks)
+        self.pages.open.lines.len() + usize::from(self.marks != self.logged_marks)
     }
 
     /// Adds the open page and the marks to the batch that is about to be taken.
     pub fn close_page(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
-        if !self.lines.is_empty() {
-            outbox.log(Change::Create { row: &row_keys::page(self.open_page), value: &self.lines });
-            self.awaiting_gc.push_back((now, self.open_page));
-            self.reminders.push_back((now + tuning.resend + tuning.grace, self.open_page, 1));
+        if !self.pages.open.lines.is_empty() {
+            let last = self.pages.open_number;
+            outbox
+                .log(Change::Create { row: &row_keys::page(last), value: &self.pages.open.lines });
+            self.awaiting_gc.push_back((now, last));
+            self.reminders.push_back((now + tuning.resend + tuning.grace, last, 1));
             let owes = |number: &u64| {
-                self.pages.get(number).is_some_and(|page| page.unresolved_records > 0)
+                self.pages.closed.get(number).is_some_and(|page| page.unresolved_records > 0)
             };
-            let last = self.open_page;
             self.marks.first_unresolved =
                 // mutant: first_owing
                 (self.marks.first_unresolved..last).find(owes).unwrap_or(last);
-            self.open_page += 1;
-            self.lines.clear();
-            self.lines.shrink_to(64 << 10);
+            self.pages.close();
+            self.pages.open_number += 1;
         }
         if self.marks != self.logged_marks {
             outbox.put(row_keys::MARKS, &self.marks);
@@ -432,7 +458,7 @@ impl TxnRecords {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.pages.is_empty()
+        self.pages.closed.is_empty() && self.pages.open.entries.is_empty()
     }
 
     /// Sends unacknowledged Resolves again, within the budget, and collects what is finished.
@@ -441,7 +467,8 @@ impl TxnRecords {
         while let Some((_, number, round)) =
             self.reminders.pop_front_if(|(due, ..)| *due <= now && sent < tuning.cleanup_budget)
         {
-            let Some(page) = self.pages.get(&number).filter(|page| page.unresolved_records > 0)
+            let Some(page) =
+                self.pages.closed.get(&number).filter(|page| page.unresolved_records > 0)
             else {
                 continue;
             };
@@ -450,12 +477,10 @@ impl TxnRecords {
             if !round.is_power_of_two() && !round.is_multiple_of(MAX_BACKOFF) {
                 continue;
             }
-            for stored in &page.decided {
-                for resolve in stored.record.resolves(stored.attempt, false) {
-                    coverage::reached("a Resolve is sent again");
-                    outbox.send_after(stored.batch, resolve);
-                    sent += 1;
-                }
+            for (attempt, record) in page.unresolved() {
+                coverage::reached("a Resolve is sent again");
+                record.send_resolves(attempt, false, outbox.after(page.batch));
+                sent += record.unresolved.len();
             }
         }
         self.collect_old_pages(now, tuning, outbox);
@@ -467,6 +492,7 @@ impl TxnRecords {
         for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {
             let Some((_, number)) = self.awaiting_gc.pop_front_if(is_collectable) else { break };
             self.pages
+                .closed
                 .get_mut(&number)
                 .expect("only a collectable page is collected")
                 .collectable = true;
@@ -478,6 +504,7 @@ impl TxnRecords {
     fn collect(&mut self, number: u64, outbox: &mut Outbox) {
         if !self
             .pages
+            .closed
             .get(&number)
             // mutant: keep_record
             .is_some_and(|page| page.collectable && page.unresolved_records == 0)
@@ -485,7 +512,7 @@ impl TxnRecords {
             return;
         }
         let page = self.remove_page(number);
-        for attempt in page.decided.iter().map(|stored| &stored.attempt).chain(&page.resolved) {
+        for Entry { attempt, .. } in &page.entries {
             self.marks.gc_threshold =
                 self.marks.gc_threshold.max(Timestamp(attempt.start_ts.0.saturating_add(1)));
         }
@@ -493,12 +520,15 @@ impl TxnRecords {
     }
 
     fn remove_page(&mut self, number: u64) -> Page {
-        let page = self.pages.remove(&number).unwrap_or_default();
-        for stored in &page.decided {
-            self.records.remove(&stored.attempt);
-            self.output_bytes -= stored.record.output_bytes();
+        let page = self.pages.closed.remove(&number).unwrap_or_default();
+        for entry in &page.entries {
+            match entry.kind {
+                Kind::Decided => self.records.forget(entry.attempt),
+                Kind::Resolved => self.resolved.forget(entry.attempt),
+                Kind::Overruled => {}
+            }
         }
-        page.resolved.iter().for_each(|attempt| _ = self.resolved.remove(attempt));
+        self.output_bytes -= page.output_bytes;
         page
     }
 }
@@ -515,13 +545,13 @@ impl TxnRecords {
         key_count: u64,
         ledger: &mut Outbox,
     ) {
-        let owing = self.pages.values().filter(|page| page.unresolved_records > 0);
-        let mut records = Vec::from_iter(owing.flat_map(|page| &page.decided));
+        let owing = self.pages.iter().filter(|(_, page)| page.unresolved_records > 0);
+        let mut records = Vec::from_iter(owing.flat_map(|(_, page)| page.unresolved()));
         // mutant: split_parts_receipt_from_record
-        records.retain(|it| it.record.receipt.is_none() && !it.record.unresolved.is_empty());
-        records.sort_unstable_by_key(|it| it.attempt);
+        records.retain(|(_, record)| record.receipt.is_none());
+        records.sort_unstable_by_key(|&(attempt, _)| attempt);
         let mut lines = Vec::new();
-        for StoredRecord { attempt, record, .. } in records {
+        for (attempt, record) in records {
             let relay = Relay { keeper: at, participants: record.unresolved.to_vec() };
             let done = record.result.as_ref().expect("only a commit has participants");
             let copy = Record::copy(record.anchor, done.at, relay);
@@ -542,10 +572,11 @@ impl TxnRecords {
 
     /// Has the participants of the copies that were kept under a slot from `end` on answer to `first`.
     pub fn readdress_copies(&mut self, end: Slot, first: Slot) {
-        let owing = self.pages.values_mut().filter(|page| page.unresolved_records > 0);
-        for StoredRecord { record, .. } in owing.flat_map(|page| &mut page.decided) {
-            if record.keeper >= Some(end) {
-                record.keeper = Some(first);
+        let pages = self.pages.closed.values_mut().chain([&mut self.pages.open]);
+        let owing = pages.filter(|page| page.unresolved_records > 0);
+        for entry in owing.flat_map(|page| &mut page.entries) {
+            if entry.keeper >= Some(end) {
+                entry.keeper = Some(first);
             }
         }
     }
@@ -555,20 +586,20 @@ impl TxnRecords {
 impl TxnRecords {
     /// Checks the indexes and the counts against the pages.
     pub fn verify(&self) -> Consistency {
-        let (mut records, mut resolved, mut output_bytes, mut uncollectable) = (0, 0, 0, 0);
-        for (&number, page) in &self.pages {
+        let (mut records, mut resolved, mut output_bytes) = (0, 0, 0);
+        for (number, page) in self.pages.iter() {
             self.verify_page(number, page).map_err(|fault| format!("page {number}: {fault}"))?;
-            records += page.decided.len();
-            resolved += page.resolved.len();
-            output_bytes += page.decided.iter().map(|it| it.record.output_bytes()).sum::<usize>();
-            uncollectable += usize::from(!page.collectable && number != self.open_page);
+            records += page.entries.iter().filter(|it| it.kind == Kind::Decided).count();
+            resolved += page.entries.iter().filter(|it| it.kind == Kind::Resolved).count();
+            output_bytes += page.output_bytes;
         }
+        let uncollectable = self.pages.closed.values().filter(|page| !page.collectable).count();
         verify!(records == self.records.len(), "a record is on no page");
         verify!(resolved == self.resolved.len(), "a resolved attempt is on no page");
         verify!(output_bytes == self.output_bytes, "the records' outputs are miscounted");
         verify!(uncollectable == self.awaiting_gc.len(), "a page will never be collected");
-        let is_logged = self.lines.is_empty();
-        verify!(is_logged != self.pages.contains_key(&self.open_page), "the open page has no row");
+        let open = &self.pages.open;
+        verify!(open.lines.is_empty() == open.entries.is_empty(), "the open page has no row");
         verify!(
             self.marks.gc_threshold >= self.logged_marks.gc_threshold,
             "the GC threshold has fallen"
@@ -577,23 +608,19 @@ impl TxnRecords {
     }
 
     fn verify_page(&self, number: u64, page: &Page) -> Consistency {
-        for (place, StoredRecord { attempt, record, .. }) in page.decided.iter().enumerate() {
-            let position = self.records.get(attempt).map(|it| (it.page, it.place));
-            verify!(position == Some((number, place)), "{attempt:?} cannot be found");
-            let Ok(done) = &record.result else { continue };
-            verify!(
-                done.at <= self.marks.highest_commit,
-                "{attempt:?} is above the highest commit"
-            );
-            let is_relative = |output: &Output| matches!(output, Output::Delegated(_));
-            verify!(
-                !done.outputs.to_vec().iter().any(is_relative),
-                "{attempt:?} has an unfinished output"
-            );
+        for (place, &Entry { attempt, kind, at, .. }) in page.entries.iter().enumerate() {
+            let is_found = match kind {
+                Kind::Decided => {
+                    self.records.get(attempt) == Some(Position { page: number, place })
+                }
+                Kind::Resolved => self.has_resolved(attempt),
+                Kind::Overruled => true,
+            };
+            verify!(is_found, "{attempt:?} cannot be found");
+            verify!(at <= self.marks.highest_commit, "{attempt:?} is above the highest commit");
         }
-        verify!(page.resolved.iter().all(|it| self.has_resolved(*it)), "an attempt is forgotten");
         // An earlier leader had every acknowledgement for the pages before the mark.
-        let unresolved = page.decided.iter().filter(|it| !it.record.unresolved.is_empty()).count();
+        let unresolved = page.entries.iter().filter(|it| !it.unresolved.is_empty()).count();
         let unresolved_records = if number < self.marks.first_unresolved { 0 } else { unresolved };
         verify!(
             page.unresolved_records == unresolved_records,

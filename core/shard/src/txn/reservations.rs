@@ -24,7 +24,7 @@ use tallyport_model::{
 };
 
 use super::{context::txn_context, readers::ReadRequest};
-use crate::{Effect, Leader, locks::Owner, row_keys::Space};
+use crate::{Leader, locks::Owner, outbox::Letter, row_keys::Space};
 
 /// A writer with less time left than this, of its 2 seconds, is let through.
 const PATIENT: Duration = Duration::from_millis(1500);
@@ -384,16 +384,20 @@ impl Leader {
         if self.reservations.reads.contains_key(&claimant) {
             coverage::reached("a read waits for its reservation");
             let message = ToCoordinator::Waiting { request_id, contended: None };
-            self.outbox.send(Effect::Reply { to, message });
+            self.outbox.send(Letter::Reply { to, message });
         }
     }
 
     /// Lets go of the writers, and then of the reads, that need wait no longer.
     #[inline]
     pub(crate) fn serve_reservations(&mut self, clock: &mut Clock) {
-        if self.reservations.is_empty() {
-            return;
+        if !self.reservations.is_empty() {
+            self.serve_each_reservation(clock);
         }
+    }
+
+    #[inline(never)]
+    fn serve_each_reservation(&mut self, clock: &mut Clock) {
         let now = clock.now();
         let is_due = self.reservations.due <= now;
         if is_due {
@@ -427,6 +431,7 @@ impl Leader {
                 return writers.is_empty();
             }
             let key = self.cache.find(Space::Data, &queue.key);
+            self.locks.inflate(key);
             let pending = self.locks.pending_write(key, queue.field.as_ref());
             let Some(lock) = pending.and_then(|id| self.locks.get(&id)) else { return true };
             victims.extend(lock.younger_writers(priority));
@@ -446,6 +451,6 @@ impl Leader {
     fn refuse_reserving_read(&mut self, ReadRequest { from, request_id, .. }: ReadRequest) {
         self.counters.count_refusal(&Refusal::Busy);
         let message = ToCoordinator::Read { request_id, result: Err(Refusal::Busy) };
-        self.outbox.send(Effect::Reply { to: from, message });
+        self.outbox.send(Letter::Reply { to: from, message });
     }
 }

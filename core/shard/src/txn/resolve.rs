@@ -12,32 +12,34 @@ use tallyport_model::{
 
 use super::{
     acknowledgements::Acknowledgement,
+    at_once::enter,
     context::{TxnContext, txn_context},
-    intents::begin_resolution,
+    intents::{Intent, begin_resolution},
     records::Record,
 };
 use crate::{
-    Effect, Leader,
+    Engine, Leader,
     context::context,
     eval::plan::Limits,
     history::{Origin, Writes},
     ids::BatchId,
     limits::repeated_names::{self, IfSpent},
-    mvcc::cache::{BlockedRequest, Stamp},
-    outbox::Outbox,
+    mvcc::cache::{BlockedRequest, ReceiptPlace, Stamp},
+    outbox::{Letter, Outbox},
 };
 
 impl Leader {
+    #[inline]
     pub(crate) fn resolve(
         &mut self,
         attempt: Attempt,
-        anchor: Slot,
-        participant: Slot,
+        (anchor, participant): (Slot, Slot),
         commit: Commit,
+        engine: &mut Engine,
         clock: &mut Clock,
     ) {
-        if self.intents.contains(&attempt) {
-            return self.finish_commit(attempt, commit, clock);
+        if let Some(intent) = self.intents.open.remove(&attempt) {
+            return self.commit_intent(intent, commit, engine, clock);
         }
         // A deposed leader may never have seen the intent, so only a committed batch proves that
         // it is gone.
@@ -46,25 +48,52 @@ impl Leader {
         self.acknowledgements.owe(owed, &mut self.outbox);
     }
 
-    /// The anchor has logged the commit, so its writes can be read at once, unless a successor might
-    /// still drop them.
     fn finish_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
-        let Some(mut intent) = self.intents.open.remove(&attempt) else { return };
+        if let Some(intent) = self.intents.open.remove(&attempt) {
+            self.commit_intent(intent, commit, &mut |_| None, clock);
+        }
+    }
+
+    /// Takes an intent that is out of its table, and puts it back if it must wait.
+    #[inline(never)]
+    fn commit_intent(
+        &mut self,
+        intent: Box<Intent>,
+        commit: Commit,
+        engine: &mut Engine,
+        clock: &mut Clock,
+    ) {
+        let attempt = intent.holder.owner.attempt;
         // mutant: settling_not_shed
         if intent.commit.is_some() {
             self.intents.open.insert(attempt, intent);
             return;
         }
-        let _activity = intent.plan.enter(Action::Resolve, attempt, intent.plan.id(&self.cache));
-        intent.wait = intent
-            .plan
-            .load(
-                BlockedRequest::Intent(attempt),
-                Limits::Replay,
-                &mut self.cache,
-                &mut self.outbox,
-            )
-            .err();
+        let mut commit = Some(commit);
+        // mutant: cap_entry/2
+        if intent.plan.is_none() && !self.batch_is_full() {
+            let id = intent.flat.receipt.map(|id| &*self.cache[id].name);
+            let _activity = enter(Action::Resolve, attempt, intent.flat.steps.view(), id);
+            self.with_draft(|leader, draft| {
+                draft.replay(&intent.flat, &mut leader.cache, engine)?;
+                let (keys, overlays) = (&draft.keys, &mut draft.overlays);
+                let writes = Writes { keys, overlays, requests: &intent.requests, plan: None };
+                commit.take().map(|commit| leader.apply_commit(&intent, writes, commit, clock))
+            });
+        }
+        match commit {
+            None => self.intents.release_intent(attempt, intent, txn_context!(self)),
+            Some(commit) => self.commit_by_plan(intent, commit, clock),
+        }
+    }
+
+    #[cold]
+    fn commit_by_plan(&mut self, mut intent: Box<Intent>, commit: Commit, clock: &mut Clock) {
+        let (attempt, plan) = (intent.holder.owner.attempt, intent.make_plan(&mut self.cache));
+        let _activity = plan.enter(Action::Resolve, attempt, plan.id(&self.cache));
+        let name = BlockedRequest::Intent(attempt);
+        intent.wait = plan.load(name, Limits::Replay, &mut self.cache, &mut self.outbox).err();
+        let plan = intent.plan.as_deref().expect("it has just been given one");
         // mutant: cap_entry
         let postponed = intent.wait.is_none() && self.batch_is_full();
         if postponed {
@@ -73,11 +102,11 @@ impl Leader {
             self.outbox.expedite(self.outbox.open_batch());
         }
         // A coordinator answers its client only once it has heard of a receipt, or of a batch's part.
-        let is_awaited = intent.tied.is_some() || intent.plan.receipt.is_some();
+        let is_awaited = intent.tied.is_some() || plan.receipt.is_some();
         let lacks_room = intent.wait.is_none()
             && !postponed
             && !self.repeated_names.take(
-                repeated_names::room_for_intent(&intent.plan, &self.cache),
+                repeated_names::room_for_intent(plan, &self.cache),
                 if is_awaited { IfSpent::GoesOn } else { IfSpent::Waits },
                 self.outbox.open_batch(),
                 &self.tuning,
@@ -92,6 +121,17 @@ impl Leader {
             self.intents.open.insert(attempt, intent);
             return;
         }
+        let mut evaluation = plan.replay(&self.cache);
+        let writes = plan.writes(&mut evaluation, &intent.requests, &mut self.cache);
+        self.apply_commit(&intent, writes, commit, clock);
+        self.intents.release_intent(attempt, intent, txn_context!(self));
+    }
+
+    /// The anchor has logged the commit, so its writes can be read at once, unless a successor might
+    /// still drop them.
+    #[inline(never)]
+    fn apply_commit(&mut self, intent: &Intent, writes: Writes, commit: Commit, clock: &mut Clock) {
+        let (attempt, keys) = (intent.holder.owner.attempt, writes.keys);
         clock.observe(commit.at);
         self.txn_records.note_commit(commit.at);
         // mutant: partial_late_commit
@@ -111,21 +151,20 @@ impl Leader {
             // mutant: loose_report_logged
             report(ToCoordinator::Applied { attempt }, intent.coordinator, &mut self.outbox);
         }
-        let (plan, stamp) =
-            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after });
-        let evaluation = plan.replay(&self.cache);
+        let stamp = Stamp { at: commit.at, now: clock.now(), certain_after };
         // The timestamp cannot date the commit, since the hybrid clock may have leapt or stood still
         // since. Counting back is too late if this machine has slept, and the time that was noted is
         // too late if its clocks had just leapt, so the earlier of those is taken.
         let prepared_at = Some(intent.logged_at.min(clock.wall_when(intent.arrived)));
         let origin = Origin { attempt, peers: &[intent.anchor], prepared_at };
-        let writes = Writes { plan, evaluation, requests: &intent.requests };
+
         self.history.apply_writes(origin, writes, stamp, clock, context!(self));
         self.reservations.note_commit(attempt, clock.now());
         self.locks.note_resolved(&intent.requests);
-        self.intents.note_emptied(plan, |key| self.scans.note_emptied(key), txn_context!(self));
-        if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
-            self.history.store_receipt(origin, plan, receipt, stamp, clock, context!(self));
+        self.intents.note_emptied(keys, |key| self.scans.note_emptied(key), txn_context!(self));
+        if let (Some(receipt), Some(key)) = (&commit.receipt, intent.receipt()) {
+            let place = ReceiptPlace::Key(key);
+            self.history.store_receipt(origin, place, receipt, stamp, clock, context!(self));
             report(ToCoordinator::ReceiptLogged { attempt }, intent.coordinator, &mut self.outbox);
         }
         // mutant: record_copy
@@ -134,7 +173,6 @@ impl Leader {
         let owed =
             Acknowledgement { attempt, anchor, participant, prepared_in: Some(intent.logged_in) };
         self.acknowledgements.owe(owed, &mut self.outbox);
-        self.intents.release_intent(attempt, intent, txn_context!(self));
     }
 
     /// The attempt has committed, so its intent can have gone only by storing the receipt. As with a
@@ -194,7 +232,7 @@ impl Leader {
     /// As [`Leader::abort`], for when a successor may have resolved a commit instead. Only the log can
     /// show that the intent still stood, so nothing is revealed of its keys until then.
     fn abort_if_still_leading(&mut self, attempt: Attempt, clock: &mut Clock) {
-        for id in self.intents.get(&attempt).iter().flat_map(|intent| intent.plan.keys()) {
+        for id in self.intents.get(&attempt).iter().flat_map(|intent| intent.keys()) {
             // mutant: too_old_logged
             self.cache[id].certain_after = self.outbox.open_batch();
         }
@@ -242,6 +280,7 @@ impl Leader {
 }
 
 /// The copy is logged with the receipt, so it exists before any client can learn of the commit.
+#[inline]
 fn keep_copy(attempt: Attempt, anchor: Slot, commit: Commit, ctx: &mut TxnContext) {
     if let Some(relay) = commit.relay.filter(|_| ctx.txn_records.record(attempt).is_none()) {
         coverage::reached("a shard keeps a copy of a commit's record");
@@ -252,6 +291,7 @@ fn keep_copy(attempt: Attempt, anchor: Slot, commit: Commit, ctx: &mut TxnContex
 }
 
 /// Tells a coordinator what this shard has done, once that is in the log.
+#[inline(never)]
 fn report(message: ToCoordinator, to: Address, outbox: &mut Outbox) {
-    outbox.send_after(outbox.open_batch(), Effect::Reply { to, message });
+    outbox.send_after(outbox.open_batch(), Letter::Reply { to, message });
 }

@@ -6,7 +6,11 @@ use tallyport_model::{
 };
 
 use super::records::{Record, TxnRecords};
-use crate::{Effect, Tuning, ids::BatchId, outbox::Outbox};
+use crate::{
+    Tuning,
+    ids::BatchId,
+    outbox::{Letter, Outbox},
+};
 
 impl TxnRecords {
     /// Aborts the attempt unless it has been decided. Its job, if it had one here, must have ended.
@@ -38,7 +42,7 @@ impl TxnRecords {
         let unrecorded = (Status::TooOld, outbox.open_batch());
         let (status, batch) = self.final_status(attempt, to, outbox).unwrap_or(unrecorded);
         let message = ToShard::Status { attempt, status };
-        outbox.send_after(batch, Effect::Tell { to, message, routine: false });
+        outbox.send_after(batch, Letter::Tell { to, message, routine: false });
     }
 
     /// For an attempt that has a record, or is below the GC threshold.
@@ -46,7 +50,7 @@ impl TxnRecords {
         let (status, batch) =
             self.final_status(attempt, to, outbox).expect("the attempt has ended");
         let message = ToShard::Status { attempt, status };
-        outbox.send_after(batch, Effect::Tell { to, message, routine: false });
+        outbox.send_after(batch, Letter::Tell { to, message, routine: false });
     }
 
     pub fn answer_lookup(
@@ -57,7 +61,7 @@ impl TxnRecords {
         outbox: &mut Outbox,
     ) {
         let CheckStatus { attempt, asker, at, serial } = lookup;
-        let tell = |status| Effect::Tell {
+        let tell = |status| Letter::Tell {
             to: asker,
             message: ToShard::Status { attempt, status },
             routine: false,

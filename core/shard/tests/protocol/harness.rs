@@ -21,7 +21,7 @@ use tallyport_model::{
     records::Recipient,
     request::{Answer, Outcome, Request, Ticket},
 };
-use tallyport_shard::{self as shard, Effect};
+use tallyport_shard as shard;
 
 use crate::{
     script::{self, SHARDS, shard_number},
@@ -509,10 +509,7 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
                         {
                             *confirmation = Confirmation::AckRequired(FOLLOWER_ACK);
                         }
-                        let shard = &mut self.shards[usize::from(number)];
-                        if shard.leader.is_addressee(address(from), SHARDS, &message, self.now) {
-                            shard.leader.receive(address(from), message, &mut shard.clock);
-                        }
+                        self.shards[usize::from(number)].receive(address(from), SHARDS, message);
                     }
                     (Endpoint::Coordinator(number), Message::Coordinator(message)) => {
                         if let Some((it, clock)) = &mut self.coordinators[usize::from(number)] {
@@ -533,16 +530,12 @@ impl<const BATCHES_READS: bool> Cluster<BATCHES_READS> {
         for (shard, from) in self.shards.iter_mut().zip((0..).map(GroupId).map(Endpoint::Group)) {
             shard.clock.advance(self.now);
             busy |= shard.turn(&mut effects);
-            letters.extend(effects.drain(..).map(|effect| match effect {
-                Effect::Reply { to, message } => {
-                    Letter { from, to: to.endpoint, message: Message::Coordinator(message) }
+            letters.extend(effects.drain(..).map(|(to, message)| match to {
+                Recipient::At(to) => Letter { from, to: to.endpoint, message },
+                Recipient::Slot { slot, .. } => {
+                    self.last_told = Some(slot);
+                    Letter { from, to: Endpoint::Group(slot.shard(SHARDS)), message }
                 }
-                Effect::Tell { to, message, .. } => {
-                    self.last_told = Some(to);
-                    let to = Endpoint::Group(to.shard(SHARDS));
-                    Letter { from, to, message: Message::Shard(message) }
-                }
-                _ => unreachable!("a shard serves its own loads and views"),
             }));
         }
         for (slot, from) in self.coordinators.iter_mut().zip((0..).map(Endpoint::Coordinator)) {

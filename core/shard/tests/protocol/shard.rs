@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Blob, Clock,
+    Address, Blob, Clock, Message,
     protocol::ToShard,
+    records::{Recipient, ToShardRef},
     rows::{Changes, Query, Range, Row},
     split,
 };
@@ -94,8 +95,29 @@ impl Shard {
         rows
     }
 
+    /// Gives the leader a message as its node would, with an engine that has every row at hand unless
+    /// loads are stalled.
+    pub fn receive(&mut self, from: Address, shards: u16, message: ToShard) {
+        let Shard { leader, clock, stalls, rows, loaded_bytes, .. } = self;
+        let engine = &mut |query: &Query| {
+            let found = (!stalls.loads).then(|| query.answer(rows))?;
+            *loaded_bytes += found.iter().map(Row::size).sum::<usize>();
+            Some(found)
+        };
+        let flat = |view: ToShardRef| {
+            if leader.is_addressee_ref(from, shards, &view, clock.now()) {
+                leader.receive_ref(from, &view, engine, clock);
+            }
+        };
+        if message.with_view(flat).is_none()
+            && leader.is_addressee(from, shards, &message, clock.now())
+        {
+            leader.receive(from, message, clock);
+        }
+    }
+
     /// Does all that is not stalled. Returns whether there was anything, and adds the messages.
-    pub fn turn(&mut self, messages: &mut Vec<Effect>) -> bool {
+    pub fn turn(&mut self, messages: &mut Vec<(Recipient, Message)>) -> bool {
         let (leader, now) = (&mut self.leader, self.clock.now());
         let loads = if self.stalls.loads { Vec::new() } else { std::mem::take(&mut self.loads) };
         let mut busy = !loads.is_empty();
@@ -124,6 +146,13 @@ impl Shard {
             self.stored = self.committed;
             leader.stored(self.stored as u64);
         }
+        for (to, message) in leader.outgoing().take_messages() {
+            busy = true;
+            match (to, message) {
+                (Recipient::At(_), Message::Shard(ToShard::Split(it))) => self.to_child.push(*it),
+                other => messages.push(other),
+            }
+        }
         for effect in leader.effects().collect::<Vec<_>>() {
             busy = true;
             match effect {
@@ -140,10 +169,8 @@ impl Shard {
                 Effect::LoadView { view, load, query } => {
                     self.loads.push((load, query.answer(&self.views[&view])));
                 }
-                Effect::TellLeader { message: ToShard::Split(it), .. } => self.to_child.push(*it),
                 Effect::Event(_) | Effect::ReadClocks | Effect::AskChild(_) => {}
                 Effect::CloseView { view } => drop(self.views.remove(&view)),
-                message => messages.push(message),
             }
         }
         assert_eq!(self.leader.verify(now), Ok(()));

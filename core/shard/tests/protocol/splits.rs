@@ -9,11 +9,12 @@ use tallyport_model::{
     control::{ControlRequest, Pin, PinId},
     key_scan::{Cursor, Scope},
     protocol::{Commit, RequestId, ToCoordinator, ToShard},
+    records::Recipient,
     replication::TERMS_PER_GENERATION,
     rows::{Change, Changes, MAX_ENTRY_BYTES, names::Prefix},
     split::{Chunk, Message, Session, Stage},
 };
-use tallyport_shard::{Child, Effect, Leader, LogScan, SplitOrder};
+use tallyport_shard::{Child, Leader, LogScan, SplitOrder};
 
 use crate::{
     harness::{Harness, Kind::*, TRANSFER},
@@ -110,8 +111,8 @@ impl Copy {
                 }
             }
             self.child.report(true, parent.clock.now());
-            for effect in self.child.effects() {
-                if let Effect::Tell { message, .. } | Effect::TellLeader { message, .. } = effect {
+            for (_, message) in self.child.outgoing().take_messages() {
+                if let tallyport_model::Message::Shard(message) = message {
                     parent.leader.receive(address(CHILD), message, &mut parent.clock);
                 }
             }
@@ -507,7 +508,9 @@ fn ask_parent(harness: &mut Harness, message: ToShard) -> ToCoordinator {
         while harness.shard('d').turn(&mut effects) {}
     }
     let answer = |effect| match effect {
-        Effect::Reply { to, message } if to == from => Some(message),
+        (Recipient::At(to), tallyport_model::Message::Coordinator(message)) if to == from => {
+            Some(message)
+        }
         _ => None,
     };
     effects.into_iter().find_map(answer).expect("the parent answers")

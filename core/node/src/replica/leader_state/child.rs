@@ -1,7 +1,7 @@
 //! The first part of a leadership in a group that a [split] is filling.
 
-use tallyport_model::{Address, Endpoint, Message, split};
-use tallyport_shard::{Child, Effect, Leader};
+use tallyport_model::{Address, split};
+use tallyport_shard::{Child, Leader};
 
 use super::{LeaderState, LoadPurpose, Machine};
 use crate::context::WorkerContext;
@@ -37,18 +37,7 @@ impl LeaderState {
             let is_replicated = is_replicated(child);
             child.report(is_replicated, now);
         }
-        for effect in child.effects() {
-            match effect {
-                Effect::TellLeader { to, message } => {
-                    ctx.router.send(Endpoint::Group(self.group), to, Message::Shard(message))
-                }
-                Effect::Tell { to, message, routine } => {
-                    let (host, router) = (&mut ctx.coordinator_host, &mut ctx.router);
-                    host.send_between_shards(self.group, to, message, routine, router)
-                }
-                other => unreachable!("a child asked for {other:?}"),
-            }
-        }
+        ctx.coordinator_host.post_for_shard(self.group, child.outgoing(), &mut ctx.router);
         if let Some(batches) = child.finished_after().filter(|_| !self.is_loading()) {
             self.earlier_batches = batches;
             self.load_from_disk(LoadPurpose::Election, Leader::txn_records_query(), ctx);

@@ -18,6 +18,7 @@ use super::{
     need::{self, COPIES_OF_AN_EDIT, Need},
 };
 use crate::{
+    Engine,
     cost::MAX_OUTPUT_BYTES,
     eval::{
         edit::{self, MAX_SLICE_BYTES},
@@ -28,7 +29,7 @@ use crate::{
     ids::KeyId,
     mvcc::{
         cache::{BlockedRequest, Cache},
-        fields::{MAX_PACKED_BYTES, MAX_PACKED_FIELDS},
+        fields::{MAX_PACKED_BYTES, MAX_PACKED_FIELDS, Name},
         header::Value,
         key::{Key, Part},
     },
@@ -186,20 +187,8 @@ impl Plan {
         self.steps.len() <= LOAD_BATCH_ROWS.get()
             && self.keys.iter().all(|&id| cache[id].has(&Part::Head))
             && self.steps_with_keys().all(|(step, id)| {
-                let key = &cache[id];
-                match Need::of(&step.op) {
-                    Need::Nothing => true,
-                    Need::Field(name) => key.fields.knows(name),
-                    Need::String | Need::StringInside | Need::AllFields | Need::Deletion => {
-                        bytes += need::memory_for_all(&key.value);
-                        key.has(&Part::LongString) && key.fields.is_complete()
-                    }
-                    Need::Rows { returns_all } => {
-                        bytes += if returns_all { need::memory_for_all(&key.value) } else { 0 };
-                        key.fields.is_complete()
-                    }
-                    _ => false,
-                }
+                let needed = Need::of(&step.op).bytes_if_loaded(&cache[id]);
+                needed.inspect(|needed| bytes += needed).is_some()
             })
             && bytes <= LARGE_READ_BYTES.get()
     }
@@ -422,7 +411,8 @@ impl Loader<'_> {
                 None if wave.is_empty() => {
                     passed += 1;
                     if let (Need::Field(name), true) = (need, cache.is_huge(id)) {
-                        field_bytes += cache[id].get(Some(name)).map_or(0, <[u8]>::len);
+                        field_bytes +=
+                            cache[id].fields.get_named(Name::of(name)).map_or(0, <[u8]>::len);
                     }
                 }
                 None => {}
@@ -497,6 +487,19 @@ impl Loader<'_> {
     }
 }
 
+/// Loads what a step lacks, if that is one field and the engine has it at hand. Returns its size.
+#[cold]
+pub fn load_field_at_once(
+    need: Need,
+    id: KeyId,
+    cache: &mut Cache,
+    engine: &mut Engine,
+) -> Option<usize> {
+    let Need::Field(name) = need else { return None };
+    cache.load_at_once(id, &Part::Field(FieldKey::of(name.into())), engine)?;
+    Some(cache[id].fields.get_named(Name::of(name)).map_or(0, <[u8]>::len))
+}
+
 /// Whether the key is a hash that is deleted by one change, without its fields being loaded.
 #[inline]
 pub fn is_deleted_whole(id: KeyId, in_bulk: bool, cache: &Cache) -> bool {
@@ -554,7 +557,7 @@ pub(super) fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) 
         Need::Nothing | Need::Draw(_) => return None,
         Need::String | Need::StringInside | Need::StringToEdit(_) => Part::LongString,
         Need::Field(name) if key.fields.knows(name) => return None,
-        Need::Field(name) => return Some(Part::Field(FieldKey::of(name.clone()))),
+        Need::Field(name) => return Some(Part::Field(FieldKey::of(name.into()))),
         // One that has shrunk from a large size lies among deleted rows, which a whole load would pass.
         Need::Rows { .. } if cache.is_huge(id) || key.fields.is_partial() => return None,
         Need::Contents if key.value.fields() == 0 => Part::LongString,

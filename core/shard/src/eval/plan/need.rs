@@ -1,9 +1,8 @@
 //! What each step needs in memory, and about what that will cost. A key's head is enough to tell.
 
 use tallyport_model::{
-    Blob,
     collections::Access,
-    step::{Lifetime, MAX_VALUE_BYTES, Op, ReadOp, Test, WriteOp},
+    step::{Lifetime, MAX_VALUE_BYTES, Op, OpRef, ReadOp, TestRef, WriteOp},
 };
 
 use crate::{
@@ -11,7 +10,11 @@ use crate::{
         edit::{self, MAX_SLICE_BYTES},
         sample::MAX_DRAWS,
     },
-    mvcc::{fields::FIELD_OVERHEAD, header::Value},
+    mvcc::{
+        fields::FIELD_OVERHEAD,
+        header::Value,
+        key::{Key, Part},
+    },
 };
 
 /// What a step needs of its key, besides the head.
@@ -24,7 +27,7 @@ pub enum Need<'a> {
     StringInside,
     /// The string, to make a new one that is at least this long.
     StringToEdit(usize),
-    Field(&'a Blob),
+    Field(&'a [u8]),
     AllFields,
     /// The string or all of the fields, whichever the key has.
     Contents,
@@ -51,18 +54,49 @@ impl Need<'_> {
             return Need::Field(field);
         }
         match op {
-            Op::Get { .. } | Op::GetIfString => Need::String,
-            Op::Guard { test: Test::Exists | Test::Absent, .. } => Need::Nothing,
-            Op::Guard { .. } | Op::Add { .. } => Need::StringInside,
-            Op::Watch { .. } | Op::Unchanged { .. } | Op::Exists { .. } | Op::Count => {
-                Need::Nothing
-            }
-            Op::Set { .. } | Op::Delete { .. } => Need::Deletion,
-            Op::Keyspace(_) | Op::Script(_) | Op::Reserve(_) => Need::Nothing,
-            Op::Fields => Need::AllFields,
             Op::ReadOp(look) => Need::of_look(look),
             Op::WriteOp { edit, .. } => Need::of_edit(edit),
             Op::Collection(op) => Need::Rows { returns_all: op.access() == Access::ReadAll },
+            Op::Watch { .. } | Op::Unchanged { .. } => Need::Nothing,
+            Op::Keyspace(_) | Op::Script(_) | Op::Reserve(_) => Need::Nothing,
+            _ => OpRef::inline(op).and_then(Need::of_basic).expect("all others are basic"),
+        }
+    }
+
+    /// The same, if the operation is [basic](crate::eval::basic).
+    #[inline(always)]
+    pub fn of_basic(op: OpRef<'_>) -> Option<Need<'_>> {
+        let (field, on_key) = match op {
+            OpRef::Get { field } => (field, Need::String),
+            OpRef::GetIfString => (None, Need::String),
+            OpRef::Guard { field, test: TestRef::Exists | TestRef::Absent }
+            | OpRef::Exists { field } => (field, Need::Nothing),
+            OpRef::Guard { field, .. } | OpRef::Add { field, .. } => (field, Need::StringInside),
+            OpRef::Count => (None, Need::Nothing),
+            OpRef::Set { field, .. } | OpRef::Delete { field } => (field, Need::Deletion),
+            OpRef::Fields => (None, Need::AllFields),
+            OpRef::Rare(_) => return None,
+        };
+        Some(field.map_or(on_key, Need::Field))
+    }
+
+    /// If the need is an ordinary one, and the key has it in memory besides its head, the bytes that the
+    /// step may go through or return.
+    #[inline(always)]
+    pub fn bytes_if_loaded(self, key: &Key) -> Option<usize> {
+        match self {
+            Need::Nothing => Some(0),
+            Need::Field(name) => key.fields.knows(name).then_some(0),
+            Need::Rows { returns_all: false } => key.fields.is_complete().then_some(0),
+            Need::String
+            | Need::StringInside
+            | Need::AllFields
+            | Need::Deletion
+            | Need::Rows { returns_all: true } => {
+                let is_loaded = key.has(&Part::LongString) && key.fields.is_complete();
+                is_loaded.then(|| memory_for_all(&key.value))
+            }
+            _ => None,
         }
     }
 

@@ -24,7 +24,8 @@ impl Plan {
     }
 
     /// The latest time with which each key is written.
-    pub(super) fn times(&self) -> BTreeMap<KeyId, Timestamp> {
+    #[cold]
+    pub fn times(&self) -> BTreeMap<KeyId, Timestamp> {
         let mut times = BTreeMap::new();
         for (key, timed) in self.timed_keys() {
             let latest = times.entry(key).or_default();

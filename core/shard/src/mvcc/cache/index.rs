@@ -4,7 +4,7 @@
 //! table probes linearly, so a search nearly always reads one cache line, whose address follows from the
 //! hash and can be [fetched ahead](Index::prefetch). The usual tables read two, and do not tell which.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 
 use tallyport_model::{ProcessSeed, prefetch};
 
@@ -15,9 +15,11 @@ use crate::ids::KeyId;
 pub struct NameHash(u32);
 
 impl NameHash {
-    #[inline]
+    #[inline(never)]
     pub fn of(name: &[u8]) -> NameHash {
-        NameHash(ProcessSeed.hash_one(name) as u32)
+        let mut hasher = ProcessSeed.build_hasher();
+        hasher.write(name);
+        NameHash(hasher.finish() as u32)
     }
 }
 

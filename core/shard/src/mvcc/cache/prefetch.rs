@@ -5,15 +5,17 @@
 //! one for each load, let it. They change nothing, so no answer can depend on them.
 
 use smallvec::SmallVec;
-use tallyport_model::{prefetch, protocol::ToShard, step::OpRef};
+use tallyport_model::{
+    prefetch,
+    records::ToShardRef,
+    step::{StepRef, Traits},
+};
 
 use super::{Cache, index::NameHash};
-use crate::{Leader, ids::KeyId, mvcc::fields::Fields, row_keys::Space, txn::intents::Intent};
+use crate::{Leader, ids::KeyId, row_keys::Space};
 
 /// More keys than this would not all stay in the nearest cache until they were used.
 const MOST_KEYS: usize = 48;
-/// The same for the locks of one intent.
-const MOST_LOCKS: usize = 4;
 /// How many commits lie between two of the loads that come before one is forgotten.
 const COMMITS_APART: usize = 6;
 
@@ -24,8 +26,6 @@ pub struct Prefetch<'a> {
     keys: SmallVec<[(&'a Cache, NameHash, bool); MOST_KEYS]>,
     /// Those that have been found, or that an intent has pinned.
     found: SmallVec<[(&'a Cache, KeyId, bool); MOST_KEYS]>,
-    /// The intents whose locks are about to be released.
-    intents: SmallVec<[(&'a Leader, &'a Intent); MOST_KEYS]>,
 }
 
 impl<'a> Prefetch<'a> {
@@ -35,41 +35,36 @@ impl<'a> Prefetch<'a> {
     }
 
     /// Adds the first keys of a message that this leader is about to receive.
-    pub fn add_message(&mut self, leader: &'a Leader, message: &ToShard) {
-        let id = match message {
-            ToShard::Prepare { id, .. } => id.as_ref(),
-            ToShard::Decide(decide) => decide.idempotency_key.as_ref().map(|key| &key.id),
-            _ => None,
-        };
-        id.into_iter().for_each(|id| leader.cache.receipts.prefetch(NameHash::of(id)));
+    pub fn add_message(&mut self, leader: &'a Leader, message: &ToShardRef) {
         let steps = match message {
-            ToShard::Prepare { steps, .. }
-            | ToShard::Read { steps, .. }
-            | ToShard::ReadBatch { steps, .. } => steps,
-            ToShard::Decide(decide) => &decide.steps,
-            ToShard::Resolve { attempt, .. } if let Some(intent) = leader.intents.get(attempt) => {
-                self.intents.push((leader, intent));
+            ToShardRef::Prepare(prepare) => prepare.steps,
+            ToShardRef::Read(read) => read.steps,
+            ToShardRef::ReadBatch(batch) => batch.steps,
+            ToShardRef::Decide(decide) => {
+                if let Some(key) = decide.idempotency_key {
+                    leader.cache.new_receipts.prefetch(NameHash::of(key.id));
+                }
+                decide.steps
+            }
+            ToShardRef::Resolve(it) if let Some(intent) = leader.intents.get(&it.attempt) => {
                 let room = MOST_KEYS - self.keys.len() - self.found.len();
-                for id in intent.prefetch().take(room) {
+                for &id in intent.prefetch().iter().take(room) {
                     leader.cache.keys.prefetch(id);
                     self.found.push((&leader.cache, id, true));
                 }
                 return;
             }
-            ToShard::Resolved { attempt, .. }
-                if let Some((record, _)) = leader.txn_records.record(*attempt) =>
-            {
-                return prefetch(record);
-            }
             _ => return,
         };
-        let mut last = None;
+        let mut last: Option<StepRef> = None;
         for step in steps.iter().take(MOST_KEYS) {
-            if last.replace(step).is_none_or(|last| !last.has_key_of(step)) {
+            // Keys in one slot with one length are nearly always the same, and a wrong guess does no harm.
+            let looks = |it: StepRef| (it.slot(), it.key().len());
+            if last.replace(step).is_none_or(|last| looks(last) != looks(step)) {
                 self.add_key(
                     leader,
                     step.key(),
-                    step.field().is_some() || step.op() == OpRef::Fields,
+                    step.field().is_some() || steps.has(Traits::FIELDS),
                 );
             }
         }
@@ -93,13 +88,9 @@ impl<'a> Prefetch<'a> {
             self.found.push((cache, id, uses_fields));
         }
         for &(cache, id, uses_fields) in &self.found {
-            if uses_fields && let Fields::Packed(packed) = &cache[id].fields {
-                packed.prefetch_directory();
+            if uses_fields && let Some(packed) = cache[id].fields.packed() {
+                packed.prefetch();
             }
-        }
-        for (leader, intent) in &self.intents {
-            let requests = intent.requests.iter().take(MOST_LOCKS);
-            requests.filter_map(|request| leader.locks.get(&request.lock)).for_each(prefetch);
         }
     }
 }

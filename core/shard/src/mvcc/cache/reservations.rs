@@ -89,7 +89,7 @@ impl Cache {
     }
 
     /// A stream of loads into one hash would otherwise bring all of it into memory.
-    fn is_overgrown(&self, id: KeyId) -> bool {
+    pub(super) fn is_overgrown(&self, id: KeyId) -> bool {
         self.bytes() > self.budget && self[id].fields.heap_bytes() > self.allowance()
     }
 

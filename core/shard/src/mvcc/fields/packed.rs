@@ -60,10 +60,10 @@ impl Packed {
         self.bytes.capacity()
     }
 
-    /// Starts to fetch what a search reads first.
+    /// Starts to fetch it. An edit moves about half of it.
     #[inline]
-    pub fn prefetch_directory(&self) {
-        prefetch(&self.bytes[self.starts_at()..]);
+    pub fn prefetch(&self) {
+        prefetch(&self.bytes[..]);
     }
 
     #[inline]

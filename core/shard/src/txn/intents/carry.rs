@@ -8,7 +8,7 @@ use crate::{Tuning, mvcc::cache::Cache, outbox::Outbox, row_keys, txn::context::
 impl Intent {
     fn allows_cut_at(&self, at: Slot, cache: &Cache) -> bool {
         let goes = self.participant >= at;
-        let mut keys = self.plan.keys().chain(self.plan.receipt);
+        let mut keys = self.keys();
         let is_held = self.spans_shard() || goes && self.commit.is_some();
         !is_held && keys.all(|id| (cache[id].slot >= at) == goes)
     }
@@ -34,9 +34,9 @@ impl Intents {
     pub fn copy_from(&self, at: Slot, cache: &Cache, ledger: &mut Outbox, max_bytes: usize) {
         for attempt in self.starting_at(at) {
             let intent = &self.open[&attempt];
-            let id = intent.plan.receipt.map(|id| &cache[id].name);
+
             // mutant: split_carries_intents
-            ledger.put(&row_keys::intent(attempt), &intent.row(id));
+            intent.log(true, cache, ledger);
             intent.emptied.iter().for_each(|at| ledger.put(&row_keys::emptied(attempt), at));
             if ledger.size() > max_bytes {
                 return;
@@ -49,15 +49,14 @@ impl Intents {
     pub fn release_from(&mut self, at: Slot, ctx: &mut TxnContext) {
         for attempt in self.starting_at(at) {
             coverage::reached("split: an intent is carried");
-            let Intent { holder, requests, plan, emptied, .. } =
-                *self.open.remove(&attempt).expect("it was just found");
+            let mut intent = self.open.remove(&attempt).expect("it was just found");
             ctx.outbox.log(Change::Delete { row: row_keys::CARRIED });
             ctx.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
-            if emptied.is_some() {
+            if intent.emptied.is_some() {
                 ctx.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
             }
-            ctx.locks.release(&holder, &requests);
-            plan.finish(ctx.cache);
+            ctx.locks.release(&intent.holder, &intent.requests);
+            intent.unpin(ctx.cache);
         }
     }
 

@@ -22,7 +22,6 @@ use super::{Intents, Patience};
 use crate::{
     Tuning,
     eval::plan::Plan,
-    row_keys,
     txn::{context::TxnContext, records::Record},
 };
 
@@ -63,7 +62,7 @@ impl Intents {
         coverage::reached("a participant drops its part of a batch");
         // A successor that lacks this entry may yet apply them.
         // mutant: loose_drop_logged
-        for id in intent.plan.keys() {
+        for id in intent.keys() {
             ctx.cache[id].certain_after = ctx.outbox.open_batch();
         }
         // mutant: loose_drop_recorded
@@ -77,13 +76,15 @@ impl Intents {
         }
         coverage::reached("a participant keeps the keys that a command ties to other shards");
         // No batch has an ID, but a faulty peer's may, and the new plan will not keep it in the cache.
-        let is_loose = |id| intent.plan.receipt == Some(id) || !tied.contains(&ctx.cache[id].name);
+        let receipt = intent.make_plan(ctx.cache).receipt;
+        let is_loose = |id| receipt == Some(id) || !tied.contains(&ctx.cache[id].name);
         let loose = Vec::from_iter(intent.requests.extract_if(.., |it| is_loose(it.lock.key)));
         ctx.locks.release(&intent.holder, &loose);
-        let kept = intent.plan.steps.iter().filter(|step| tied.contains(&step.key));
+        let old = intent.make_plan(ctx.cache);
+        let kept = old.steps.iter().filter(|step| tied.contains(&step.key));
         let plan = Plan::new(kept.cloned().collect(), None, ctx.cache);
-        std::mem::replace(&mut intent.plan, plan).finish(ctx.cache);
-        ctx.outbox.put(&row_keys::intent(attempt), &intent.row(None));
+        std::mem::replace(old, plan).finish(ctx.cache);
+        intent.log(true, ctx.cache, ctx.outbox);
         self.open.insert(attempt, intent);
         Some(tied)
     }

@@ -13,8 +13,9 @@ use tallyport_model::{
 
 use super::{Intent, Intents, PendingLookup};
 use crate::{
-    Effect, Tuning,
+    Tuning,
     locks::{HolderStatus, LockHolder},
+    outbox::Letter,
     txn::{context::TxnContext, records::MAX_BACKOFF},
 };
 
@@ -62,7 +63,7 @@ impl Intents {
         let PendingLookup { serial, at, .. } = *lookup;
         let message =
             ToShard::CheckStatus(CheckStatus { attempt, asker: intent.participant, at, serial });
-        ctx.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
+        ctx.outbox.send(Letter::Tell { to: intent.anchor, message, routine: false });
         ctx.counters.lookups += 1;
     }
 
@@ -74,14 +75,14 @@ impl Intents {
         let is_repeated = intent.pushed.is_some();
         intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
         let message = ToShard::Push { attempt, asker: intent.participant };
-        ctx.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
+        ctx.outbox.send(Letter::Tell { to: intent.anchor, message, routine: false });
         // mutant: coordinator_is_asked
         ask_coordinator(attempt, intent, ctx);
         // mutant: check_receipt
         if is_repeated && let Some(id) = intent.far_id.clone() {
             let (to, asker) = (Slot::of(&id), intent.participant);
             let message = ToShard::CheckReceipt { attempt, asker, id };
-            ctx.outbox.send(Effect::Tell { to, message, routine: false });
+            ctx.outbox.send(Letter::Tell { to, message, routine: false });
         }
         ctx.counters.pushes += 1;
     }
@@ -180,7 +181,7 @@ impl Intents {
             return self.push(attempt, now, ctx);
         }
         let message = ToCoordinator::Wound { attempt };
-        ctx.outbox.send(Effect::Reply { to: intent.coordinator, message });
+        ctx.outbox.send(Letter::Reply { to: intent.coordinator, message });
     }
 
     /// Takes the anchor's answer to the lookup that has this serial number.
@@ -207,5 +208,5 @@ impl Intents {
 
 fn ask_coordinator(attempt: Attempt, intent: &Intent, ctx: &mut TxnContext) {
     let message = ToCoordinator::StatusWanted { attempt, participant: intent.participant };
-    ctx.outbox.send(Effect::Reply { to: intent.coordinator, message });
+    ctx.outbox.send(Letter::Reply { to: intent.coordinator, message });
 }

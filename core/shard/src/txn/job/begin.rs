@@ -1,18 +1,21 @@
-//! Making a job from a message, unless that is a copy of an earlier one or the shard is too busy.
+//! Running a write, or making a job of it, unless it is a copy of an earlier one or the shard is too busy.
 
 use tallyport_model::{
-    Blob, Clock, Slot, coverage,
-    protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator},
+    Address, Blob, Clock, Slot, coverage,
+    protocol::{Attempt, Refusal, RequestId, ToCoordinator, ToShard},
+    records::{self, ToShardRef},
     request::Receipt,
-    step::Step,
+    step::StepsRef,
 };
 
 use super::{Job, Prepare, Requester, Task};
 use crate::{
-    Effect, Leader,
+    Engine, Leader,
     eval::plan::Plan,
     keyspace::{clocks::Arrival, steps::keyspace_ops},
     locks::Owner,
+    outbox::Letter,
+    row_keys,
     txn::{
         records::{EXPIRY_INCARNATION, Record},
         reservations::Heads,
@@ -21,50 +24,93 @@ use crate::{
 };
 
 impl Leader {
+    #[inline]
     pub(crate) fn prepare(
         &mut self,
-        requester: Requester,
-        prepare: Prepare,
-        steps: Vec<Step>,
-        id: Option<Blob>,
+        from: Address,
+        prepare: &records::Prepare,
+        engine: &mut Engine,
         clock: &mut Clock,
     ) {
-        let (attempt, priority) = (prepare.txn_meta.attempt, prepare.txn_meta.priority());
+        let attempt = prepare.txn_meta.attempt;
         // A coordinator sends a Prepare once, so a second copy needs no answer.
         // mutant: prepare_once
         if self.intents.contains(&attempt) || self.txn_records.has_resolved(attempt) {
             return coverage::reached("a Prepare comes again, or after its Resolve");
         }
-        if self.jobs.contains(&attempt) {
+        if self.jobs.contains(&attempt) || self.txn_records.has_record(attempt) {
             return;
         }
-        let plan = self.plan_unless_busy(Owner { priority, attempt }, steps, id.as_ref());
-        self.begin(requester, attempt, priority, Task::Prepare(prepare), plan, clock);
+        if self
+            .with_draft(|it, draft| it.prepare_at_once(from, prepare, draft, engine, clock))
+            .is_none()
+        {
+            self.begin_prepare(from, prepare, clock);
+        }
     }
 
+    #[cold]
+    fn begin_prepare(&mut self, from: Address, prepare: &records::Prepare, clock: &mut Clock) {
+        let &records::Prepare { txn_meta, participant, time_left, id, steps, .. } = prepare;
+        if !row_keys::can_hold_all(steps, id, self.range) {
+            return;
+        }
+        let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
+        let (far_id, tied) = (prepare.far_id.map(Blob::new), prepare.tied.map(|it| it.to_set()));
+        let task = Task::Prepare(Prepare { txn_meta, participant, far_id, tied });
+        let plan = self.plan_unless_busy(Owner { priority, attempt }, steps, id);
+        let requester = Requester { from, deadline: time_left.deadline(clock.now()) };
+        self.begin(requester, attempt, priority, task, plan, clock);
+    }
+
+    #[inline]
     pub(crate) fn decide(
         &mut self,
-        requester: Requester,
-        mut decide: Box<Decide>,
+        from: Address,
+        decide: &records::Decide,
+        engine: &mut Engine,
         clock: &mut Clock,
     ) {
-        let (attempt, priority) = (decide.txn_meta.attempt, decide.txn_meta.priority());
+        let attempt = decide.txn_meta.attempt;
         // mutant: decide_once
-        if let Some((record, batch)) = self.txn_records.record(attempt) {
-            coverage::reached("a Decide finds a record");
-            let message = ToCoordinator::Decided { attempt, result: record.result.clone() };
-            return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
+        if self.txn_records.has_record(attempt) {
+            return self.repeat_decision(from, attempt);
         }
         // A large Decide is slow, and so is sent again. It must not be planned again.
         if self.jobs.contains(&attempt) {
             return;
         }
-        let steps = std::mem::take(&mut decide.steps);
-        let idempotency_key =
-            decide.idempotency_key.as_ref().filter(|_| decide.receipt_at.is_none());
-        let id = idempotency_key.map(|idempotency_key| &idempotency_key.id);
-        let plan = self.plan_unless_busy(Owner { priority, attempt }, steps.to_vec(), id);
-        self.begin(requester, attempt, priority, Task::Decide(decide), plan, clock);
+        if self
+            .with_draft(|it, draft| it.decide_at_once(from, decide, draft, engine, clock))
+            .is_none()
+        {
+            self.begin_decide(from, decide, clock);
+        }
+    }
+
+    #[cold]
+    fn repeat_decision(&mut self, to: Address, attempt: Attempt) {
+        coverage::reached("a Decide finds a record");
+        let (record, batch) = self.txn_records.record(attempt).expect("it has one");
+        let message = ToCoordinator::Decided { attempt, result: record.result };
+        self.outbox.send_after(batch, Letter::Reply { to, message });
+    }
+
+    #[cold]
+    fn begin_decide(&mut self, from: Address, decide: &records::Decide, clock: &mut Clock) {
+        let id = decide.idempotency_key.map(|key| key.id);
+        let own_id = id.filter(|_| decide.receipt_at.is_none());
+        if !id.is_none_or(row_keys::can_name)
+            || !row_keys::can_hold_all(decide.steps, own_id, self.range)
+        {
+            return;
+        }
+        let (attempt, priority) = (decide.txn_meta.attempt, decide.txn_meta.priority());
+        let plan = self.plan_unless_busy(Owner { priority, attempt }, decide.steps, own_id);
+        let requester = Requester { from, deadline: decide.time_left.deadline(clock.now()) };
+        let rest = ToShardRef::Decide(records::Decide { steps: StepsRef::default(), ..*decide });
+        let ToShard::Decide(rest) = rest.to_owned() else { unreachable!("it is a Decide") };
+        self.begin(requester, attempt, priority, Task::Decide(rest), plan, clock);
     }
 
     pub(crate) fn finalize_outcome(
@@ -79,11 +125,11 @@ impl Leader {
         if let Some((Record { result: Err(refusal), .. }, batch)) = self.txn_records.record(attempt)
         {
             let result = match refusal {
-                Refusal::Settled(stored) => Ok(Some((**stored).clone())),
-                refusal => Err(refusal.clone()),
+                Refusal::Settled(stored) => Ok(Some(*stored)),
+                refusal => Err(refusal),
             };
             let message = ToCoordinator::OutcomeFinalized { request_id, result };
-            return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
+            return self.outbox.send_after(batch, Letter::Reply { to: requester.from, message });
         }
         let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
         self.begin(requester, attempt, attempt, Task::FinalizeOutcome(receipt), plan, clock);
@@ -119,7 +165,7 @@ impl Leader {
         clock: &mut Clock,
     ) {
         // mutant: decide_once/2
-        if self.jobs.contains(&attempt) || self.txn_records.record(attempt).is_some() {
+        if self.jobs.contains(&attempt) || self.txn_records.has_record(attempt) {
             return plan.finish(&mut self.cache);
         }
         clock.observe(attempt.start_ts);
@@ -152,7 +198,7 @@ impl Leader {
         for _ in 0..2 {
             let message =
                 ToCoordinator::Waiting { request_id: job.attempt.into(), contended: None };
-            self.outbox.send(Effect::Reply { to: job.from, message });
+            self.outbox.send(Letter::Reply { to: job.from, message });
         }
         self.jobs.park(job, Wait::Reservation);
         None
@@ -161,18 +207,18 @@ impl Leader {
     /// Planning many steps takes long, so those of a write that [`Leader::begin`] is about to refuse
     /// are left out. Those of a write on all keys are left at the gate.
     #[inline]
-    fn plan_unless_busy(&mut self, owner: Owner, mut steps: Vec<Step>, id: Option<&Blob>) -> Plan {
+    fn plan_unless_busy(&mut self, owner: Owner, steps: StepsRef, id: Option<&[u8]>) -> Plan {
+        let mut steps = if self.is_busy() { Vec::new() } else { steps.to_vec() };
         self.reservations.note_write(owner.attempt, &mut steps);
-        if self.is_busy() {
-            steps = Vec::new();
-        } else if keyspace_ops(&steps).next().is_some() {
+        if keyspace_ops(&steps).next().is_some() {
             self.gate.close(owner, Some(std::mem::take(&mut steps)));
         }
-        Plan::new(steps, id, &mut self.cache)
+        Plan::new(steps, id.map(Blob::new).as_ref(), &mut self.cache)
     }
 
     /// Commits that are waiting for room come before new work.
-    fn is_busy(&self) -> bool {
+    #[inline]
+    pub(in crate::txn) fn is_busy(&self) -> bool {
         self.is_shedding
             // mutant: cap_writes
             || self.jobs.len() >= self.tuning.max_parked

@@ -11,6 +11,7 @@ use crate::{
     Tuning,
     ids::KeyId,
     locks::{Lock, LockRequest, LockResult, LockTable, Mode, Owner},
+    mvcc::cache::Cache,
     txn::{context::TxnContext, delegation},
 };
 
@@ -31,8 +32,10 @@ pub(super) struct Conflict {
 impl Job {
     /// Works out which locks the job needs, which depends on its keys as they are now.
     pub(super) fn choose_locks(&mut self, now: Instant, ctx: &mut TxnContext) {
-        let mut requests =
-            self.plan.lock_requests(|key, removes| is_indivisible(key, removes, ctx));
+        self.plan.keys().for_each(|key| ctx.locks.inflate(key));
+        let mut requests = self
+            .plan
+            .lock_requests(|key, removes| is_indivisible(key, removes, ctx.cache, ctx.locks));
         if self.may_be_delegate() {
             delegation::prefer_delegation(&mut requests, ctx.locks, ctx.cache);
         }
@@ -85,7 +88,7 @@ impl Job {
         CpuCost::EntryVisited.count();
         let counter = || ctx.cache.counter(&request.lock);
         let check = |lock: &Lock| lock.check(self.waiter(), request, counter, ctx.tuning);
-        match ctx.locks.get(&request.lock).map_or(LockResult::Granted, check) {
+        match ctx.locks.get_inflated(&request.lock).map_or(LockResult::Granted, check) {
             LockResult::Fails(_) if self.plan.may_be_outdated() => LockResult::Uncertain,
             result => result,
         }
@@ -180,7 +183,7 @@ impl Job {
 
     /// Whether it would keep this lock from all others until its attempt is decided.
     pub(super) fn holds_alone(&self, request: &LockRequest) -> bool {
-        self.holds() && request.mode == Mode::Exclusive && !request.can_be_delegated()
+        self.holds() && request.is_unshareable()
     }
 
     /// The locks whose holders a job is waiting for. A counter that it could share does not count.
@@ -226,8 +229,14 @@ impl Job {
 ///
 /// An inherited intent is locked before its hash is loaded, and so by field even if it removes
 /// one. Until it has gone, it is the other writes that lock the whole hash.
-fn is_indivisible(key: KeyId, removes_field: bool, ctx: &TxnContext) -> bool {
+#[inline]
+pub fn is_indivisible(
+    key: KeyId,
+    removes_field: &dyn Fn() -> bool,
+    cache: &Cache,
+    locks: &LockTable,
+) -> bool {
     // mutant: expiring_fields
     // mutant: expiring_fields_inherited
-    ctx.cache[key].meta.expires.is_some() && (removes_field || ctx.locks.has_inherited_holder(key))
+    cache[key].meta.expires.is_some() && (removes_field() || locks.has_inherited_holder(key))
 }

@@ -10,9 +10,9 @@ use tallyport_model::{
 
 use super::{Job, Task, locking::Conflict};
 use crate::{
-    Effect,
+    ids::KeyId,
     locks::{Lock, LockId, LockRequest, LockWaiter, Mode, ShardRank},
-    outbox::Outbox,
+    outbox::{Letter, Outbox},
     txn::{context::TxnContext, intents::Intents, lines::Lines},
     wait::Wait,
 };
@@ -21,6 +21,18 @@ use crate::{
 const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
 const HOT_REMINDER: u16 = 8;
+
+/// A write, as it counts towards the heat of its keys.
+#[derive(Clone, Copy)]
+pub struct Contender {
+    pub from: Address,
+    pub arrived: Instant,
+    pub is_retry: bool,
+    /// Whether it keeps its locks after it has run.
+    pub holds: bool,
+    pub is_anchor: bool,
+    pub receipt: Option<KeyId>,
+}
 
 #[derive(Default)]
 pub struct Jobs {
@@ -80,7 +92,7 @@ impl Jobs {
         ctx: &mut TxnContext,
     ) -> Option<(Box<Job>, Refusal)> {
         let (now, waiter) = (clock.now(), job.waiter());
-        self.report_hot_keys(&job, true, ctx);
+        self.report_job(&job, true, ctx);
         if job.would_hold_up_hot_key(&job.requests[conflict.first], now, ctx) {
             coverage::reached("a job for a hot key does not wait for a cold one");
             return Some((job, Refusal::Busy));
@@ -100,7 +112,7 @@ impl Jobs {
             });
             if let Some(refusal) = refusal {
                 let notice = self.wait_notice(&job, Some(conflict.first), now, intents, ctx);
-                ctx.outbox.ready.extend(notice);
+                notice.into_iter().for_each(|it| ctx.outbox.send(it));
                 return Some((job, refusal));
             }
             ctx.locks.enqueue(waiter, &job.requests, now);
@@ -161,7 +173,7 @@ impl Jobs {
             let job = self.parked.get(&attempt);
             let notice =
                 job.and_then(|job| self.wait_notice(job, job.sleeps_on, now, intents, ctx));
-            ctx.outbox.ready.extend(notice);
+            notice.into_iter().for_each(|it| ctx.outbox.send(it));
         }
     }
 
@@ -173,11 +185,11 @@ impl Jobs {
         now: Instant,
         intents: &Intents,
         ctx: &TxnContext,
-    ) -> Option<Effect> {
+    ) -> Option<Letter> {
         let request = place.map(|place| &job.requests[place]);
         let contended = request.and_then(|it| self.contention(&it.lock, now, intents, ctx));
         let message = ToCoordinator::Waiting { request_id: job.attempt.into(), contended };
-        (!matches!(job.task, Task::Expire(_))).then_some(Effect::Reply { to: job.from, message })
+        (!matches!(job.task, Task::Expire(_))).then_some(Letter::Reply { to: job.from, message })
     }
 
     /// What to tell one that waits for a lock, if its key is hot or its queue is long.
@@ -203,7 +215,7 @@ impl Jobs {
 
     fn tell_next_in_line(&self, attempt: Attempt, outbox: &mut Outbox) {
         let (to, message) = (self.parked[&attempt].from, ToCoordinator::NextInLine { attempt });
-        outbox.send(Effect::Reply { to, message });
+        outbox.send(Letter::Reply { to, message });
     }
 
     /// Tells those who hold or await a hot key if the shard's rank has changed. They may hear nothing else,
@@ -228,25 +240,50 @@ impl Jobs {
         }
     }
 
+    #[cold]
     fn report_key(&self, to: Address, key: &Blob, heat: u32, outbox: &mut Outbox) {
         let (rank, is_settled) = self.rank.get();
         let message = ToCoordinator::Hot { key: key.clone(), heat, rank, is_settled };
-        outbox.send(Effect::Reply { to, message });
+        outbox.send(Letter::Reply { to, message });
     }
 
     /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
     /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
-    pub(super) fn report_hot_keys(&mut self, job: &Job, must_wait: bool, ctx: &mut TxnContext) {
+    pub(super) fn report_job(&mut self, job: &Job, must_wait: bool, ctx: &mut TxnContext) {
         if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire(_)) {
             return;
         }
-        for request @ LockRequest { lock, mode, .. } in &job.requests {
+        let contender = Contender {
+            from: job.from,
+            arrived: job.arrived,
+            is_retry: job.attempt != job.priority,
+            holds: job.holds(),
+            is_anchor: matches!(job.task, Task::Decide(_)),
+            receipt: job.plan.receipt,
+        };
+        self.report_hot_keys(contender, &job.requests, must_wait, ctx);
+    }
+
+    /// Counts a write's requests, and tells its coordinator of the keys that are hot.
+    #[inline(never)]
+    pub(in crate::txn) fn report_hot_keys(
+        &mut self,
+        job: Contender,
+        requests: &[LockRequest],
+        must_wait: bool,
+        ctx: &mut TxnContext,
+    ) {
+        for request @ LockRequest { lock, mode, .. } in requests {
+            // Intentions on a hash neither count nor are reported.
+            if mode.is_on_hash() {
+                continue;
+            }
             let key = &mut ctx.cache[lock.key];
             let is_unshared = matches!(mode, Mode::Exclusive | Mode::Delegated)
                 || *mode == Mode::Read && key.has_history();
             // A retry keeps a key hot, but does not make it so, or one transaction alone could.
-            let counts = is_unshared
-                && (job.attempt == job.priority || key.heat.rate(job.arrived) >= ctx.tuning.hot);
+            let counts =
+                is_unshared && (!job.is_retry || key.heat.rate(job.arrived) >= ctx.tuning.hot);
             // A counter that everybody adds to needs no anchor, but its flood must be told from others.
             if *mode == Mode::Add
                 && ctx.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
@@ -255,22 +292,22 @@ impl Jobs {
                 self.rank.update(key.heat.rank(), job.arrived);
                 self.report_key(job.from, &key.name, 0, ctx.outbox);
             }
-            if Some(lock.key) == job.plan.receipt {
+            if Some(lock.key) == job.receipt {
                 continue;
             }
             if !counts {
                 // Those who share a key take turns with those who do not, and must lock in the same order.
                 let heat = key.heat.rate(job.arrived);
-                if heat >= ctx.tuning.hot && !mode.is_on_hash() && (must_wait || job.holds()) {
+                if heat >= ctx.tuning.hot && (must_wait || job.holds) {
                     self.rank.update(key.heat.rank(), job.arrived);
                     self.report_key(job.from, &key.name, heat, ctx.outbox);
                 }
                 continue;
             }
-            let (number, heat) = key.heat.count(job.holds_alone(request), job.arrived);
+            let (number, heat) = key.heat.count(job.holds && request.is_unshareable(), job.arrived);
             self.rank.update(key.heat.rank(), job.arrived);
             // Any other coordinator may be about to hold or wait for locks in the wrong order.
-            let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
+            let is_known = job.is_anchor && !must_wait;
             // However few want it exclusively, they hold up all the rest if they are not anchored.
             let is_hot =
                 heat >= ctx.tuning.hot || ctx.locks.get(lock).is_some_and(Lock::is_crowded);

@@ -36,7 +36,15 @@ impl Leader {
 
     /// Lets whoever waits for a lock that has changed go on. Readers and jobs that will hold nothing
     /// go first, on all of those locks, since any other job may lock them out again.
+    #[inline]
     pub(crate) fn wake_waiters(&mut self, clock: &mut Clock) {
+        if self.locks.has_any_to_wake() {
+            self.wake_each_lock(clock);
+        }
+    }
+
+    #[inline(never)]
+    fn wake_each_lock(&mut self, clock: &mut Clock) {
         let mut for_holders = Vec::new();
         loop {
             if let Some(id) = self.locks.take_lock_to_wake() {

@@ -1,0 +1,305 @@
+//! Running a small request's flat steps where they lie, with no [`Plan`](super::Plan).
+//!
+//! A leader has one draft, whose buffers every request uses in turn. It pins nothing and waits for nothing.
+//! It gives up, having changed nothing, as soon as a step needs more than the engine has at hand or could
+//! come near any limit. So it need check none of those.
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    SlotRange, Threshold,
+    collections::Access,
+    cpu_cost::CpuCost,
+    step::{
+        Op, OpRef, OutputRef, Outputs, Reason, SMALL_WRITE_BYTES, StepError, StepRef, Steps,
+        StepsRef, Traits, UnixMillis,
+    },
+};
+
+use super::{Spent, load, need::Need};
+use crate::{
+    Engine,
+    ids::KeyId,
+    locks::{LockRequest, add_requests},
+    mvcc::{cache::Cache, key::Key, overlay::Overlay},
+};
+
+/// A step's key has its place in one byte.
+const MAX_STEPS: Threshold = Threshold::new(255, 2);
+/// The most that the steps may take, go through or return, and about the most that they may log.
+const MAX_BYTES: usize = 64 << 10;
+/// These need the leader's attention before they run.
+const UNUSUAL: Traits = Traits::KEYSPACE.with(Traits::SCRIPT).with(Traits::RESERVE);
+/// The buffers keep room for so many keys.
+const SPARE_KEYS: usize = 32;
+
+#[derive(Default)]
+pub struct Draft {
+    /// In the order in which the steps first name them.
+    pub keys: Vec<KeyId>,
+    pub overlays: Vec<Overlay>,
+    /// For each step, its key's place in `keys`.
+    places: Vec<u8>,
+    pub outputs: Outputs,
+    /// The first step that has failed. Later ones are not run.
+    pub fault: Option<StepError>,
+    /// The earliest time with which any of the keys expires.
+    pub soonest: Option<UnixMillis>,
+    /// See [`Lifetimes::expired`](tallyport_model::step::Lifetimes::expired).
+    pub expired: Option<UnixMillis>,
+    pub requests: Vec<LockRequest>,
+    bytes: usize,
+    /// The work of the steps that are not basic, if there are any.
+    spent: Option<Box<Spent>>,
+}
+
+/// The steps of an intent that was made from a draft, and their keys, which it pins.
+#[derive(Default)]
+pub struct FlatSteps {
+    pub steps: Steps,
+    pub keys: Vec<KeyId>,
+    places: Vec<u8>,
+    pub receipt: Option<KeyId>,
+}
+
+impl Draft {
+    /// Whether it is worth trying these steps.
+    #[inline]
+    pub fn suits(steps: StepsRef) -> bool {
+        !steps.has(UNUSUAL)
+            && steps.len() <= MAX_STEPS.get()
+            && steps.weight() <= SMALL_WRITE_BYTES
+            && steps.as_bytes().len() <= MAX_BYTES
+    }
+
+    /// Runs the steps on the newest values of keys that lie in `range`.
+    #[inline]
+    pub fn evaluate(
+        &mut self,
+        steps: StepsRef,
+        range: SlotRange,
+        cache: &mut Cache,
+        engine: &mut Engine,
+    ) -> Option<()> {
+        let mut last: Option<(&[u8], usize)> = None;
+        for step in steps {
+            let place = match last {
+                Some((name, place)) if name == step.key() => place,
+                _ => {
+                    let id = cache.find_loaded(step.key(), range, engine)?;
+                    let known = self.keys.iter().position(|&other| other == id);
+                    known.unwrap_or_else(|| self.add_key(id, cache))
+                }
+            };
+            last = Some((step.key(), place));
+            self.places.push(place as u8);
+            if self.fault.is_none() {
+                self.run(step, place, false, cache, engine)?;
+            }
+        }
+        self.finish(cache)
+    }
+
+    /// Runs the writes of an intent. See [`Plan::replay`](super::Plan::replay).
+    #[inline]
+    pub fn replay(
+        &mut self,
+        flat: &FlatSteps,
+        cache: &mut Cache,
+        engine: &mut Engine,
+    ) -> Option<()> {
+        flat.keys.iter().for_each(|&id| _ = self.add_key(id, cache));
+        for (step, &place) in flat.steps.iter().zip(&flat.places) {
+            if step.writes() {
+                self.run(step, place.into(), true, cache, engine)?;
+            }
+        }
+        assert_eq!(self.fault, None, "an intent's writes stay possible");
+        self.finish(cache)
+    }
+
+    /// Works out the locks that the steps need, once they have been evaluated.
+    #[inline]
+    pub fn choose_locks(
+        &mut self,
+        steps: StepsRef,
+        receipt: Option<KeyId>,
+        is_indivisible: impl Fn(KeyId, &dyn Fn() -> bool) -> bool,
+    ) {
+        let mut placed = SmallVec::<[_; 16]>::new();
+        steps.iter().zip(&self.places).for_each(|(step, &at)| placed.push((at.into(), step)));
+        add_requests(&mut placed, (&self.keys, receipt), is_indivisible, &mut self.requests);
+    }
+
+    /// Gives an intent the steps, their keys and their locks, and takes its empty buffers in exchange.
+    #[inline]
+    pub fn keep(&mut self, steps: StepsRef, flat: &mut FlatSteps, requests: &mut Vec<LockRequest>) {
+        flat.steps.append(steps);
+        std::mem::swap(&mut self.keys, &mut flat.keys);
+        std::mem::swap(&mut self.places, &mut flat.places);
+        std::mem::swap(&mut self.requests, requests);
+    }
+
+    #[inline(never)]
+    pub fn clear(&mut self) {
+        if self.overlays.len() > SPARE_KEYS || self.bytes > MAX_BYTES / 8 {
+            return self.discard();
+        }
+        self.keys.clear();
+        self.overlays.clear();
+        self.places.clear();
+        self.outputs.clear();
+        self.requests.clear();
+        (self.fault, self.soonest, self.expired) = (None, None, None);
+        (self.bytes, self.spent) = (0, None);
+    }
+
+    #[cold]
+    fn discard(&mut self) {
+        *self = Draft::default();
+    }
+
+    #[inline(never)]
+    fn add_key(&mut self, id: KeyId, cache: &Cache) -> usize {
+        let key = &cache[id];
+        if let Some(at) = key.meta.expires {
+            self.soonest = Some(self.soonest.map_or(at.get(), |it| it.min(at.get())));
+        }
+        self.keys.push(id);
+        self.overlays.push(Overlay { huge: cache.is_huge(id), ..Overlay::of(key) });
+        self.keys.len() - 1
+    }
+
+    #[inline(never)]
+    fn run(
+        &mut self,
+        step: StepRef,
+        place: usize,
+        is_replay: bool,
+        cache: &mut Cache,
+        engine: &mut Engine,
+    ) -> Option<()> {
+        let (id, op) = (self.keys[place], step.op());
+        // These do the same whether or not their key has expired.
+        let is_blind = matches!(op, OpRef::Set { field: None, .. } | OpRef::Delete { field: None });
+        if !is_replay && (step.answered() || !is_blind) {
+            // mutant: draft_sees_expiries
+            self.expired = self.expired.max(cache.census.expired_through(Some(id)));
+        }
+        let Some(need) = Need::of_basic(op) else {
+            return self.run_owned(step, place, is_replay, cache, engine);
+        };
+        self.provide(need, id, cache, engine)?;
+        let (key, overlay) = (&cache[id], &mut self.overlays[place]);
+        let output = match op {
+            OpRef::Set { field, value } => {
+                overlay.put(key, field, Some(value.into())).map(OutputRef::Integer)
+            }
+            OpRef::Delete { field } => overlay.put(key, field, None).map(OutputRef::Integer),
+            OpRef::Add { field, amount } => {
+                overlay.add_integer(key, field, amount).map(OutputRef::Integer)
+            }
+            _ => match overlay.view(key).look(op).transpose() {
+                Some(output) => output,
+                None => return self.run_owned(step, place, is_replay, cache, engine),
+            },
+        };
+        CpuCost::Step.count();
+        cache.cost.charge(1, output.map_or(0, OutputRef::size));
+        let Draft { outputs, fault, bytes, .. } = self;
+        note(step, output, is_replay, (outputs, fault, bytes))
+    }
+
+    /// Runs a step as a plan would.
+    #[cold]
+    fn run_owned(
+        &mut self,
+        step: StepRef,
+        place: usize,
+        is_replay: bool,
+        cache: &mut Cache,
+        engine: &mut Engine,
+    ) -> Option<()> {
+        let (id, owned) = (self.keys[place], step.to_step());
+        self.provide(Need::of(&owned.op), id, cache, engine)?;
+        // Any other may go through much of a large collection, and would then have to run again.
+        if let Op::Collection(op) = &owned.op
+            && !matches!(op.access(), Access::Write | Access::Guard)
+        {
+            self.provide(Need::AllFields, id, cache, engine)?;
+        }
+        let spent = self.spent.get_or_insert_with(|| Box::new(Spent::new(is_replay)));
+        let output = spent.run(&mut self.overlays[place], &cache[id], &owned, &cache.cost);
+        (spent.rows.missing.is_empty() && spent.rows.deduced.is_empty()).then_some(())?;
+        let output = output.as_ref().map(|output| output.view()).map_err(|&reason| reason);
+        let Draft { outputs, fault, bytes, .. } = self;
+        note(step, output, is_replay, (outputs, fault, bytes))
+    }
+
+    /// Sees that what a step needs is in memory, and is small.
+    #[inline(always)]
+    fn provide(
+        &mut self,
+        need: Need,
+        id: KeyId,
+        cache: &mut Cache,
+        engine: &mut Engine,
+    ) -> Option<()> {
+        // Deleting a hash logs its key once for each field.
+        let names = |key: &Key| key.value.fields() * key.name.len();
+        match need.bytes_if_loaded(&cache[id]) {
+            Some(0) => {}
+            Some(bytes) => self.bytes += bytes + names(&cache[id]),
+            // mutant: draft_loads_fields
+            None => self.bytes += load::load_field_at_once(need, id, cache, engine)?,
+        }
+        (self.bytes <= MAX_BYTES).then_some(())
+    }
+
+    #[inline(always)]
+    fn finish(&self, cache: &Cache) -> Option<()> {
+        cache.cost.charge(0, self.bytes);
+        (self.spent.is_none() || self.logged_bytes(cache) <= 2 * MAX_BYTES).then_some(())
+    }
+
+    #[cold]
+    fn logged_bytes(&self, cache: &Cache) -> usize {
+        let all = self.keys.iter().zip(&self.overlays);
+        all.map(|(&id, overlay)| overlay.logged_bytes(&cache[id])).sum()
+    }
+}
+
+/// Takes what a step has found.
+#[inline(always)]
+fn note(
+    step: StepRef,
+    output: Result<OutputRef, Reason>,
+    is_replay: bool,
+    (outputs, fault, bytes): (&mut Outputs, &mut Option<StepError>, &mut usize),
+) -> Option<()> {
+    #[inline(never)]
+    fn push(outputs: &mut Outputs, output: OutputRef) {
+        outputs.push(output);
+    }
+    match output {
+        Ok(output) => {
+            *bytes = Some(*bytes + output.size()).filter(|&bytes| bytes <= MAX_BYTES)?;
+            if step.answered() && !is_replay {
+                push(outputs, output);
+            }
+        }
+        Err(reason) => *fault = Some(StepError { reason, position: step.position() }),
+    }
+    Some(())
+}
+
+impl FlatSteps {
+    /// Returns whether its buffers are small enough to keep.
+    #[inline]
+    pub fn clear(&mut self) -> bool {
+        self.steps.clear();
+        self.keys.clear();
+        self.places.clear();
+        self.receipt = None;
+        self.steps.memory() <= 1 << 10
+    }
+}

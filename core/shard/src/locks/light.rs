@@ -1,0 +1,187 @@
+//! Light holds: the locks of a key that has only a few holders, and for which nobody waits.
+//!
+//! That is nearly every key. A hold is one link in a short chain, and has none of a [`Lock`](super::Lock)'s
+//! queues and indexes. The chains hang from a small array, by their keys' IDs, so learning that a key is
+//! free takes one load that stays in the processor's cache. A key's locks are either all light or all in
+//! the table, and whoever must wait [inflates](super::LockTable::inflate) them first.
+
+use slab::Slab;
+use tallyport_model::{Instant, Threshold, Timestamp, protocol::Attempt};
+
+use super::{
+    LockHolder, LockId, LockRequest, Mode,
+    escrow::{Pending, Verdict},
+};
+use crate::ids::KeyId;
+
+/// A power of two.
+const BUCKETS: Threshold = Threshold::new(2048, 4);
+/// The most holds in one chain.
+const MAX_CHAIN: Threshold = Threshold::new(12, 3);
+const END: u32 = u32::MAX;
+
+pub struct LightHolds {
+    buckets: Box<[Bucket]>,
+    holds: Slab<Hold>,
+}
+
+#[derive(Clone, Copy)]
+struct Bucket {
+    /// Its newest hold.
+    first: u32,
+    /// How many locks in the table are on its keys.
+    inflated: u32,
+}
+
+pub struct Hold {
+    next: u32,
+    pub since: Instant,
+    pub holder: LockHolder,
+    pub request: LockRequest,
+}
+
+impl LightHolds {
+    pub fn new() -> LightHolds {
+        let buckets = vec![Bucket { first: END, inflated: 0 }; BUCKETS.get()].into();
+        LightHolds { buckets, holds: Slab::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.holds.is_empty()
+    }
+
+    /// If so, the key has no lock of either kind. If not, it may still have none.
+    #[inline(always)]
+    pub fn is_surely_free(&self, key: KeyId) -> bool {
+        let Bucket { first, inflated } = self.buckets[self.place(key)];
+        first == END && inflated == 0
+    }
+
+    /// If not, the table has no lock on the key.
+    #[inline(always)]
+    pub fn may_be_inflated(&self, key: KeyId) -> bool {
+        self.buckets[self.place(key)].inflated > 0
+    }
+
+    /// Notes that the table has gained a lock on this key, or lost one.
+    pub fn count_inflated(&mut self, key: KeyId, change: i32) {
+        let bucket = &mut self.buckets[self.place(key)];
+        bucket.inflated = bucket.inflated.strict_add_signed(change);
+    }
+
+    /// The holds on a key and on its fields, newest first.
+    #[inline(always)]
+    pub fn on(&self, key: KeyId) -> impl Iterator<Item = &Hold> {
+        self.chain(key).map(|(_, hold)| hold).filter(move |hold| hold.request.lock.key == key)
+    }
+
+    #[inline]
+    pub fn has_room(&self, key: KeyId, holds: usize) -> bool {
+        self.chain(key).count() + holds <= MAX_CHAIN.get()
+    }
+
+    #[inline]
+    pub fn add(&mut self, holder: &LockHolder, request: &LockRequest, since: Instant) {
+        let first = &mut self.buckets[self.place(request.lock.key)].first;
+        let hold = Hold { next: *first, since, holder: *holder, request: request.clone() };
+        *first = self.holds.insert(hold) as u32;
+    }
+
+    /// Gives the holder's new state to its holds on this key. Returns whether it has any.
+    #[inline]
+    pub fn update(&mut self, key: KeyId, holder: &LockHolder) -> bool {
+        let (mut number, mut is_found) = (self.buckets[self.place(key)].first, false);
+        while let Some(hold) = self.holds.get_mut(number as usize) {
+            if hold.request.lock.key == key && hold.holder.owner.attempt == holder.owner.attempt {
+                (hold.holder, is_found) = (*holder, true);
+            }
+            number = hold.next;
+        }
+        is_found
+    }
+
+    /// Removes an attempt's hold on this lock. Returns whether it had one.
+    #[inline]
+    pub fn remove(&mut self, lock: &LockId, attempt: Attempt) -> bool {
+        let is_it = |it: &Hold| it.holder.owner.attempt == attempt && it.request.lock == *lock;
+        self.unlink(lock.key, is_it).map(|number| self.holds.remove(number)).is_some()
+    }
+
+    /// Removes the newest hold on a key or on any of its fields.
+    pub fn pop(&mut self, key: KeyId) -> Option<Hold> {
+        self.unlink(key, |it| it.request.lock.key == key).map(|number| self.holds.remove(number))
+    }
+
+    /// As [`Lock::check`](super::Lock::check), but it says only whether the request is granted.
+    pub fn admit(
+        &self,
+        request: &LockRequest,
+        counter: impl FnOnce() -> Option<i64>,
+        max_sharers: usize,
+    ) -> bool {
+        let (mut pending, mut sharers, mut interferes) = (Pending::NONE, 0, false);
+        for Hold { request: held, .. } in self.on(request.lock.key) {
+            if held.lock.field != request.lock.field {
+                continue;
+            }
+            // mutant: light_holds_conflict
+            if request.mode.conflicts_with(held.mode) {
+                return false;
+            }
+            interferes |= request.mode.interferes_with(held.mode);
+            // mutant: light_holds_are_in_escrow
+            held.shared_escrow().into_iter().for_each(|escrow| pending.include(escrow));
+            sharers += 1;
+        }
+        let verdict = || Some(request.escrow.as_ref()?.judge(counter()?, pending));
+        !interferes || sharers < max_sharers && verdict() == Some(Verdict::Granted)
+    }
+
+    /// Whether a write to this field, or to any part of the key, could commit at or below `position`.
+    #[inline]
+    pub fn block_reader(&self, key: KeyId, field: Option<&[u8]>, position: Timestamp) -> bool {
+        self.on(key).any(|Hold { holder, request, .. }| {
+            let is_read = match (field, request.lock.field.as_deref()) {
+                (Some(ours), Some(theirs)) => ours == theirs,
+                (Some(_), None) => request.mode != Mode::WriteField,
+                (None, _) => true,
+            };
+            // mutant: light_holds_block_readers
+            is_read && request.mode.writes() && holder.commits_above.is_some_and(|it| it < position)
+        })
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Hold> {
+        self.holds.iter().map(|(_, hold)| hold)
+    }
+
+    #[inline(always)]
+    fn unlink(&mut self, key: KeyId, is_wanted: impl Fn(&Hold) -> bool) -> Option<usize> {
+        let mut previous = END;
+        let (number, next) = self.chain(key).find_map(|(number, hold)| {
+            is_wanted(hold).then_some((number, hold.next)).or_else(|| {
+                previous = number;
+                None
+            })
+        })?;
+        match self.holds.get_mut(previous as usize) {
+            Some(hold) => hold.next = next,
+            None => self.buckets[self.place(key)].first = next,
+        }
+        Some(number as usize)
+    }
+
+    #[inline(always)]
+    fn chain(&self, key: KeyId) -> impl Iterator<Item = (u32, &Hold)> {
+        let mut next = self.buckets[self.place(key)].first;
+        std::iter::from_fn(move || {
+            let hold = self.holds.get(next as usize)?;
+            Some((std::mem::replace(&mut next, hold.next), hold))
+        })
+    }
+
+    #[inline(always)]
+    fn place(&self, key: KeyId) -> usize {
+        key.0 as usize & (self.buckets.len() - 1)
+    }
+}

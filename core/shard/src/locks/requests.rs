@@ -1,0 +1,143 @@
+//! Which locks some steps need. It is the same for flat steps and for owned ones.
+
+use tallyport_model::{
+    Blob, Threshold,
+    step::{Op, OpRef, Step, StepRef},
+};
+
+use super::{LockId, LockRequest, Mode, escrow::Escrow};
+use crate::ids::KeyId;
+
+/// A request that names more fields of one hash than this locks the whole hash.
+const MAX_FIELD_LOCKS: Threshold = Threshold::new(64, 4);
+
+/// What the locks must know of a step. The methods are those of [`StepRef`].
+pub trait Access<'a>: Copy {
+    fn field(self) -> Option<&'a [u8]>;
+    fn writes(self) -> bool;
+    fn removes(self) -> bool;
+    fn commutes(self) -> bool;
+    fn position(self) -> u32;
+    fn answered(self) -> bool;
+    /// Its operation, if that only adds to an integer, bounds it or returns it.
+    fn on_counter(self) -> Option<OpRef<'a>>;
+}
+
+impl<'a> Access<'a> for &'a Step {
+    fn field(self) -> Option<&'a [u8]> {
+        self.op.field().map(|name| &**name)
+    }
+    fn writes(self) -> bool {
+        self.op.writes()
+    }
+    fn removes(self) -> bool {
+        matches!(self.op, Op::Delete { .. })
+    }
+    fn commutes(self) -> bool {
+        Step::commutes(self)
+    }
+    fn position(self) -> u32 {
+        self.position
+    }
+    fn answered(self) -> bool {
+        self.answered
+    }
+    fn on_counter(self) -> Option<OpRef<'a>> {
+        OpRef::inline(&self.op).filter(|_| self.is_counter_operation())
+    }
+}
+
+impl<'a> Access<'a> for StepRef<'a> {
+    #[inline(always)]
+    fn field(self) -> Option<&'a [u8]> {
+        StepRef::field(self)
+    }
+    #[inline(always)]
+    fn writes(self) -> bool {
+        StepRef::writes(self)
+    }
+    #[inline(never)]
+    fn removes(self) -> bool {
+        matches!(self.op(), OpRef::Delete { .. })
+    }
+    #[inline(always)]
+    fn commutes(self) -> bool {
+        StepRef::commutes(self)
+    }
+    #[inline(always)]
+    fn position(self) -> u32 {
+        StepRef::position(self)
+    }
+    #[inline(always)]
+    fn answered(self) -> bool {
+        StepRef::answered(self)
+    }
+    #[inline(always)]
+    fn on_counter(self) -> Option<OpRef<'a>> {
+        self.is_counter_operation().then(|| self.op())
+    }
+}
+
+/// Adds the least that must be locked for the steps to stay true, in the order of `keys`, with the
+/// receipt last. Each step comes with its key's place there. A hash whose fields are written is locked
+/// whole if `is_indivisible` says so, which can ask whether the steps may remove a field.
+#[inline]
+pub fn add_requests<'a, S: Access<'a>>(
+    steps: &mut [(u32, S)],
+    (keys, receipt): (&[KeyId], Option<KeyId>),
+    is_indivisible: impl Fn(KeyId, &dyn Fn() -> bool) -> bool,
+    requests: &mut Vec<LockRequest>,
+) {
+    if !steps.is_sorted_by(|a, b| a.0 < b.0 || a.0 == b.0 && a.1.field() <= b.1.field()) {
+        sort(steps);
+    }
+    let writes = |steps: &[(u32, S)]| steps.iter().any(|(_, step)| step.writes());
+    let whole = |key, mode| LockRequest::new(LockId::whole(key), mode);
+
+    for on_key in steps.chunk_by(|a, b| a.0 == b.0) {
+        let (key, first) = (keys[on_key[0].0 as usize], on_key[0].1);
+        let names_only_fields = first.field().is_some();
+        let by_field = on_key.chunk_by(|a, b| a.1.field() == b.1.field());
+        let removes = || on_key.iter().any(|(_, step)| step.removes());
+        let is_whole = match names_only_fields {
+            false => on_key[on_key.len() - 1].1.field().is_some(),
+            true => {
+                let most = MAX_FIELD_LOCKS.get();
+                on_key.len() > most && by_field.clone().count() > most
+                    || writes(on_key) && is_indivisible(key, &removes)
+            }
+        };
+        if is_whole {
+            requests.push(whole(key, Mode::unshared(writes(on_key))));
+            continue;
+        }
+        if names_only_fields {
+            // mutant: field_meets_key
+            requests.push(whole(key, Mode::on_hash(writes(on_key))));
+        }
+        for steps in by_field {
+            let lock = LockId { key, field: steps[0].1.field().map(Blob::new) };
+            let escrow = Escrow::of(steps.iter().map(|&(_, step)| step));
+            let commutes = steps.iter().all(|(_, step)| step.commutes());
+            let mode = if commutes { Mode::on_counter } else { Mode::unshared };
+            requests.push(LockRequest { escrow, ..LockRequest::new(lock, mode(writes(steps))) });
+        }
+    }
+    if let Some(key) = receipt {
+        // mutant: receipt_claimed
+        requests.push(whole(key, Mode::Exclusive));
+    }
+}
+
+/// The steps on one field keep their order.
+#[inline(never)]
+fn sort<'a, S: Access<'a>>(steps: &mut [(u32, S)]) {
+    steps.sort_by_key(|&(place, step)| (place, step.field()));
+}
+
+/// Whether the steps that took these locks on one key use it, or this field of it, only as a counter.
+/// Others may then share that.
+#[inline]
+pub fn only_adds(on_key: &[LockRequest], field: Option<&Blob>) -> bool {
+    on_key.iter().any(|it| it.escrow.is_some() && it.lock.field.as_ref() == field)
+}

@@ -1,0 +1,100 @@
+//! An intent's row, which has one of two forms.
+//!
+//! An intent that has a plan logs an [`IntentRow`], as every release before 0.3.0 did. One that was made from
+//! a draft logs its steps as they came:
+//!
+//! ```text
+//! eight bytes of 255, which no timestamp is | an IntentRow that lists no steps | the flat steps
+//! ```
+
+use std::borrow::Cow;
+
+use serde::{Serialize, Serializer};
+use tallyport_model::{
+    codec::{self, Malformed},
+    step::{Op, Step, StepsRef, Test},
+    stored::StoredAddress,
+};
+
+use super::{Intent, IntentRow, Work};
+use crate::mvcc::cache::Cache;
+
+const FLAT: [u8; 8] = [u8::MAX; 8];
+
+impl Intent {
+    #[inline]
+    pub(super) fn write_row(&self, cache: &Cache, out: &mut Vec<u8>) {
+        let (mark, planned, flat): (&[u8], _, &[u8]) = match self.work() {
+            Work::Planned(plan) => (&[], &plan.steps[..], &[]),
+            // mutant: flat_intent_is_logged
+            Work::Flat(flat) => (&FLAT, &[][..], flat.steps.as_bytes()),
+        };
+        let (first_start_ts, id) =
+            (self.holder.owner.priority.start_ts, self.receipt().map(|id| &cache[id].name));
+        let head = (first_start_ts, self.anchor, self.participant, Planned(planned), id);
+        out.extend_from_slice(mark);
+        codec::encode_into(
+            &(head, StoredAddress::from(self.coordinator), &self.far_id, &self.tied),
+            out,
+        );
+        out.extend_from_slice(flat);
+    }
+}
+
+/// Reads either form.
+pub fn decode_row(row: &[u8]) -> Result<IntentRow, Malformed> {
+    let Some(mut rest) = row.strip_prefix(&FLAT) else { return codec::decode(row) };
+    let mut intent: IntentRow = codec::take(&mut rest)?;
+    intent.3 = StepsRef::check(rest)?.to_vec();
+    Ok(intent)
+}
+
+/// A plan's steps as they are logged. A guard that has passed is needed only for its claim, so
+/// the value that it compared is left out.
+struct Planned<'a>(&'a [Step]);
+
+impl Serialize for Planned<'_> {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[inline(never)]
+        fn serialize_all<S: Serializer>(steps: &[Step], serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.collect_seq(steps.iter().map(|step| match &step.op {
+                Op::Guard { field, test: Test::Equal(_) | Test::NotEqual(_) } => {
+                    let op = Op::Guard { field: field.clone(), test: Test::Exists };
+                    Cow::Owned(Step { key: step.key.clone(), op, ..*step })
+                }
+                _ => Cow::Borrowed(step),
+            }))
+        }
+        match self.0 {
+            [] => serializer.collect_seq([(); 0]),
+            steps => serialize_all(steps, serializer),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{Address, Endpoint, NodeId, Slot, Timestamp};
+
+    use super::*;
+
+    /// These bytes are on users' disks, so they must be read alike for ever.
+    #[test]
+    fn a_flat_row_keeps_its_meaning() {
+        let head = b"\xff\xff\xff\xff\xff\xff\xff\xff\x09\0\0\0\0\0\0\0\x05\x06\0\x01\x02id";
+        let coordinator =
+            StoredAddress::from(Address { node: NodeId(3), endpoint: Endpoint::Coordinator(1) });
+        let step = b"\x19\0\0\0\x02\0\0\0\x87\x3c\x01\0\0\0\x0f\x04a\x07\0\0\0\0\0\0\0";
+        let row = [head, &codec::encode(&coordinator)[..], b"\0\0", step].concat();
+        let op = Op::Add { field: None, amount: 7 };
+        let steps = vec![Step { key: "a".into(), op, position: 2, answered: false }];
+        let expected: IntentRow =
+            (Timestamp(9), Slot(5), Slot(6), steps, Some("id".into()), coordinator, None, None);
+        let expected = codec::encode(&expected);
+        for form in [&row, &expected] {
+            assert_eq!(codec::encode(&decode_row(form).unwrap()), expected);
+        }
+        assert!(decode_row(&row[..row.len() - 1]).is_err());
+    }
+}
