@@ -5,6 +5,7 @@
 //! What has been read must be answered in time, so reads are small while much is waiting; see [`rotation`].
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
 //! The connections share a budget of [`memory`], which one page of history may exceed; see [`large_pages`].
+//! One that has fallen [`idle`] holds none of it.
 //!
 //! No command runs while a client leaves its replies untaken. Many clients take none until they have sent
 //! their whole pipeline, so the input of one that has stalled is moved to the disk, where it waits as if
@@ -23,6 +24,7 @@ mod backlog;
 pub mod balance;
 mod connection;
 mod departure;
+mod idle;
 mod key_count;
 mod large_pages;
 mod large_requests;
@@ -77,7 +79,7 @@ const LARGE_REQUESTS_DIVISOR: usize = 4;
 /// The connections that are pipelining share this fraction of it for the commands that they have
 /// compiled ahead. It is small because each keeps what it has compiled while its share shrinks.
 const PIPELINES_DIVISOR: usize = 16;
-/// Output of no more than this is not counted until the turn ends.
+/// Until the turn ends, output is counted only each time that it passes a multiple of this.
 const UNCOUNTED_BYTES: usize = 4 << 10;
 
 /// A connection that the node has admitted.
@@ -115,6 +117,7 @@ pub struct Clients<S> {
     is_congested: bool,
     /// When to flush the connections whose replies are being coalesced or held, or which are about to stall.
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
+    idle_looks: idle::IdleLooks,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     pending_unpins: Vec<Request>,
     /// This turn's logins and denials, with their clients' addresses.
@@ -178,6 +181,7 @@ impl<S: Stream> Clients<S> {
             to_flush: Vec::new(),
             rotation: Rotation::default(),
             timers: BinaryHeap::new(),
+            idle_looks: Default::default(),
             pending_unpins: Vec::new(),
             audit_entries: Vec::new(),
             awake_at: None,
@@ -365,8 +369,10 @@ impl<S: Stream> Clients<S> {
             self.connections[key].session.is_working_out_steps().then(|| self.room_for_blocks());
         let connection = &mut self.connections[key];
         room.into_iter().for_each(|room| connection.session.limit_block_growth(room));
+        let units = |session: &Session| session.output().len() / UNCOUNTED_BYTES;
+        let before = units(&connection.session);
         connection.session.respond(id, response);
-        let is_counted = room.is_some() || connection.session.output().len() > UNCOUNTED_BYTES;
+        let is_counted = room.is_some() || units(&connection.session) > before;
         if is_counted {
             connection.update_buffered(&mut self.buffered);
             self.report_buffered();

@@ -1,6 +1,6 @@
 //! What a session spends on one command, from bytes in to bytes out, with a node that costs nothing.
 //!
-//!     cargo run --release -p tallyport-redis --example cost
+//!     cargo run --release -p tallyport-redis --example cost -- [NAME]
 
 use std::{hint::black_box, time::Instant};
 
@@ -27,12 +27,16 @@ fn main() {
     measure("block of 4 with an ID", BLOCK, 1);
     measure("GET", "GET wallet:{104729}", 1);
     measure("GET, 16 pipelined", "GET wallet:{104729}", 16);
+    measure("SET, 16 pipelined", "SET wallet:{104729} 70", 16);
     measure("HGET", "HGET inv:{7919} sword-12", 1);
 }
 
 #[expect(clippy::disallowed_methods, reason = "this measures the core from outside")]
 fn measure(name: &str, commands: &str, depth: u32) {
-    const ROUNDS: u32 = 50_000;
+    const ROUNDS: u32 = 5000;
+    if std::env::args().nth(1).is_some_and(|wanted| wanted != name) {
+        return;
+    }
     let bytes = commands.split("; ").map(encode).collect::<String>().repeat(depth as usize);
     let mut session = Session::new(1);
     let mut time = || {

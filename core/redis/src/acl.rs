@@ -293,11 +293,18 @@ impl Access {
         self.login.as_ref().filter(|_| !self.unchecked).map_or(Ok(()), |login| login.screen(keys))
     }
 
+    /// Whether every call is allowed.
+    #[inline]
+    pub fn is_unchecked(&self) -> bool {
+        self.unchecked
+    }
+
     #[inline]
     pub fn permit(&self, call: &Call) -> Result {
         if self.unchecked { Ok(()) } else { self.examine(call) }
     }
 
+    #[inline(never)]
     fn examine(&self, call: &Call) -> Result {
         let login = || self.login.as_ref().ok_or(NOT_LOGGED_IN);
         match call {

@@ -18,7 +18,7 @@ use tallyport_model::{
     control::{ControlRequest, Pin},
     pubsub::Topic,
     request::{Outcome, Request},
-    step::{Op, Outputs, Writes},
+    step::{Op, Outputs, Traits, Writes},
 };
 
 use crate::{
@@ -253,6 +253,17 @@ impl Client {
             policy,
             id,
         }
+    }
+
+    /// Whether [`Client::authorize`] is sure to leave this request as it is.
+    #[inline]
+    pub fn needs_no_authorizing(&self, request: &Request) -> bool {
+        let has_no_script = match request {
+            Request::Read(_) => true,
+            Request::Write { steps, .. } => !steps.has(Traits::SCRIPT),
+            _ => false,
+        };
+        has_no_script && self.access.is_unchecked() && self.pin.is_none() && self.awaited.is_none()
     }
 
     /// The call as this connection's user and snapshot allow it, if they do. A script may have waited

@@ -58,7 +58,10 @@ impl Operation for Op {
     }
 
     fn push_to(self, steps: &mut Steps, key: &[u8], position: u32, answered: bool) {
-        steps.push_op(Slot::of(key), key, &self, position, answered);
+        match OpRef::inline(&self) {
+            Some(op) => op.push_to(steps, key, position, answered),
+            None => steps.push_op(Slot::of(key), key, &self, position, answered),
+        }
     }
 }
 
@@ -80,7 +83,7 @@ impl Operation for OpRef<'_> {
         self.to_op()
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn push_to(self, steps: &mut Steps, key: &[u8], position: u32, answered: bool) {
         steps.push(key, self, position, answered);
     }
@@ -110,8 +113,7 @@ impl Plan {
         self.flat.memory() + self.steps.capacity() * size_of::<Step>()
     }
 
-    /// There is one copy of this for each type of operation, so that all commands share it in the cache.
-    #[inline(never)]
+    #[inline(always)]
     fn push(&mut self, key: &[u8], op: impl Operation, answered: bool) -> Result {
         if key.len() > MAX_KEY_BYTES {
             return Err(Limit::Key.into());
@@ -125,13 +127,14 @@ impl Plan {
         }
         match self.read_phase {
             None => op.push_to(&mut self.flat, key, self.position, answered),
-            Some(_) => self.push_owned(key, op.into_op(), answered),
+            Some(_) => self.push_owned(key, op, answered),
         }
         Ok(())
     }
 
     #[cold]
-    fn push_owned(&mut self, key: &[u8], op: Op, answered: bool) {
+    fn push_owned(&mut self, key: &[u8], op: impl Operation, answered: bool) {
+        let op = op.into_op();
         // Here those steps share the key, so a block holds no more of it than the client has sent.
         let same = self.steps.last().filter(|last| last.key.heap_bytes() > 0 && *last.key == *key);
         let key = same.map_or_else(|| key.into(), |last| last.key.clone());
@@ -155,6 +158,7 @@ pub fn transaction_id(id: &[u8]) -> Result<Blob> {
 pub struct Fingerprint(pub u64);
 
 impl Fingerprint {
+    #[inline]
     pub fn add(&mut self, word: impl AsRef<[u8]>) {
         self.0 = xxh3_64_with_seed(word.as_ref(), self.0);
     }

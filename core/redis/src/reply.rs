@@ -148,6 +148,7 @@ impl ReplyFormat {
     }
 
     /// How many outputs it takes.
+    #[inline]
     pub fn width(&self) -> usize {
         match self {
             ReplyFormat::Ok | ReplyFormat::Pong | ReplyFormat::Echo(_) => 0,
@@ -176,18 +177,19 @@ impl ReplyFormat {
     /// Writes one reply from exactly [`ReplyFormat::width`] outputs.
     #[inline]
     pub fn reply(&self, outputs: OutputsRef, replies: &mut Replies) {
-        if let Some(reason) = failure_among(outputs) {
-            return replies.error(self.error(reason));
-        }
         match self {
-            ReplyFormat::Ok | ReplyFormat::Restored => replies.ok(),
             ReplyFormat::Value
             | ReplyFormat::FieldSum
             | ReplyFormat::FloatSum { .. }
-            | ReplyFormat::Fields => values(outputs, replies),
+            | ReplyFormat::Fields => match outputs.first().expect("it takes one output") {
+                OutputRef::Failed(reason) => replies.error(self.error(reason)),
+                output => value(output, replies),
+            },
+            _ if let Some(reason) = failure_among(outputs) => replies.error(self.error(reason)),
+            ReplyFormat::Ok | ReplyFormat::Restored => replies.ok(),
             ReplyFormat::Values(count) => {
                 replies.array(*count);
-                values(outputs, replies);
+                outputs.iter().for_each(|output| value(output, replies));
             }
             ReplyFormat::Total(_) => {
                 let is_one = |output: &OutputRef| matches!(output, OutputRef::Integer(1));
@@ -290,6 +292,7 @@ impl ReplyFormat {
     }
 
     /// What Redis says when a command of this reply format fails for this reason.
+    #[cold]
     pub fn error(&self, reason: Reason) -> Error {
         match reason {
             _ if matches!(self, ReplyFormat::List(_)) => ListReply::error(reason),
@@ -363,10 +366,6 @@ pub fn failure_among(outputs: OutputsRef) -> Option<Reason> {
     })
 }
 
-fn values(outputs: OutputsRef, replies: &mut Replies) {
-    outputs.iter().for_each(|output| value(output, replies));
-}
-
 #[inline]
 fn value(output: OutputRef, replies: &mut Replies) {
     match output {
@@ -375,7 +374,7 @@ fn value(output: OutputRef, replies: &mut Replies) {
         OutputRef::String(text) => replies.bulk(text),
         OutputRef::Fields(pairs) => {
             replies.map(pairs.len());
-            replies.entries(pairs.iter());
+            replies.entries(pairs);
         }
         OutputRef::Reply(reply) => replies.transcribe(reply),
         OutputRef::Delegated(_) | OutputRef::Gap => {

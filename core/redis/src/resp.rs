@@ -4,6 +4,7 @@ mod arguments;
 mod inline;
 mod parser;
 mod replies;
+mod short_strings;
 mod transcribe;
 
 pub use arguments::{Arguments, KeptArguments, Size, integer, is, natural};

@@ -41,6 +41,8 @@ pub(super) struct Connection<S> {
     pub written_at: Option<Instant>,
     /// Its earliest place in `Clients::timers`.
     pub timer: Option<Instant>,
+    /// When to see whether it has fallen idle, unless it has done nothing since that was last found.
+    pub idle_look: Option<Instant>,
     excess: Excess,
     /// Whether it is in `Clients::to_flush`, and in `Clients::rotation`.
     pub to_flush: bool,
@@ -89,6 +91,7 @@ impl<S: Stream> Connection<S> {
             read_at: Instant(0),
             written_at: None,
             timer: None,
+            idle_look: None,
             excess: Excess::Left,
             to_flush: false,
             in_rotation: false,
@@ -120,7 +123,7 @@ impl<S: Stream> Connection<S> {
     pub fn reseat(&mut self, worker: u16, key: usize) {
         self.wire.reseat(worker, key);
         (self.to_flush, self.in_rotation, self.was_read, self.timer) = (false, false, false, None);
-        (self.buffered, self.is_pipelining) = (0, false);
+        (self.buffered, self.is_pipelining, self.idle_look) = (0, false, None);
         (self.recent_commands, self.is_leaving) = (0, false);
     }
 
@@ -136,6 +139,12 @@ impl<S: Stream> Connection<S> {
     /// Whether its worker holds nothing for it, and owes it nothing.
     pub fn is_at_rest(&self) -> bool {
         self.may_move() && self.calls.is_empty() && self.session.is_at_rest()
+    }
+
+    /// Gives back the room that its buffers and tables are not using.
+    pub fn shrink(&mut self) {
+        self.session.shrink();
+        self.calls.shrink_to_fit();
     }
 
     pub fn may_read(&self) -> bool {

@@ -64,6 +64,15 @@ impl Rotation {
         }
     }
 
+    /// Takes a connection out again if it has just been put back at the front, and says how many
+    /// commands are left of its burst.
+    pub fn prolong_visit(&mut self, key: usize) -> Option<(Visit, usize)> {
+        let queue = self.last;
+        self.queues[queue].pop_front_if(|front| *front == key)?;
+        let burst = std::mem::take(&mut self.bursts[queue]);
+        Some((Visit { key, queue, burst }, BURST - burst % BURST))
+    }
+
     /// How much to read from a connection, if that is not a whole buffer.
     pub fn reduced_read(&self) -> Option<usize> {
         let [others, unfinished] = self.queues.each_ref().map(VecDeque::len);

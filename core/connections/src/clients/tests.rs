@@ -320,7 +320,7 @@ fn a_client_that_awaits_a_reply_is_not_closed_to_free_a_descriptor() {
 #[test]
 fn a_block_that_outgrows_the_clients_memory_is_refused_and_its_connection_goes_on() {
     let mut node = Node::new(1 << 20);
-    let reads = format!("HMGET k{}\r\n", " f".repeat(1000)).repeat(20);
+    let reads = format!("HMGET k{}\r\n", " f".repeat(1000)).repeat(100);
     let client = converse(node.connect(), format!("MULTI\r\nDEL a\r\n{reads}EXEC\r\nPING\r\n"));
     while !node.clients.connections.is_empty() {
         assert!(node.turn(Instant(0)).is_empty(), "a part of the block was run");
@@ -447,4 +447,23 @@ fn a_node_holds_one_large_page_at_a_time_and_not_for_a_client_that_has_stalled()
     let next = node.ask_for_large_page(now);
     assert!(node.replies_to(next, 1).len() > 40 << 20);
     assert!(node.replies_to(stalled, 0).len() > 40 << 20);
+}
+
+#[test]
+fn connections_that_have_fallen_idle_give_back_their_buffers() {
+    let mut node = Node::new(1 << 30);
+    let pool = Vec::from_iter((0..600).map(|_| node.connect()));
+    for client in &pool {
+        client.peer.send("GET a\r\n".repeat(100) + "ASYNC 1 GET a\r\n");
+        client.reads.set(Reads::Always);
+    }
+    while node.collect_events() {
+        node.serve_turn(Instant(0));
+    }
+    assert!(node.clients.buffered > pool.len() * 1000);
+    node.turn(Instant(0) + Duration::from_secs(1));
+    // Each still knows when its last read was.
+    assert!(node.clients.load.buffered.load(Relaxed) <= pool.len() * 16);
+    pool[0].peer.send("GET a\r\n");
+    assert_eq!(node.turn(Instant(0) + Duration::from_secs(5)).len(), 1);
 }

@@ -4,7 +4,10 @@ use std::{
     cmp::Reverse, io::ErrorKind, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
 };
 
-use tallyport_model::{HashMap, Instant, request::Ticket};
+use tallyport_model::{
+    HashMap, Instant,
+    request::{Request, Ticket},
+};
 use tallyport_node::{Input, IntakeBudget, Worker};
 use tallyport_redis::{Call, CallId, LoadShedder, Response, Session, limits::BUFFER_BYTES};
 
@@ -15,7 +18,7 @@ use crate::{
 };
 
 /// The clock is read, and the turn's budget for new requests checked, after this many.
-const CALLS_PER_CHECK: usize = 16;
+const CALLS_PER_CHECK: usize = 32;
 /// The replies of a connection with a whole burst in flight are coalesced for this long after a write, or until they fill a buffer.
 pub(super) const COALESCE_DELAY: Duration = Duration::from_micros(500);
 /// While the network is congested, those of a connection with any call in flight are, for this long.
@@ -101,7 +104,9 @@ impl<S: Stream> Clients<S> {
             self.note_time(began);
             worker.catch_up_clock(began);
             let expects_resends = self.resends.expects_resends(now);
-            for _ in 0..CALLS_PER_CHECK {
+            let mut left = CALLS_PER_CHECK;
+            while left > 0 && self.may_have_calls() {
+                left -= 1;
                 let is_shedding = expects_resends || worker.is_shedding();
                 let mut refuses = |keys: &[&[u8]], is_read, is_resent| match is_resent {
                     true => worker.refuses_resent(keys, is_read, now),
@@ -109,8 +114,22 @@ impl<S: Stream> Clients<S> {
                 };
                 let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
                 let Some((ticket, call)) = self.next_call(scratch, shedder, now) else { continue };
+                let is_request = matches!(call, Call::Request(_));
                 if let Some((ticket, call)) = self.intercept(ticket, call, worker, now) {
                     given |= self.route(ticket, call, worker, host, now);
+                }
+                // While requests are being shed, each must be judged before it is compiled.
+                if is_request && !is_shedding {
+                    let mut start = |origin: Origin, request| {
+                        match host.start(Call::Request(request), origin, worker, now) {
+                            Route::Worker(input) => worker.handle(now, input),
+                            Route::Elsewhere => {}
+                            Route::Answered(response) => return Some(response),
+                        }
+                        given = true;
+                        None
+                    };
+                    left -= self.take_run(ticket, left, &mut start, now);
                 }
             }
             let ended = host.now();
@@ -118,6 +137,49 @@ impl<S: Stream> Clients<S> {
             intake.spend(ended - began);
         }
         given
+    }
+
+    /// Starts up to `most` requests that follow this one in a [run](Session::begin_run), and says how
+    /// many. `start` gives the response of one that needed no waiting.
+    #[inline]
+    pub(super) fn take_run(
+        &mut self,
+        first: Ticket,
+        most: usize,
+        start: &mut impl FnMut(Origin, Request) -> Option<Response>,
+        now: Instant,
+    ) -> usize {
+        let (key, users_edition) = (tickets::key_of(first), self.users_edition());
+        let Some(Connection { session, calls, address, in_rotation, has_published, .. }) =
+            self.connections.get_mut(key).filter(|it| it.session.has_input_to_run())
+        else {
+            return 0;
+        };
+        let run = calls.get(&first).and_then(|&id| session.begin_run(id, now));
+        let Some((run, (visit, left))) =
+            run.and_then(|it| Some((it, self.rotation.prolong_visit(key)?)))
+        else {
+            return 0;
+        };
+        let (mut count, mut answered) = (0, None);
+        while count < most.min(left)
+            && answered.is_none()
+            && let Some((id, request)) = session.continue_run(run)
+        {
+            (count, self.calls) = (count + 1, self.calls + 1);
+            let ticket = tickets::ticket(self.calls, self.worker, key);
+            calls.insert(ticket, id);
+            *has_published |= Worker::may_publish(&request);
+            let origin =
+                Origin { ticket, users_edition, address: *address, client: Some((session, calls)) };
+            answered = start(origin, request).map(|response| (ticket, response));
+        }
+        *in_rotation = false;
+        if session.needs_poll() {
+            self.go_on(visit, count);
+        }
+        answered.into_iter().for_each(|(ticket, response)| self.respond(ticket, response));
+        count
     }
 
     /// Does the table's own part of a call, and returns what is then left to route.
@@ -191,6 +253,7 @@ impl<S: Stream> Clients<S> {
 
     /// Gives the next connection its turn, and returns its call if it makes one. The call must be
     /// given one [`Clients::respond`].
+    #[inline(never)]
     pub(super) fn next_call(
         &mut self,
         scratch: &mut [u8],
@@ -319,6 +382,7 @@ impl<S: Stream> Clients<S> {
             totals.commands.fetch_add(std::mem::take(&mut self.commands), Relaxed);
         }
         self.check_large_page(now);
+        self.free_idle_buffers(now);
         self.keep_within_budget();
         self.admit_large_requests(now);
     }
@@ -388,6 +452,7 @@ impl<S: Stream> Clients<S> {
             false => connection.may_spool(),
         };
         connection.update_buffered(&mut self.buffered);
+        connection.idle_look.get_or_insert_with(|| self.idle_looks.add(key, now));
         (connection.to_flush, connection.was_read) = (false, false);
         self.collect_audit_entries(key);
         if has_more || may_read || may_write {

@@ -89,6 +89,7 @@ fn words_of(bytes: &[u8]) -> [u64; 3] {
 }
 
 /// The integer that these bytes spell. As in Redis, `+1`, `01` and `-0` spell none.
+#[inline]
 pub fn integer(bytes: &[u8]) -> Option<i64> {
     let (sign, digits) = match bytes {
         [b'0'] => return Some(0),

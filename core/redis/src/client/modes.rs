@@ -82,6 +82,13 @@ impl Client {
     /// That command's reply has just been written, after so many bytes.
     #[inline]
     pub fn end_async_command(&mut self, place: usize, unsent: usize) {
+        if !self.modes.deferred.is_empty() {
+            self.end_deferred(place, unsent);
+        }
+    }
+
+    #[cold]
+    fn end_deferred(&mut self, place: usize, unsent: usize) {
         let Some(Deferred { is_skipped, push }) = self.modes.deferred.remove(&place) else {
             return;
         };

@@ -20,15 +20,12 @@ use crate::{
     resp::{Arguments, integer, is},
 };
 
-/// Of the commands that cannot be part of a block, those that leave the connection as it was.
-const SELF_CONTAINED: [&str; 3] = ["txn", "outcome", "peek"];
 const UNFIT: &str = "ERR this command cannot be ASYNC";
 
 pub fn begin(table: &CommandTable, client: &mut Client, arguments: Arguments) -> Result {
     let number = integer(&arguments[0])?;
-    match compile(table, client, arguments.skip(1)) {
-        Ok((request, awaited)) => {
-            let place = client.async_requests.unanswered.insert((number, awaited));
+    match start(table, client, number, arguments.skip(1)) {
+        Ok((place, request)) => {
             if client.modes.are_in_use() {
                 client.defer_modes(place, &request);
             }
@@ -54,9 +51,10 @@ pub fn refuse_as_overloaded(client: &mut Client, number: i64) {
 }
 
 /// If these words are `ASYNC`, a number and a command that has arguments, returns the last two.
+#[inline]
 pub fn split(words: Arguments) -> Option<(i64, Arguments)> {
     let is_async = words.len() > 3 && is(&words[0], "async");
-    Some((is_async.then(|| integer(&words[1]))?.ok()?, words.skip(2)))
+    Some((is_async.then(|| tallyport_model::integer(&words[1]))??, words.skip(2)))
 }
 
 /// Whether the node would refuse a command, which is found without the cost of compiling it.
@@ -80,6 +78,7 @@ pub fn would_be_refused(
     refuses(&keys, is_read)
 }
 
+#[inline]
 pub fn finish(client: &mut Client, place: usize, response: Response) {
     let (number, awaited) = client.async_requests.unanswered.remove(place);
     let unsent = client.replies.unsent().len();
@@ -92,39 +91,49 @@ pub fn finish(client: &mut Client, place: usize, response: Response) {
     client.end_async_command(place, unsent);
 }
 
-fn compile(
+/// Compiles and authorizes a command, and gives it a place among the unanswered. If it fails, it has
+/// changed nothing.
+#[inline(always)]
+pub fn start(
     table: &CommandTable,
     client: &mut Client,
+    number: i64,
     words: Arguments,
-) -> Result<(Request, Awaited)> {
+) -> Result<(usize, Request)> {
     let (command, arguments) = (table.resolve(words)?, words.skip(1));
     client.command = command.name;
-    let (call, awaited) = match command.run {
+    let (mut request, awaited) = match command.run {
         Run::Read(compile) => {
             let mut plan = Plan::of_one(arguments);
             let reply_format = compile(arguments, &mut plan)?;
-            (Call::Request(Request::Read(plan.flat)), Awaited::Single(reply_format))
+            (Request::Read(plan.flat), Awaited::Single(reply_format))
         }
         Run::Write(compile) if super::blocking::awaited_kind(command).is_none() => {
             let mut plan = Plan::of_one(arguments);
             let reply_format = compile(arguments, &mut plan)?;
-            (
-                Call::Request(Request::Write { steps: plan.flat, idempotency_key: None }),
-                Awaited::Single(reply_format),
-            )
+            let request = Request::Write { steps: plan.flat, idempotency_key: None };
+            (request, Awaited::Single(reply_format))
         }
-        Run::Alone(handle) if SELF_CONTAINED.contains(&command.name) => {
+        // Of the commands that cannot be part of a block, only these leave the connection as it was.
+        Run::Alone(handle) if command.starts_with_id() => {
             handle(client, arguments)?;
-            client.call.take().zip(client.awaited.take()).expect("it makes a call or fails")
+            match client.call.take().zip(client.awaited.take()) {
+                Some((Call::Request(request), awaited)) => (request, awaited),
+                _ => return Err(UNFIT.into()),
+            }
         }
         _ => return Err(UNFIT.into()),
     };
-    let Call::Request(request) = client.authorize(call)? else {
-        return Err(UNFIT.into());
-    };
-    Ok((request, awaited))
+    if !client.needs_no_authorizing(&request) {
+        let Call::Request(allowed) = client.authorize(Call::Request(request))? else {
+            unreachable!("a request stays one")
+        };
+        request = allowed;
+    }
+    Ok((client.async_requests.unanswered.insert((number, awaited)), request))
 }
 
+#[inline]
 fn head_reply(client: &mut Client, number: i64) {
     client.replies.array(2);
     client.replies.integer(number);

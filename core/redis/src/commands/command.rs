@@ -88,6 +88,7 @@ impl Command {
     }
 
     /// Whether it is a whole request whose first argument is an ID, by which clients route it.
+    #[inline]
     pub fn starts_with_id(&self) -> bool {
         matches!(self.name, "txn" | "outcome" | "peek")
     }
@@ -152,11 +153,13 @@ impl CommandTable {
             .flat_map(|(group, commands)| commands.iter().map(|command| (*group, command)))
     }
 
+    #[inline]
     pub fn find(&self, name: &[u8]) -> Option<(&'static str, &'static Command)> {
         self.by_name.get(&pack(name)?).copied()
     }
 
     /// The command that these words name, if there are the right number of them.
+    #[inline]
     pub fn resolve(&self, words: Arguments) -> Result<&'static Command> {
         let (_, command) = self.find(&words[0]).ok_or_else(|| Error::unknown_command(&words[0]))?;
         let count = words.len() as i64;
@@ -166,10 +169,29 @@ impl CommandTable {
 }
 
 /// A name of up to 16 letters, in lower case, as one number.
+#[inline]
 fn pack(name: &[u8]) -> Option<u128> {
+    const EACH: u64 = u64::MAX / 255;
+    let half = |bytes: Option<&[u8; 4]>| bytes.map_or(0, |it| u64::from(u32::from_le_bytes(*it)));
+    // With its length, a short name is known by its two ends, which may overlap.
+    let ends = match *name {
+        [first, second, third] => u64::from(u32::from_le_bytes([first, second, third, 0])),
+        _ if (4..=8).contains(&name.len()) => {
+            half(name.first_chunk()) | half(name.last_chunk()) << 32
+        }
+        _ => return pack_long(name),
+    };
+    // Adding carries into a byte's top bit from `A` on, and in the second sum from beyond `Z`.
+    let low = ends & (0x7f * EACH);
+    let capitals = (low + 0x3f * EACH) & !(low + 0x25 * EACH) & !ends & (0x80 * EACH);
+    Some(u128::from(ends | capitals >> 2) | (name.len() as u128) << 64)
+}
+
+#[inline(never)]
+fn pack_long(name: &[u8]) -> Option<u128> {
     let letters = name.iter().map(|letter| u128::from(letter.to_ascii_lowercase()));
-    // A leading zero would leave no trace in the number.
-    (name.len() <= 16 && name.first() != Some(&0))
+    // A lower first byte would leave no trace in the number, or could pass for a short name's length.
+    (name.len() <= 16 && name.first().is_some_and(|&first| first > 8))
         .then(|| letters.fold(0, |packed, letter| packed << 8 | letter))
 }
 
@@ -186,4 +208,18 @@ pub fn counted(arguments: Arguments) -> Result<(Arguments, Arguments)> {
         return Err("ERR Number of keys can't be greater than number of args".into());
     }
     Ok((arguments.skip(1).first(count), arguments.skip(1 + count)))
+}
+
+#[test]
+fn names_are_packed_alike_only_if_they_differ_in_nothing_but_case() {
+    for name in ["get", "mget", "hgetall", "eval_ro", "smembers", "hincrbyfloat"].map(str::as_bytes)
+    {
+        for (place, byte) in (0..name.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+            let mut other = name.to_vec();
+            other[place] = byte;
+            assert_eq!(pack(&other) == pack(name), other.eq_ignore_ascii_case(name), "{other:?}");
+            other.push(byte);
+            assert_ne!(pack(&other), pack(name), "{other:?}");
+        }
+    }
 }

@@ -1,9 +1,6 @@
 //! Hashes. Each field is a step of its own, so commands on different fields do not conflict.
 
-use tallyport_model::{
-    Blob,
-    step::{self, Kind, Lifetime, Op, WriteOp},
-};
+use tallyport_model::step::{self, Kind, Lifetime, Op, OpRef, WriteOp};
 
 use super::{
     command::{
@@ -73,7 +70,7 @@ pub const COMMANDS: &[Command] = &[
 ];
 
 fn whole(arguments: Arguments, reply_format: ReplyFormat, plan: &mut Plan) -> Result<ReplyFormat> {
-    plan.ask(&arguments[0], Op::Fields)?;
+    plan.ask(&arguments[0], OpRef::Fields)?;
     Ok(reply_format)
 }
 
@@ -91,15 +88,15 @@ fn hstrlen(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn hmget(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    each_field(arguments, plan, |field| Op::Get { field }).map(ReplyFormat::Values)
+    each_field(arguments, plan, |field| OpRef::Get { field }).map(ReplyFormat::Values)
 }
 
 fn hexists(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    each_field(arguments, plan, |field| Op::Exists { field }).map(ReplyFormat::Total)
+    each_field(arguments, plan, |field| OpRef::Exists { field }).map(ReplyFormat::Total)
 }
 
 fn hdel(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    each_field(arguments, plan, |field| Op::Delete { field }).map(ReplyFormat::Total)
+    each_field(arguments, plan, |field| OpRef::Delete { field }).map(ReplyFormat::Total)
 }
 
 fn hset(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
@@ -113,8 +110,8 @@ fn hmset(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn hincrby(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    let (field, amount) = (Some(Blob::new(&arguments[1])), integer(&arguments[2])?);
-    plan.ask(&arguments[0], Op::Add { field, amount })?;
+    let (field, amount) = (arguments.get(1), integer(&arguments[2])?);
+    plan.ask(&arguments[0], OpRef::Add { field, amount })?;
     Ok(ReplyFormat::FieldSum)
 }
 
@@ -147,13 +144,17 @@ fn edit(arguments: Arguments, edit: WriteOp, plan: &mut Plan) -> Result {
 }
 
 /// Asks the same of each field after the key, and counts them.
-fn each_field(arguments: Arguments, plan: &mut Plan, op: fn(Option<Blob>) -> Op) -> Result<usize> {
+fn each_field(
+    arguments: Arguments,
+    plan: &mut Plan,
+    op: fn(Option<&[u8]>) -> OpRef,
+) -> Result<usize> {
     let fields = arguments.skip(1);
-    fields.iter().try_for_each(|field| plan.ask(&arguments[0], op(Some(field.into()))))?;
+    fields.iter().try_for_each(|field| plan.ask(&arguments[0], op(Some(field))))?;
     Ok(fields.len())
 }
 
-fn stores(command: &str, arguments: Arguments) -> Result<impl Iterator<Item = Op>> {
+fn stores<'a>(command: &str, arguments: Arguments<'a>) -> Result<impl Iterator<Item = OpRef<'a>>> {
     let pairs = arguments.skip(1).pairs().ok_or_else(|| Error::arity(command))?;
-    Ok(pairs.map(|(field, value)| Op::Set { field: Some(field.into()), value: value.into() }))
+    Ok(pairs.map(|(field, value)| OpRef::Set { field: Some(field), value }))
 }

@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use tallyport_model::step::{self, Conditions, Lifetime, Op, Output, ReadOp, WriteOp};
+use tallyport_model::step::{self, Conditions, Lifetime, Op, OpRef, Output, ReadOp, WriteOp};
 
 use super::{
     command::{
@@ -105,12 +105,12 @@ impl<'a> Options<'a> {
 }
 
 fn get(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    plan.ask(&arguments[0], Op::Get { field: None })?;
+    plan.ask(&arguments[0], OpRef::Get { field: None })?;
     Ok(ReplyFormat::Value)
 }
 
 fn mget(keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    keys.iter().try_for_each(|key| plan.ask(key, Op::GetIfString))?;
+    keys.iter().try_for_each(|key| plan.ask(key, OpRef::GetIfString))?;
     Ok(ReplyFormat::Values(keys.len()))
 }
 
@@ -208,12 +208,12 @@ fn decrby(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn add(arguments: Arguments, amount: i64, plan: &mut Plan) -> Result<ReplyFormat> {
-    plan.ask(&arguments[0], Op::Add { field: None, amount })?;
+    plan.ask(&arguments[0], OpRef::Add { field: None, amount })?;
     Ok(ReplyFormat::Value)
 }
 
 fn store(key: &[u8], value: &[u8], plan: &mut Plan) -> Result {
-    plan.apply(key, Op::Set { field: None, value: value.into() })
+    plan.apply(key, OpRef::Set { field: None, value })
 }
 
 fn append(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {

@@ -9,7 +9,7 @@ use tallyport_model::{
         sorted_set::{Only, Score, ScoreTest, SortedSetStep},
     },
     request::IdempotencyKey,
-    step::{Conditions, Lifetime, Op, ReadOp, Test},
+    step::{Conditions, Lifetime, Op, OpRef, ReadOp, TestRef},
 };
 
 use super::{
@@ -68,18 +68,18 @@ const CLAUSES: [(&str, (Verb, bool)); 26] = [
     ("EVALSHA", (Verb::Eval { is_by_sha: true }, false)),
 ];
 
-const TESTS: [(&str, ReadTest); 8] = [
-    ("EXISTS", |_| Ok(Test::Exists)),
-    ("ABSENT", |_| Ok(Test::Absent)),
-    ("GE", |words| words.integer().map(Test::AtLeast)),
-    ("GT", |words| words.integer().map(Test::Greater)),
-    ("LE", |words| words.integer().map(Test::AtMost)),
-    ("LT", |words| words.integer().map(Test::Less)),
-    ("EQ", |words| words.blob().map(Test::Equal)),
-    ("NE", |words| words.blob().map(Test::NotEqual)),
+const TESTS: [(&str, ReadGuard); 8] = [
+    ("EXISTS", |_| Ok(TestRef::Exists)),
+    ("ABSENT", |_| Ok(TestRef::Absent)),
+    ("GE", |words| words.integer().map(TestRef::AtLeast)),
+    ("GT", |words| words.integer().map(TestRef::Greater)),
+    ("LE", |words| words.integer().map(TestRef::AtMost)),
+    ("LT", |words| words.integer().map(TestRef::Less)),
+    ("EQ", |words| words.operand().map(TestRef::Equal)),
+    ("NE", |words| words.operand().map(TestRef::NotEqual)),
 ];
 
-const SCORE_TESTS: [(&str, ReadTest<ScoreTest>); 8] = [
+const SCORE_TESTS: [(&str, ReadScoreTest); 8] = [
     ("EXISTS", |_| Ok(ScoreTest::Exists)),
     ("ABSENT", |_| Ok(ScoreTest::Absent)),
     ("GE", |words| words.score().map(ScoreTest::AtLeast)),
@@ -90,7 +90,8 @@ const SCORE_TESTS: [(&str, ReadTest<ScoreTest>); 8] = [
     ("NE", |words| words.score().map(ScoreTest::NotEqual)),
 ];
 
-type ReadTest<T = Test> = fn(&mut Words) -> Result<T>;
+type ReadGuard = for<'a> fn(&mut Words<'a>) -> Result<TestRef<'a>>;
+type ReadScoreTest = fn(&mut Words) -> Result<ScoreTest>;
 
 #[derive(Clone, Copy)]
 enum Verb {
@@ -188,14 +189,23 @@ fn clause(words: &mut Words, plan: &mut Plan) -> Result {
         return words.script(is_by_sha, plan);
     }
     let key = words.operand()?;
-    let mut field = || if on_field { words.blob().map(Some) } else { Ok(None) };
+    let mut field = || if on_field { words.operand().map(Some) } else { Ok(None) };
+    let op = match verb {
+        Verb::Get => return plan.ask(key, OpRef::Get { field: field()? }),
+        Verb::If => OpRef::Guard { field: field()?, test: words.keyword(&TESTS)?(words)? },
+        Verb::Add => OpRef::Add { field: field()?, amount: words.integer()? },
+        Verb::Set => OpRef::Set { field: field()?, value: words.operand()? },
+        Verb::Delete => OpRef::Delete { field: field()? },
+        _ => return rare_clause(verb, key, words, plan),
+    };
+    plan.apply(key, op)
+}
+
+/// The rest of a clause that is not on a string or a hash.
+#[inline(never)]
+fn rare_clause(verb: Verb, key: &[u8], words: &mut Words, plan: &mut Plan) -> Result {
     let only = Only::default();
     let op = match verb {
-        Verb::Get => return plan.ask(key, Op::Get { field: field()? }),
-        Verb::If => Op::Guard { field: field()?, test: words.keyword(&TESTS)?(words)? },
-        Verb::Add => Op::Add { field: field()?, amount: words.integer()? },
-        Verb::Set => Op::Set { field: field()?, value: words.blob()? },
-        Verb::Delete => Op::Delete { field: field()? },
         Verb::IfMember => Op::ReadOp(ReadOp::MemberGuard {
             member: words.member()?,
             exists: words.keyword(&[("EXISTS", true), ("ABSENT", false)])?,
@@ -220,7 +230,9 @@ fn clause(words: &mut Words, plan: &mut Plan) -> Result {
         Verb::Expire(unit) => expiry::change(words.lifetime(unit, plan)?, Conditions::default()),
         Verb::Persist => expiry::removal(),
         Verb::Note => return words.note(key),
-        Verb::Eval { .. } => unreachable!("it has no key of its own"),
+        Verb::Get | Verb::If | Verb::Add | Verb::Set | Verb::Delete | Verb::Eval { .. } => {
+            unreachable!("its clause has been compiled")
+        }
     };
     plan.apply(key, op)
 }
@@ -239,6 +251,7 @@ struct Words<'a> {
 }
 
 impl<'a> Words<'a> {
+    #[inline(always)]
     fn take(&mut self) -> Result<&'a [u8]> {
         let word = self.rest.get(0).ok_or_else(|| self.fault("wrong number of arguments"))?;
         self.rest = self.rest.skip(1);
@@ -248,9 +261,7 @@ impl<'a> Words<'a> {
     fn keyword<T: Copy>(&mut self, choices: &[(&str, T)]) -> Result<T> {
         let word = self.take()?;
         let Some((keyword, meaning)) = choices.iter().find(|(keyword, _)| is(word, keyword)) else {
-            let keywords: Vec<_> = choices.iter().map(|(keyword, _)| *keyword).collect();
-            let (word, keywords) = (quote(word), keywords.join(", "));
-            return Err(self.fault(&format!("syntax error: {word} is not one of {keywords}")));
+            return Err(self.unknown(word, &mut choices.iter().map(|(keyword, _)| *keyword)));
         };
         // A resend may name its script in the other way.
         self.fingerprint.add(keyword.strip_suffix("SHA").unwrap_or(keyword));
@@ -259,10 +270,6 @@ impl<'a> Words<'a> {
 
     fn operand(&mut self) -> Result<&'a [u8]> {
         self.take().inspect(|word| self.fingerprint.add(word))
-    }
-
-    fn blob(&mut self) -> Result<Blob> {
-        self.operand().map(Blob::new)
     }
 
     fn integer(&mut self) -> Result<i64> {
@@ -286,6 +293,7 @@ impl<'a> Words<'a> {
     }
 
     /// Until the time is known, a script only names its keys.
+    #[inline(never)]
     fn script(&mut self, is_by_sha: bool, plan: &mut Plan) -> Result {
         let mut script = Invocation::parse(self.rest, is_by_sha)?;
         let (rest, count) = (script.arguments, script.arguments.get(0).and_then(natural));
@@ -319,6 +327,12 @@ impl<'a> Words<'a> {
         }
         self.memo = outcome::memo_of_note(text);
         Ok(())
+    }
+
+    #[cold]
+    fn unknown(&self, word: &[u8], keywords: &mut dyn Iterator<Item = &str>) -> Error {
+        let (word, keywords) = (quote(word), Vec::from_iter(keywords).join(", "));
+        self.fault(&format!("syntax error: {word} is not one of {keywords}"))
     }
 
     #[cold]

@@ -170,6 +170,7 @@ fn recall(memo: &[u8], outputs: OutputsRef) -> Result<Vec<ReplyFormat>> {
 }
 
 /// Outputs come from another node, so they are counted before they are dealt.
+#[inline]
 pub fn check_fit(reply_formats: &[ReplyFormat], outputs: OutputsRef) -> Result {
     let width = reply_formats.iter().map(ReplyFormat::width).fold(0, usize::saturating_add);
     if width != outputs.len() {
@@ -179,8 +180,7 @@ pub fn check_fit(reply_formats: &[ReplyFormat], outputs: OutputsRef) -> Result {
 }
 
 fn committed(replies: &mut Replies) {
-    replies.array(2);
-    replies.bulk("committed");
+    replies.append(b"*2\r\n$9\r\ncommitted\r\n");
 }
 
 fn reply_to_each(reply_formats: &[ReplyFormat], outputs: OutputsRef, replies: &mut Replies) {

@@ -101,6 +101,7 @@ impl Size {
 }
 
 /// Whether an argument is this keyword, in any case.
+#[inline]
 pub fn is(argument: &[u8], keyword: &str) -> bool {
     argument.eq_ignore_ascii_case(keyword.as_bytes())
 }

@@ -83,11 +83,44 @@ impl Parser {
     }
 
     /// The next frame, if all of it is here. It stays the next until it is consumed.
+    #[inline]
     pub fn peek(&mut self) -> Option<Frame<'_>> {
+        self.read_short_command();
+        if !matches!(self.state, State::Complete { .. }) {
+            self.read_frame()?;
+        }
+        Some(match self.state {
+            State::Broken(why) => Frame::Broken(why),
+            state => self.frame(matches!(state, State::Complete { inline: true })),
+        })
+    }
+
+    /// The next frame if it is a whole command, and how many bytes have arrived after it.
+    #[inline]
+    pub fn peek_command(&mut self) -> Option<(Arguments<'_>, usize)> {
+        self.peek()?;
+        let State::Complete { inline } = self.state else { return None };
+        let Frame::Command(words) = self.frame(inline) else { return None };
+        Some((words, self.following().len()))
+    }
+
+    /// Begins a command that has from 1 to 99 words, and takes those of them that are short.
+    #[inline(never)]
+    fn read_short_command(&mut self) {
+        if let State::Start = self.state
+            && let Some((count @ 1.., rest)) = short_number(b'*', self.following())
+        {
+            (self.start, self.cursor) = (self.cursor, self.buffer.len() - rest.len());
+            self.state = self.read_short_arguments(count).unwrap_or(State::Length { left: count });
+        }
+    }
+
+    /// Reads until the frame is complete or broken, unless it needs more bytes.
+    #[inline(never)]
+    fn read_frame(&mut self) -> Option<()> {
         loop {
             let next = match self.state {
-                State::Complete { inline } => return Some(self.frame(inline)),
-                State::Broken(why) => return Some(Frame::Broken(why)),
+                State::Complete { .. } | State::Broken(_) => return Some(()),
                 State::Start => self.read_count(),
                 State::Line => self.read_line(),
                 State::Length { left } => {
@@ -104,23 +137,30 @@ impl Parser {
     }
 
     /// What has arrived after the frame that [`Parser::peek`] has just given.
+    #[inline]
     pub fn following(&self) -> &[u8] {
         self.buffer.get(self.cursor..).unwrap_or_default()
     }
 
+    #[inline]
     pub fn consume(&mut self) {
         let size = self.cursor.saturating_sub(self.start);
         self.start = self.cursor;
         if size >= LARGE_COMMAND_BYTES.get() {
-            self.large_bytes += if self.oversized.is_none() { size } else { 0 };
-            // The command has been copied, and the next may not be read for some time.
-            self.compact();
-            self.buffer.shrink_to(self.buffer.len() * 2);
+            self.consume_large(size);
         }
         self.state = State::Start;
         self.spans.clear();
         self.words.clear();
         self.oversized = None;
+    }
+
+    #[cold]
+    fn consume_large(&mut self, size: usize) {
+        self.large_bytes += if self.oversized.is_none() { size } else { 0 };
+        // The command has been copied, and the next may not be read for some time.
+        self.compact();
+        self.buffer.shrink_to(self.buffer.len() * 2);
     }
 
     /// If the current command is unfinished and known to be large: how many of its bytes are here,
@@ -186,6 +226,7 @@ impl Parser {
             + self.spans.capacity() * size_of::<Range<usize>>()
     }
 
+    #[inline]
     fn frame(&self, inline: bool) -> Frame<'_> {
         if let Some((name, number, limit)) = &self.oversized {
             return Frame::Oversized { name, number: *number, limit: *limit };
@@ -210,27 +251,24 @@ impl Parser {
 
     /// Takes the next arguments in one loop, while each is whole and under 100 bytes, and the command is
     /// too small to break a limit. All else is left to the states below.
-    #[inline]
+    #[inline(always)]
     fn read_short_arguments(&mut self, expected: usize) -> Option<State> {
-        let (command, mut left) = (&self.buffer[self.start..], expected);
-        let mut at = self.cursor - self.start;
-        while left > 0 && at < SHORT_COMMAND_BYTES && self.oversized.is_none() {
-            let (start, length) = match command[at..] {
-                [b'$', units @ b'0'..=b'9', b'\r', b'\n', ..] => (at + 4, units - b'0'),
-                [b'$', tens @ b'0'..=b'9', units @ b'0'..=b'9', b'\r', b'\n', ..] => {
-                    (at + 5, (tens - b'0') * 10 + (units - b'0'))
-                }
-                _ => break,
-            };
-            let end = start + usize::from(length);
+        let command = self.buffer.get(self.start..).filter(|_| self.oversized.is_none())?;
+        let command = &command[..command.len().min(SHORT_COMMAND_BYTES)];
+        let (mut rest, mut left) = (command.get(self.cursor - self.start..)?, expected);
+        while left > 0
+            && let Some((length, word)) = short_number(b'$', rest)
+            && let Some((end, after)) = word.get(length..).and_then(<[u8]>::split_first_chunk)
+        {
             // mutant: short_argument_ends
-            if command.get(end..end + 2) != Some(b"\r\n") {
+            if end != b"\r\n" {
                 break;
             }
-            self.spans.push(start..end);
-            (at, left) = (end + 2, left - 1);
+            let start = command.len().wrapping_sub(word.len());
+            self.spans.push(start..start.wrapping_add(length));
+            (rest, left) = (after, left - 1);
         }
-        self.cursor = self.start + at;
+        self.cursor = self.start + command.len() - rest.len();
         let next =
             if left == 0 { State::Complete { inline: false } } else { State::Length { left } };
         (left < expected).then_some(next)
@@ -344,6 +382,22 @@ impl Parser {
     fn drop_spent(&mut self) {
         self.buffer.drain(..self.start);
         self.cursor -= std::mem::take(&mut self.start);
+    }
+}
+
+/// Takes a count or a length of one or two digits that follows this mark.
+#[inline(always)]
+fn short_number(mark: u8, bytes: &[u8]) -> Option<(usize, &[u8])> {
+    // Something always follows such a number, so waiting for a fifth byte holds nothing up.
+    let (&[first, tens, units, third, fourth], after) = bytes.split_first_chunk()?;
+    let (tens, digit) =
+        (usize::from(tens.wrapping_sub(b'0')), usize::from(units.wrapping_sub(b'0')));
+    if first != mark || tens > 9 {
+        None
+    } else if [units, third] == *b"\r\n" {
+        Some((tens, &bytes[4..]))
+    } else {
+        (digit <= 9 && [third, fourth] == *b"\r\n").then_some((10 * tens + digit, after))
     }
 }
 

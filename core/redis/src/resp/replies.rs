@@ -1,5 +1,8 @@
 //! Writes replies in the connection's version of RESP, and holds them until they are sent.
 
+use tallyport_model::{codec, step::PairsRef};
+
+use super::short_strings;
 use crate::{
     error::Error,
     limits::{BUFFER_BYTES, IDLE_BUFFER_BYTES},
@@ -46,6 +49,7 @@ struct Stream {
 
 impl Replies {
     /// What can be sent now. More may follow when it has been.
+    #[inline]
     pub fn unsent(&self) -> &[u8] {
         &self.stream.as_ref().map_or(&self.buffer, |stream| &stream.ready)[self.sent..]
     }
@@ -175,6 +179,7 @@ impl Replies {
         self.buffer.extend(self.withheld.take().unwrap_or_default());
     }
 
+    #[inline]
     pub fn append(&mut self, replies: &[u8]) {
         self.buffer.extend_from_slice(replies);
     }
@@ -189,7 +194,7 @@ impl Replies {
     }
 
     pub fn ok(&mut self) {
-        self.status("OK");
+        self.append(b"+OK\r\n");
     }
 
     pub fn status(&mut self, status: &'static str) {
@@ -201,6 +206,7 @@ impl Replies {
         self.line(b'-', error.as_bytes());
     }
 
+    #[cold]
     pub fn error(&mut self, error: impl Into<Error>) {
         let error = error.into();
         self.audit.note_error(&error);
@@ -210,24 +216,16 @@ impl Replies {
     }
 
     pub fn integer(&mut self, integer: i64) {
-        self.number(b':', integer);
+        self.long_number(b':', integer);
     }
 
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
         self.put_bulk(bytes.as_ref());
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn put_bulk(&mut self, bytes: &[u8]) {
-        // An inventory is dozens of short strings, whose lengths are not worth a call to `memcpy`.
-        match bytes.len() {
-            length @ ..10 => self.buffer.extend([b'$', b'0' + length as u8, b'\r', b'\n']),
-            length @ ..100 => {
-                let (tens, units) = (b'0' + length as u8 / 10, b'0' + length as u8 % 10);
-                self.buffer.extend([b'$', tens, units, b'\r', b'\n']);
-            }
-            length => self.number(b'$', length),
-        }
+        self.number(b'$', bytes.len());
         self.buffer.extend_from_slice(bytes);
         self.buffer.extend_from_slice(b"\r\n");
     }
@@ -268,6 +266,7 @@ impl Replies {
     }
 
     /// To be followed by `length` replies.
+    #[inline]
     pub fn array(&mut self, length: usize) {
         self.number(b'*', length);
     }
@@ -302,11 +301,17 @@ impl Replies {
         self.bulk(value);
     }
 
-    /// Many pairs of a map, with no call for each.
-    pub fn entries<'a>(&mut self, pairs: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
-        for (name, value) in pairs {
-            self.put_bulk(name);
-            self.put_bulk(value);
+    /// All the pairs of a map.
+    #[inline(never)]
+    pub fn entries(&mut self, pairs: PairsRef) {
+        let (start, mut rest) = (self.buffer.len(), pairs.packed);
+        if rest.len() <= BUFFER_BYTES {
+            self.buffer.resize(start + short_strings::room(rest.len(), 2 * pairs.len()), 0);
+            let written = short_strings::write(&mut rest, &mut self.buffer[start..]);
+            self.buffer.truncate(start + written);
+        }
+        while let Some(text) = codec::take_bytes(&mut rest) {
+            self.put_bulk(text);
         }
     }
 
@@ -317,7 +322,17 @@ impl Replies {
         }
     }
 
-    fn number(&mut self, kind: u8, number: impl itoa::Integer) {
+    /// Most counts and lengths are small, and not worth a call to `memcpy`.
+    #[inline(always)]
+    fn number(&mut self, kind: u8, number: usize) {
+        match number {
+            ..10 => self.buffer.extend([kind, b'0' + number as u8, b'\r', b'\n']),
+            _ => self.long_number(kind, number as i64),
+        }
+    }
+
+    #[inline(never)]
+    fn long_number(&mut self, kind: u8, number: i64) {
         self.line(kind, itoa::Buffer::new().format(number).as_bytes());
     }
 

@@ -126,6 +126,11 @@ impl Arrivals {
         self.reads.front().expect("a command ends in some read").1
     }
 
+    /// Where the read ends that was last [asked about](Arrivals::read_at).
+    pub fn end_of_read(&self) -> u64 {
+        self.reads.front().map_or(0, |read| read.0)
+    }
+
     /// All the input so far is stale.
     pub fn mark_stale(&mut self, now: Instant) {
         (self.stale_bytes, self.stale_until) = (self.received, Some(now));
@@ -222,6 +227,10 @@ impl Arrivals {
         (self.run, self.successes, self.has_failed) = (0, 0, true);
         self.has_new_failure = true;
         self.has_held_up_input |= is_input_held;
+    }
+
+    pub fn shrink(&mut self) {
+        self.reads.shrink_to_fit();
     }
 
     pub fn memory(&self) -> usize {

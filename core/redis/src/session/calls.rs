@@ -37,13 +37,13 @@ impl Session {
                 Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
                     coverage::reached("connections: a stale write is refused");
                     self.has_refused_stale_input = true;
-                    self.respond(CallId(id), Response::Refused(STALE.into()));
+                    self.respond_in_order(CallId(id), Response::Refused(STALE.into()));
                 }
                 Ok(call) if self.is_too_late_for(&call, now) => {
-                    self.respond(CallId(id), Response::Refused(OVERLOADED.into()));
+                    self.respond_in_order(CallId(id), Response::Refused(OVERLOADED.into()));
                 }
                 Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
-                    self.respond(CallId(id), Response::Answer(Answer::Overloaded));
+                    self.respond_in_order(CallId(id), Response::Answer(Answer::Overloaded));
                 }
                 Ok(call) => {
                     if must_be_fresh(&call) {
@@ -56,9 +56,10 @@ impl Session {
                         || self.client.call.is_some();
                     return Some((CallId(id), Call::Request(self.qualify(id, request, now))));
                 }
-                Err(error) => {
-                    self.respond(CallId(id), Response::Refused(error.into_text().into_owned()))
-                }
+                Err(error) => self.respond_in_order(
+                    CallId(id),
+                    Response::Refused(error.into_text().into_owned()),
+                ),
             }
         }
         self.needs_poll = false;
@@ -200,7 +201,35 @@ impl Session {
     }
 
     /// Answers a call that [`Session::poll`] has returned.
+    #[inline]
     pub fn respond(&mut self, id: CallId, response: Response) {
+        let (Caller::Async(place), Response::Answer(Answer::Snapshot { .. } | Answer::Final(_))) =
+            (id.0, &response)
+        else {
+            return self.respond_in_order(id, response);
+        };
+        let unsent = self.output().len();
+        self.finish_async(place, response);
+        self.note_response(true, unsent);
+    }
+
+    #[inline(always)]
+    fn finish_async(&mut self, place: usize, response: Response) {
+        self.held.served += 1;
+        async_requests::finish(&mut self.client, place, response);
+    }
+
+    /// So many bytes of the output were unsent before it came.
+    #[inline(always)]
+    fn note_response(&mut self, is_success: bool, unsent: usize) {
+        self.has_served = is_success && (self.has_served || self.output().len() > unsent);
+        self.client.replies.drop_muted();
+        self.needs_poll = true;
+    }
+
+    /// Takes a response that others may be waiting behind, or a failure, which may cost others their time.
+    #[inline(never)]
+    fn respond_in_order(&mut self, id: CallId, response: Response) {
         use Answer::{Overloaded, Unavailable, Unknown};
         let has_failed = match &response {
             Response::Answer(answer) => matches!(answer, Overloaded | Unavailable | Unknown),
@@ -222,10 +251,7 @@ impl Session {
             Caller::Current => self.finish_current(response),
             Caller::Batch => self.pipeline.finish_batch(client, response),
             Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
-            Caller::Async(place) => {
-                self.held.served += 1;
-                async_requests::finish(client, place, response)
-            }
+            Caller::Async(place) => self.finish_async(place, response),
         }
         if let count @ 1.. = unqueued_failures + std::mem::take(&mut self.pipeline.unavailable) {
             self.overload.note_unavailable(count);
@@ -233,11 +259,10 @@ impl Session {
         if has_failed {
             self.arrivals.note_failure(is_input_held);
         }
-        self.has_served = is_success && (self.has_served || self.output().len() > unsent);
-        self.client.replies.drop_muted();
-        self.needs_poll = true;
+        self.note_response(is_success, unsent);
     }
 
+    #[inline(never)]
     fn finish_current(&mut self, response: Response) {
         let awaited = self.client.awaited.take().expect("a response follows a call");
         let awaited = match (awaited, &response) {

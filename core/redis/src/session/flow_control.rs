@@ -34,6 +34,8 @@ impl Session {
         self.parser.shrink();
         self.client.replies.shrink();
         self.client.async_requests.unanswered.shrink_to_fit();
+        self.pipeline.shrink();
+        self.arrivals.shrink();
     }
 
     /// Drops a large block, or many watches. The next `EXEC` then fails, and has no effect.

@@ -132,6 +132,13 @@ impl Pipeline {
         self.request_bytes + self.reply_bytes + spare_entries * size_of::<Entry>() + keys
     }
 
+    /// Gives back the room that it keeps for the next commands, if it has none now.
+    pub fn shrink(&mut self) {
+        if self.is_empty() {
+            (self.entries, self.plain, self.ready, self.key_order) = Default::default();
+        }
+    }
+
     /// Takes over the call that the client's last command has made, if it is of a kind to be queued.
     pub fn enqueue(&mut self, client: &mut Client, source: Source) {
         let is_one_request = |awaited: &mut Awaited| {

@@ -4,7 +4,10 @@
 //! connection ends. Nothing in the size or pace of the input shows where such a pipeline began. So the
 //! answer depends only on which library the client is, and on what its connection has ever written.
 
-use tallyport_model::{request::Request, step::OpRef};
+use tallyport_model::{
+    request::Request,
+    step::{OpRef, Steps},
+};
 
 use super::Session;
 use crate::api::Call;
@@ -26,9 +29,15 @@ pub enum Written {
 
 impl Written {
     pub fn note(&mut self, write: &Call) {
+        match write {
+            Call::Request(Request::Write { steps, .. }) => self.note_steps(steps),
+            _ => *self = Written::Anything,
+        }
+    }
+
+    pub fn note_steps(&mut self, steps: &Steps) {
         let sets_values = *self != Written::Anything
-            && matches!(write, Call::Request(Request::Write { steps, .. })
-                if steps.iter().all(|step| matches!(step.op(), OpRef::Set { .. })));
+            && steps.iter().all(|step| matches!(step.op(), OpRef::Set { .. }));
         *self = if sets_values { Written::Values } else { Written::Anything };
     }
 }

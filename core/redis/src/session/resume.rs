@@ -29,7 +29,25 @@ impl super::Session {
 
 impl Client {
     /// Writes the reply that was waiting for this response, or returns the error that it is.
+    #[inline(always)]
     pub fn resume(&mut self, awaited: Awaited, response: Response) -> Result {
+        match (&awaited, &response) {
+            (
+                Awaited::Single(reply_format),
+                Response::Answer(
+                    Answer::Snapshot { outputs, .. }
+                    | Answer::Final(Outcome::Committed { outputs, .. }),
+                ),
+            ) => reply_from(reply_format, outputs.view(), &mut self.replies),
+            (Awaited::Outcome, Response::Answer(Answer::Final(outcome))) => {
+                outcome::reply_to_id(outcome, &mut self.replies)
+            }
+            _ => self.resume_otherwise(awaited, response),
+        }
+    }
+
+    #[inline(never)]
+    fn resume_otherwise(&mut self, awaited: Awaited, response: Response) -> Result {
         let replies = &mut self.replies;
         match (awaited, response) {
             (Awaited::Failure(error), _) => return Err(error),
@@ -177,14 +195,17 @@ impl Client {
     }
 }
 
+#[inline(never)]
+fn reply_from(reply_format: &ReplyFormat, outputs: OutputsRef, replies: &mut Replies) -> Result {
+    outcome::check_fit(std::slice::from_ref(reply_format), outputs)?;
+    reply_format.reply(outputs, replies);
+    Ok(())
+}
+
 /// Replies to a command outside any block.
 fn reply_to_command(reply_format: ReplyFormat, answer: Answer, replies: &mut Replies) -> Result {
     match settled(answer)? {
-        Outcome::Committed { outputs, .. } => {
-            outcome::check_fit(std::slice::from_ref(&reply_format), outputs.view())?;
-            reply_format.reply(outputs.view(), replies);
-            Ok(())
-        }
+        Outcome::Committed { outputs, .. } => reply_from(&reply_format, outputs.view(), replies),
         Outcome::Aborted(fault) => Err(reply_format.error(fault.reason)),
         Outcome::Stopped(stop) => Err(outcome::error_of(&stop)),
     }

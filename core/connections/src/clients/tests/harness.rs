@@ -147,16 +147,21 @@ impl Node {
     pub fn serve_until_only(&mut self, connections: usize) {
         while self.clients.connections.len() > connections {
             assert!(self.collect_events(), "a connection was forgotten");
-            while let Some((ticket, call)) = self.next_call(Instant(0)) {
-                let Call::Request(Request::Read(steps) | Request::MergedRead(steps)) = call else {
-                    panic!("{call:?}")
-                };
-                let outputs = vec![Output::String("v".into()); steps.len()];
-                let answer = Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() };
-                self.clients.respond(ticket, Response::Answer(answer));
-            }
-            self.clients.flush(Instant(0));
+            self.serve_turn(Instant(0));
         }
+    }
+
+    /// One turn, in which every read is answered at once.
+    pub fn serve_turn(&mut self, now: Instant) {
+        while let Some((ticket, call)) = self.next_call(now) {
+            let Call::Request(Request::Read(steps) | Request::MergedRead(steps)) = call else {
+                panic!("{call:?}")
+            };
+            let outputs = vec![Output::String("v".into()); steps.len()];
+            let answer = Answer::Snapshot { at: Timestamp(1), outputs: outputs.into() };
+            self.clients.respond(ticket, Response::Answer(answer));
+        }
+        self.clients.flush(now);
     }
 
     /// Has a client read, until only so many other connections are left.

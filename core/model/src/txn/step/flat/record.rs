@@ -329,7 +329,11 @@ pub(super) fn put(out: &mut Vec<u8>, slot: Slot, key: &[u8], op: OpRef, at: u32,
     let operand = operand.unwrap_or(&number);
     let flags = u8::from(answered) * ANSWERED + u8::from(code >= code::SET) * WRITES;
     put_names(out, (slot, key, field), [code, flags], at, operand.len());
-    out.extend_from_slice(operand);
+    match operand.first_chunk::<8>().filter(|_| operand.len() == 8) {
+        Some(number) => out.extend_from_slice(number),
+        None if operand.is_empty() => {}
+        None => out.extend_from_slice(operand),
+    }
 }
 
 #[inline(never)]

@@ -1,0 +1,71 @@
+//! A run of `ASYNC` commands that came in one read, compiled with the checks that were made for its first.
+//!
+//! They share their time of arrival, and none of them can change the connection's user, modes or block. So
+//! whether they are stale, late or allowed to start is the same for all. Anything else ends the run, errors
+//! included, and is left as it was for the next [poll](Session::poll).
+
+use tallyport_model::{Instant, activity, request::Request};
+
+use super::Session;
+use crate::{
+    api::{CallId, Caller},
+    commands::{async_requests, table::TABLE},
+    limits::LARGE_COMMAND_BYTES,
+};
+
+/// What the commands of a run have in common.
+#[derive(Clone, Copy)]
+pub struct Run {
+    /// Where their read ends in the connection's input.
+    end: u64,
+    /// When their time began to run, if that was before this turn.
+    begun: Option<Instant>,
+}
+
+impl Session {
+    /// Begins a run, if the call that [`Session::poll`] has just returned may have one behind it. Nothing
+    /// else may be done to the session while the run is in use.
+    #[inline]
+    pub fn begin_run(&self, id: CallId, now: Instant) -> Option<Run> {
+        let read_at = self.client.read_at;
+        let may_follow = matches!(id.0, Caller::Async(_))
+            && !(self.client.modes.are_in_use() || self.client.closing)
+            // mutant: stale_run
+            && !self.arrivals.is_stale(read_at);
+        let begun = Some(self.arrivals.begun(read_at)).filter(|&begun| begun < now);
+        may_follow.then(|| Run { end: self.arrivals.end_of_read(), begun })
+    }
+
+    /// As [`Session::poll`], for the next command of a run.
+    #[inline]
+    pub fn continue_run(&mut self, run: Run) -> Option<(CallId, Request)> {
+        let is_held_back = self.must_yield() || self.client.async_requests.holds_back(true);
+        if is_held_back || self.current.end == run.end {
+            return None;
+        }
+        let received = self.arrivals.received();
+        let (words, following) = self.parser.peek_command()?;
+        let (bytes, (number, words)) = (words.size().bytes, async_requests::split(words)?);
+        let end = received - following as u64;
+        // mutant: run_outlasts_its_read
+        if end > run.end || bytes >= LARGE_COMMAND_BYTES.get() {
+            return None;
+        }
+        let _activity = activity::enter_command("async", words.len());
+        let (place, request) =
+            async_requests::start(&TABLE, &mut self.client, number, words).ok()?;
+        self.parser.consume();
+        (self.run_bytes, self.command_count) = (self.run_bytes + bytes, self.command_count + 1);
+        (self.current.end, self.needs_poll) = (end, following > 0);
+        if let Request::Write { steps, idempotency_key: None } = &request {
+            self.written.note_steps(steps);
+        }
+        let request = match run.begun {
+            Some(begun) => {
+                Request::Continuation { begun, is_pipelined: false, request: Box::new(request) }
+            }
+            None => request,
+        };
+        Some((CallId(Caller::Async(place)), request))
+    }
+}

@@ -1,0 +1,88 @@
+//! A run of `ASYNC` commands must do exactly what one poll for each would have done.
+
+use std::time::Duration;
+
+use proptest::{collection::vec, prelude::*, sample::select};
+use tallyport_model::{Instant, request::Answer};
+use tallyport_redis::{Call, Response, Session};
+
+const COMMANDS: &[&str] = &[
+    "ASYNC 1 GET a",
+    "async 2 mget a b",
+    "ASYNC 3 SET a 1",
+    "ASYNC 4 INCR a",
+    "ASYNC 5 TXN id IF a GE 1 ADD a -1 ADD b 1",
+    "ASYNC 6 PEEK id",
+    "ASYNC 7 HGETALL h",
+    "ASYNC 8 GET",
+    "ASYNC 9 TXN id EXPIRE a 5",
+    "ASYNC 10 TXN id ADD a many",
+    "ASYNC x GET a",
+    "GET a",
+    "CLIENT REPLY SKIP",
+];
+
+fn encode(command: &str) -> String {
+    let words: Vec<_> = command.split(' ').map(|w| format!("${}\r\n{w}\r\n", w.len())).collect();
+    format!("*{}\r\n{}", words.len(), words.concat())
+}
+
+/// All that a node and a client can see of these reads, of which so many are stale, and how many
+/// requests came in runs.
+fn observe(reads: &[&[u8]], stale: usize, takes_runs: bool) -> (Vec<String>, usize) {
+    let (mut session, mut now, mut seen, mut in_runs) =
+        (Session::new(1), Instant(0), Vec::new(), 0);
+    for (number, read) in (1..).zip(reads) {
+        now = now + Duration::from_millis(1);
+        session.receive(read, now);
+        if number == stale {
+            session.mark_input_stale(now);
+        }
+    }
+    loop {
+        let mut calls = Vec::new();
+        while let Some((id, call)) = session.poll(now) {
+            let mut note = |id, call, session: &Session| {
+                seen.push(format!(
+                    "{call:?} {:?} {:?}",
+                    session.read_at(),
+                    session.commands_of(id)
+                ));
+                calls.push(id);
+            };
+            note(id, call, &session);
+            let Some(run) = session.begin_run(id, now).filter(|_| takes_runs) else { continue };
+            while let Some((id, request)) = session.continue_run(run) {
+                note(id, Call::Request(request), &session);
+                in_runs += 1;
+            }
+        }
+        let (count, repeats) = (session.take_command_count(), session.repeats_only_values());
+        seen.push(format!("{} {count} {repeats}", session.output().escape_ascii()));
+        if calls.is_empty() {
+            return (seen, in_runs);
+        }
+        calls.into_iter().for_each(|id| session.respond(id, Response::Answer(Answer::Overloaded)));
+    }
+}
+
+#[test]
+fn the_commands_of_one_read_make_one_run() {
+    let input = COMMANDS[..7].iter().map(|it| encode(it)).collect::<String>();
+    assert_eq!(observe(&[input.as_bytes()], 0, true).1, 6);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::with_cases(2000) })]
+
+    #[test]
+    fn a_run_does_what_single_polls_do(
+        commands in vec(select(COMMANDS), 1..20),
+        read_bytes in 20..400usize,
+        stale in 0..4usize,
+    ) {
+        let input: String = commands.into_iter().map(encode).collect();
+        let reads: Vec<_> = input.as_bytes().chunks(read_bytes).collect();
+        prop_assert_eq!(observe(&reads, stale, true).0, observe(&reads, stale, false).0);
+    }
+}
