@@ -1,6 +1,6 @@
 # Publishing after the commit
 
-**Conclusion.** A worker holds a transaction's messages until it has committed, and then sends them to every node. Only its own node knows of a subscription. The options were weighed by reading the code, and only the chosen ones were built.
+**Conclusion.** A worker holds a transaction's messages until it has committed, and then sends them to every node. Only its own node knows of a subscription. The options were weighed by reading the code, and only the chosen ones were built. A transaction is also [announced before it starts](../bugs/connections/messages-out-of-commit-order.md), so that each node can put the messages in the order of the commits.
 
 Redisson's ordinary lock waits for a message, and a market wants to tell a seller of a sale. Neither may hear of a transaction that then aborts.
 

@@ -1,10 +1,10 @@
 """Six game servers each change one price and announce it, in one block: SET and PUBLISH. A subscriber keeps the last
 price that it has heard. Nothing fails. After each round, when all have their replies and all six messages have come,
-that must be the price in the store, as on Redis, where messages come in the order of their transactions. Instead it is
-often an older one, and stays so, and the subscriber is not closed. Scripts do it too. In the control they take turns.
+that must be the price in the store, as on Redis, where messages come in the order of their transactions. Instead it was
+often an older one, and stayed so, and the subscriber was not closed. Scripts did it too. In the control they take turns.
 
 Cause: each coordinator publishes for itself, once it has heard of its commit and the keys are free again
-(core/node/src/pubsub/publisher.rs). Nothing orders those rounds by the commits' timestamps."""
+(core/node/src/pubsub/publisher.rs). Nothing ordered those rounds by the commits' timestamps."""
 
 from rig import CONTROL, Cluster, SetUpFailed, at_once, failed, judge, require
 

@@ -16,6 +16,8 @@ pub(crate) enum Notice {
     /// It goes round the workers, and ends at the one whose client has asked.
     Survey(Ticket, Box<ClientsCall>, ClientsFound),
     Deliver(Delivery),
+    /// No further message has counted the connection that has asked this.
+    Unsubscribed(Ticket),
     /// The node has missed a message that was published no later than this.
     Gap(Instant),
 }

@@ -1,14 +1,17 @@
 //! Which of a node's connections have subscribed to what. Any worker looks a message's receivers up here,
 //! and leaves a [`Delivery`] for each worker that has some.
 
+mod commit_order;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use tallyport_model::{
-    Blob, Instant,
-    pubsub::{Namespace, PubSubOp, Topic},
+    Blob, Instant, coverage,
+    pubsub::{Namespace, PubSubOp, Stage, Topic, TxnName},
+    request::Ticket,
     step::{Output, Reason},
 };
 use tallyport_node::Subscribers;
@@ -17,6 +20,7 @@ use tallyport_redis::{
     limits::{MAX_LISTED_CHANNELS, MAX_VALUE_BYTES},
 };
 
+use self::commit_order::CommitOrder;
 use crate::{
     ClientLoad,
     inbox::{Notice, lock},
@@ -26,6 +30,11 @@ use crate::{
 const MAX_PATTERNS: usize = 1024;
 /// Publishers are held back while undelivered messages would take this fraction of the clients' memory.
 const UNDELIVERED_DIVISOR: usize = 16;
+/// Subscribers are closed if the messages that wait for an earlier commit take this fraction of it.
+const HELD_DIVISOR: usize = 4;
+
+/// A gap at this time closes every subscriber.
+const ALWAYS: Instant = Instant(u64::MAX);
 
 /// The keys of some connections, by worker. Deliveries share each set, which is copied if it changes meanwhile.
 type Audience = BTreeMap<u16, Arc<BTreeSet<usize>>>;
@@ -34,6 +43,9 @@ type Audience = BTreeMap<u16, Arc<BTreeSet<usize>>>;
 pub(crate) struct Subscriptions {
     by_namespace: [BTreeMap<Blob, Audience>; 3],
     compiled: BTreeMap<Blob, Pattern>,
+    /// Notices for these workers, and about the memory that they take.
+    held: CommitOrder<(u16, Notice)>,
+    held_bytes: usize,
 }
 
 /// One message for the subscribers that one worker has of one channel or pattern.
@@ -130,8 +142,21 @@ impl ClientLoad {
         lock(&self.subscriptions).by_namespace[namespace as usize].len()
     }
 
-    fn publish(&self, subscriptions: &Subscriptions, channel: &Topic, message: &Blob) -> i64 {
-        let mut count = 0;
+    /// Removes some of a connection's subscriptions. Its worker is told so after every message that has counted it.
+    pub(crate) fn unsubscribe(&self, topics: &[Topic], worker: u16, key: usize, ticket: Ticket) {
+        let mut subscriptions = lock(&self.subscriptions);
+        topics.iter().for_each(|topic| subscriptions.remove(topic, worker, key));
+        subscriptions.held.push((worker, Notice::Unsubscribed(ticket)));
+        self.release(&mut subscriptions);
+    }
+
+    fn publish(
+        &self,
+        subscriptions: &mut Subscriptions,
+        (channel, message): (&Topic, &Blob),
+        txn: Option<TxnName>,
+    ) -> i64 {
+        let (mut count, mut held, mut bytes) = (0, Vec::new(), 0);
         for topic in subscriptions.matching(channel) {
             for (&worker, receivers) in subscriptions.audience(&topic) {
                 let delivery = Delivery {
@@ -141,12 +166,41 @@ impl ClientLoad {
                     receivers: receivers.clone(),
                     next_key: 0,
                 };
-                count += receivers.len() as i64;
-                self.undelivered.fetch_add(delivery.bytes(), Relaxed);
-                self.notify(worker, Notice::Deliver(delivery));
+                (count, bytes) = (count + receivers.len() as i64, bytes + delivery.bytes_each());
+                held.push((worker, Notice::Deliver(delivery)));
             }
         }
+        subscriptions.held_bytes += bytes;
+        let mut is_in_order = true;
+        for notice in held {
+            match txn {
+                Some(name) => is_in_order &= subscriptions.held.push_for(name, notice),
+                None => subscriptions.held.push(notice),
+            }
+        }
+        if !is_in_order {
+            coverage::reached("a transaction was announced too late to be put in order");
+            self.note_gap(ALWAYS);
+        }
         count
+    }
+
+    /// Passes to the workers all that waits for no earlier commit. To hold the publishers back instead of closing
+    /// the subscribers would hold back that commit too.
+    fn release(&self, subscriptions: &mut Subscriptions) {
+        let Subscriptions { held, held_bytes, .. } = subscriptions;
+        held.release(|(worker, notice)| {
+            if let Notice::Deliver(delivery) = &notice {
+                *held_bytes -= delivery.bytes_each();
+                self.undelivered.fetch_add(delivery.bytes(), Relaxed);
+            }
+            self.notify(worker, notice);
+        });
+        if *held_bytes > self.max_buffered / HELD_DIVISOR {
+            self.note_gap(ALWAYS);
+            held.end_all(None);
+            self.release(subscriptions);
+        }
     }
 }
 
@@ -156,10 +210,25 @@ impl Subscribers for ClientLoad {
             return None;
         }
         let serve = |op: &PubSubOp| {
-            let subscriptions = lock(&self.subscriptions);
+            let subscriptions = &mut *lock(&self.subscriptions);
             Output::Integer(match op {
                 PubSubOp::Publish(channel, message) => {
-                    self.publish(&subscriptions, channel, message)
+                    self.publish(subscriptions, (channel, message), None)
+                }
+                PubSubOp::Txn(name, Stage::Publish(channel, message)) => {
+                    self.publish(subscriptions, (channel, message), Some(*name))
+                }
+                PubSubOp::Txn(name, Stage::Announce(slots)) => {
+                    subscriptions.held.announce(*name, slots);
+                    0
+                }
+                PubSubOp::Txn(name, Stage::Commit { rank, is_late }) => {
+                    subscriptions.held.commit(*name, *rank, *is_late);
+                    0
+                }
+                PubSubOp::Txn(name, Stage::End) => {
+                    subscriptions.held.end(*name);
+                    0
                 }
                 PubSubOp::Receivers(channel) => {
                     subscriptions.matching(channel).map(|it| subscriptions.count(&it)).sum()
@@ -170,7 +239,15 @@ impl Subscribers for ClientLoad {
                 }
             })
         };
-        Some(ops.iter().map(serve).collect())
+        let outputs = ops.iter().map(serve).collect();
+        self.release(&mut lock(&self.subscriptions));
+        Some(outputs)
+    }
+
+    fn give_up_on(&self, sender: u64) {
+        let mut subscriptions = lock(&self.subscriptions);
+        subscriptions.held.end_all(Some(sender));
+        self.release(&mut subscriptions);
     }
 
     fn note_gap(&self, at: Instant) {

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, SlotMap,
+    Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, SlotMap, Timestamp,
     placement::ShardMap,
     protocol::ToCoordinator,
     pubsub,
@@ -131,12 +131,9 @@ impl CoordinatorHost {
         self.is_draining
     }
 
-    pub fn submit(&mut self, ticket: Ticket, mut request: Request, router: &mut Router) {
+    pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
         if Publisher::has_part_in(&request) {
-            let Some(rest) = self.publisher.submit(ticket, request, router.now(), router) else {
-                return;
-            };
-            request = rest;
+            return self.publisher.submit(ticket, request, router.now(), router);
         }
         if let Some(work) = ScriptTime::wanted_by(&request) {
             return self.script_time.submit(ticket, work, router);
@@ -213,7 +210,7 @@ impl CoordinatorHost {
 
     fn refuse(&mut self, ticket: Ticket, router: &mut Router) {
         self.coordinator.count_refusal();
-        self.publisher.answer(ticket, Answer::Overloaded, router);
+        self.publisher.answer(ticket, Answer::Overloaded, Timestamp(0), router);
     }
 
     pub fn receive(
@@ -294,8 +291,11 @@ impl CoordinatorHost {
     /// Passes the coordinator's effects to the router, and starts the requests for which its answers make room.
     pub fn route_effects(&mut self, router: &mut Router) {
         self.answer_pending_locates(router);
+        while let Some((ticket, request)) = self.publisher.take_startable() {
+            self.submit(ticket, request, router);
+        }
         for (ticket, answer) in self.lifetime_check.refusals.drain(..) {
-            self.publisher.answer(ticket, answer, router);
+            self.publisher.answer(ticket, answer, Timestamp(0), router);
         }
         loop {
             self.coordinator.send_reads(&mut router.clock, |shard| self.local_acks.get(shard));
@@ -329,9 +329,9 @@ impl CoordinatorHost {
                 coordinator::Effect::Contended(ticket) => router.emit(Effect::Contended(ticket)),
                 coordinator::Effect::Joined(ticket) => router.emit(Effect::Joined(ticket)),
                 coordinator::Effect::Event(event) => router.record(event),
-                coordinator::Effect::Answer { ticket, answer, .. } => {
+                coordinator::Effect::Answer { ticket, answer, committed_at } => {
                     self.congestion.note_answer(ticket);
-                    self.publisher.answer(ticket, answer, router);
+                    self.publisher.answer(ticket, answer, committed_at, router);
                 }
             }
         }

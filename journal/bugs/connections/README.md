@@ -49,7 +49,7 @@
 | [lone-pipeline-refused](lone-pipeline-refused.md) | An idle cluster took its only client for many callers, and refused much of its pipeline. |
 | [lost-node-stays-named](lost-node-stays-named.md) | This bug is partly open: while the shard map has no majority, a node with no replica of a healthy shard sends cluster-mode clients to that shard's old leader that has frozen or lost power. |
 | [messages-lost-in-silence](messages-lost-in-silence.md) | A subscriber missed messages and was not closed if their publisher's node died, or if their transaction got `UNKNOWN` and then committed. |
-| [messages-out-of-commit-order](messages-out-of-commit-order.md) | This bug is open: the messages of different connections can come in another order than their commits. |
+| [messages-out-of-commit-order](messages-out-of-commit-order.md) | The messages of different connections could come in another order than their commits. |
 | [moved-after-failure](moved-after-failure.md) | A `MOVED` could follow a write that had taken effect behind a failed command, so a client that resent its whole pipeline ran the two out of order. |
 | [moved-after-setting](moved-after-setting.md) | A command was answered `MOVED` although its connection had changed a setting or a user, so a client that resends whole pipelines could make that change again, over a newer one. |
 | [moved-pipeline](moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |

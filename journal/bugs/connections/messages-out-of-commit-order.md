@@ -1,14 +1,20 @@
-# Messages come in another order than their commits
+# Messages came in another order than their commits
 
-This bug is open, and release 0.2.0 has it too. Two connections each write one key and publish in one transaction, and the message of the earlier commit can arrive last. Redis keeps that order.
+Two connections each wrote one key and published in one transaction, and the message of the earlier commit could arrive last. Redis keeps that order.
 
 **Who found it.** An independent model's test of stock clients.
 
-**How it showed.** In `tools/defects/messages_out_of_commit_order.py`, six clients set and publish one price. In about a fifth of the rounds, the last message is not the stored price. The script is expected to fail.
+**How it showed.** In `tools/defects/messages_out_of_commit_order.py`, six clients set and publish one price. In about a fifth of the rounds, the last message was not the stored price.
 
-**The cause.** Each coordinator publishes for itself, once it has heard of its commit. By then the keys are free, and nothing orders the rounds of different workers.
+**The cause.** Each coordinator publishes for itself, once it has heard of its commit. By then the keys are free, and nothing ordered the rounds of different workers.
 
-**Why it is open.** These fixes were weighed. None is small, and none was built.
+**The fix.** A worker announces such a transaction to every node, with its slots, and starts it when that round has ended. So when a message arrives, its node has heard of every transaction that can have committed before it. The message waits until those that share a slot have ended, and follows the ones with lower timestamps (`core/connections/src/subscriptions/commit_order.rs`). No shard takes part, and no key is held.
+
+- Everything else on that node waits behind a held message. To let it pass would have put one connection's messages out of order.
+- A round is answered although its messages are held. A worker has one round in flight, so two that each waited for the other's next round would never end. For the same reason, too many held messages close the subscribers, and do not hold the publishers back.
+- A node that was too slow to answer an announcement is told so at the commit. It closes its subscribers only if a later commit on one of those slots has gone first.
+
+These other fixes were weighed, and not built.
 
 | fix | what it takes |
 |---|---|
@@ -16,5 +22,8 @@ This bug is open, and release 0.2.0 has it too. Two connections each write one k
 | Sort by commit timestamp at the receiver. | It must know that no earlier message can still come, so every message would wait for a promise from every worker of the cluster. A fixed delay would only make the bug rarer. |
 | Drop a message that is older than one that was delivered. | That loses messages, or closes subscribers in ordinary use. |
 | Let the shard's leader publish, from its log. | Messages become part of the log and must outlive elections. Transactions that meet only on a participant are still unordered. |
+| Let the publishers take turns on a key. | Each message would wait for two rounds after the one before, which would cap a busy key at a few thousand a second. |
 
-The reference now says what order messages have. A subscriber can read the key when a message comes, or compare a version that the transaction has counted up.
+**The tests.** The script, the unit tests of `commit_order.rs` and of the publisher, and the simulator's messaging storms, in which a block that has read another's write must publish after it.
+
+**The cost.** A transaction that publishes takes one more round to every node, even if nobody listens. While a shard is failing, a transaction that waits for it can delay all of a node's messages for its two seconds.

@@ -25,6 +25,9 @@ impl<S: Stream> Clients<S> {
                 Notice::Standing(key) if self.connections.contains(key) => self.schedule_flush(key),
                 Notice::Standing(_) => {}
                 Notice::Deliver(delivery) => self.deliveries.push_back(Owed::Message(delivery)),
+                Notice::Unsubscribed(ticket) => {
+                    self.deliveries.push_back(Owed::Confirmation(ticket))
+                }
                 Notice::Gap(at) => self.close_subscribers(at),
                 Notice::Survey(ticket, call, found) => self.survey(ticket, call, found, now),
             }

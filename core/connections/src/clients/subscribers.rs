@@ -28,17 +28,13 @@ impl<S: Stream> Clients<S> {
         is_adding: bool,
         now: Instant,
     ) {
-        let (key, mut subscriptions) = (key_of(ticket), lock(&self.load.subscriptions));
+        let key = key_of(ticket);
         if !is_adding {
-            topics.iter().for_each(|topic| subscriptions.remove(topic, self.worker, key));
-            drop(subscriptions);
-            // Publishers post under that lock, so every message that has counted it is in the inbox by now.
+            self.load.unsubscribe(topics, self.worker, key, ticket);
             self.take_notices(now);
-            self.deliveries.push_back(Owed::Confirmation(ticket));
             return self.deliver_messages();
         }
-        let added = subscriptions.add(topics, self.worker, key);
-        drop(subscriptions);
+        let added = lock(&self.load.subscriptions).add(topics, self.worker, key);
         if self.connections[key].session.subscriptions().next().is_none() {
             self.connections[key].subscribed_at = now;
         }

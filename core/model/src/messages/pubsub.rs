@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, step::Output};
+use crate::{Blob, Slot, Timestamp, step::Output};
 
 /// The three kinds of name that a client can subscribe to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,6 +40,45 @@ pub enum PubSubOp {
     Subscribers(Topic),
     /// The names in use that match this one as a pattern, as fields.
     Names(Topic),
+    /// Tells of a transaction that publishes, so that its messages can be put in the order of the commits.
+    /// Only a worker makes this, and never a client.
+    Txn(TxnName, Stage),
+}
+
+/// Names a transaction that publishes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TxnName {
+    /// As in [`RoundId`].
+    pub sender: u64,
+    /// Counted from 1.
+    pub number: u64,
+}
+
+/// What nodes are told of such a transaction, in this order. One that fails has only the first and the last.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// It has keys in these slots, and starts once this round has ended.
+    Announce(Vec<Slot>),
+    /// It has taken effect.
+    Commit {
+        /// When.
+        rank: Rank,
+        /// Whether it may have started without this node's answer to its announcement.
+        is_late: bool,
+    },
+    /// One of its messages.
+    Publish(Topic, Blob),
+    /// It has no further message.
+    End,
+}
+
+/// A transaction's place among those with which it shares a key.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rank {
+    /// The timestamp of its commit, or of its snapshot.
+    pub at: Timestamp,
+    /// A snapshot follows a commit that has the same timestamp.
+    pub is_read: bool,
 }
 
 impl PubSubOp {
@@ -47,16 +86,25 @@ impl PubSubOp {
     pub fn size(&self) -> usize {
         size_of::<PubSubOp>()
             + match self {
-                PubSubOp::Publish(topic, message) => topic.name.len() + message.len(),
+                PubSubOp::Txn(_, Stage::Announce(slots)) => size_of_val(&slots[..]),
+                PubSubOp::Txn(_, Stage::Commit { .. } | Stage::End) => 0,
+                PubSubOp::Publish(topic, message)
+                | PubSubOp::Txn(_, Stage::Publish(topic, message)) => {
+                    topic.name.len() + message.len()
+                }
                 PubSubOp::Receivers(topic)
                 | PubSubOp::Subscribers(topic)
                 | PubSubOp::Names(topic) => topic.name.len(),
             }
     }
 
-    /// Whether it has any effect.
+    /// Whether a node must find out if it has missed this. A missed announcement shows at its commit.
     pub fn publishes(&self) -> bool {
-        matches!(self, PubSubOp::Publish(..))
+        matches!(
+            self,
+            PubSubOp::Publish(..)
+                | PubSubOp::Txn(_, Stage::Commit { .. } | Stage::Publish(..) | Stage::End)
+        )
     }
 }
 

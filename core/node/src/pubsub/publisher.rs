@@ -1,18 +1,20 @@
 //! Holds a transaction's messages until it commits, and sends all that its worker publishes to every node.
 //!
+//! A transaction is announced to every node before it starts, so that each can put its messages in order.
+//!
 //! One round is in flight at a time, and the next takes what has gathered meanwhile. A round waits for
 //! every node that answered the one before, so a dead node delays only one.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use tallyport_model::{
-    Address, Blob, Endpoint, HashMap, Instant, NodeId, Threshold, Timestamp, coverage,
+    Address, Blob, Endpoint, HashMap, Instant, NodeId, Slot, Threshold, Timestamp, coverage,
     placement::ShardMap,
-    pubsub::{Message, PubSubOp, RoundId},
+    pubsub::{Message, PubSubOp, Rank, RoundId, Stage, TxnName},
     request::{Answer, Outcome, Request, Ticket},
     step::{Output, OutputRef},
 };
@@ -40,14 +42,21 @@ const MAX_BYTES_FOR_SILENT: usize = 64 << 10;
 const PATIENCE: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_millis(2500);
 
+/// The ticket of ops for which no request waits.
+const NOBODY: Ticket = Ticket(u64::MAX);
+
 pub(crate) struct Publisher {
     endpoint: Endpoint,
     /// The latest round that has begun.
     id: RoundId,
     peers: BTreeMap<NodeId, Peer>,
     uncommitted: HashMap<Ticket, Uncommitted>,
+    /// How many of those there have been.
+    announced: u64,
+    /// The requests of those whose announcements have ended.
+    startable: VecDeque<(Ticket, Request)>,
     queue: VecDeque<(JobId, PubSubOp)>,
-    /// The size of the ops in those two.
+    /// The size of the ops in `uncommitted` and `queue`.
     waiting_bytes: usize,
     jobs: BTreeMap<JobId, Job>,
     round: Option<Round>,
@@ -81,9 +90,12 @@ struct Peer {
     unanswered_bytes: usize,
     /// The latest round that it has served.
     answered: u64,
+    /// The number of the latest transaction whose announcement it did not answer in time.
+    unheard: u64,
 }
 
 struct Uncommitted {
+    name: TxnName,
     ops: Vec<PubSubOp>,
     memo: Blob,
     /// See [`Doubts::key_of`].
@@ -101,6 +113,8 @@ struct Job {
     outputs: Vec<Output>,
     /// The answer of its transaction, if it has one.
     answer: Option<Answer>,
+    /// The transaction that it announces, if it does.
+    request: Option<Request>,
 }
 
 struct Round {
@@ -123,6 +137,8 @@ impl Publisher {
             id,
             peers,
             uncommitted,
+            announced: 0,
+            startable: VecDeque::new(),
             queue,
             waiting_bytes,
             jobs,
@@ -185,54 +201,67 @@ impl Publisher {
         }
     }
 
-    /// Takes its part of a request, and returns what is left for the coordinator.
-    pub fn submit(
-        &mut self,
-        ticket: Ticket,
-        request: Request,
-        begun: Instant,
-        router: &mut Router,
-    ) -> Option<Request> {
-        let is_behind = self.waiting_bytes > MAX_WAITING_BYTES
-            || self.queue.front().is_some_and(|((due, _), _)| *due <= router.now())
-            || router.now() + SILENCE > begun + ANSWER_WITHIN;
-        match request {
+    /// Takes a request in which it [has a part](Publisher::has_part_in). Any transaction in that will
+    /// [come back](Publisher::take_startable) for the coordinator.
+    pub fn submit(&mut self, ticket: Ticket, request: Request, now: Instant, router: &mut Router) {
+        let (begun, is_pipelined, request) = match request {
             Request::Continuation { begun, is_pipelined, request } => {
-                let request = Box::new(self.submit(ticket, *request, begun, router)?);
-                return Some(Request::Continuation { begun, is_pipelined, request });
+                (begun, is_pipelined, *request)
             }
+            request => (now, false, request),
+        };
+        let is_behind = self.waiting_bytes > MAX_WAITING_BYTES
+            || self.queue.front().is_some_and(|((due, _), _)| *due <= now)
+            || now + SILENCE > begun + ANSWER_WITHIN;
+        match request {
             _ if self.peers.is_empty() || self.phase != Phase::Running => {
                 router.emit(Effect::Answer(ticket, Answer::Unavailable))
             }
             _ if is_behind => router.emit(Effect::Answer(ticket, Answer::Overloaded)),
-            Request::PubSub(ops) => self.enqueue(ticket, ops, None, begun, router),
+            Request::PubSub(ops) => _ = self.enqueue(ticket, ops, begun, now),
             Request::Publishing(ops, request) if matches!(*request, Request::PubSub(_)) => {
-                self.enqueue(ticket, ops, Some(snapshot(Vec::new())), begun, router);
+                self.enqueue(ticket, ops, begun, now).answer = Some(snapshot(Vec::new()));
             }
             Request::Publishing(ops, request) => {
                 let memo = match &*request {
                     Request::Write { idempotency_key: Some(key), .. } => key.memo.clone(),
                     _ => Blob::default(),
                 };
+                self.announced += 1;
                 self.waiting_bytes += size(&ops);
+                let name = TxnName { sender: self.id.sender, number: self.announced };
                 let key = Doubts::key_of(&request);
-                self.uncommitted.insert(ticket, Uncommitted { ops, memo, key, begun });
-                return Some(*request);
+                self.uncommitted.insert(ticket, Uncommitted { name, ops, memo, key, begun });
+                let announcement = PubSubOp::Txn(name, Stage::Announce(slots_of(&request)));
+                self.enqueue(ticket, vec![announcement], begun, now).request =
+                    Some(Request::Continuation { begun, is_pipelined, request });
             }
-            request => return Some(request),
+            request => unreachable!("the publisher has no part in {request:?}"),
         }
-        None
     }
 
-    /// Passes on an answer of the coordinator's, after any messages that were waiting for it.
+    /// A transaction that has been announced, and is now for the coordinator.
     #[inline]
-    pub fn answer(&mut self, ticket: Ticket, answer: Answer, router: &mut Router) {
+    pub fn take_startable(&mut self) -> Option<(Ticket, Request)> {
+        self.startable.pop_front()
+    }
+
+    /// Passes on an answer of the coordinator's, after any messages that were waiting for it. Only a commit
+    /// needs its timestamp.
+    #[inline]
+    pub fn answer(
+        &mut self,
+        ticket: Ticket,
+        answer: Answer,
+        committed_at: Timestamp,
+        router: &mut Router,
+    ) {
         if Doubts::owns(ticket) {
             self.has_lost_messages |= self.doubts.answer(ticket, &answer, router.now());
             return;
         }
         if !self.uncommitted.is_empty()
-            && let Some(Uncommitted { ops, memo: own, key, begun }) =
+            && let Some(Uncommitted { name, ops, memo: own, key, begun }) =
                 self.uncommitted.remove(&ticket)
         {
             self.waiting_bytes -= size(&ops);
@@ -246,8 +275,17 @@ impl Publisher {
             };
             // mutant: publish_after_success
             if has_succeeded {
-                return self.enqueue(ticket, ops, Some(answer), begun, router);
+                let rank = match answer {
+                    Answer::Snapshot { at, .. } => Rank { at, is_read: true },
+                    _ => Rank { at: committed_at, is_read: false },
+                };
+                self.enqueue(ticket, committed(name, rank, ops), begun, router.now()).answer =
+                    Some(answer);
+                return;
             }
+            let end = PubSubOp::Txn(name, Stage::End);
+            self.waiting_bytes += end.size();
+            self.queue.push_back(((router.now() + PATIENCE, NOBODY), end));
             if answer == Answer::Unknown {
                 self.has_lost_messages = true;
                 key.into_iter().for_each(|key| self.doubts.add(key, router.now()));
@@ -260,15 +298,24 @@ impl Publisher {
         &mut self,
         ticket: Ticket,
         ops: Vec<PubSubOp>,
-        answer: Option<Answer>,
         begun: Instant,
-        router: &Router,
-    ) {
-        let id = ((router.now() + PATIENCE).min(begun + ANSWER_WITHIN), ticket);
+        now: Instant,
+    ) -> &mut Job {
+        let id = ((now + PATIENCE).min(begun + ANSWER_WITHIN), ticket);
         let is_listing = matches!(ops[..], [PubSubOp::Names(_)]);
-        self.jobs.insert(id, Job { ops: ops.len(), is_listing, outputs: Vec::new(), answer });
+        let job =
+            Job { ops: ops.len(), is_listing, outputs: Vec::new(), answer: None, request: None };
         self.waiting_bytes += size(&ops);
         self.queue.extend(ops.into_iter().map(|op| (id, op)));
+        self.jobs.entry(id).insert_entry(job).into_mut()
+    }
+
+    /// Answers a request whose ops are not known to have been served.
+    fn abandon(&mut self, ticket: Ticket, job: Job, router: &mut Router) {
+        match job.request {
+            Some(_) => self.answer(ticket, Answer::Overloaded, Timestamp(0), router),
+            None => router.emit(Effect::Answer(ticket, job.answer.unwrap_or(Answer::Unknown))),
+        }
     }
 
     /// Sends no more of these requests' ops. The messages of a transaction that has committed still go out.
@@ -290,7 +337,13 @@ impl Publisher {
                 }
             }
         }
-        revoked.keys().for_each(|id| router.emit(Effect::Answer(id.1, Answer::Unknown)));
+        revoked.into_iter().for_each(|(id, job)| self.abandon(id.1, job, router));
+        for (ticket, request) in std::mem::take(&mut self.startable) {
+            match is_revoked(ticket) {
+                true => self.answer(ticket, Answer::Overloaded, Timestamp(0), router),
+                false => self.startable.push_back((ticket, request)),
+            }
+        }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -318,7 +371,7 @@ impl Publisher {
         }
         while let Some(late) = self.jobs.first_entry().filter(|it| it.key().0 <= now) {
             let ((_, ticket), job) = late.remove_entry();
-            router.emit(Effect::Answer(ticket, job.answer.unwrap_or(Answer::Unknown)));
+            self.abandon(ticket, job, router);
         }
         if self.round.is_none() && self.deadline().is_some_and(|due| due <= now) {
             self.begin_round(now);
@@ -337,7 +390,9 @@ impl Publisher {
             }
             let message = Box::new(match round.is_last {
                 true => Message::LastRound { id: self.id, unconfirmed },
-                false => Message::Round { id: self.id, ops: round.ops.clone(), unconfirmed },
+                false => {
+                    Message::Round { id: self.id, ops: peer.version_of(&round.ops), unconfirmed }
+                }
             });
             router.send(
                 self.endpoint,
@@ -401,7 +456,13 @@ impl Publisher {
 
     fn end_round(&mut self, round: Round, router: &mut Router) {
         for node in round.unanswered.keys() {
-            self.peers.entry(*node).and_modify(|peer| peer.is_silent = true);
+            let Some(peer) = self.peers.get_mut(node) else { continue };
+            peer.is_silent = true;
+            for op in round.ops.iter() {
+                if let PubSubOp::Txn(name, Stage::Announce(_)) = op {
+                    peer.unheard = name.number;
+                }
+            }
         }
         if round.ops.iter().any(PubSubOp::publishes) {
             self.last_published = Some((self.id.number, router.now()));
@@ -424,7 +485,11 @@ impl Publisher {
             if job.outputs.len() == job.ops
                 && let Some(job) = self.jobs.remove(&id)
             {
-                router.emit(Effect::Answer(id.1, job.answer.unwrap_or(snapshot(job.outputs))));
+                match job.request {
+                    Some(request) => self.startable.push_back((id.1, request)),
+                    None => router
+                        .emit(Effect::Answer(id.1, job.answer.unwrap_or(snapshot(job.outputs)))),
+                }
             }
         }
     }
@@ -477,9 +542,39 @@ impl Peer {
         bytes == 0 || has_room && !self.is_left_out()
     }
 
+    /// A round's ops as it is to have them, since only it can tell what a late announcement has cost.
+    fn version_of(&self, ops: &Arc<Vec<PubSubOp>>) -> Arc<Vec<PubSubOp>> {
+        let mut own = ops.clone();
+        for (place, op) in ops.iter().enumerate() {
+            if let PubSubOp::Txn(name, Stage::Commit { rank, .. }) = *op
+                && name.number <= self.unheard
+            {
+                Arc::make_mut(&mut own)[place] =
+                    PubSubOp::Txn(name, Stage::Commit { rank, is_late: true });
+            }
+        }
+        own
+    }
+
     fn is_left_out(&self) -> bool {
         self.is_silent && self.unanswered_bytes > MAX_BYTES_FOR_SILENT
     }
+}
+
+/// The slots of a transaction's keys. A read of a pinned snapshot is ordered with nothing.
+fn slots_of(request: &Request) -> Vec<Slot> {
+    let (Request::Read(steps) | Request::Write { steps, .. }) = request else { return Vec::new() };
+    Vec::from_iter(BTreeSet::from_iter(steps.iter().map(|step| step.slot())))
+}
+
+/// The ops that carry the messages of a transaction that has taken effect.
+fn committed(name: TxnName, rank: Rank, ops: Vec<PubSubOp>) -> Vec<PubSubOp> {
+    let messages = ops.into_iter().map(|op| match op {
+        PubSubOp::Publish(topic, message) => PubSubOp::Txn(name, Stage::Publish(topic, message)),
+        op => op,
+    });
+    let commit = PubSubOp::Txn(name, Stage::Commit { rank, is_late: false });
+    [commit].into_iter().chain(messages).chain([PubSubOp::Txn(name, Stage::End)]).collect()
 }
 
 fn size(ops: &[PubSubOp]) -> usize {

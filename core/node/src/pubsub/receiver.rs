@@ -29,6 +29,9 @@ pub trait Subscribers: Send + Sync {
 
     /// Ends the connections that were subscribers at this time, since they may have missed a message.
     fn note_gap(&self, at: Instant);
+
+    /// After a gap, lets no message wait for the transactions that this sender has announced.
+    fn give_up_on(&self, _sender: u64) {}
 }
 
 #[derive(Default)]
@@ -82,17 +85,21 @@ impl Receiver {
     }
 
     fn check_senders(&mut self, now: Instant) {
-        let mut has_lost_one = false;
-        for sender in self.served.values_mut().filter(|it| it.checks_left > 0 && !it.is_last) {
+        let mut lost = Vec::new();
+        for (&id, sender) in
+            self.served.iter_mut().filter(|(_, it)| it.checks_left > 0 && !it.is_last)
+        {
             sender.checks_left -= 1;
             match sender.checks_left {
-                0 => has_lost_one = true,
+                0 => lost.push(id),
                 _ => self.check_at = Some(now + heartbeat_interval(self.nodes)),
             }
         }
-        if has_lost_one {
+        if let Some(subscribers) = self.subscribers.as_ref().filter(|_| !lost.is_empty()) {
             coverage::reached("a publisher has fallen silent");
-            self.subscribers.iter().for_each(|it| it.note_gap(now));
+            subscribers.note_gap(now);
+            lost.sort_unstable();
+            lost.into_iter().for_each(|sender| subscribers.give_up_on(sender));
         }
     }
 
@@ -127,6 +134,7 @@ impl Receiver {
                 let age = u64::from(millis) * 1_000_000;
                 let missed_at = Instant(now.0.saturating_sub(age - age / DRIFT_DIVISOR));
                 subscribers.note_gap(missed_at.max(self.woke_at));
+                subscribers.give_up_on(id.sender);
             }
             let Some(outputs) = subscribers.serve(ops) else { return Some(Message::Busy(id)) };
             *latest = Served { number: id.number, outputs, at: now, ..*latest };

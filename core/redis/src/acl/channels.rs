@@ -40,6 +40,7 @@ impl Login {
             PubSubOp::Publish(topic, _) | PubSubOp::Receivers(topic) => {
                 self.may_use(Right::Write, topic)
             }
+            PubSubOp::Txn(..) => unreachable!("no command makes this"),
             PubSubOp::Subscribers(topic) => self.may_use(Right::Read, topic),
             PubSubOp::Names(like) => self.may_use(
                 Right::Read,

@@ -1,5 +1,6 @@
 //! Publishers send numbered messages: alone, in blocks and from scripts, of which some fail and some are
 //! resent. A subscriber gets only what succeeded, once and in order, and misses none unless it is closed.
+//! A block that has read another's write publishes after that one.
 
 use std::collections::VecDeque;
 
@@ -16,13 +17,15 @@ use crate::{
 const CLIENTS: usize = 3;
 
 /// The ways to publish the message `#`. The last two fail.
-const FORMS: [&str; 9] = [
+const FORMS: [&str; 11] = [
     "PUBLISH news #",
     "PUBLISH news #",
     "MULTI; PUBLISH news #; EXEC",
     "MULTI; PUBLISH news #; SET said:{1} #; SET said:{2} #; EXEC",
     "MULTI; TXID news-#; SET said:{1} #; PUBLISH news #; EXEC",
     "EVAL \"redis.call('set', 'said:{2}', ARGV[1]) return redis.call('publish', 'news', ARGV[1])\" 0 #",
+    "MULTI; GETSET said:{1} #; PUBLISH news #; EXEC",
+    "MULTI; GETSET said:{2} #; SET said:{1} #; PUBLISH news #; EXEC",
     "MULTI; GET said:{1}; PUBLISH news #; EXEC",
     "MULTI; PUBLISH news #; SET said:{1} text; INCR said:{1}; EXEC",
     "EVAL \"redis.call('publish', 'news', ARGV[1]) error('no')\" 0 #",
@@ -41,6 +44,13 @@ impl Message {
     /// A later copy may only have found the receipt of one that was answered `UNKNOWN`.
     fn was_published(&self) -> bool {
         self.replies.first().is_some_and(|reply| reply.error_code().is_none())
+    }
+
+    /// The message whose write its block has read, if any.
+    fn predecessor(&self) -> Option<usize> {
+        let Reply::Array(replies) = self.replies.first()? else { return None };
+        let Reply::Bulk(read) = replies.first()? else { return None };
+        integer(read).map(|it| it as usize)
     }
 
     fn was_refused(&self) -> bool {
@@ -158,6 +168,14 @@ impl Channels {
         for Subscriber { connection, first, received } in &self.subscribers {
             let refused = received.iter().find(|&&it| self.messages[it].was_refused());
             ensure!(refused.is_none(), NoEffect, "message {refused:?} was refused, and delivered");
+            for (place, &message) in received.iter().enumerate() {
+                let earlier = self.messages[message].predecessor();
+                ensure!(
+                    earlier.is_none_or(|it| !received[place..].contains(&it)),
+                    PipelineOrder,
+                    "message {message} came before {earlier:?}, whose write its block had read"
+                );
+            }
             for number in 0..self.publishers.len() {
                 let is_own = |message: &usize| self.messages[*message].publisher == number;
                 let own = Vec::from_iter(received.iter().copied().filter(is_own));

@@ -154,7 +154,7 @@ fn every_node_is_told_that_it_has_missed_the_messages_of_a_transaction_in_doubt(
         let write = Box::new(Request::Write { steps: Default::default(), idempotency_key: None });
         let request = Request::Publishing(vec![PubSubOp::Publish(topic, "sold".into())], write);
         publisher.submit(Ticket(2), request, router.now(), router);
-        publisher.answer(Ticket(2), answer, router);
+        publisher.answer(Ticket(2), answer, Timestamp(0), router);
         harness.pass(1, 1);
         let tells_of_gap = |envelope: &&tallyport_model::Envelope| {
             matches!(&envelope.message, tallyport_model::Message::PubSub(message)
@@ -184,11 +184,59 @@ fn a_last_round_is_sent_only_if_no_message_can_be_lost() {
         let request = Request::Publishing(vec![PubSubOp::Publish(topic, "sold".into())], write);
         publisher.submit(Ticket(2), request, router.now(), router);
         publisher.stop();
-        answer.into_iter().for_each(|answer| publisher.answer(Ticket(2), answer, router));
+        answer
+            .into_iter()
+            .for_each(|answer| publisher.answer(Ticket(2), answer, Timestamp(0), router));
         harness.pass(100, 10);
         let is_sent = harness.router.effects().any(|it| format!("{it:?}").contains("LastRound"));
         assert_eq!((is_sent, harness.publisher.is_stopping()), (expected, !expected));
         harness.ask(PubSubOp::Receivers);
         assert_eq!(harness.result(), Some(Answer::Unavailable));
+    }
+}
+
+/// Submits a block that publishes, and begins the round that announces it.
+fn announce() -> Harness {
+    let mut harness = Harness::new();
+    let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
+    let write = Box::new(Request::Write { steps: Default::default(), idempotency_key: None });
+    let request = Request::Publishing(vec![PubSubOp::Publish(topic, "sold".into())], write);
+    harness.publisher.submit(Ticket(2), request, harness.router.now(), &mut harness.router);
+    harness.pass(1, 1);
+    harness
+}
+
+#[test]
+fn a_transaction_starts_once_every_node_has_heard_of_it_or_will_be_told_that_it_had_not() {
+    let mut harness = announce();
+    harness.answer(1..NODES, |_| Output::Integer(0));
+    assert!(harness.publisher.take_startable().is_none());
+    harness.pass(41, 10);
+    assert!(harness.publisher.take_startable().is_some());
+    harness.answer(0..NODES, |_| Output::Integer(0));
+    let outcome = Outcome::Committed { outputs: Default::default(), memo: Blob::default() };
+    harness.publisher.answer(Ticket(2), Answer::Final(outcome), Timestamp(7), &mut harness.router);
+    harness.pass(1, 1);
+    let Publisher { round, peers, .. } = &harness.publisher;
+    for (node, is_late) in [(0, true), (1, false)] {
+        let ops = peers[&NodeId(node)].version_of(&round.as_ref().unwrap().ops);
+        let rank = Rank { at: Timestamp(7), is_read: false };
+        assert!(
+            matches!(&ops[0], PubSubOp::Txn(_, stage) if *stage == Stage::Commit { rank, is_late })
+        );
+    }
+}
+
+#[test]
+fn a_transaction_that_is_revoked_before_it_starts_is_refused_and_ended() {
+    for has_been_heard in [false, true] {
+        let mut harness = announce();
+        harness.answer(0..NODES * u64::from(has_been_heard), |_| Output::Integer(0));
+        harness.publisher.revoke(|_| true, &mut harness.router);
+        assert_eq!(harness.result(), Some(Answer::Overloaded));
+        assert!(matches!(harness.publisher.queue[0], (_, PubSubOp::Txn(_, Stage::End))));
+        harness.pass(100, 10);
+        assert!(harness.publisher.take_startable().is_none());
+        assert_eq!(harness.publisher.waiting_bytes, 0);
     }
 }
