@@ -9,6 +9,7 @@
 //! own in [`Op`]. Every other kind is one file that implements [`OrderedKind`], and one line in
 //! `TABLE`.
 
+mod audit;
 mod field_key;
 pub mod list;
 mod ordered;
@@ -19,6 +20,7 @@ use std::{cell::Cell, fmt};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::{
+    audit::Audit,
     field_key::FieldKey,
     list::List,
     ordered::{

@@ -13,6 +13,7 @@
 //! | [`handover`] | from the cut until the child serves, while the parent keeps the rows frozen |
 //! | [`screen`] | the messages that still come to the parent for the child's slots |
 //! | [`child`] | the leader of a group that is not yet a shard |
+//! | [`sifting`] | what such a group keeps of an unfinished copy after a recovery |
 //! | [`load_sample`] | where a shard's requests fall |
 
 pub mod child;
@@ -23,6 +24,7 @@ mod load_sample;
 mod parent;
 pub mod rows;
 mod screen;
+mod sifting;
 
 use std::ops::Range;
 

@@ -71,6 +71,6 @@
 | [since-after-recovery](since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [child-drops-its-copy](child-drops-its-copy.md) | A recovery just after a split could drop all of the new shard's keys, if its survivor's log ended at the wrong chunk. |
 | [trimmed-commit](trimmed-commit.md) | A survivor's intent was aborted once its anchor's log had lost the commit, which the anchor now keeps for a lagging voter. One that is lost while it catches up is still open. |
-| [unfinished-copy-survives](unfinished-copy-survives.md) | This bug is open: a new shard that has served restarts empty if its only survivor stopped in the middle of the copy. |
 | [resend-after-lost-id](resend-after-lost-id.md) | This bug is open: only the ID's shard keeps a receipt, so the other shards take a resend for a new transaction. |
 | [carried-intents-forgotten](carried-intents-forgotten.md) | After a failover just behind a split's cut, the parent passed on no `Release`, so an intent on the new shard held its keys until it asked. |
+| [unfinished-copy-survives](unfinished-copy-survives.md) | A new shard that had served restarted empty if its only survivor had stopped in the middle of the copy. |

@@ -128,6 +128,28 @@ impl OrderedKind for List {
     }
 }
 
+/// Checks that a list's rows are just the positions that its header names.
+#[derive(Default)]
+pub(super) struct Audit {
+    ends: Ends,
+    elements: u64,
+    has_stray: bool,
+}
+
+impl Audit {
+    pub fn add(&mut self, row: &FieldKey, value: &[u8]) {
+        match crate::integer(&row.name).map(|position| position.wrapping_sub(self.ends.first)) {
+            Some(index) if (index as u64) < self.ends.length => self.elements += 1,
+            Some(_) => self.has_stray = true,
+            None => self.ends = crate::codec::decode(value).unwrap_or_default(),
+        }
+    }
+
+    pub fn is_sound(&self) -> bool {
+        !self.has_stray && self.elements == self.ends.length
+    }
+}
+
 /// Neighbours lie together in the engine, and have different places so that their names are not compared.
 fn row(position: i64) -> FieldKey {
     FieldKey { place: 1 + position.rem_euclid(PLACES) as u64, name: position.into() }

@@ -1,5 +1,6 @@
 //! Sorted sets: a row for each member's score, and a tree that keeps the members in order.
 
+mod audit;
 mod node;
 mod reads;
 mod score;
@@ -8,6 +9,7 @@ mod step;
 mod tree;
 mod writes;
 
+pub(super) use self::audit::Audit;
 use self::{
     reads::{listing, narrow},
     tree::Tree,

@@ -77,6 +77,8 @@ enum LoadPurpose {
     Election,
     /// The same rows, for a standby.
     WarmUp,
+    /// A page for a child.
+    Child,
     /// The leader's or the standby's own number for the load.
     Leader(shard::LoadId),
 }
@@ -442,6 +444,10 @@ impl LeaderState {
                 Standby::new(rows, ctx.tuning.shard.clone())
                     .map(|standby| self.machine = Machine::Standby(Box::new(standby)))
             }
+            LoadPurpose::Child => match &mut self.machine {
+                Machine::Child(child) => child.loaded(&rows, &mut ctx.router.clock),
+                _ => unreachable!("loads end with their leader"),
+            },
             LoadPurpose::Leader(load) => match &mut self.machine {
                 Machine::Shard(leader) => leader.loaded(load, rows, &mut ctx.router.clock),
                 Machine::Standby(standby) | Machine::Elected(standby, _) => {

@@ -14,11 +14,11 @@ use tallyport_model::{
     coverage,
     protocol::ToShard,
     records::Outgoing,
-    rows::{Change, Changes, MAX_ENTRY_BYTES, Row, names::Prefix},
+    rows::{Change, Changes, MAX_ENTRY_BYTES, Query, Row, names::Prefix},
     split::{Chunk, Handover, Message, Progress, Session},
 };
 
-use super::{Ownership, copy::WINDOW, send};
+use super::{Ownership, copy::WINDOW, send, sifting::Sifting};
 use crate::{
     ids::BatchId,
     outbox::{Letter, Outbox},
@@ -30,6 +30,11 @@ use crate::{
 const REPORT_INTERVAL: Duration = Duration::from_millis(150);
 /// This leaves room in an entry for the handover.
 const MAX_BATCH_BYTES: usize = MAX_ENTRY_BYTES / 4;
+
+/// A sifting reads no further while the engine lacks so many batches.
+const MAX_UNSTORED_BATCHES: usize = 64;
+/// The count of chunks of a copy that has been sifted. No chunk or handover can go on from that.
+const SIFTED: u64 = u64::MAX / 2;
 
 /// How much of the copy the group's log has.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -62,6 +67,7 @@ pub struct Child {
     stored: Received,
     /// The latest session whose copy has been whole, and an index of the log by which it was.
     whole: Option<(Session, u64)>,
+    sifting: Option<Sifting>,
     /// The batch that makes the group a shard, and whether the engine has it.
     last_batch: Option<BatchId>,
     is_finished: bool,
@@ -90,6 +96,7 @@ impl Child {
             unstored: VecDeque::new(),
             stored: received,
             whole: None,
+            sifting: None,
             last_batch: None,
             is_finished: false,
             has_news: false,
@@ -100,7 +107,10 @@ impl Child {
 
     /// Takes a message from the parent. Without room on its disks it takes only the handover.
     pub fn receive(&mut self, from: Address, message: Message, has_room: bool, clock: &mut Clock) {
-        if self.last_batch.is_some() || self.outbox.size() > MAX_BATCH_BYTES {
+        if self.last_batch.is_some()
+            || self.sifting.is_some()
+            || self.outbox.size() > MAX_BATCH_BYTES
+        {
             return;
         }
         match message {
@@ -174,13 +184,46 @@ impl Child {
     }
 
     /// Becomes a shard without the handover, which only a recovery that has lost writes can bring about.
-    /// It keeps its copy if that is a state which the parent once had.
+    /// It keeps its copy if that is a state which the parent once had, and otherwise the whole keys of that.
     fn finish_alone(&mut self, clock: &mut Clock) {
         coverage::reached("split: a child has lost what its handover builds on");
-        if self.received.keys.is_none() {
-            self.begin(self.received.session);
+        match self.received {
+            Received { keys: None, chunks: 1.., .. } => {
+                self.early.clear();
+                (self.sifting, self.received.chunks) =
+                    (Some(Sifting::begin(&mut self.outbox)), SIFTED);
+            }
+            Received { keys, .. } => self.become_shard(keys.unwrap_or(0), clock),
         }
-        let (keys, at) = (self.received.keys.unwrap_or(0), clock.issue());
+    }
+
+    fn wants_page(&self) -> bool {
+        self.sifting.as_ref().is_some_and(|sifting| {
+            let oldest = self.unstored.front().map_or(self.outbox.open_batch(), |it| it.0);
+            !sifting.is_loading()
+                && sifting.began_in < oldest
+                && self.unstored.len() < MAX_UNSTORED_BATCHES
+                && self.outbox.size() < MAX_BATCH_BYTES
+        })
+    }
+
+    /// The rows that it needs next, if it is sifting an unfinished copy.
+    pub fn take_query(&mut self) -> Option<Query> {
+        self.wants_page().then(|| self.sifting.as_mut()?.take_query())?
+    }
+
+    /// Takes the answer to that query.
+    pub fn loaded(&mut self, rows: &[Row], clock: &mut Clock) -> Result<(), Malformed> {
+        let sifting = self.sifting.as_mut().expect("only a sifting loads rows");
+        if let Some(keys) = sifting.loaded(rows, &mut self.outbox)? {
+            self.sifting = None;
+            self.become_shard(keys, clock);
+        }
+        Ok(())
+    }
+
+    fn become_shard(&mut self, keys: u64, clock: &mut Clock) {
+        let at = clock.issue();
         let mut records = TxnRecords::default();
         records.note_commit(at);
         records.write_child_ledger(Slot(0), at, keys, &mut self.outbox);
@@ -197,7 +240,7 @@ impl Child {
         let (batch, logged) = (self.outbox.open_batch(), self.unstored.back());
         if self.last_batch == Some(batch) {
             self.outbox.log(Change::Delete { row: row_keys::RECEIVED });
-        } else if logged.map_or(self.stored, |it| it.1) != self.received {
+        } else if logged.map_or(self.stored, |it| it.1) != self.received || self.outbox.size() > 0 {
             self.outbox.put(row_keys::RECEIVED, &self.received);
         } else {
             return None;
@@ -225,7 +268,7 @@ impl Child {
 
     /// When [`Child::report`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        self.last_batch.is_none().then_some(if self.has_news {
+        self.last_batch.is_none().then_some(if self.has_news || self.wants_page() {
             Instant(0)
         } else {
             self.next_report

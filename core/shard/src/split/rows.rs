@@ -90,6 +90,11 @@ impl Walk {
         Walk { parts: vec![(DATA, from_slot(DATA, at))], limit, heads: true }
     }
 
+    /// The rows of all keys.
+    pub fn of_data(limit: usize) -> Walk {
+        Walk { parts: vec![(DATA, Blob::new(DATA))], limit, heads: false }
+    }
+
     /// The rows that are in order of time and not of slot, from this name on.
     pub fn of_timed_rows(from: &Blob, limit: usize) -> Walk {
         let parts = [EXPIRIES, TIMED_RECEIPTS].map(|it| (it, Blob::new(it).max(from.clone())));

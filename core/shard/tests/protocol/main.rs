@@ -39,6 +39,7 @@ mod reservations;
 mod restores;
 mod script;
 mod shard;
+mod sifting;
 mod slow_log;
 mod sorted_sets;
 mod splits;

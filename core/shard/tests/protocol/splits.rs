@@ -101,6 +101,10 @@ impl Copy {
         for _ in 0..milliseconds {
             harness.pass(1);
             let parent = harness.shard('d');
+            if let Some(query) = self.child.take_query() {
+                let rows = query.answer(self.states.last().expect("it has logged something"));
+                self.child.loaded(&rows, &mut parent.clock).unwrap();
+            }
             for message in parent.to_child.drain(..) {
                 self.child.receive(address(group('d')), message, true, &mut parent.clock);
                 if let Some(entry) = self.child.take_batch() {

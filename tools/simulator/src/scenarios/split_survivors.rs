@@ -4,7 +4,8 @@ use tallyport_model::{
     Blob, GroupId, Slot,
     placement::AdminRequest,
     quorum_recovery::{RecoveryReport, TxnOutcome},
-    request::Request,
+    request::{Answer, Request},
+    step::{KeyspaceOp, Op, Output, Step},
 };
 
 use super::{
@@ -80,9 +81,7 @@ fn a_second_recovery_does_not_accuse_a_trade_that_a_child_kept_and_its_parent_lo
     }
 }
 
-/// An expected failure: journal/bugs/recovery/unfinished-copy-survives.md says why.
 #[test]
-#[should_panic(expected = "a key that the child's survivor had is lost")]
 fn a_child_keeps_the_keys_of_its_survivors_unfinished_copy() {
     let mut run = cluster_with(4, |setup| {
         setup.tuning.placement.dead_timeout = seconds(3);
@@ -135,4 +134,16 @@ fn a_child_keeps_the_keys_of_its_survivors_unfinished_copy() {
     let loss = report.shards.iter().find(|it| it.shard == CHILD.0).unwrap();
     assert!(loss.survivor.is_some() && loss.last_commit_ms.is_none(), "{loss:?}");
     assert!(is_present(&mut run, &key), "a key that the child's survivor had is lost");
+    let present = keys.iter().filter(|key| is_present(&mut run, key)).count() as u64;
+    assert!(present < keys.len() as u64);
+    let count = |slot| Step {
+        key: Slot(slot).some_key(),
+        op: Op::Keyspace(KeyspaceOp::Count),
+        position: 0,
+        answered: true,
+    };
+    let counts = Request::Read([MIDDLE.0, 0, 4096, 8192, 12288].map(count).into());
+    let answer = run.call(spare, counts).unwrap();
+    let Some(Answer::Snapshot { outputs, .. }) = answer else { panic!("{answer:?}") };
+    assert_eq!(outputs.to_vec()[0], Output::Integer(present as i64));
 }

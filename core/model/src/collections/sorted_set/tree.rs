@@ -31,6 +31,12 @@ pub struct Header {
     last_number: u64,
 }
 
+impl Header {
+    pub(super) fn root(&self) -> u64 {
+        self.root
+    }
+}
+
 /// An entry, and whether it is to be in the tree.
 pub type Edit = (Blob, bool);
 

@@ -38,6 +38,9 @@ impl LeaderState {
             child.report(is_replicated, now);
         }
         ctx.coordinator_host.post_for_shard(self.group, child.outgoing(), &mut ctx.router);
+        if let Some(query) = child.take_query() {
+            return self.load_from_disk(LoadPurpose::Child, query, ctx);
+        }
         if let Some(batches) = child.finished_after().filter(|_| !self.is_loading()) {
             self.earlier_batches = batches;
             self.load_from_disk(LoadPurpose::Election, Leader::txn_records_query(), ctx);
