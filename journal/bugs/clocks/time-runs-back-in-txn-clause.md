@@ -19,4 +19,15 @@ That attempt also found a second cause in the simulator. A script that waits at 
 
 **What was not tried.** The field's shard could stay the anchor if it made a `Timed` check, but that needs a read before the Prepare, and the time in the vote.
 
+**Why it waits.** The time is told at the script's leader, and the field is written at another. For the two to have one order, either the attempt must hold the field before the time is told, or the field's shard must check that time before it commits. Each way of doing that with today's locks has a cost that is worse than the bug.
+
+| way | what stands in the way |
+|---|---|
+| The script runs in its session, which checks the time. | It was measured above, at a twenty-eighth of the rate on a busy key. |
+| The script's shard is the anchor, and so runs last. | It was built and undone. The anchor is then no longer the hot key's shard, so the attempt locks against the order of hot keys. |
+| The field's shard checks the time as the anchor. | A vote must carry the time, and each field must have the time of its last writer, which takes a read before the Prepare. That adds a rule for `TIME` to the coordinator and to the shard. If both shards are participants, it needs a further round too. |
+
+The planned locks for scripts remove the cause. There the cold keys get their intents first, and the script then runs at the hot key's leader, so the time is told while every key is held. That design deletes the special rules for `TIME`, of which the third way would be one more.
+It must also mend the second cause above, and tell no time earlier than one that an intent's anchor has told. When it is built, this script should hold.
+
 **The test.** `tools/defects/time_runs_back_in_txn_clause.py` is expected to fail. Its control lets the script make the `HSET` itself, and passes.
