@@ -3,6 +3,7 @@
 mod commands;
 mod deliver;
 mod turn;
+mod waves;
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! The messages between the workers of one node, which share no mutable memory.
 //!
-//! Unlike an envelope, such a message is never lost, repeated or reordered.
+//! Unlike a frame, such a message is never lost, repeated or reordered.
 
 use std::sync::Arc;
 

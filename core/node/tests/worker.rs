@@ -279,6 +279,24 @@ fn a_turn_sends_one_frame_to_each_worker_of_a_peer_once_it_knows_how_many_there_
 }
 
 #[test]
+fn a_release_does_not_overtake_the_flat_messages_before_it() {
+    let (attempt, participant) = (Attempt::default(), Slot(0));
+    let senders = [0, 2, 4].map(Endpoint::Coordinator);
+    let messages = [
+        ToShard::Resolved { attempt, participant },
+        ToShard::Release { attempt },
+        ToShard::LeaderAckRequest { request_id: attempt.into() },
+    ];
+    let to = Endpoint::Group(GroupId(1));
+    let inputs = senders
+        .into_iter()
+        .zip(messages)
+        .map(|(from, it)| from_peer(from, to, Timestamp(0), Message::Shard(it)));
+    let effects = turn(&mut worker(1), START, inputs);
+    assert_eq!(Vec::from_iter(sent(&effects).map(|reply| reply.to.endpoint)), senders);
+}
+
+#[test]
 fn a_recovery_from_a_node_that_goes_by_older_users_is_refused() {
     let (lost, groups) = Default::default();
     let plan = RecoveryPlan { cluster: ClusterId(1), version: 1, lost, groups, users: None };

@@ -346,7 +346,7 @@ pub enum Status {
     TooOld,
 }
 
-/// A shard's reply. Its envelope says which shard.
+/// A shard's reply. Its record says which shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCoordinator {
     /// The answer to a `Prepare`. A success means that a majority has logged the intent.

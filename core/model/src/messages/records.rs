@@ -5,12 +5,13 @@
 //! ```
 //!
 //! The few messages that every trade and every read needs are *flat*. Their [views](ToShardRef) are
-//! read in place, and borrow their steps and outputs from the frame. The body of any other message
-//! is its [postcard](crate::codec).
+//! read in place, and borrow their steps and outputs from the frame. Raft's appends and
+//! rounds are flat too. The body of any other message is its [postcard](crate::codec).
 
 mod field;
 mod hot;
 mod outgoing;
+mod raft;
 #[cfg(test)]
 mod tests;
 
@@ -23,13 +24,14 @@ use crate::{
     Endpoint, Message,
     codec::{self, Malformed},
     protocol::{ToCoordinator, ToShard},
+    replication,
     transport::Handling,
 };
 
 /// The size of a record that has no body.
 pub const HEAD_BYTES: usize = 11;
 
-/// The kinds of record whose body is postcard. Flat kinds follow each of the first two.
+/// The kinds of record whose body is postcard. Flat kinds follow each of them.
 mod kind {
     pub const TO_SHARD: u8 = 0;
     pub const TO_COORDINATOR: u8 = 0x40;
@@ -92,6 +94,11 @@ impl Encode for Message {
         match self {
             Message::Shard(message) => message.write(from, to, out),
             Message::Coordinator(message) => message.write(from, to, out),
+            Message::Replication(message)
+                if let Some(handling) = raft::write(message, [from, to], self.handling(), out) =>
+            {
+                handling
+            }
             _ => {
                 let form = (kind::OTHER, self.handling());
                 write_record([from, to], form, out, |out| codec::encode_into(self, out))
@@ -131,6 +138,24 @@ impl<'a> Record<'a> {
         self.kind < kind::TO_COORDINATOR
     }
 
+    /// Whether it is a [`ToCoordinator`].
+    #[inline]
+    pub fn is_for_coordinator(&self) -> bool {
+        (kind::TO_COORDINATOR..kind::OTHER).contains(&self.kind)
+    }
+
+    /// The number that says how its body is read. Each view has one, such as [`Prepare::KIND`].
+    #[inline]
+    pub fn kind(&self) -> u8 {
+        self.kind
+    }
+
+    /// Its message, if it is a flat one of Raft's and is sound.
+    #[inline]
+    pub fn to_raft(&self) -> Option<replication::Message> {
+        raft::read(self.kind, self.body)
+    }
+
     /// Its view, if it is a flat message for a shard and is sound.
     #[inline]
     pub fn to_shard(&self) -> Option<ToShardRef<'a>> {
@@ -143,7 +168,7 @@ impl<'a> Record<'a> {
         ToCoordinatorRef::read(self.kind, self.body)
     }
 
-    /// Decodes it. Each message has one form, so one that should be flat is refused as postcard.
+    /// Decodes it. A message that has a view is refused as postcard, so that it has only one path.
     pub fn message(&self) -> Result<Message, Malformed> {
         let message = match self.kind {
             kind::TO_SHARD => Some(codec::decode::<ToShard>(self.body)?)
@@ -155,7 +180,10 @@ impl<'a> Record<'a> {
             kind::OTHER => Some(codec::decode(self.body)?)
                 .filter(|it| !matches!(it, Message::Shard(_) | Message::Coordinator(_))),
             _ if self.is_for_shard() => self.to_shard().map(|it| Message::Shard(it.to_owned())),
-            _ => self.to_coordinator().map(|it| Message::Coordinator(it.to_owned())),
+            _ if self.is_for_coordinator() => {
+                self.to_coordinator().map(|it| Message::Coordinator(it.to_owned()))
+            }
+            _ => self.to_raft().map(Message::Replication),
         };
         message.ok_or_else(|| Malformed::new("a record's body does not fit its kind"))
     }

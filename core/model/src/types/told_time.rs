@@ -1,6 +1,6 @@
 //! The latest time that any script is known to have been told, so that no later script is told an earlier one.
 //!
-//! It is a Lamport clock. Each envelope carries it, so it follows a commit to its leader, to that leader's
+//! It is a Lamport clock. Each frame carries it, so it follows a commit to its leader, to that leader's
 //! successor, and to whoever reads the key next. Unlike a hybrid clock, it counts only while it is near
 //! the agreed time, so it cannot keep `TIME` ahead once a fast clock has been put right.
 
@@ -48,7 +48,7 @@ fn credible(told: u64, latest: Timestamp) -> Option<Timestamp> {
     Some(Timestamp(told)).filter(|&it| told > 0 && it <= latest + AGREEMENT)
 }
 
-/// What an envelope says of the wall time, in the 64 bits that cluster version 1 has for one clock.
+/// What a frame says of the wall time, in 64 bits.
 ///
 /// | top two bits | the rest |
 /// |---|---|
@@ -68,7 +68,7 @@ const OWN_BITS: u32 = 42;
 const SPAN_MICROS: u64 = 1 << (FORM_SHIFT - OWN_BITS);
 
 impl SentTimes {
-    /// The bits for an envelope.
+    /// The bits for a frame.
     pub fn pack(own: Timestamp, told: Option<Timestamp>) -> u64 {
         let own = own.0 / 1_000_000;
         let Some(told) = told.map(|it| it.0 / 1000) else { return own };

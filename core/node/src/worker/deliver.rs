@@ -1,7 +1,7 @@
 //! Which part of a worker each message goes to, and which messages are dropped.
 //!
 //! What holds for a whole frame is checked once. The flat records of all the frames that have arrived
-//! are then opened a few at a time, so that their keys can be [fetched](Prefetch) together.
+//! are then [put in order](super::waves), and opened a few at a time so that their keys can be [fetched](Prefetch) together.
 
 use smallvec::SmallVec;
 use tallyport_model::{
@@ -14,24 +14,14 @@ use tallyport_model::{
 };
 use tallyport_shard::Prefetch;
 
-use super::Worker;
+use super::{
+    Worker,
+    waves::{Arrival, Waves},
+};
 use crate::{QuickLoad, replica, replica::Replica};
 
 /// The most records whose keys are fetched together.
 const LOOK_AHEAD: usize = 32;
-
-/// A record, with its view if it is flat.
-struct Opened<'a> {
-    frame: &'a Frame,
-    record: Record<'a>,
-    view: View<'a>,
-}
-
-enum View<'a> {
-    ToShard(ToShardRef<'a>),
-    ToCoordinator(ToCoordinatorRef<'a>),
-    None,
-}
 
 /// Whether messages for shards count against the turn's [bound](crate::admission::backlog).
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,26 +39,36 @@ impl Worker {
         quick_load: &mut QuickLoad,
     ) {
         frames.retain_mut(|frame| self.admits(frame));
-        let mut opened = SmallVec::<[Opened; LOOK_AHEAD]>::new();
+        let mut waves = Waves::default();
         for frame in frames.iter() {
+            let is_for_here = frame.route().to.node == self.ctx.router.node;
             for record in frame.records() {
-                let view = if !record.is_for_shard() {
-                    record.to_coordinator().map_or(View::None, View::ToCoordinator)
-                } else if bound == Bound::Lifted || self.backlog.admits() {
-                    record.to_shard().map_or(View::None, View::ToShard)
-                } else {
+                // A node that wants to join contacts the agent without knowing whose it is.
+                if !(is_for_here || record.to == Endpoint::Agent)
+                    || !self.ctx.router.owns(record.to)
+                {
+                    self.ctx.router.counters.dropped += 1;
+                } else if record.is_for_shard() && bound == Bound::Applies && !self.backlog.admits()
+                {
                     self.backlog.hold(frame, record, &mut self.ctx.router.counters);
-                    continue;
-                };
-                opened.push(Opened { frame, record, view });
-                if opened.len() == LOOK_AHEAD {
-                    self.deliver_opened(&mut opened, quick_load);
-                    opened.clear();
+                } else if Waves::take_kind_of(&record) {
+                    waves.push(Arrival { frame, record });
+                    if waves.is_full() {
+                        self.deliver_waves(&mut waves, quick_load);
+                    }
+                } else {
+                    // A `Release` that overtook its `Prepare` would leave keys locked until a timeout.
+                    // mutant: waves_before_release
+                    if record.is_for_shard() || record.is_for_coordinator() {
+                        self.deliver_waves(&mut waves, quick_load);
+                    }
+                    let is_taken = self.deliver_owned(&Arrival { frame, record });
+                    self.ctx.router.counters.dropped += u64::from(!is_taken);
                 }
             }
         }
-        self.deliver_opened(&mut opened, quick_load);
-        drop(opened);
+        self.deliver_waves(&mut waves, quick_load);
+        drop(waves);
         frames.drain(..).for_each(|frame| self.ctx.router.frame_pool().put(frame));
     }
 
@@ -106,50 +106,60 @@ impl Worker {
         true
     }
 
-    fn deliver_opened(&mut self, mut rest: &mut [Opened], quick_load: &mut QuickLoad) {
-        while !rest.is_empty() {
-            let count = self.prefetch(rest);
-            for Opened { frame, record, view } in
-                rest.split_off_mut(..count).expect("they were counted")
-            {
-                let route = frame.route();
-                let from = Address { node: route.from.node, endpoint: record.from };
-                let router = &self.ctx.router;
-                // A node that wants to join contacts the agent without knowing whose it is.
-                let is_for_here = (route.to.node == router.node || record.to == Endpoint::Agent)
-                    && router.owns(record.to);
-                let is_taken = is_for_here
-                    && match view {
-                        View::ToShard(view) => {
-                            self.deliver_request(frame, from, record.to, view, quick_load)
-                        }
-                        View::ToCoordinator(view) => {
-                            self.deliver_reply(frame, from, record.to, view)
-                        }
-                        View::None => self.deliver_other(frame, from, record),
-                    };
-                self.ctx.router.counters.dropped += u64::from(!is_taken);
-            }
+    fn deliver_waves(&mut self, waves: &mut Waves, quick_load: &mut QuickLoad) {
+        if !waves.is_empty() {
+            waves.take(|ordered| {
+                let replies = ordered.partition_point(|it| it.record.is_for_coordinator());
+                let (replies, requests) = ordered.split_at(replies);
+                replies.chunks(LOOK_AHEAD).for_each(|chunk| self.deliver_replies(chunk));
+                requests
+                    .chunks(LOOK_AHEAD)
+                    .for_each(|chunk| self.deliver_requests(chunk, quick_load));
+            });
         }
     }
 
-    /// Fetches what the first few records will use, and returns how many those are.
-    fn prefetch(&self, records: &[Opened]) -> usize {
+    #[inline(never)]
+    fn deliver_replies(&mut self, arrivals: &[&Arrival]) {
+        let mut views = SmallVec::<[_; LOOK_AHEAD]>::new();
+        views.extend(arrivals.iter().map(|it| it.record.to_coordinator()));
+        views.iter().flatten().for_each(|reply| self.ctx.coordinator_host.prefetch(reply));
+        for (it, view) in arrivals.iter().zip(&views) {
+            let is_taken = view
+                .as_ref()
+                .is_some_and(|view| self.deliver_reply(it.frame, it.sender(), it.record.to, view));
+            self.ctx.router.counters.dropped += u64::from(!is_taken);
+        }
+    }
+
+    #[inline(never)]
+    fn deliver_requests(&mut self, arrivals: &[&Arrival], quick_load: &mut QuickLoad) {
+        let mut views = SmallVec::<[_; LOOK_AHEAD]>::new();
+        views.extend(arrivals.iter().map(|it| it.record.to_shard()));
+        let mut fetched = 0;
+        for (nth, it) in arrivals.iter().enumerate() {
+            if nth == fetched {
+                fetched += self.prefetch(&arrivals[nth..], &views[nth..]);
+            }
+            let is_taken = views[nth].as_mut().is_some_and(|view| {
+                self.deliver_request(it.frame, it.sender(), it.record.to, view, quick_load)
+            });
+            self.ctx.router.counters.dropped += u64::from(!is_taken);
+        }
+    }
+
+    /// Fetches what the first few requests will use, and returns how many those are.
+    fn prefetch(&self, arrivals: &[&Arrival], views: &[Option<ToShardRef>]) -> usize {
         let (mut prefetch, mut count) = (Prefetch::default(), 0);
-        for Opened { record, view, .. } in records {
+        for (Arrival { record, .. }, view) in arrivals.iter().zip(views) {
             count += 1;
-            match (record.to, view) {
-                (Endpoint::Group(shard), View::ToShard(request))
-                    if let Some(leader) =
-                        self.replica_set.get(shard).and_then(Replica::shard_leader) =>
-                {
-                    prefetch.add_message(leader, request);
-                    if prefetch.is_full() {
-                        break;
-                    }
+            if let (Endpoint::Group(shard), Some(request)) = (record.to, view)
+                && let Some(leader) = self.replica_set.get(shard).and_then(Replica::shard_leader)
+            {
+                prefetch.add_message(leader, request);
+                if prefetch.is_full() {
+                    break;
                 }
-                (_, View::ToCoordinator(reply)) => self.ctx.coordinator_host.prefetch(reply),
-                _ => {}
             }
         }
         prefetch.run();
@@ -220,7 +230,21 @@ impl Worker {
         is_sound
     }
 
-    /// Decodes any other message, and gives it to its receiver.
+    /// Decodes a message that has no view, and gives it to its receiver.
+    fn deliver_owned(&mut self, arrival: &Arrival) -> bool {
+        let (from, record) = (arrival.sender(), &arrival.record);
+        match record.to {
+            Endpoint::Group(group)
+                if record.from == record.to
+                    && let Some(message) = record.to_raft() =>
+            {
+                self.replica_set.receive_raft_message(group, from.node, message);
+                true
+            }
+            _ => self.deliver_other(arrival.frame, from, record),
+        }
+    }
+
     #[inline(never)]
     fn deliver_other(&mut self, frame: &Frame, from: Address, record: &Record) -> bool {
         let (ctx, to, stamp) = (&mut self.ctx, record.to, frame.stamp());

@@ -75,7 +75,7 @@ pub struct AddressBook {
     /// A version that a peer requires and this release does not speak.
     unspoken: OnceLock<Version>,
     addresses: RwLock<HashMap<NodeId, PeerAddress>>,
-    /// The size of `addresses`, which is wanted for every envelope.
+    /// The size of `addresses`, which is wanted for every frame.
     known: AtomicUsize,
     /// For unfinished frames. It is apart from that for fragments, so that large messages cannot
     /// keep small ones from arriving.

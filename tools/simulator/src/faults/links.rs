@@ -128,7 +128,7 @@ impl Run {
         }
     }
 
-    /// How many envelopes the running nodes have forwarded for others.
+    /// How many messages the running nodes have forwarded for others.
     pub fn relayed(&self) -> u64 {
         let processes = self.cluster.machines.iter().filter_map(|it| it.process.as_ref());
         let threads = processes.flat_map(|process| &process.threads);

@@ -46,7 +46,8 @@ macro_rules! views {
         }
 
         $(impl $(<$life>)? $name $(<$life>)? {
-            pub(super) const KIND: u8 = $first + $number;
+            /// See [`Record::kind`](super::Record::kind).
+            pub const KIND: u8 = $first + $number;
         }
 
         impl $(<$life>)? Encode for $name $(<$life>)? {

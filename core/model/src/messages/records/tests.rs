@@ -108,6 +108,47 @@ fn replies() -> Vec<ToCoordinator> {
     ]
 }
 
+fn raft_messages() -> Vec<Message> {
+    use crate::{
+        disk::{Entry, EntryKind, Position},
+        replication::{Body, Health},
+    };
+    let at = |index| Position { term: 31, index };
+    let entry = |(index, kind)| Entry { position: at(index), kind, body: "rows".into() };
+    let entries = [(33, EntryKind::Rows), (34, EntryKind::Membership)].map(entry).into();
+    let bodies = [
+        (Health::Fit, Body::Append { previous: at(32), entries, commit: 35, needed_after: 36 }),
+        (
+            Health::Busy,
+            Body::Append { previous: at(32), entries: Vec::new(), commit: 35, needed_after: 36 },
+        ),
+        (Health::Full, Body::AppendAccepted { index: 37 }),
+        (Health::Empty, Body::ReadIndexRequest { round: 38 }),
+        (Health::FullWithReserve, Body::ReadIndexResponse { round: 39 }),
+    ];
+    let message = |(health, body)| replication::Message {
+        incarnation: 43,
+        ..replication::Message::new(ReplicaId(40), ReplicaId(41), 42, health, body)
+    };
+    bodies.map(message).map(Message::Replication).into()
+}
+
+#[test]
+fn rafts_common_messages_are_flat_unless_they_carry_incarnations() {
+    for mut message in raft_messages() {
+        for is_flat in [true, false] {
+            let held = Held::of(&message);
+            assert_eq!(held.record().to_raft().is_some(), is_flat);
+            assert_eq!(codec::encode(&held.record().message().unwrap()), codec::encode(&message));
+            let record = held.record();
+            (0..record.body.len())
+                .for_each(|at| _ = Record { body: &record.body[..at], ..record }.message());
+            let Message::Replication(message) = &mut message else { unreachable!() };
+            message.known = Some(Box::default());
+        }
+    }
+}
+
 #[test]
 fn every_flat_message_is_read_as_it_was_written() {
     for request in requests() {
@@ -191,7 +232,9 @@ tallyport_golden::sent_types!(Message);
 fn flat_messages_match_their_golden_bytes() {
     let requests = requests().into_iter().map(|it| ("a request", Held::of(&it)));
     let replies = replies().into_iter().map(|it| ("a reply", Held::of(&it)));
-    let samples = requests.chain(replies).map(|(name, held)| {
+    let raft = raft_messages().into_iter().enumerate().filter(|(nth, _)| *nth != 1);
+    let raft = raft.map(|(_, it)| ("a message of Raft", Held::of(&it)));
+    let samples = requests.chain(replies).chain(raft).map(|(name, held)| {
         let Record { kind, body, .. } = held.record();
         (format!("{name} of kind {kind}"), body.to_vec())
     });
