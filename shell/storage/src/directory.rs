@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// A build refuses a directory with a higher number, and [migrates](crate::migration) one with a lower.
-pub(crate) const FORMAT: u32 = 11;
+pub(crate) const FORMAT: u32 = 12;
 const MAGIC: &[u8] = b"tallyport\n";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ pub(crate) mod reclaim;
 mod reopen;
 mod run;
 pub(crate) mod scrub;
+pub(crate) mod sealed;
 mod stage;
 mod writer;
 
@@ -59,7 +60,9 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 pub(crate) struct Engine {
     db: DB,
     stages: Stages,
+    /// For the loose receipts, and for the packed ones.
     receipt_bound: ReceiptBound,
+    packed_bound: ReceiptBound,
     cache: Cache,
     space: Arc<Space>,
     /// Made once, since every transaction uses it.
@@ -82,15 +85,25 @@ impl Engine {
     ) -> Result<Engine, OpenError> {
         let cache = options::cache(config);
         let database = options::database(config, directory.is_new());
-        let families = Family::ALL.map(|family| options::family(family, config, &cache));
         let path = config.dir.join(ENGINE);
-        let db = match access {
-            Access::ReadOnly => {
-                restore_current(&path)?;
-                DB::open_cf_descriptors_read_only(&database, path, families, false)
+        if access == Access::ReadOnly {
+            restore_current(&path)?;
+        }
+        let open = |lacking: usize| {
+            let families = &Family::ALL[..Family::ALL.len() - lacking];
+            let families = families.iter().map(|&it| options::descriptor(it, config, &cache));
+            match access {
+                Access::ReadOnly => {
+                    DB::open_cf_descriptors_read_only(&database, &path, families, false)
+                }
+                Access::ReadWrite => DB::open_cf_descriptors(&database, &path, families),
             }
-            Access::ReadWrite => DB::open_cf_descriptors(&database, path, families),
         };
+        // An earlier release made no sealed family, and a crash may have come between the two.
+        let db = (1..=Family::SEALED.len()).fold(open(0), |db, lacking| match db {
+            Err(error) if error.as_ref().contains("Column family not found") => open(lacking),
+            db => db,
+        });
         let db = db.map_err(|error| match error.kind() {
             // The options are always the same, so the manifest has lost its list of families.
             ErrorKind::InvalidArgument if !is_failed_probe(error.as_ref()) => {
@@ -100,8 +113,9 @@ impl Engine {
         })?;
         let without_io = reading(ReadTier::BlockCache);
         let receipts = db.cf_handle(Family::Receipts.name()).expect("opened with every family");
-        let engine = Engine {
+        let mut engine = Engine {
             receipt_bound: ReceiptBound::recover(&db, receipts),
+            packed_bound: ReceiptBound::default(),
             db,
             stages: Stages::new(config.write_buffer),
             cache,
@@ -120,9 +134,17 @@ impl Engine {
             return Err(OpenError::Damaged(detail));
         }
         match engine.owner(directory).map_err(OpenError::from_library)? {
-            Some(owner) if owner == codec::encode(&directory.node()) => Ok(engine),
-            _ => Err(OpenError::Damaged("the engine is empty or another node's".into())),
+            Some(owner) if owner == codec::encode(&directory.node()) => {}
+            _ => return Err(OpenError::Damaged("the engine is empty or another node's".into())),
         }
+        engine.recover_marks()?;
+        for family in Family::SEALED {
+            if access == Access::ReadWrite && engine.db.cf_handle(family.name()).is_none() {
+                let options = options::family(family, config, &engine.cache);
+                engine.db.create_cf(family.name(), &options).map_err(OpenError::from_library)?;
+            }
+        }
+        Ok(engine)
     }
 
     fn owner(&self, directory: &Directory) -> Result<Option<Vec<u8>>, rocksdb::Error> {
@@ -170,7 +192,7 @@ impl Engine {
 
     /// Makes every finished write durable.
     pub fn flush(&self) -> Result<(), DiskError> {
-        self.stages.groups().into_iter().try_for_each(|group| self.spill(group))?;
+        self.stages.groups().into_iter().try_for_each(|group| self.spill_if_sound(group))?;
         let _alone = self.flushing.lock().expect("not poisoned");
         let mut retry_at = Instant::now();
         self.with_retries(|| {
@@ -260,7 +282,8 @@ impl Engine {
     }
 
     fn property(&self, family: Family, property: impl rocksdb::CStrLike) -> u64 {
-        self.db.property_int_value_cf(self.family(family), property).ok().flatten().unwrap_or(0)
+        let value = |family| self.db.property_int_value_cf(family, property).ok()?;
+        self.db.cf_handle(family.name()).and_then(value).unwrap_or(0)
     }
 
     fn family(&self, family: Family) -> &ColumnFamily {
@@ -269,10 +292,10 @@ impl Engine {
 
     /// Repeats a write while RocksDB is stalled or out of space. It resumes by itself when there is room, and
     /// writes the files that failed afresh.
-    fn with_retries(
+    fn with_retries<T>(
         &self,
-        mut write: impl FnMut() -> Result<(), rocksdb::Error>,
-    ) -> Result<(), DiskError> {
+        mut write: impl FnMut() -> Result<T, rocksdb::Error>,
+    ) -> Result<T, DiskError> {
         loop {
             match write() {
                 Err(error) if is_out_of_space(&error) && self.space.wait_for_room() => {}

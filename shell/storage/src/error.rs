@@ -61,11 +61,21 @@ pub(crate) enum DiskError {
     /// Stored bytes fail their checksum, or are missing.
     #[error("{0}")]
     Damaged(String),
+    /// The same, met by a write that changed nothing and that only its own group needs.
+    #[error("{0}")]
+    Confined(String),
     #[error("stored bytes make no sense: {0}")]
     Undecodable(Malformed),
     /// Any other error. It says nothing about what is stored.
     #[error("{0}")]
     Failed(String),
+}
+
+impl DiskError {
+    /// Makes damage the concern of one group. Any other error stays the whole disk's.
+    pub fn confined(self) -> DiskError {
+        if let DiskError::Damaged(detail) = self { DiskError::Confined(detail) } else { self }
+    }
 }
 
 impl From<rocksdb::Error> for DiskError {
@@ -102,7 +112,7 @@ impl From<Malformed> for DiskError {
 impl From<DiskError> for OpenError {
     fn from(error: DiskError) -> OpenError {
         match error {
-            DiskError::Damaged(detail) => OpenError::Damaged(detail),
+            DiskError::Damaged(detail) | DiskError::Confined(detail) => OpenError::Damaged(detail),
             DiskError::Undecodable(error) => OpenError::Foreign(error),
             DiskError::Failed(detail) => io::Error::other(detail).into(),
         }

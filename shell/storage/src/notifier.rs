@@ -61,7 +61,9 @@ impl Notifier {
     pub fn stop(&self, error: DiskError) {
         let detail = error.to_string();
         let event = match error {
-            DiskError::Damaged(_) => DiskEvent::Damaged { group: None, detail },
+            DiskError::Damaged(_) | DiskError::Confined(_) => {
+                DiskEvent::Damaged { group: None, detail }
+            }
             DiskError::Undecodable(_) | DiskError::Failed(_) => DiskEvent::Failed { detail },
         };
         if self.stopped.set(error).is_ok() {

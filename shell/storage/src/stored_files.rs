@@ -4,7 +4,10 @@ use tallyport_golden::check_bytes;
 use tallyport_model::GroupId;
 
 use crate::{
-    engine::keys::{self, Family},
+    engine::{
+        keys::{self, Family},
+        sealed,
+    },
     watermarks::Watermarks,
 };
 
@@ -22,6 +25,15 @@ fn the_keys_in_the_engine_match_their_golden_bytes() {
         ("owner", keys::OWNER.to_vec()),
     ];
     check_bytes("storage::engine::keys", samples);
+}
+
+#[test]
+fn a_chunk_and_its_mark_match_their_golden_bytes() {
+    let mut chunk = Vec::new();
+    sealed::pack(b"\x02\x01name", b"", &mut chunk);
+    sealed::pack(b"\x02\x01next", &[7; 130], &mut chunk);
+    let marks = Family::SEALED.map(|it| (it.name(), keys::mark(GroupId(300), it).to_vec()));
+    check_bytes("storage::engine::sealed", marks.into_iter().chain([("a chunk", chunk)]));
 }
 
 /// A row that moved to another family would no longer be found.

@@ -14,6 +14,9 @@ use super::{
 };
 use crate::error::DiskError;
 
+/// A row's name, and its new value unless it is deleted.
+pub(super) type RowChange<'a> = (&'a [u8], Option<&'a [u8]>);
+
 impl Engine {
     pub(super) fn checkpoint(
         &self,
@@ -29,9 +32,9 @@ impl Engine {
         }
         self.stages.add(group, net.run, applied);
         while let Some(overfull) = self.stages.overfull(group) {
-            self.spill(overfull)?;
+            self.spill_if_sound(overfull)?;
         }
-        Ok(())
+        self.stages.of(group).check()
     }
 
     pub(super) fn put(
@@ -41,24 +44,40 @@ impl Engine {
         applied: Option<&Applied>,
     ) -> Result<(), DiskError> {
         self.spill(group)?;
+        let is_in_order = rows.is_sorted_by(|a, b| *a.name < *b.name);
         self.write(group, applied, || {
+            let (mut batch, mut counts) = Default::default();
             let rows = rows.iter().map(|row| (&*row.name, Some(&*row.value)));
-            self.with_rows(WriteBatch::default(), group, rows)
+            match is_in_order {
+                true => self.add_changes(group, &[], rows, &mut batch, &mut counts)?,
+                false => self.add_loose(group, rows, &mut batch, &mut counts),
+            }
+            Ok((batch, counts))
         })
     }
 
     pub(super) fn clear(&self, group: GroupId, applied: Option<&Applied>) -> Result<(), DiskError> {
-        self.spill(group)?;
+        self.spill_if_sound(group)?;
+        self.stages.discard(group);
         // A range deletion slows every group's reads for a while, so a new replica is spared it.
         let has_rows = self.applied(group)?.is_some();
         let counts = if has_rows { WriteCounts::REMOVAL } else { WriteCounts::default() };
-        self.write(group, applied, || (self.removal(has_rows.then_some(group)), counts))?;
+        self.write(group, applied, || Ok((self.removal(has_rows.then_some(group)), counts)))?;
         self.set_written(group, applied.map(|_| 0));
         Ok(())
     }
 
     pub(super) fn spill(&self, group: GroupId) -> Result<(), DiskError> {
         self.stages.spill(group, |runs, applied| self.write_runs(group, &[], runs, applied))
+    }
+
+    /// For a caller that is not the group's replica. That hears of any damage at its next checkpoint.
+    pub(super) fn spill_if_sound(&self, group: GroupId) -> Result<(), DiskError> {
+        match self.spill(group) {
+            // mutant: chunk_damage_confined
+            Err(DiskError::Confined(_)) => Ok(()),
+            result => result,
+        }
     }
 
     fn write_runs(
@@ -71,31 +90,53 @@ impl Engine {
         self.write(group, Some(applied), || {
             let mut batch =
                 WriteBatch::with_capacity_bytes(runs.iter().map(|run| run.size()).sum());
-            let mut freed = Vec::new();
-            for prefix in deleted_first {
-                let (first, end) = (keys::row(group, prefix), keys::after_rows(group, prefix));
-                for &family in Family::under(prefix) {
-                    freed.push(self.size_of_range(family, &first, &end));
-                    batch.delete_range_cf(self.family(family), &first, &end);
-                }
-            }
+            let mut counts = WriteCounts::default();
             let outcomes = Outcomes::starting_at(runs, &[]).filter(Outcome::matters);
             let rows = outcomes.map(|outcome| (outcome.name, outcome.value()));
-            let (batch, mut counts) = self.with_rows(batch, group, rows);
-            freed.into_iter().for_each(|bytes| counts.add_freed(bytes));
-            (batch, counts)
+            self.add_changes(group, deleted_first, rows, &mut batch, &mut counts)?;
+            Ok((batch, counts))
         })
     }
 
-    /// Puts each row, or deletes it if it has no value.
-    fn with_rows<'a>(
+    /// Deletes the rows under some prefixes, and then makes changes that are in order of their names.
+    fn add_changes<'a>(
         &self,
-        mut batch: WriteBatch,
         group: GroupId,
-        rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-    ) -> (WriteBatch, WriteCounts) {
+        prefixes: &[&[u8]],
+        changes: impl Iterator<Item = RowChange<'a>>,
+        batch: &mut WriteBatch,
+        counts: &mut WriteCounts,
+    ) -> Result<(), DiskError> {
+        for prefix in prefixes {
+            let (first, end) = (keys::row(group, prefix), keys::after_rows(group, prefix));
+            for &family in Family::under(prefix).iter().filter(|it| !it.is_sealed()) {
+                counts.add_freed(self.size_of_range(family, &first, &end));
+                batch.delete_range_cf(self.family(family), &first, &end);
+            }
+        }
+        let mut sealable = Family::ALL.map(|_| Vec::new());
+        let others = changes.filter(|&change| {
+            let family = Family::sealing(change.0);
+            family.inspect(|&family| sealable[family as usize].push(change)).is_none()
+        });
+        self.add_loose(group, others, batch, counts);
+        for family in Family::SEALED {
+            let changes = &sealable[family as usize];
+            let loose = self.seal((group, family), prefixes, changes, (batch, counts))?;
+            self.add_loose(group, loose.into_iter(), batch, counts);
+        }
+        Ok(())
+    }
+
+    fn add_loose<'a>(
+        &self,
+        group: GroupId,
+        rows: impl Iterator<Item = RowChange<'a>>,
+        batch: &mut WriteBatch,
+        counts: &mut WriteCounts,
+    ) {
         let families = Family::ALL.map(|family| self.family(family));
-        let (mut key, mut counts) = (Vec::new(), WriteCounts::default());
+        let mut key = Vec::new();
         let mut deleted = Family::ALL.map(|_| Vec::new());
         for (name, value) in rows {
             let family = Family::of(name);
@@ -117,7 +158,6 @@ impl Engine {
         for (family, names) in Family::ALL.into_iter().zip(deleted).filter(|it| !it.1.is_empty()) {
             counts.add_freed(self.size_of_rows(group, family, &names));
         }
-        (batch, counts)
     }
 
     /// A batch that deletes these groups' rows and their [`Applied`].
@@ -129,6 +169,9 @@ impl Engine {
                 batch.delete_range_cf(self.family(family), &start, &end);
             }
             batch.delete_cf(self.family(Family::Ledger), keys::applied(group));
+            for family in Family::SEALED {
+                batch.delete_cf(self.family(Family::Ledger), keys::mark(group, family));
+            }
             // A table of nothing but deletions is compacted to no table at all. The newest table's
             // number would then fall, which is the sign of an engine that has lost its end.
             batch.put_cf(self.family(Family::Ledger), keys::REMOVAL, []);
@@ -141,10 +184,13 @@ impl Engine {
         &self,
         group: GroupId,
         applied: Option<&Applied>,
-        batch: impl Fn() -> (WriteBatch, WriteCounts),
+        make: impl Fn() -> Result<(WriteBatch, WriteCounts), DiskError>,
     ) -> Result<(), DiskError> {
         self.with_retries(|| {
-            let (mut batch, counts) = batch();
+            let (mut batch, counts) = match make() {
+                Ok(made) => made,
+                Err(error) => return Ok(Err(error)),
+            };
             if let Some(applied) = applied {
                 let ledger = self.family(Family::Ledger);
                 batch.put_cf(ledger, keys::applied(group), codec::encode(applied));
@@ -152,7 +198,7 @@ impl Engine {
             self.try_write(batch)?;
             self.note_write(group, counts);
             self.space.note_written(counts.put_bytes);
-            Ok(())
-        })
+            Ok(Ok(()))
+        })?
     }
 }

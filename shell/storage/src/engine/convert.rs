@@ -29,7 +29,15 @@ impl Engine {
     ) -> Result<(), DiskError> {
         let range = keys::row(group, prefix)..keys::after_rows(group, prefix);
         let convert = |key: &[u8], value: &[u8]| convert(&key[keys::ROW_HEADER..], value);
-        Family::ALL.into_iter().try_for_each(|family| self.convert(family, range.clone(), convert))
+        // No conversion has had to look inside a chunk yet, since the formats that need one have none.
+        for family in Family::SEALED {
+            let mark = self.db.get_cf(self.family(Family::Ledger), keys::mark(group, family))?;
+            assert!(
+                mark.is_none() || !prefix.is_empty() && !Family::under(prefix).contains(&family)
+            );
+        }
+        let mut families = Family::ALL.into_iter().filter(|family| !family.is_sealed());
+        families.try_for_each(|family| self.convert(family, range.clone(), convert))
     }
 
     /// Converts every group's [`Applied`](tallyport_model::disk::Applied).

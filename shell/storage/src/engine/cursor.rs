@@ -1,4 +1,4 @@
-//! A merging iterator over a group's rows, in which staged changes override RocksDB's rows.
+//! A merging iterator over a group's rows. Staged changes hide RocksDB's rows, and loose rows hide packed ones.
 
 use std::{iter::Peekable, sync::Arc};
 
@@ -9,13 +9,56 @@ use tallyport_model::GroupId;
 use super::{
     keys::{self, ROW_HEADER},
     run::{Outcomes, Run},
+    sealed::PackedRows,
 };
 use crate::error::DiskError;
 
 type NameAndValue<'a> = (&'a [u8], &'a [u8]);
 
-/// An iterator for each of the column families that are read, all at the same moment.
-pub type Stored<'a> = SmallVec<[DBRawIterator<'a>; 2]>;
+/// One for each of the column families that are read, all at the same moment. Loose rows come first.
+pub type Sources<'a> = SmallVec<[Stored<'a>; 2]>;
+
+/// The rows of one column family.
+pub enum Stored<'a> {
+    Loose(DBRawIterator<'a>),
+    Packed(PackedRows<'a>),
+}
+
+impl Stored<'_> {
+    fn seek(&mut self, key: &[u8]) -> Result<(), DiskError> {
+        match self {
+            Stored::Loose(rows) => rows.seek(key),
+            Stored::Packed(rows) => rows.seek(key)?,
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self) -> Result<(), DiskError> {
+        match self {
+            Stored::Loose(rows) => rows.next(),
+            Stored::Packed(rows) => rows.advance()?,
+        }
+        Ok(())
+    }
+
+    fn name(&self, span: Span) -> Result<Option<&[u8]>, DiskError> {
+        match self {
+            Stored::Loose(rows) => match rows.key() {
+                Some(key) => Ok(Some(&key[ROW_HEADER..])),
+                None => Ok(rows.status().map(|()| None)?),
+            },
+            // A chunk may reach beyond the span, so its iterator cannot have the span's bound.
+            Stored::Packed(rows) => Ok(rows.row().map(|row| row.0).filter(|it| span.contains(it))),
+        }
+    }
+
+    fn row(&self) -> Option<NameAndValue<'_>> {
+        match self {
+            Stored::Loose(rows) => rows.item().map(|(key, value)| (&key[ROW_HEADER..], value)),
+            Stored::Packed(rows) => rows.row(),
+        }
+    }
+}
 
 /// The names that start with `prefix`, and come before `until` if there is one.
 #[derive(Clone, Copy)]
@@ -42,11 +85,11 @@ impl<'a> Span<'a> {
 
 pub struct Cursor<'a> {
     group: GroupId,
-    /// `stored` has the same bound of its own.
+    /// The iterators over loose rows have the same bound of their own.
     span: Span<'a>,
-    stored: Stored<'a>,
-    /// Which of `stored` is still at a row that has been dealt with, if one is.
-    behind: Option<usize>,
+    stored: Sources<'a>,
+    /// A bit for each of `stored` that is still at a row that has been dealt with.
+    behind: u32,
     runs: &'a [Arc<Run>],
     staged: Peekable<Outcomes<'a>>,
     /// How many more staged deletions it may step over before it gives up.
@@ -57,43 +100,46 @@ impl<'a> Cursor<'a> {
     pub fn new(
         group: GroupId,
         span: Span<'a>,
-        stored: Stored<'a>,
+        stored: Sources<'a>,
         runs: &'a [Arc<Run>],
     ) -> Cursor<'a> {
         let staged = Outcomes::starting_at(&[], &[]).peekable();
-        Cursor { group, span, stored, behind: None, runs, staged, timeout: u64::MAX }
+        Cursor { group, span, stored, behind: 0, runs, staged, timeout: u64::MAX }
     }
 
     /// Goes to just before the first row that does not come before `name`.
-    pub fn seek(&mut self, name: &[u8]) {
+    pub fn seek(&mut self, name: &[u8]) -> Result<(), DiskError> {
         let key = keys::row(self.group, name);
-        self.stored.iter_mut().for_each(|rows| rows.seek(&key));
-        self.behind = None;
+        self.behind = 0;
         let runs = self.runs.iter().filter(|run| run.may_have_prefix(self.span.prefix));
         self.staged = Outcomes::starting_at(runs, name).peekable();
+        self.stored.iter_mut().try_for_each(|rows| rows.seek(&key))
     }
 
     /// Goes past every row whose name starts like this. Says whether any other could follow.
-    pub fn skip(&mut self, prefix: &[u8]) -> bool {
+    pub fn skip(&mut self, prefix: &[u8]) -> Result<bool, DiskError> {
         let after = keys::after_rows(self.group, prefix);
         let name = after.strip_prefix(&*keys::row(self.group, &[]));
-        name.map(|name| self.seek(name)).is_some()
+        Ok(name.map(|name| self.seek(name)).transpose()?.is_some())
     }
 
     pub fn next(&mut self) -> Result<Option<NameAndValue<'_>>, DiskError> {
         loop {
-            if let Some(behind) = self.behind.take() {
-                self.stored[behind].next();
+            while self.behind != 0 {
+                self.stored[self.behind.trailing_zeros() as usize].advance()?;
+                self.behind &= self.behind - 1;
             }
-            let (stored, source) = first_of(&self.stored)?.unzip();
+            let (stored, sources) = first_of(&self.stored, self.span)?;
             let Some(staged) = self.staged.next_if(|staged| {
                 stored.is_none_or(|name| staged.name <= name) && self.span.contains(staged.name)
             }) else {
-                self.behind = source;
-                let item = source.and_then(|source| self.stored[source].item());
-                return Ok(item.map(|(key, value)| (&key[ROW_HEADER..], value)));
+                self.behind = sources;
+                return Ok(self
+                    .stored
+                    .get(sources.trailing_zeros() as usize)
+                    .and_then(Stored::row));
             };
-            self.behind = source.filter(|_| stored == Some(staged.name));
+            self.behind = if stored == Some(staged.name) { sources } else { 0 };
             if let Some(value) = staged.value() {
                 return Ok(Some((staged.name, value)));
             }
@@ -103,17 +149,16 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// The least name that any of the iterators is at, and which of them that is.
-fn first_of<'a>(stored: &'a Stored) -> Result<Option<(&'a [u8], usize)>, DiskError> {
-    let mut first = None;
+/// The least name that any of the iterators is at, and a bit for each that is at it.
+fn first_of<'a>(stored: &'a Sources, span: Span) -> Result<(Option<&'a [u8]>, u32), DiskError> {
+    let (mut least, mut sources) = (None, 0);
     for (source, rows) in stored.iter().enumerate() {
-        match rows.key().map(|key| &key[ROW_HEADER..]) {
-            Some(name) if first.is_none_or(|(least, _)| name < least) => {
-                first = Some((name, source))
-            }
-            Some(_) => {}
-            None => rows.status()?,
+        let Some(name) = rows.name(span)? else { continue };
+        if least.is_none_or(|least| name < least) {
+            (least, sources) = (Some(name), 1 << source);
+        } else if least == Some(name) {
+            sources |= 1 << source;
         }
     }
-    Ok(first)
+    Ok((least, sources))
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! ROW      group  name    a row, in the column family that its name picks
 //! APPLIED  group          the state that the group's rows are in
+//! MARK     group  family  how far the group's rows are [packed](super::sealed) in that family
 //! OWNER                   the node that this engine belongs to
 //! REMOVAL                 nothing; it is written whenever a group's rows are removed
 //! ```
@@ -20,6 +21,7 @@ const ROW: u8 = 0;
 pub const APPLIED: u8 = 1;
 pub const OWNER: &[u8] = &[2];
 pub const REMOVAL: &[u8] = &[3];
+pub const MARK: u8 = 4;
 
 /// The bytes of a row's key that come before its name.
 pub const ROW_HEADER: usize = 3;
@@ -35,18 +37,48 @@ pub enum Family {
     Heads,
     /// The rows whose names extend a head's: fields, members and long strings.
     Contents,
-    /// Written once, kept for ever, and nearly always looked for in vain. The rows whose names come
-    /// after the receipts' are here too, and are written once as well.
+    /// The receipts, and the rows whose names come after theirs, unless they are packed in one of the
+    /// next two. They are written once, and a receipt is nearly always looked for in vain.
     Receipts,
+    /// [Chunks](super::sealed) of the receipts that are in order of time.
+    Outcomes,
+    /// Chunks of the pages of the change log. They have files of their own, since they expire sooner.
+    History,
 }
 
 impl Family {
-    pub const ALL: [Family; 4] =
-        [Family::Ledger, Family::Heads, Family::Contents, Family::Receipts];
+    pub const ALL: [Family; 6] = [
+        Family::Ledger,
+        Family::Heads,
+        Family::Contents,
+        Family::Receipts,
+        Family::Outcomes,
+        Family::History,
+    ];
+    /// The last of [`Family::ALL`]. An engine of format 11 or earlier lacks them until it is opened for writing.
+    pub const SEALED: [Family; 2] = [Family::Outcomes, Family::History];
     /// In the order of their rows' names. The rows of families that are listed together interleave.
-    pub const IN_ORDER: [&[Family]; 3] =
-        [&[Family::Ledger], &[Family::Heads, Family::Contents], &[Family::Receipts]];
+    pub const IN_ORDER: [&[Family]; 3] = [
+        &[Family::Ledger],
+        &[Family::Heads, Family::Contents],
+        &[Family::Receipts, Family::Outcomes, Family::History],
+    ];
 
+    /// The family in whose chunks a row of this name may be packed.
+    #[inline]
+    pub fn sealing(name: &[u8]) -> Option<Family> {
+        if name.starts_with(TIMED_RECEIPTS) {
+            Some(Family::Outcomes)
+        } else {
+            name.starts_with(HISTORY_PAGES).then_some(Family::History)
+        }
+    }
+
+    pub fn is_sealed(self) -> bool {
+        Family::SEALED.contains(&self)
+    }
+
+    /// The family of a row that is not packed.
     pub fn of(name: &[u8]) -> Family {
         match Prefix::of(name) {
             Some(Prefix::Ledger) => Family::Ledger,
@@ -71,7 +103,11 @@ impl Family {
             Family::Ledger => &[Family::Ledger],
             Family::Heads => &[Family::Heads, Family::Contents],
             Family::Contents => &[Family::Contents],
-            Family::Receipts => &[Family::Receipts],
+            _ if prefix.starts_with(HISTORY_PAGES) => &[Family::Receipts, Family::History],
+            _ if prefix.starts_with(TIMED_RECEIPTS) || TIMED_RECEIPTS.starts_with(prefix) => {
+                &[Family::Receipts, Family::Outcomes]
+            }
+            _ => &[Family::Receipts],
         }
     }
 
@@ -81,6 +117,8 @@ impl Family {
             Family::Heads => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
             Family::Contents => "contents",
             Family::Receipts => "receipts",
+            Family::Outcomes => "outcomes",
+            Family::History => "history",
         }
     }
 }
@@ -124,6 +162,11 @@ pub fn after_rows(group: GroupId, prefix: &[u8]) -> Vec<u8> {
 pub fn applied(group: GroupId) -> [u8; 3] {
     let [high, low] = group.0.to_be_bytes();
     [APPLIED, high, low]
+}
+
+pub fn mark(group: GroupId, family: Family) -> [u8; 4] {
+    let [high, low] = group.0.to_be_bytes();
+    [MARK, high, low, family as u8]
 }
 
 /// For the key of a hash's field, the part that all of that hash's fields share. Filters hold

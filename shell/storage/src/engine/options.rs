@@ -32,6 +32,9 @@ const TABLE_FORMAT: i32 = 7;
 /// A compaction of level 0 rewrites all of the level below, which is many times a flush, so it waits
 /// for this many files. Their filters keep them out of most reads.
 const LEVEL_ZERO_TRIGGER: i32 = 8;
+/// A sealed family's tables are a few thousandths of its size, so its levels are small too.
+const SEALED_LEVEL_ZERO_TRIGGER: i32 = 4;
+const SEALED_LEVEL_BYTES: u64 = 2 * MIB;
 /// With this many files in level 0, writes wait for a compaction.
 pub const LEVEL_ZERO_LIMIT: i32 = 24;
 
@@ -106,9 +109,15 @@ fn start_compaction_threads(count: i32) {
     STARTED.call_once(|| drop(thread::spawn(start).join()));
 }
 
-pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDescriptor {
+pub fn descriptor(which: Family, config: &Config, cache: &Cache) -> ColumnFamilyDescriptor {
+    ColumnFamilyDescriptor::new(which.name(), family(which, config, cache))
+}
+
+pub fn family(family: Family, config: &Config, cache: &Cache) -> Options {
     let buffer = config.write_buffer;
-    let mut options = Options::default();
+    // This has no setter. Only the sealed families compress their blobs.
+    let level = format!("blob_compression_opts={{level={ZSTD_LEVEL}}}");
+    let mut options = Options::default().get_options_from_string(level).expect("valid options");
     options.set_compression_type(DBCompressionType::None);
     options.set_disable_auto_compactions(config.is_damaged);
     options.set_write_buffer_size(buffer);
@@ -136,13 +145,23 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
         options.set_level_zero_file_num_compaction_trigger(2);
     } else {
         options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_TRIGGER);
-        add_filters(&mut options, &mut table);
         options.set_enable_blob_files(true);
         options.set_min_blob_size(BLOB_BYTES);
         options.set_blob_file_size(blob_file_size(config));
         options.set_blob_cache(cache);
         // Only `reclaim` collects blob files. Otherwise every compaction would move the oldest values.
         options.set_enable_blob_gc(false);
+    }
+    if family.is_sealed() {
+        options.set_min_blob_size(0);
+        options.set_blob_compression_type(DBCompressionType::Zstd);
+        // The tables hold only the chunks' keys. A blob file goes once they have merged with their deletions.
+        options.set_level_zero_file_num_compaction_trigger(SEALED_LEVEL_ZERO_TRIGGER);
+        options.set_max_bytes_for_level_base(SEALED_LEVEL_BYTES);
+        options.set_target_file_size_base(SEALED_LEVEL_BYTES / 2);
+        options.add_compact_on_deletion_collector_factory(256, 128, 0.5);
+    } else if family != Family::Ledger {
+        add_filters(&mut options, &mut table);
     }
     if family == Family::Receipts {
         // Retired outcomes give their room back even when little else is being written.
@@ -159,7 +178,7 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
         ));
     }
     options.set_block_based_table_factory(&table);
-    ColumnFamilyDescriptor::new(family.name(), options)
+    options
 }
 
 /// Halves the space of outcomes and history. The upper levels are small and often rewritten, so they are

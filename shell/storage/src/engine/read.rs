@@ -15,9 +15,10 @@ use tallyport_model::{
 
 use super::{
     Engine,
-    cursor::{Cursor, Span},
+    cursor::{Cursor, Span, Stored},
     keys::{self, Family, ROW_HEADER},
     reading,
+    sealed::PackedRows,
     stage::Runs,
 };
 use crate::error::DiskError;
@@ -60,7 +61,7 @@ impl RowBuffer {
 
     /// Gathers rows from `start` to the cursor's end. Returns whether it got that far.
     fn reap(&mut self, cursor: &mut Cursor, start: &[u8]) -> Result<bool, DiskError> {
-        cursor.seek(start);
+        cursor.seek(start)?;
         while let Some((name, value)) = cursor.next()? {
             if self.allowance == 0 {
                 return Ok(false);
@@ -105,7 +106,9 @@ impl Engine {
         let stage = self.stages.of(group);
         match query {
             Query::Row(name) => {
-                self.row(group, name, Source::Live(stage.runs_at_once()?), &self.without_io).ok()
+                let (source, options) =
+                    (Source::Live(stage.runs_at_once()?), || reading(ReadTier::BlockCache));
+                self.row(group, name, source, &self.without_io, options).ok()
             }
             Query::Range(_) => None,
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
@@ -159,8 +162,8 @@ impl Engine {
     fn answer(&self, group: GroupId, query: &Query, source: Source) -> Result<Vec<Row>, DiskError> {
         match query {
             Query::Row(name) => {
-                let options = source.apply_to(ReadOptions::default());
-                self.row(group, name, source, &options)
+                let [loose, packed] = [(); 2].map(|()| source.apply_to(ReadOptions::default()));
+                self.row(group, name, source, &loose, || packed)
             }
             Query::Range(range) => {
                 let options = || {
@@ -180,7 +183,7 @@ impl Engine {
                 let (page, staged) = self.walk(group, span, families, source, options, |rows| {
                     (page(rows, range), u64::MAX - rows.timeout)
                 });
-                if let &[family] = families {
+                if let &[family] | &[family @ Family::Receipts, _] = families {
                     let stored = counters.metric(PerfMetric::InternalDeleteSkippedCount);
                     self.note_passed(group, family, staged + stored);
                 }
@@ -239,6 +242,7 @@ impl Engine {
         name: &Blob,
         source: Source,
         options: &ReadOptions,
+        for_chunks: impl FnOnce() -> ReadOptions,
     ) -> Result<Vec<Row>, DiskError> {
         let answer = |value: Option<&[u8]>| {
             value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect()
@@ -249,11 +253,17 @@ impl Engine {
         {
             return Ok(answer(outcome.value()));
         }
-        if self.receipt_bound.excludes(name) {
-            return Ok(Vec::new());
+        if !self.receipt_bound.excludes(name) {
+            let (family, key) = (self.family(Family::of(name)), keys::row(group, name));
+            if let Some(value) = self.db.get_pinned_cf_opt(family, key, options)? {
+                return Ok(answer(Some(&value)));
+            }
         }
-        let family = self.family(Family::of(name));
-        Ok(answer(self.db.get_pinned_cf_opt(family, keys::row(group, name), options)?.as_deref()))
+        // A row never moves between the two places, so they need not be read at one moment.
+        match Family::sealing(name).filter(|_| !self.packed_bound.excludes(name)) {
+            Some(family) => self.packed_row(group, (family, name), for_chunks(), answer),
+            None => Ok(Vec::new()),
+        }
     }
 
     /// Gives `visit` a cursor over the rows of a span, as of one moment.
@@ -274,10 +284,15 @@ impl Engine {
             if let Some(moment) = &moment {
                 options.set_snapshot(moment);
             }
-            options.set_iterate_upper_bound(span.end(group));
-            self.db.raw_iterator_cf_opt(self.family(family), options)
+            let bound = if family.is_sealed() { Span::under(&[]) } else { span };
+            options.set_iterate_upper_bound(bound.end(group));
+            let rows = self.db.raw_iterator_cf_opt(self.db.cf_handle(family.name())?, options);
+            Some(match family.is_sealed() {
+                true => Stored::Packed(PackedRows::new(rows)),
+                false => Stored::Loose(rows),
+            })
         };
-        let stored = families.iter().map(iterator).collect();
+        let stored = families.iter().filter_map(iterator).collect();
         // Only now that RocksDB's moment is fixed may the stage change.
         let runs = source.into_runs().map(|runs| runs.clone()).unwrap_or_default();
         visit(&mut Cursor::new(group, span, stored, &runs))
@@ -294,7 +309,7 @@ fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, DiskError> {
     if range.ends_before(&range.from) {
         return Ok(Vec::new());
     }
-    cursor.seek(&range.from);
+    cursor.seek(&range.from)?;
     let (mut rows, mut bytes) = (Vec::<Row>::new(), 0);
     while let Some((name, value)) = cursor.next()? {
         if range.heads && Family::of(name) == Family::Contents {
@@ -304,7 +319,7 @@ fn page(cursor: &mut Cursor, range: &Range) -> Result<Vec<Row>, DiskError> {
         bytes += row.size();
         let is_full = rows.len() + 1 >= range.limit || bytes >= Range::MAX_BYTES;
         // Even to step onto the row after a head would read it, and it may be a long string.
-        let is_last = is_full || range.heads && !cursor.skip(&row.name);
+        let is_last = is_full || range.heads && !cursor.skip(&row.name)?;
         rows.push(row);
         if is_last {
             break;

@@ -16,6 +16,7 @@ const MAX_SKIPS: u64 = 100_000;
 
 /// No receipt of any group in RocksDB has a later time. The bound never falls, so it holds for old
 /// snapshots too.
+#[derive(Default)]
 pub(super) struct ReceiptBound(AtomicU64);
 
 impl ReceiptBound {

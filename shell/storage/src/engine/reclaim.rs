@@ -30,7 +30,8 @@ use super::{
 use crate::{Config, config::MIB, error::DiskError};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const BLOB_FAMILIES: [Family; 3] = [Family::Heads, Family::Contents, Family::Receipts];
+const BLOB_FAMILIES: [Family; 5] =
+    [Family::Heads, Family::Contents, Family::Receipts, Family::Outcomes, Family::History];
 const TABLES_IN_A_STEP: usize = 4;
 /// It is a mass deletion when the engine has lost this fraction of its bytes.
 const MASS_DELETION_DIVISOR: u64 = 8;
@@ -102,7 +103,11 @@ impl Reclaimer<'_> {
         let is_idle = std::mem::replace(&mut self.unflushed, engine.unflushed()) == self.unflushed;
         if is_full || is_idle && engine.size() >= LEAST_ENGINE_BYTES {
             // Deletes are counted as they leave the stage.
-            engine.stages.groups().into_iter().try_for_each(|group| engine.spill(group))?;
+            engine
+                .stages
+                .groups()
+                .into_iter()
+                .try_for_each(|group| engine.spill_if_sound(group))?;
         }
         let has_filled = !std::mem::replace(&mut self.was_full, is_full) && is_full;
         if has_filled {

@@ -34,7 +34,7 @@ fn open_afresh(config: &Config, newest: u64, tables: &[LiveFile]) -> Result<(), 
     let mut database = options::database(config, false);
     database.set_max_open_files(OPEN_FILES);
     database.set_table_cache_num_shard_bits(0);
-    let families = Family::ALL.map(|family| options::family(family, config, &cache));
+    let families = Family::ALL.map(|family| options::descriptor(family, config, &cache));
     let db =
         DB::open_cf_descriptors_read_only(&database, config.dir.join(ENGINE), families, false)?;
     // RocksDB takes a manifest that has lost its end for one whose last write was interrupted.

@@ -178,6 +178,10 @@ impl Scrubber<'_> {
         let first = keys::row(group, &self.place.name);
         cursor.seek(&first);
         let (mut piece, mut last, mut large) = (Piece::default(), first.to_vec(), 0);
+        let most_stored = match family.is_sealed() {
+            true => self.engine.stored_chunk_size(family) as usize,
+            false => usize::MAX,
+        };
         while let Some((key, value)) = cursor.item() {
             if piece.bytes >= PIECE_BYTES {
                 piece.next = Some(key[keys::ROW_HEADER..].into());
@@ -186,7 +190,7 @@ impl Scrubber<'_> {
             // A table stores only what a name does not share with the one before.
             let shared = key.iter().zip(&last).take_while(|(a, b)| a == b).count();
             piece.bytes += key.len() + value.len();
-            piece.stored += key.len() - shared + value.len();
+            piece.stored += key.len() - shared + value.len().min(most_stored);
             if value.len() as u64 >= COMPRESSED_BLOB_BYTES {
                 large += value.len();
             }
@@ -214,7 +218,7 @@ impl Scrubber<'_> {
         };
         // A group's latest members may not have left the stage yet. If a compaction has met the damage
         // first, the engine takes no write, and on an idle node nothing else would say so.
-        if let Err(error) = groups.iter().try_for_each(|&group| self.engine.spill(group)) {
+        if let Err(error) = groups.iter().try_for_each(|&group| self.engine.spill_if_sound(group)) {
             return self.notifier.stop(error);
         }
         // A replica that has applied nothing has nothing to lose.

@@ -36,6 +36,8 @@ pub struct Stage {
     applied: Mutex<Option<Applied>>,
     /// Locked only for moments, and never across I/O.
     runs: RwLock<Runs>,
+    /// Why the stage cannot be spilled, if it cannot. Its runs then stay, so that reads are still right.
+    damage: Mutex<Option<DiskError>>,
 }
 
 impl Stages {
@@ -85,11 +87,15 @@ impl Stages {
 
     /// The group to spill, if there is too much staged now that this one has grown.
     pub fn overfull(&self, grown: GroupId) -> Option<GroupId> {
-        let size_of = |group: &GroupId| size(&self.of(*group).runs());
+        let size_of = |group: &GroupId| {
+            let stage = self.of(*group);
+            stage.check().map_or(0, |()| size(&stage.runs()))
+        };
         if size_of(&grown) > self.budget / GROUP_DIVISOR {
             return Some(grown);
         }
-        (self.size() > self.budget).then(|| self.groups().into_iter().max_by_key(size_of))?
+        let largest = || self.groups().into_iter().max_by_key(size_of);
+        (self.size() > self.budget).then(largest)?.filter(|largest| size_of(largest) > 0)
     }
 
     /// Empties a group's stage, once `write` has given RocksDB all that it holds.
@@ -100,13 +106,26 @@ impl Stages {
     ) -> Result<(), DiskError> {
         let stage = self.of(group);
         let mut staged = stage.applied.lock().expect("not poisoned");
+        stage.check()?;
         if let Some(applied) = &*staged {
             let runs = stage.runs().clone();
-            write(&runs, applied)?;
+            write(&runs, applied).inspect_err(|error| {
+                if let DiskError::Confined(_) = error {
+                    *stage.damage.lock().expect("not poisoned") = Some(error.clone());
+                }
+            })?;
             self.replace(&stage, Runs::default());
             *staged = None;
         }
         Ok(())
+    }
+
+    /// Empties the stage of a group whose rows are being deleted.
+    pub fn discard(&self, group: GroupId) {
+        let stage = self.of(group);
+        let mut staged = stage.applied.lock().expect("not poisoned");
+        self.replace(&stage, Runs::default());
+        (*staged, *stage.damage.lock().expect("not poisoned")) = (None, None);
     }
 
     fn replace(&self, stage: &Stage, runs: Runs) {
@@ -117,6 +136,11 @@ impl Stages {
 }
 
 impl Stage {
+    /// Fails once a spill has met damage.
+    pub fn check(&self) -> Result<(), DiskError> {
+        self.damage.lock().expect("not poisoned").clone().map_or(Ok(()), Err)
+    }
+
     /// While these are held, RocksDB has nothing of the group's that is newer than they are.
     pub fn runs(&self) -> RwLockReadGuard<'_, Runs> {
         self.runs.read().expect("not poisoned")

@@ -67,8 +67,10 @@ pub(crate) fn write(
             for (requester, job) in
                 std::iter::once(first).chain(jobs.try_iter()).take(JOBS_PER_BATCH)
             {
-                if let Err(damage) = writer.perform(requester, job) {
-                    return shared.fail(damage);
+                match writer.perform(requester, job) {
+                    Ok(()) => {}
+                    Err(damage @ DiskError::Confined(_)) => writer.give_up(requester.group, damage),
+                    Err(error) => return shared.fail(error),
                 }
             }
             shared.notifier.notify(writer.events.drain(..));
@@ -109,10 +111,7 @@ impl Writer<'_> {
                     engine.checkpoint(group, net, applied)?;
                     self.events.push(requester.answer(DiskCompletion::Stored { index }));
                 }
-                Err(malformed) => {
-                    self.broken.insert(group);
-                    self.events.push(DiskError::from(malformed).into_event(group));
-                }
+                Err(malformed) => self.give_up(group, malformed.into()),
             },
             Job::OpenSnapshot { snapshot } => {
                 self.views.insert((group, snapshot), Arc::new(engine.view(group)?));
@@ -147,6 +146,11 @@ impl Writer<'_> {
             }
         }
         Ok(())
+    }
+
+    fn give_up(&mut self, group: GroupId, damage: DiskError) {
+        self.broken.insert(group);
+        self.events.push(damage.into_event(group));
     }
 
     fn read_view(&self, requester: Requester, snapshot: u64, wanted: Wanted) {

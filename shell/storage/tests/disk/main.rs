@@ -8,3 +8,4 @@ mod log;
 mod reclaim;
 mod salvage;
 mod scrub;
+mod sealed;

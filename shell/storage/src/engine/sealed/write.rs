@@ -1,0 +1,222 @@
+//! Decides where a write's outcomes and pages of history go, and takes deleted rows out of their chunks.
+
+use std::time::SystemTime;
+
+use rocksdb::{DBRawIterator, ReadOptions, WriteBatch};
+use tallyport_model::GroupId;
+
+use super::{pack, unpack};
+use crate::{
+    engine::{
+        Engine,
+        activity::WriteCounts,
+        change::RowChange,
+        keys::{self, Family, ROW_HEADER},
+    },
+    error::DiskError,
+};
+
+/// A chunk ends with the row that brings it to this size. Larger ones compress no better, and a
+/// lookup must decompress a whole one. A value of this size stays loose, in a blob of its own.
+const CHUNK_BYTES: usize = 32 << 10;
+/// A write with less to pack than this leaves it loose, so that a quiet node makes few files.
+const LEAST_PACKED_BYTES: usize = 8 << 10;
+
+/// One write's work on one group's chunks of one family.
+struct Sealing<'a> {
+    engine: &'a Engine,
+    group: GroupId,
+    family: Family,
+    batch: &'a mut WriteBatch,
+    counts: &'a mut WriteCounts,
+}
+
+impl Engine {
+    /// Adds to the batch all that these changes do to a family's chunks, and returns the changes that
+    /// remain to be made to loose rows. The names are all of that family, and in order.
+    ///
+    /// The rows under the `prefixes` are deleted first. If a chunk from which a row is to go
+    /// is damaged, the error is confined to the group.
+    pub(in crate::engine) fn seal<'r>(
+        &self,
+        (group, family): (GroupId, Family),
+        prefixes: &[&[u8]],
+        changes: &[RowChange<'r>],
+        (batch, counts): (&mut WriteBatch, &mut WriteCounts),
+    ) -> Result<Vec<RowChange<'r>>, DiskError> {
+        let (ledger, mark_key) = (self.family(Family::Ledger), keys::mark(group, family));
+        let mut doomed: Vec<_> = prefixes.iter().map(|&prefix| (prefix, true)).collect();
+        doomed.retain(|(prefix, _)| Family::under(prefix).contains(&family));
+        if doomed.is_empty() && changes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut sealing = Sealing { engine: self, group, family, batch, counts };
+        let mut mark = self.db.get_cf(ledger, mark_key)?;
+        if doomed.iter().any(|(prefix, _)| Family::sealing(prefix).is_none() || is_whole(prefix)) {
+            sealing.delete_all();
+            sealing.batch.delete_cf(ledger, mark_key);
+            mark = None;
+        }
+        if let Some(mark) = &mark {
+            let deleted =
+                changes.iter().filter(|(name, value)| value.is_none() && *name <= &mark[..]);
+            doomed.extend(deleted.map(|&(name, _)| (name, false)));
+            doomed.sort_unstable();
+            sealing.delete(&doomed).map_err(DiskError::confined)?;
+        }
+
+        // An ID from the future would put the mark there, and leave every row loose until then.
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let (mut packed, mut loose) = (Vec::with_capacity(changes.len()), Vec::new());
+        let mut loose_rows = LooseRows::among(self, group, changes);
+        for &(name, value) in changes {
+            let Some(value) = value else {
+                loose.extend(loose_rows.may_have(name).then_some((name, None)));
+                continue;
+            };
+            // mutant: packed_beyond_mark
+            let is_packed = mark.as_deref().is_none_or(|mark| name > mark)
+                && value.len() < CHUNK_BYTES
+                && keys::receipt_time(name).is_none_or(|time| time <= now)
+                // mutant: packed_under_loose
+                && !loose_rows.may_have(name);
+            if is_packed { packed.push((name, value)) } else { loose.push((name, Some(value))) }
+        }
+        let bytes: usize = packed.iter().map(|(name, value)| name.len() + value.len()).sum();
+        match packed.last() {
+            Some((last, _)) if bytes >= LEAST_PACKED_BYTES => {
+                // mutant: packed_bound_raised
+                self.packed_bound.include(last);
+                sealing.batch.put_cf(ledger, mark_key, last);
+                sealing.counts.put_bytes += bytes as u64;
+                sealing.put(&packed);
+            }
+            _ => loose.extend(packed.into_iter().map(|(name, value)| (name, Some(value)))),
+        }
+        Ok(loose)
+    }
+}
+
+/// Whether every name of a sealed family starts with this prefix, which is one of those names.
+fn is_whole(prefix: &[u8]) -> bool {
+    [keys::TIMED_RECEIPTS, keys::HISTORY_PAGES].contains(&prefix)
+}
+
+impl Sealing<'_> {
+    fn put(&mut self, rows: &[(&[u8], &[u8])]) {
+        let (family, mut chunk) =
+            (self.engine.family(self.family), Vec::with_capacity(2 * CHUNK_BYTES));
+        for (place, &(name, value)) in rows.iter().enumerate() {
+            pack(name, value, &mut chunk);
+            if chunk.len() >= CHUNK_BYTES || place + 1 == rows.len() {
+                self.batch.put_cf(family, keys::row(self.group, name), &chunk);
+                chunk.clear();
+            }
+        }
+    }
+
+    fn delete_all(&mut self) {
+        let (first, end) = (keys::row(self.group, &[]), keys::after_rows(self.group, &[]));
+        self.counts.add_freed(self.engine.size_of_range(self.family, &first, &end));
+        self.batch.delete_range_cf(self.engine.family(self.family), first, end);
+    }
+
+    /// Rewrites each chunk without these rows, which are in order. A name that is flagged is a prefix.
+    fn delete(&mut self, doomed: &[(&[u8], bool)]) -> Result<(), DiskError> {
+        let prefixes: Vec<_> = doomed.iter().filter(|it| it.1).map(|it| it.0).collect();
+        let is_doomed = |name: &[u8]| {
+            doomed.binary_search(&(name, false)).is_ok()
+                || prefixes.iter().any(|it| name.starts_with(it))
+        };
+        let family = self.engine.family(self.family);
+        let mut chunks = self.engine.db.raw_iterator_cf_opt(family, uncached(self.group));
+        // The name in the key of the last chunk that was dealt with.
+        let (mut done, mut kept) = (Vec::new(), Vec::new());
+        for &(start, is_prefix) in doomed {
+            while &done[..] < start || is_prefix && done.starts_with(start) {
+                done.push(0);
+                chunks.seek(keys::row(self.group, start.max(&done)));
+                let Some((key, chunk)) = chunks.item() else { return Ok(chunks.status()?) };
+                let mut rest = chunk;
+                kept.clear();
+                while !rest.is_empty() {
+                    let (name, value) = unpack(&mut rest)?;
+                    // mutant: packed_row_deleted
+                    if !is_doomed(name) {
+                        pack(name, value, &mut kept);
+                    }
+                }
+                if kept.is_empty() {
+                    self.batch.delete_cf(family, key);
+                } else if kept.len() < chunk.len() {
+                    self.batch.put_cf(family, key, &kept);
+                }
+                if kept.len() < chunk.len() {
+                    self.counts.add_freed((chunk.len() - kept.len()) as u64);
+                }
+                key[ROW_HEADER..].clone_into(&mut done);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Tells which of some names, asked in their order, have loose rows. Few have, so it hardly ever moves.
+struct LooseRows<'a> {
+    group: GroupId,
+    rows: DBRawIterator<'a>,
+    /// The first name with a loose row that has not been passed.
+    next: Next,
+}
+
+enum Next {
+    Name(Vec<u8>),
+    End,
+    /// A read failed. Writing a loose row is right whatever is there, so that is left for a reader to report.
+    Unknown,
+}
+
+impl<'a> LooseRows<'a> {
+    fn among(engine: &'a Engine, group: GroupId, changes: &[RowChange]) -> LooseRows<'a> {
+        let mut options = uncached(group);
+        let last = changes.last().map_or(&[][..], |it| it.0);
+        options.set_iterate_upper_bound([&keys::row(group, last)[..], &[0]].concat());
+        let rows = engine.db.raw_iterator_cf_opt(engine.family(Family::Receipts), options);
+        LooseRows { group, rows, next: Next::Name(Vec::new()) }
+    }
+
+    #[inline]
+    fn may_have(&mut self, name: &[u8]) -> bool {
+        if matches!(&self.next, Next::Name(next) if &next[..] < name) {
+            self.go_to(name);
+        }
+        match &self.next {
+            Next::Name(next) => next == name,
+            Next::End => false,
+            Next::Unknown => true,
+        }
+    }
+
+    fn go_to(&mut self, name: &[u8]) {
+        // An earlier release's rows are deleted one after another, and a step is cheaper than a seek.
+        let has_begun = self.rows.valid();
+        if has_begun {
+            self.rows.next();
+        }
+        if !has_begun || self.rows.key().is_some_and(|key| &key[ROW_HEADER..] < name) {
+            self.rows.seek(keys::row(self.group, name));
+        }
+        self.next = match self.rows.key() {
+            Some(key) => Next::Name(key[ROW_HEADER..].into()),
+            None if self.rows.status().is_ok() => Next::End,
+            None => Next::Unknown,
+        };
+    }
+}
+
+fn uncached(group: GroupId) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.fill_cache(false);
+    options.set_iterate_upper_bound(keys::after_rows(group, &[]));
+    options
+}
