@@ -7,6 +7,7 @@ mod continuity;
 mod files;
 mod replay;
 mod scan;
+mod spacing;
 mod stamp;
 mod writer;
 

@@ -17,7 +17,7 @@ use tallyport_model::{
 
 use super::{
     Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest, files::TRIM_PERIODS,
-    stamp::stamp,
+    spacing::Spacing, stamp::stamp,
 };
 use crate::{
     Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
@@ -121,12 +121,13 @@ impl Writer {
         if shared.log.size() > self.budget / 2 {
             self.written_this_period = self.budget / TRIM_PERIODS;
         }
-        let mut events = Vec::new();
+        let (mut events, mut spacing) = (Vec::new(), Spacing::new(Instant::now()));
         while let Some(first) = turns.pop() {
-            let written_before = self.written_this_period;
+            let (written_before, began) = (self.written_this_period, Instant::now());
             if let Err(error) = self.write(shared, first, turns, &mut events) {
                 return shared.fail(error);
             }
+            let appends = events.len();
             shared.notifier.notify(events.drain(..));
             // The answers need not wait for this. If it fails, the watermark merely lags.
             let _ = shared
@@ -138,6 +139,9 @@ impl Writer {
                     maintenance_tasks,
                     MaintenanceTask::Trim(self.end_trim_period(shared.log.size())),
                 );
+            }
+            if let Some(pause) = spacing.pause_after(appends, began, Instant::now()) {
+                std::thread::sleep(pause);
             }
         }
     }
