@@ -106,6 +106,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [larger-than-memory](decisions/larger-than-memory.md) | Five times more data than memory, and making `--memory` a bound. |
 | [heads-and-fields](decisions/heads-and-fields.md) | Wallets and inventories that do not fit: fewer device reads, and a log that read before it wrote. |
 | [receipt-order](decisions/receipt-order.md) | Ordering receipts by the time in their IDs, so that they do not get dearer as they pile up. |
+| [sealed-chunks](decisions/sealed-chunks.md) | Writing outcomes and history once, and the plan for storage that stays fast with terabytes. |
 | [compression](decisions/compression.md) | Halving the space of outcomes and history without changing a row, and a codec of our own that lost. |
 | [leader transfer](decisions/hand-over.md) | What a change of leader cost, and a transferee that rehearses. |
 | [endurance](decisions/endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |

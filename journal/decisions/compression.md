@@ -1,6 +1,7 @@
 # Fewer bytes for outcomes and history
 
-**Conclusion.** RocksDB is built with Zstandard, and compresses the last level of the family that holds outcomes and history. There an outcome takes **41.5 bytes in place of 84.6**, and a trade's history **191 in place of 366**.
+**Conclusion.** Most outcomes and history are now [packed and compressed once](sealed-chunks.md), and what follows holds only for the rest.
+RocksDB is built with Zstandard, and compresses the last level of the family that holds outcomes and history. There an outcome takes **41.5 bytes in place of 84.6**, and a trade's history **191 in place of 366**.
 No row changes, so nothing that detects a reused ID or replays a reply was touched, and there is no migration.
 It costs each replica about 0.8 µs a trade in compaction, or 4 with history on. With history on, the engine also writes 1.4 times as much.
 

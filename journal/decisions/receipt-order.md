@@ -1,5 +1,7 @@
 # Receipts that do not get dearer as they pile up
 
+**Conclusion.** Receipts are in order of their IDs' times, which now lets them be [sealed](sealed-chunks.md). The example `engine_cost` has replaced `receipt_cost`.
+
 A receipt is written once and kept for ever. Its row was named by a hash of its ID, so new receipts fell evenly among all the old ones.
 Every compaction rewrote old receipts, and every new ID was looked for in filters that grew without end.
 

@@ -235,6 +235,8 @@ pub struct DiskUsage {
     pub shortfall: u64,
     /// The bytes that each shard's rows take.
     pub sizes: BTreeMap<GroupId, u64>,
+    /// How many of all those bytes are keys, if that is known. The rest are outcomes and history.
+    pub key_bytes: Option<u64>,
     /// How many earlier data directories, or listings of writes, are set aside for an operator, since they
     /// may hold acknowledged writes that a shard has lost.
     pub set_aside_files: usize,
@@ -248,5 +250,12 @@ impl DiskUsage {
     /// The bytes that a group's rows take, or zero if that is unknown.
     pub fn size_of(&self, group: GroupId) -> u64 {
         self.sizes.get(&group).copied().unwrap_or(0)
+    }
+
+    /// The same without outcomes and history, which grow with time however a shard is split.
+    pub fn key_size_of(&self, group: GroupId) -> u64 {
+        let all = self.sizes.values().fold(1, |sum: u64, &size| sum.saturating_add(size));
+        let keys = self.key_bytes.map_or(all, |keys| keys.min(all));
+        (u128::from(self.size_of(group)) * u128::from(keys) / u128::from(all)) as u64
     }
 }

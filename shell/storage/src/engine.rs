@@ -60,9 +60,8 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 pub(crate) struct Engine {
     db: DB,
     stages: Stages,
-    /// For the loose receipts, and for the packed ones.
+    /// For the loose receipts of all groups.
     receipt_bound: ReceiptBound,
-    packed_bound: ReceiptBound,
     cache: Cache,
     space: Arc<Space>,
     /// Made once, since every transaction uses it.
@@ -115,7 +114,6 @@ impl Engine {
         let receipts = db.cf_handle(Family::Receipts.name()).expect("opened with every family");
         let mut engine = Engine {
             receipt_bound: ReceiptBound::recover(&db, receipts),
-            packed_bound: ReceiptBound::default(),
             db,
             stages: Stages::new(config.write_buffer),
             cache,

@@ -391,6 +391,7 @@ impl Disk {
             room: rounded(room),
             shortfall,
             sizes: sizes.collect(),
+            key_bytes: Some(rounded(engine.key_bytes())),
             set_aside_files,
             holds_lost_writes,
             full_in: None,

@@ -29,11 +29,15 @@ fn the_keys_in_the_engine_match_their_golden_bytes() {
 
 #[test]
 fn a_chunk_and_its_mark_match_their_golden_bytes() {
-    let mut chunk = Vec::new();
+    let (mut chunk, mut mask) = (vec![sealed::CHUNK], sealed::Mask::default());
+    [1, 10].into_iter().for_each(|row| mask.hide(row));
     sealed::pack(b"\x02\x01name", b"", &mut chunk);
     sealed::pack(b"\x02\x01next", &[7; 130], &mut chunk);
     let marks = Family::SEALED.map(|it| (it.name(), keys::mark(GroupId(300), it).to_vec()));
-    check_bytes("storage::engine::sealed", marks.into_iter().chain([("a chunk", chunk)]));
+    check_bytes(
+        "storage::engine::sealed",
+        marks.into_iter().chain([("a chunk", chunk), ("a mask", mask.encode())]),
+    );
 }
 
 /// A row that moved to another family would no longer be found.

@@ -102,11 +102,21 @@ impl Cluster {
 
     /// Tells each node how large the shards are, which a simulated disk does not do by itself.
     pub fn report_sizes(&mut self, size: impl Fn(&Machine, GroupId) -> Option<u64>) {
+        self.report_sizes_and_keys(size, None);
+    }
+
+    /// The same, with how many of each node's bytes are keys.
+    pub fn report_sizes_and_keys(
+        &mut self,
+        size: impl Fn(&Machine, GroupId) -> Option<u64>,
+        key_bytes: Option<u64>,
+    ) {
         for index in self.running() {
             let machine = &self.machines[index];
             let sizes =
                 self.slots().shards().filter_map(|it| Some((it, size(machine, it)?))).collect();
-            let usage = Arc::new(DiskUsage { room: 1 << 40, sizes, ..DiskUsage::default() });
+            let usage =
+                Arc::new(DiskUsage { room: 1 << 40, sizes, key_bytes, ..DiskUsage::default() });
             let workers = machine.process.as_ref().map_or(0, |it| it.workers());
             (0..workers).for_each(|it| self.post(index, it, Input::DiskUsage(usage.clone())));
         }

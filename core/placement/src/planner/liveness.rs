@@ -274,6 +274,12 @@ impl Liveness {
         if now < until { reported.max(least) } else { reported }
     }
 
+    /// About how many bytes the group's keys take.
+    pub fn key_size(&self, group: GroupId) -> u64 {
+        let leader = self.groups.get(&group).and_then(|state| self.nodes.get(&state.leader));
+        leader.and_then(|it| it.disk_usage.as_ref()).map_or(0, |usage| usage.key_size_of(group))
+    }
+
     /// Sizes are estimates. When an unfinished copy turns out larger than expected and its disk is
     /// full, the group counts as larger still for a while, so that the move is not tried again.
     pub fn raise_size_estimates(&mut self, map: &ShardMap, now: Instant) {

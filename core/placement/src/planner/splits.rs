@@ -76,7 +76,8 @@ impl Planner {
         let halve = |parent| Some(Split { parent, at: slots.range(parent)?.middle()? });
         self.split_watch.split_at.retain(|_, at| now - *at < SIZE_SETTLES_IN);
         for shard in slots.shards() {
-            if self.liveness.size(shard, now) > self.tuning.max_shard_bytes
+            // mutant: split_by_keys
+            if self.liveness.key_size(shard) > self.tuning.max_shard_bytes
                 && !self.split_watch.split_at.contains_key(&shard)
                 && let Some(split) = halve(shard)
             {

@@ -37,6 +37,7 @@ impl Disks {
                         room: room.unwrap_or(0),
                         shortfall: 0,
                         sizes,
+                        key_bytes: None,
                         set_aside_files: 0,
                         holds_lost_writes: false,
                         full_in: None,

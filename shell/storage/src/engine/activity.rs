@@ -125,9 +125,19 @@ impl Engine {
 
     /// The bytes that a copy of all rows would take. Deleted rows count until they are compacted.
     pub(super) fn live_bytes(&self) -> u64 {
-        let files = self.total(properties::LIVE_SST_FILES_SIZE)
-            + self.total(c"rocksdb.live-blob-file-size");
-        files.saturating_sub(self.total(c"rocksdb.live-blob-file-garbage-size")) + self.unflushed()
+        Family::ALL.into_iter().map(|family| self.flushed_bytes(family)).sum::<u64>()
+            + self.unflushed()
+    }
+
+    /// The same for the keys alone, as far as they are flushed.
+    pub fn key_bytes(&self) -> u64 {
+        self.flushed_bytes(Family::Heads) + self.flushed_bytes(Family::Contents)
+    }
+
+    pub(super) fn flushed_bytes(&self, family: Family) -> u64 {
+        let files = self.property(family, properties::LIVE_SST_FILES_SIZE)
+            + self.property(family, c"rocksdb.live-blob-file-size");
+        files.saturating_sub(self.property(family, c"rocksdb.live-blob-file-garbage-size"))
     }
 
     /// RocksDB cannot say whose rows its blob files hold. Keys are hashed, so shards are usually

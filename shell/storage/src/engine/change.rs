@@ -1,7 +1,7 @@
 //! The engine's write path. Checkpoints go into the stage, and other changes go straight to RocksDB
 //! after them.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use rocksdb::WriteBatch;
 use tallyport_model::{GroupId, codec, disk::Applied, rows::Row};
@@ -24,12 +24,18 @@ impl Engine {
         net: Net,
         applied: Applied,
     ) -> Result<(), DiskError> {
-        self.note_deleted_heads(group, net.run.deleted_heads());
+        let (mut heads, mut sealable) = (0, 0);
+        for name in net.run.deleted() {
+            heads += u64::from(Family::of(name) == Family::Heads);
+            sealable += usize::from(Family::sealing(name).is_some());
+        }
+        self.note_deleted_heads(group, heads);
         if !net.prefixes.is_empty() {
             // These are too rare to be worth staging.
             self.spill(group)?;
             return self.write_runs(group, &net.prefixes, &[Arc::new(net.run)], &applied);
         }
+        self.stages.of(group).chunks_to_read.fetch_add(sealable, Relaxed);
         self.stages.add(group, net.run, applied);
         while let Some(overfull) = self.stages.overfull(group) {
             self.spill_if_sound(overfull)?;

@@ -153,7 +153,6 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> Options {
         options.set_enable_blob_gc(false);
     }
     if family.is_sealed() {
-        options.set_min_blob_size(0);
         options.set_blob_compression_type(DBCompressionType::Zstd);
         // The tables hold only the chunks' keys. A blob file goes once they have merged with their deletions.
         options.set_level_zero_file_num_compaction_trigger(SEALED_LEVEL_ZERO_TRIGGER);
@@ -170,6 +169,8 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> Options {
     }
     if family == Family::Contents {
         table.set_block_size(CONTENTS_BLOCK_BYTES);
+        // Each entry in a buffer's filter costs a cache miss, and a lookup can go by the stem's.
+        options.set_memtable_whole_key_filtering(false);
         options.set_prefix_extractor(SliceTransform::create(
             // Files record this name. Change it with `stem`, or their filters will hide rows.
             "tallyport.stem.2",

@@ -260,7 +260,7 @@ impl Engine {
             }
         }
         // A row never moves between the two places, so they need not be read at one moment.
-        match Family::sealing(name).filter(|_| !self.packed_bound.excludes(name)) {
+        match Family::sealing(name).filter(|_| !self.stages.of(group).packed_bound.excludes(name)) {
             Some(family) => self.packed_row(group, (family, name), for_chunks(), answer),
             None => Ok(Vec::new()),
         }

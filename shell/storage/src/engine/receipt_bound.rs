@@ -14,10 +14,10 @@ use super::keys::{self, TIMED_RECEIPTS};
 /// A start gives up on finding the bound rather than step over more deleted rows than this at once.
 const MAX_SKIPS: u64 = 100_000;
 
-/// No receipt of any group in RocksDB has a later time. The bound never falls, so it holds for old
+/// None of the receipts that it covers has a later time. The bound never falls, so it holds for old
 /// snapshots too.
 #[derive(Default)]
-pub(super) struct ReceiptBound(AtomicU64);
+pub struct ReceiptBound(AtomicU64);
 
 impl ReceiptBound {
     /// Reads the bound from the files. If that fails, it excludes nothing.

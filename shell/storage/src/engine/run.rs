@@ -3,9 +3,10 @@
 //! Runs never change. They are built and merged front to back, which the processor's caches make
 //! many times cheaper than finding each row's place in a tree.
 
-use std::{hash::BuildHasher, hint::select_unpredictable, sync::Arc};
+use std::{cmp::Ordering, hash::BuildHasher, sync::Arc};
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 use tallyport_model::{
     ProcessSeed,
     codec::Malformed,
@@ -13,7 +14,10 @@ use tallyport_model::{
     rows::{Change, Changes, names::Prefix},
 };
 
-use super::keys::Family;
+use super::keys::TIMED_RECEIPTS;
+
+/// So many runs can be merged at once.
+pub const MOST_RUNS: usize = u64::BITS as usize;
 
 /// A value of this size has an allocation of its own, so that merging does not copy it.
 const LARGE_BYTES: usize = 512;
@@ -38,7 +42,7 @@ pub struct Run {
     packed: Vec<u8>,
     large: Vec<Arc<[u8]>>,
     large_bytes: usize,
-    /// Two bits in one word for each row's head, so that most searches in vain cost one load.
+    /// Two bits in one word for each row's [key](filter_key), so that most searches in vain cost one load.
     filter: Vec<u64>,
     /// The highest head of each [kind of row](kind_of). A new ID's receipt lies above all that are
     /// stored, so the search for it needs no filter.
@@ -225,14 +229,15 @@ impl Run {
         run.packed.shrink_to_fit();
         run.filter = vec![0; run.rows() / ROWS_A_WORD + 1];
         for slot in &run.slots {
-            let (word, bits) = filter_bits(slot.head, run.filter.len());
+            let (word, bits) =
+                filter_bits(filter_key(slot.head, || run.split(slot).0), run.filter.len());
             run.filter[word] |= bits;
             run.highest[kind_of(slot.head)] = slot.head;
         }
         run
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, Outcome { head, name, value, fresh }: Outcome) {
         let (start, name_length) = (narrow(self.packed.len()), narrow(name.len()));
         self.packed.extend_from_slice(name);
@@ -258,10 +263,10 @@ impl Run {
         self.slots.len()
     }
 
-    /// How many keys' own rows it deletes.
-    pub fn deleted_heads(&self) -> u64 {
+    /// The names of the rows that it deletes.
+    pub fn deleted(&self) -> impl Iterator<Item = &[u8]> {
         let deleted = self.slots.iter().filter(|slot| matches!(slot.kind, Kind::Deleted));
-        deleted.filter(|slot| Family::of(self.split(slot).0) == Family::Heads).count() as u64
+        deleted.map(|slot| self.split(slot).0)
     }
 
     pub fn size(&self) -> usize {
@@ -271,19 +276,23 @@ impl Run {
     }
 
     pub fn find(&self, name: &[u8]) -> Option<Outcome<'_>> {
-        self.may_have(head(name))
+        self.may_have(name)
             .then(|| self.at(self.place_of(name)))?
             .filter(|outcome| outcome.name == name)
     }
 
     /// False only if no row's name starts like this.
     pub fn may_have_prefix(&self, prefix: &[u8]) -> bool {
-        prefix.len() < size_of::<u64>() || self.may_have(head(prefix))
+        prefix.len() < size_of::<u64>()
+            || prefix.starts_with(TIMED_RECEIPTS)
+            || self.may_have(prefix)
     }
 
-    fn may_have(&self, head: u64) -> bool {
+    #[inline]
+    fn may_have(&self, name: &[u8]) -> bool {
+        let head = head(name);
         head <= self.highest[kind_of(head)] && {
-            let (word, bits) = filter_bits(head, self.filter.len());
+            let (word, bits) = filter_bits(filter_key(head, || name), self.filter.len());
             self.filter[word] & bits == bits
         }
     }
@@ -327,8 +336,18 @@ fn narrow(number: usize) -> u32 {
     u32::try_from(number).expect("a run is far below 4 GiB")
 }
 
-fn filter_bits(head: u64, words: usize) -> (usize, u64) {
-    let hash = xxhash_rust::xxh3::xxh3_64(&head.to_le_bytes());
+/// A name's head, which all of a key's rows share. A timed receipt's head is only a millisecond, which
+/// a new ID may share with stored ones, so there the next bytes count too.
+#[inline]
+fn filter_key<'a>(first: u64, name: impl FnOnce() -> &'a [u8]) -> u64 {
+    match first.to_be_bytes().starts_with(TIMED_RECEIPTS) {
+        true => first ^ head(name().get(size_of::<u64>()..).unwrap_or_default()),
+        false => first,
+    }
+}
+
+fn filter_bits(key: u64, words: usize) -> (usize, u64) {
+    let hash = ProcessSeed.hash_one(key);
     let word = ((hash >> 32) * words as u64) >> 32;
     (word as usize, 1 << (hash % 64) | 1 << (hash / 64 % 64))
 }
@@ -336,21 +355,19 @@ fn filter_bits(head: u64, words: usize) -> (usize, u64) {
 /// What several runs did between them, in the order of names.
 pub struct Outcomes<'a> {
     /// One for each run that has rows left, oldest first.
-    fronts: Vec<Front<'a>>,
+    fronts: SmallVec<[Front<'a>; 2]>,
+    /// The head of each front. They lie together, so that finding the lowest takes a few instructions.
+    heads: SmallVec<[u64; 2]>,
 }
 
 /// A run's next row.
 struct Front<'a> {
-    head: u64,
     run: &'a Run,
     place: usize,
 }
 
 impl<'a> Front<'a> {
-    fn of(run: &'a Run, place: usize) -> Option<Front<'a>> {
-        Some(Front { head: run.slots.get(place)?.head, run, place })
-    }
-
+    #[inline]
     fn name(&self) -> &'a [u8] {
         self.run.split(&self.run.slots[self.place]).0
     }
@@ -358,42 +375,54 @@ impl<'a> Front<'a> {
 
 impl<'a> Outcomes<'a> {
     pub fn starting_at(runs: impl IntoIterator<Item = &'a Arc<Run>>, name: &[u8]) -> Outcomes<'a> {
-        let front = |run: &'a Arc<Run>| Front::of(run, run.place_of(name));
-        Outcomes { fronts: runs.into_iter().filter_map(front).collect() }
+        let front = |run: &'a Arc<Run>| {
+            let place = run.place_of(name);
+            Some((Front { run, place }, run.slots.get(place)?.head))
+        };
+        let (fronts, heads): (SmallVec<_>, _) = runs.into_iter().filter_map(front).unzip();
+        assert!(fronts.len() <= MOST_RUNS);
+        Outcomes { fronts, heads }
     }
 
-    /// The first front that has the lowest head, and whether another has that head too.
+    /// A bit for each front that is at the first row.
     #[inline]
-    fn lowest(&self) -> Option<(usize, bool)> {
-        let (mut index, mut head) = (0, self.fronts.first()?.head);
-        for (other, front) in self.fronts.iter().enumerate() {
-            index = select_unpredictable(front.head < head, other, index);
-            head = head.min(front.head);
-        }
-        Some((index, self.fronts.iter().filter(|front| front.head == head).count() > 1))
-    }
-
-    #[inline]
-    fn take_front(&mut self, index: usize) -> Outcome<'a> {
-        let Front { run, place, .. } = self.fronts[index];
-        match Front::of(run, place + 1) {
-            Some(next) => self.fronts[index] = next,
-            None => _ = self.fronts.remove(index),
-        }
-        run.at(place).expect("a front is a row")
-    }
-
-    /// Takes the first row that has this head from every run that has it.
-    fn take_tied(&mut self, head: u64) -> Option<Outcome<'a>> {
-        let name = self.fronts.iter().filter(|it| it.head == head).map(Front::name).min()?;
-        let mut net = None;
-        for index in (0..self.fronts.len()).rev() {
-            if self.fronts[index].head == head && self.fronts[index].name() == name {
-                let earlier = self.take_front(index);
-                net = Some(net.map_or(earlier, |later| earlier.then(later)));
+    fn first(&self) -> Option<u64> {
+        let (fronts, heads) = (&self.fronts[..], &self.heads[..]);
+        let lowest = heads.iter().copied().min()?;
+        let tied = heads.iter().rev().fold(0, |bits, &head| bits << 1 | u64::from(head == lowest));
+        let (mut first, mut rest) = (tied & tied.wrapping_neg(), tied & (tied - 1));
+        if rest != 0 {
+            let mut least = fronts[tied.trailing_zeros() as usize].name();
+            while rest != 0 {
+                let (name, bit) =
+                    (fronts[rest.trailing_zeros() as usize].name(), rest & rest.wrapping_neg());
+                match name.cmp(least) {
+                    Ordering::Less => (least, first) = (name, bit),
+                    Ordering::Equal => first |= bit,
+                    Ordering::Greater => {}
+                }
+                rest ^= bit;
             }
         }
-        net
+        Some(first)
+    }
+
+    #[inline]
+    fn advance(&mut self, index: usize) {
+        let Front { run, place } = &mut self.fronts[index];
+        *place += 1;
+        match run.slots.get(*place) {
+            Some(next) => {
+                self.heads[index] = next.head;
+                // There are more streams than the processor follows by itself.
+                run.slots.get(*place + LOOK_AHEAD).into_iter().for_each(prefetch);
+                run.packed
+                    .get(next.start as usize + LOOK_AHEAD * 64)
+                    .into_iter()
+                    .for_each(prefetch);
+            }
+            None => _ = (self.fronts.remove(index), self.heads.remove(index)),
+        }
     }
 }
 
@@ -402,10 +431,17 @@ impl<'a> Iterator for Outcomes<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Outcome<'a>> {
-        match self.lowest()? {
-            (index, false) => Some(self.take_front(index)),
-            (index, true) => self.take_tied(self.fronts[index].head),
+        let mut first = self.first()?;
+        let (oldest, newest) =
+            (&self.fronts[first.trailing_zeros() as usize], &self.fronts[first.ilog2() as usize]);
+        let fresh = oldest.run.slots[oldest.place].fresh;
+        let outcome = Outcome { fresh, ..newest.run.at(newest.place)? };
+        // The newest goes first, since a front that ends moves the newer ones down.
+        while first != 0 {
+            self.advance(first.ilog2() as usize);
+            first ^= 1 << first.ilog2();
         }
+        Some(outcome)
     }
 }
 

@@ -6,26 +6,34 @@
 //! it does RocksDB's own write buffers.
 
 use std::sync::{
-    Arc, Mutex, RwLock, RwLockReadGuard,
+    Arc, Mutex, OnceLock, RwLock, RwLockReadGuard,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use tallyport_model::{GroupId, HashMap, disk::Applied};
+use tallyport_model::{GroupId, disk::Applied};
 
-use super::run::Run;
+use super::{
+    receipt_bound::ReceiptBound,
+    run::{MOST_RUNS, Run},
+};
 use crate::error::DiskError;
 
 /// One group may hold this fraction of the budget, which bounds a merge and a spill.
 const GROUP_DIVISOR: usize = 6;
 /// About so many runs of one size are merged at once. With more, a row is copied less often, and a
 /// search has more runs to ask.
-const FAN_IN: usize = 4;
+const FAN_IN: usize = 8;
+
+/// A spill may then take most of a second, though rows are usually deleted by the chunkful.
+const MOST_CHUNKS_TO_READ: usize = 16_384;
 
 /// Oldest first.
 pub type Runs = Arc<[Arc<Run>]>;
 
 pub struct Stages {
-    groups: RwLock<HashMap<GroupId, Arc<Stage>>>,
+    /// By the two bytes of a group's number. Every worker looks here for every ID, so that takes no lock.
+    table: [OnceLock<Box<[OnceLock<Box<Stage>>; 256]>>; 256],
+    groups: Mutex<Vec<GroupId>>,
     size: AtomicUsize,
     budget: usize,
 }
@@ -36,24 +44,37 @@ pub struct Stage {
     applied: Mutex<Option<Applied>>,
     /// Locked only for moments, and never across I/O.
     runs: RwLock<Runs>,
+    /// The most chunks that a spill will have to read, which is one for each packed row that is deleted.
+    pub chunks_to_read: AtomicUsize,
+    /// For the group's packed receipts.
+    pub packed_bound: ReceiptBound,
     /// Why the stage cannot be spilled, if it cannot. Its runs then stay, so that reads are still right.
     damage: Mutex<Option<DiskError>>,
 }
 
 impl Stages {
     pub fn new(budget: usize) -> Stages {
-        Stages { groups: Default::default(), size: 0.into(), budget }
+        Stages {
+            table: [const { OnceLock::new() }; _],
+            groups: Mutex::default(),
+            size: 0.into(),
+            budget,
+        }
     }
 
-    pub fn of(&self, group: GroupId) -> Arc<Stage> {
-        let known = self.groups.read().expect("not poisoned").get(&group).cloned();
-        known.unwrap_or_else(|| {
-            self.groups.write().expect("not poisoned").entry(group).or_default().clone()
-        })
+    #[inline]
+    pub fn of(&self, group: GroupId) -> &Stage {
+        let [high, low] = group.0.to_be_bytes().map(usize::from);
+        self.table[high].get_or_init(|| Box::new([const { OnceLock::new() }; _]))[low].get_or_init(
+            || {
+                self.groups.lock().expect("not poisoned").push(group);
+                Box::default()
+            },
+        )
     }
 
     pub fn groups(&self) -> Vec<GroupId> {
-        self.groups.read().expect("not poisoned").keys().copied().collect()
+        self.groups.lock().expect("not poisoned").clone()
     }
 
     pub fn size(&self) -> usize {
@@ -72,7 +93,7 @@ impl Stages {
         let mut runs = stage.runs().to_vec();
         let (mut kept, mut newer_rows) = (runs.len(), run.rows());
         for (index, older) in runs.iter().enumerate().rev() {
-            if (FAN_IN - 1) * older.rows() <= newer_rows {
+            if (FAN_IN - 1) * older.rows() <= newer_rows || index + 2 >= MOST_RUNS {
                 kept = index;
             }
             newer_rows += older.rows();
@@ -82,7 +103,7 @@ impl Stages {
             let merged = Run::merged(&runs.split_off(kept));
             runs.push(Arc::new(merged));
         }
-        self.replace(&stage, runs.into());
+        self.replace(stage, runs.into());
     }
 
     /// The group to spill, if there is too much staged now that this one has grown.
@@ -91,7 +112,8 @@ impl Stages {
             let stage = self.of(*group);
             stage.check().map_or(0, |()| size(&stage.runs()))
         };
-        if size_of(&grown) > self.budget / GROUP_DIVISOR {
+        let is_slow = self.of(grown).chunks_to_read.load(Relaxed) > MOST_CHUNKS_TO_READ;
+        if size_of(&grown) > if is_slow { 0 } else { self.budget / GROUP_DIVISOR } {
             return Some(grown);
         }
         let largest = || self.groups().into_iter().max_by_key(size_of);
@@ -114,7 +136,8 @@ impl Stages {
                     *stage.damage.lock().expect("not poisoned") = Some(error.clone());
                 }
             })?;
-            self.replace(&stage, Runs::default());
+            self.replace(stage, Runs::default());
+            stage.chunks_to_read.store(0, Relaxed);
             *staged = None;
         }
         Ok(())
@@ -124,7 +147,7 @@ impl Stages {
     pub fn discard(&self, group: GroupId) {
         let stage = self.of(group);
         let mut staged = stage.applied.lock().expect("not poisoned");
-        self.replace(&stage, Runs::default());
+        self.replace(stage, Runs::default());
         (*staged, *stage.damage.lock().expect("not poisoned")) = (None, None);
     }
 

@@ -96,7 +96,7 @@ fn a_few_large_values_free_their_space_among_many_small_ones() {
     let large = |keys: std::ops::Range<u32>| keys.map(|key| key_row(key, Some(0)));
     (0..128).for_each(|key| change(&mut harness, large(key..key + 1), Some(&[7; 256 << 10])));
     flush(&mut harness);
-    assert!(harness.disk.usage().engine_bytes >= STORED);
+    assert!(harness.disk.space_usage().key_bytes >= Some(STORED));
     change(&mut harness, large(0..128), None);
     await_size(&harness, STORED / 4);
 }

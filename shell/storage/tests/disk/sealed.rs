@@ -84,12 +84,23 @@ fn some_changes(random: &mut Rng, newest: &mut u64) -> Changes {
                 }
             }
             20..24 => (old..old + 60).for_each(|number| put(random, number, 300)),
-            24..27 => put(random, *newest + 30, 0),
+            24 => {
+                // Each name is the very next after the one before, and so is a chunk's key.
+                *newest += 1;
+                for zeros in 0..random.usize(..9) {
+                    let row = &[name(kind, *newest), vec![0; zeros]].concat();
+                    changes.push(Change::Put { row, value: &[7; 17_000] });
+                }
+            }
+            25..27 => put(random, *newest + 30, 0),
             27 => put(random, *newest + 1, 40_000),
             28 if kind == OUTCOMES => put(random, 1 << 47, 9000),
             28..36 => {
-                let numbers = (old..old + random.u64(..900)).step_by(random.usize(1..4));
-                numbers.for_each(|it| changes.push(Change::Delete { row: &name(kind, it) }));
+                let numbers =
+                    (old..old + random.u64(..900)).step_by([1, 2, 9, 40][random.usize(..4)]);
+                let zeros = vec![0; random.usize(..6).saturating_sub(3)];
+                let rows = numbers.map(|number| [name(kind, number), zeros.clone()].concat());
+                rows.for_each(|row| changes.push(Change::Delete { row: &row }));
             }
             36..39 => {
                 let prefix = &name(kind, old)[..kind.len() + random.usize(5..=6)];
@@ -104,7 +115,7 @@ fn some_changes(random: &mut Rng, newest: &mut u64) -> Changes {
 fn some_query(random: &mut Rng, newest: u64) -> Query {
     let kind = [OUTCOMES, HISTORY][random.usize(..2)];
     let number = random.u64(..newest + 50);
-    let from = name(kind, number);
+    let from = [name(kind, number), vec![0; random.usize(..6).saturating_sub(3)]].concat();
     match random.u8(..4) {
         0 | 1 => Query::Row(Blob::new(&from)),
         2 => Query::Prefix(Blob::new(&from[..kind.len() + 5])),
@@ -190,6 +201,8 @@ fn a_file_is_written_once_and_goes_only_when_all_of_its_rows_have() {
     // The rows have 8 MB.
     assert!(size("blob") < 400_000 && size("sst") < 100_000, "{} {}", size("blob"), size("sst"));
 
+    assert_eq!(harness.disk.space_usage().key_size_of(GroupId(0)), 0);
+
     harness.ask(0, changes(HISTORY, 0..5000, None));
     harness.ask(0, changes(OUTCOMES, 0..1500, None));
     // Later flushes bring the deletions down to the chunks' keys.
@@ -203,6 +216,21 @@ fn a_file_is_written_once_and_goes_only_when_all_of_its_rows_have() {
     }
     assert!(history[5..].iter().chain(&outcomes[1..]).all(|file| file.exists()));
     assert_eq!([1499, 1500].map(|it| row_of(&mut harness, OUTCOMES, it)), [Ok(0), Ok(1)]);
+}
+
+#[test]
+fn a_deletion_from_every_chunk_writes_no_chunk_again_unless_it_frees_much() {
+    let dir = scratch();
+    let (dir, mut harness) = (dir.path(), open(dir.path(), 1));
+    let file = seal(&mut harness, dir, OUTCOMES, 0..8000);
+    let delete = |harness: &mut Harness, every| {
+        let names: Vec<_> = (0..8000).step_by(every).map(|it| name(OUTCOMES, it)).collect();
+        harness.checkpoint(0, 1, vec![body(names.iter().map(|row| Change::Delete { row }))]);
+        flush(harness, 0);
+        harness.all_rows(0).len()
+    };
+    assert_eq!((delete(&mut harness, 100), files(dir, "blob")), (7920, vec![file]));
+    assert_eq!((delete(&mut harness, 2), files(dir, "blob").len()), (4000, 2));
 }
 
 #[test]

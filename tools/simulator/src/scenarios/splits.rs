@@ -431,6 +431,21 @@ fn a_shard_that_is_too_large_is_halved_once() {
     run.conclude().unwrap();
 }
 
+#[test]
+fn only_keys_make_a_shard_too_large() {
+    let mut run = cluster(3);
+    let limit = run.cluster.setup.tuning.placement.max_shard_bytes;
+    for (key_bytes, shards) in [(limit, SHARDS), (limit + (1 << 20), SHARDS + 1)] {
+        for _ in 0..60 {
+            let size = |_: &_, shard| (shard == GroupId(1)).then_some(20 * limit);
+            run.cluster.report_sizes_and_keys(size, Some(key_bytes));
+            run.pass(seconds(1)).unwrap();
+        }
+        assert_eq!(run.cluster.slots().shard_count(), shards);
+    }
+    run.conclude().unwrap();
+}
+
 /// Reads eight keys of one shard for so many milliseconds. Returns the keys, and the division that follows.
 fn crowd_one_shard(nodes: usize, length: u32) -> (Vec<Blob>, SlotMap) {
     let mut run = cluster(nodes);

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use rocksdb::{DBRawIterator, ReadOptions, WriteBatch};
 use tallyport_model::GroupId;
 
-use super::{pack, unpack};
+use super::{CHUNK, Mask, pack, rows_in, unpack};
 use crate::{
     engine::{
         Engine,
@@ -21,6 +21,13 @@ use crate::{
 const CHUNK_BYTES: usize = 32 << 10;
 /// A write with less to pack than this leaves it loose, so that a quiet node makes few files.
 const LEAST_PACKED_BYTES: usize = 8 << 10;
+
+/// A chunk is written anew once it has lost this fraction of its bytes.
+const REWRITE_DIVISOR: usize = 4;
+/// But one write rewrites only so much, and so many times the names that it deletes. A write is held in
+/// memory, and a split may take one row out of every chunk.
+const LEAST_REWRITTEN_BYTES: usize = 8 * CHUNK_BYTES;
+const REWRITTEN_PER_DELETED: usize = 2;
 
 /// One write's work on one group's chunks of one family.
 struct Sealing<'a> {
@@ -86,8 +93,8 @@ impl Engine {
         match packed.last() {
             Some((last, _)) if bytes >= LEAST_PACKED_BYTES => {
                 // mutant: packed_bound_raised
-                self.packed_bound.include(last);
-                sealing.batch.put_cf(ledger, mark_key, last);
+                self.stages.of(group).packed_bound.include(last);
+                sealing.batch.put_cf(ledger, mark_key, [last, &[0][..]].concat());
                 sealing.counts.put_bytes += bytes as u64;
                 sealing.put(&packed);
             }
@@ -104,13 +111,19 @@ fn is_whole(prefix: &[u8]) -> bool {
 
 impl Sealing<'_> {
     fn put(&mut self, rows: &[(&[u8], &[u8])]) {
-        let (family, mut chunk) =
-            (self.engine.family(self.family), Vec::with_capacity(2 * CHUNK_BYTES));
+        let (family, mut chunk) = (self.engine.family(self.family), vec![CHUNK]);
         for (place, &(name, value)) in rows.iter().enumerate() {
             pack(name, value, &mut chunk);
-            if chunk.len() >= CHUNK_BYTES || place + 1 == rows.len() {
-                self.batch.put_cf(family, keys::row(self.group, name), &chunk);
-                chunk.clear();
+            // The next chunk must begin beyond this one's key.
+            let may_end =
+                |next: &[u8]| chunk.len() >= CHUNK_BYTES && next.strip_prefix(name) != Some(&[0]);
+            if rows.get(place + 1).is_none_or(|next| may_end(next.0)) {
+                self.batch.put_cf(
+                    family,
+                    [&keys::row(self.group, name)[..], &[0]].concat(),
+                    &chunk,
+                );
+                chunk.truncate(1);
             }
         }
     }
@@ -121,7 +134,7 @@ impl Sealing<'_> {
         self.batch.delete_range_cf(self.engine.family(self.family), first, end);
     }
 
-    /// Rewrites each chunk without these rows, which are in order. A name that is flagged is a prefix.
+    /// Takes these rows, which are in order, out of their chunks. A name that is flagged is a prefix.
     fn delete(&mut self, doomed: &[(&[u8], bool)]) -> Result<(), DiskError> {
         let prefixes: Vec<_> = doomed.iter().filter(|it| it.1).map(|it| it.0).collect();
         let is_doomed = |name: &[u8]| {
@@ -130,31 +143,54 @@ impl Sealing<'_> {
         };
         let family = self.engine.family(self.family);
         let mut chunks = self.engine.db.raw_iterator_cf_opt(family, uncached(self.group));
+        let names: usize = doomed.iter().map(|it| it.0.len()).sum();
+        let mut allowance = LEAST_REWRITTEN_BYTES + REWRITTEN_PER_DELETED * names;
         // The name in the key of the last chunk that was dealt with.
-        let (mut done, mut kept) = (Vec::new(), Vec::new());
+        let (mut done, mut kept) = (Vec::new(), vec![CHUNK]);
         for &(start, is_prefix) in doomed {
             while &done[..] < start || is_prefix && done.starts_with(start) {
                 done.push(0);
                 chunks.seek(keys::row(self.group, start.max(&done)));
+                let mut mask = Mask::take(&mut chunks);
                 let Some((key, chunk)) = chunks.item() else { return Ok(chunks.status()?) };
-                let mut rest = chunk;
-                kept.clear();
-                while !rest.is_empty() {
+                key[ROW_HEADER..].clone_into(&mut done);
+                let (mut rest, had_mask, mut is_changed) =
+                    (rows_in(chunk)?, !mask.0.is_empty(), false);
+                kept.truncate(1);
+                for row in 0.. {
+                    if rest.is_empty() {
+                        break;
+                    }
                     let (name, value) = unpack(&mut rest)?;
+                    if mask.hides(row) {
+                        continue;
+                    }
                     // mutant: packed_row_deleted
-                    if !is_doomed(name) {
+                    if is_doomed(name) {
+                        mask.hide(row);
+                        is_changed = true;
+                    } else {
                         pack(name, value, &mut kept);
                     }
                 }
-                if kept.is_empty() {
+                if !is_changed {
+                    continue;
+                }
+                let (mask_key, freed) = (&key[..key.len() - 1], chunk.len() - kept.len());
+                if kept.len() == 1 {
                     self.batch.delete_cf(family, key);
-                } else if kept.len() < chunk.len() {
+                } else if freed >= chunk.len() / REWRITE_DIVISOR && kept.len() <= allowance {
+                    allowance -= kept.len();
                     self.batch.put_cf(family, key, &kept);
+                } else {
+                    self.batch.put_cf(family, mask_key, mask.encode());
+                    continue;
                 }
-                if kept.len() < chunk.len() {
-                    self.counts.add_freed((chunk.len() - kept.len()) as u64);
+                self.counts.add_freed(freed as u64);
+                // mutant: mask_goes_with_chunk
+                if had_mask {
+                    self.batch.delete_cf(family, mask_key);
                 }
-                key[ROW_HEADER..].clone_into(&mut done);
             }
         }
         Ok(())
