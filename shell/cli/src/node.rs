@@ -5,7 +5,7 @@ use std::{io::IsTerminal, path::PathBuf, time::Duration};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
-use tallyport_server::Config;
+use tallyport_server::{Config, MemoryBound};
 use tracing_subscriber::EnvFilter;
 
 use crate::{
@@ -14,12 +14,11 @@ use crate::{
     values::{self, address},
 };
 
-pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
-pub const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+const MIN_MEMORY: ByteSize = ByteSize::mib(16);
 const MIN_COPY_RATE: ByteSize = ByteSize::mib(4);
 const LAST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const MAX_THREADS: i64 = 256;
-/// Set for a node that `dev` started.
+/// Set for a node that `dev` started, to the number of nodes that share the machine.
 pub const STARTED_BY_DEV: &str = "TALLYPORT_STARTED_BY_DEV";
 /// Beyond this, more threads make batches thinner faster than they add capacity.
 const MAX_DEFAULT_THREADS: usize = 16;
@@ -70,9 +69,9 @@ pub struct Args {
     /// Never pin workers to cores or let them poll, even when nothing else is using those cores
     #[arg(long)]
     no_pinning: bool,
-    /// The bound on caches and buffers
-    #[arg(long, default_value_t = DEFAULT_MEMORY, value_parser = values::size)]
-    memory: ByteSize,
+    /// The bound on caches and buffers [default: half of the machine's or the container's]
+    #[arg(long, value_parser = values::size)]
+    memory: Option<ByteSize>,
     /// A shard's replicas are put in different zones where possible. Case and punctuation do not matter
     #[arg(long, value_name = "NAME", value_parser = values::optional_name)]
     zone: Option<String>,
@@ -136,7 +135,10 @@ enum LogFormat {
 
 pub fn run(args: Args) -> Result<()> {
     ensure!(args.copy_rate >= MIN_COPY_RATE, "--copy-rate must be at least {MIN_COPY_RATE}");
-    ensure!(args.memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
+    ensure!(
+        args.memory.is_none_or(|it| it >= MIN_MEMORY),
+        "--memory must be at least {MIN_MEMORY}"
+    );
     ensure!(
         args.certs.is_some() || !args.require_client_certs,
         "--require-client-certs needs --certs"
@@ -148,7 +150,8 @@ pub fn run(args: Args) -> Result<()> {
     let security =
         args.certs.as_ref().map(|own| certs::load(own, args.require_client_certs)).transpose()?;
     exit_with_parent();
-    crate::allocator::fit_to(args.memory);
+    let memory = memory_bound(args.memory);
+    crate::allocator::fit_to(ByteSize(memory.shared as u64));
     let log = LogQueue::start()?;
     start_logging(args.log_format, log.clone());
     let advertise = args.advertise.unwrap_or_else(|| args.listen.clone());
@@ -168,7 +171,8 @@ pub fn run(args: Args) -> Result<()> {
         join: args.join,
         threads: args.threads.unwrap_or_else(|| threads_for(cores()) as u16),
         may_pin: !args.no_pinning,
-        memory: args.memory.as_u64() as usize,
+        memory: memory.shared,
+        spare_memory: memory.spare,
         release_memory: crate::allocator::release,
         keep_free_pages: crate::allocator::keep_free_pages,
         zone: args.zone.unwrap_or_default(),
@@ -219,6 +223,15 @@ pub fn threads_for(cores: usize) -> usize {
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn memory_bound(given: Option<ByteSize>) -> MemoryBound {
+    let by_default = || {
+        let nodes = std::env::var(STARTED_BY_DEV).ok().and_then(|it| it.parse().ok());
+        let bound = MemoryBound::of_machine(nodes.unwrap_or(1).max(1));
+        MemoryBound { shared: bound.shared.max(MIN_MEMORY.0 as usize), ..bound }
+    };
+    given.map_or_else(by_default, |bytes| MemoryBound { shared: bytes.0 as usize, spare: 0 })
 }
 
 /// In a node that `dev` started, has the kernel end this process when `dev` ends.

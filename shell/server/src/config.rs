@@ -42,6 +42,8 @@ pub struct Config {
     pub may_pin: bool,
     /// In bytes, for all caches and buffers together.
     pub memory: usize,
+    /// See [`MemoryBound::spare`](crate::MemoryBound::spare).
+    pub spare_memory: usize,
     /// Makes the allocator give its free pages back to the system at once.
     pub release_memory: fn(),
     /// Makes the allocator keep its free pages until they are released, or ends that.
@@ -86,6 +88,11 @@ pub struct Security {
 }
 
 impl Config {
+    /// The bound on the resident size.
+    pub(crate) fn most_memory(&self) -> usize {
+        self.memory + self.spare_memory
+    }
+
     pub(crate) fn tls(&self) -> Option<&NodeTls> {
         self.security.as_ref().map(|security| &security.tls)
     }

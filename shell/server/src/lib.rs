@@ -50,6 +50,7 @@ pub use crate::{
     auth::new_password,
     config::{Config, FIRST_ADMIN, Security},
     data_files::salvage,
+    resources::machine_memory::MemoryBound,
     system::retry_while_held,
 };
 pub use worker::watchdog::abort_on_panic;

@@ -70,13 +70,14 @@ pub(crate) fn run_once(
     // This is declared before the disk, so that it outlives it.
     let mut _closing = None;
     let shares = Shares::of(config.memory);
+    let high_watermark = shares.with_spare(config.spare_memory).high_watermark;
     let receivers: Result<Vec<_>, _> =
         (0..config.threads).map(|_| MailboxReceiver::new()).collect();
     let receivers = receivers.context("raise the limit on open files")?;
     let mailboxes: Vec<_> = receivers.iter().map(MailboxReceiver::mailbox).collect();
 
     // Open the disk, and build what the threads will share.
-    let deliver = || deliver_to(mailboxes.clone(), shares.high_watermark, config.release_memory);
+    let deliver = || deliver_to(mailboxes.clone(), high_watermark, config.release_memory);
     let (disk, mut recovered) = files.open(shares.storage, deliver)?;
     let required = tallyport_placement::required_version(recovered.node.as_deref());
     if required > SPEAKS {
@@ -258,8 +259,8 @@ fn seal(shared: &Shared, run: LastRun, has_moved: bool, stop: Option<&Stop>) {
 /// Runs the acceptor and the periodic work of the main thread until the node must stop.
 fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
     let mut draining = false;
-    let mut memory_monitor = MemoryMonitor::new(shared.config.memory);
-    let mut free_pages = FreePages::new(shared.config.memory, shared.now());
+    let mut memory_monitor = MemoryMonitor::new(shared.config.memory, shared.config.spare_memory);
+    let mut free_pages = FreePages::new(shared.config.most_memory(), shared.now());
     let mut next_console_metrics = Instant::now() + web::CONSOLE_METRICS_INTERVAL;
     let mut next_check = next_console_metrics;
     let stop = loop {

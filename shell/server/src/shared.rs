@@ -14,6 +14,7 @@ use tallyport_node::Input;
 use tallyport_storage::{Disk, Usage};
 
 use crate::{
+    MemoryBound,
     auth::{Authenticator, RecoveryKey},
     clients::{console_requests::ConsoleRequests, spooler::SpoolSpace},
     config::Config,
@@ -106,7 +107,14 @@ impl Shared {
             self.worker_metrics().iter().map(|metrics| metrics.cached_bytes).sum::<u64>() as usize;
         // The published metrics may be from before the last cut.
         let cached = cached.min(self.cache_allowance.load(Relaxed));
-        let allowance = Shares::of(self.config.memory).cache_allowance(cached, resident);
+        let bound = MemoryBound { shared: self.config.memory, spare: self.config.spare_memory };
+        let spare = bound.usable_spare(resident);
+        let shares = Shares::of(bound.shared).with_spare(spare);
+        if spare < bound.spare && resident > shares.high_watermark {
+            // The machine is short, so what the caches have let go must not be kept for later.
+            (self.config.release_memory)();
+        }
+        let allowance = shares.cache_allowance(cached, resident);
         if self.cache_allowance.swap(allowance, Relaxed) != allowance {
             self.broadcast(|| Mail::CacheAllowance(allowance / self.mailboxes.len()));
         }
@@ -115,7 +123,11 @@ impl Shared {
     /// Frees what costs nothing, and cuts the caches only if that was not enough.
     pub fn relieve_memory(&self) {
         (self.config.release_memory)();
-        if memory::resident() > Some(Shares::of(self.config.memory).high_watermark) {
+        if memory::resident()
+            > Some(
+                Shares::of(self.config.memory).with_spare(self.config.spare_memory).high_watermark,
+            )
+        {
             self.fit_caches();
         }
     }

@@ -34,7 +34,7 @@ impl Node {
         tallyport_server::renew_acceptance(&topology.node_dir(index))?;
         let child = Command::new(&program)
             .args(&arguments)
-            .env(STARTED_BY_DEV, "1")
+            .env(STARTED_BY_DEV, topology.nodes.to_string())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(output)

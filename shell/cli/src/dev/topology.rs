@@ -15,7 +15,7 @@ use tallyport_client::Credentials;
 
 use crate::{
     certs,
-    node::{DEFAULT_MEMORY, MAX_THREADS, MIN_MEMORY, cores, threads_for},
+    node::{MAX_THREADS, cores, threads_for},
     options::Shards,
     values,
 };
@@ -31,8 +31,6 @@ const HTTP_PORT_OFFSET: u16 = 20_000;
 const CERTS: &str = "certs";
 const SEEDS: u16 = 3;
 const MAX_DEFAULT_THREADS: usize = 4;
-/// By default the nodes' memory adds up to no more than this.
-const TOTAL_MEMORY: ByteSize = ByteSize::gib(32);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,7 +54,7 @@ pub struct Args {
     /// Worker threads for each node [default: three quarters of its share of the cores, up to 4]
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
     threads: Option<u16>,
-    /// Each node's bound on caches and buffers [default: 2GiB, less with over 16 nodes]
+    /// Each node's bound on caches and buffers [default: its share of half of the machine's]
     #[arg(long, value_parser = values::size)]
     memory: Option<ByteSize>,
     /// Deal the nodes into this many zones
@@ -174,9 +172,6 @@ impl Topology {
     pub fn arguments(&self, index: u16) -> Vec<OsString> {
         let Args { threads, memory, zones, dead_after, .. } = &self.args;
         let share = threads_for(cores() / usize::from(self.nodes)).min(MAX_DEFAULT_THREADS);
-        let memory = memory.unwrap_or_else(|| {
-            ByteSize(TOTAL_MEMORY.0 / u64::from(self.nodes)).clamp(MIN_MEMORY, DEFAULT_MEMORY)
-        });
         let seeds: Vec<_> =
             (0..self.nodes.min(SEEDS)).map(|seed| self.peer_address(seed)).collect();
         let options = [
@@ -186,7 +181,7 @@ impl Topology {
             ("--http", Some(self.http_address(index))),
             ("--join", Some(seeds.join(","))),
             ("--threads", Some(threads.map_or(share, usize::from).to_string())),
-            ("--memory", Some(format!("{}MiB", memory.0 >> 20))),
+            ("--memory", memory.map(|bytes| format!("{}MiB", bytes.0 >> 20))),
             ("--certs", self.security.as_ref().map(|(own, _)| own.display().to_string())),
             ("--zone", zones.map(|zones| format!("zone{}", index % zones + 1))),
             ("--dead-after", dead_after.map(|after| format!("{}ms", after.as_millis()))),

@@ -64,6 +64,13 @@ impl Shares {
         }
     }
 
+    /// The same, with so many more bytes that only the caches may take.
+    pub fn with_spare(self, spare: usize) -> Shares {
+        let [caches, target, high_watermark] =
+            [self.caches, self.target, self.high_watermark].map(|it| it + spare);
+        Shares { caches, target, high_watermark, ..self }
+    }
+
     /// A buffer grows by doubling, so the client of a larger reply might be closed before it had read it.
     pub fn largest_reply(&self) -> usize {
         (self.clients / 2).min(MAX_REPLY_BYTES)
@@ -114,8 +121,11 @@ pub struct MemoryMonitor {
 }
 
 impl MemoryMonitor {
-    pub fn new(memory: usize) -> MemoryMonitor {
-        MemoryMonitor { high_watermark: Shares::of(memory).high_watermark, last: 0 }
+    pub fn new(memory: usize, spare: usize) -> MemoryMonitor {
+        MemoryMonitor {
+            high_watermark: Shares::of(memory).with_spare(spare).high_watermark,
+            last: 0,
+        }
     }
 
     /// Calls `relieve` above the high watermark, and returns the time until the next check.
@@ -184,7 +194,7 @@ mod tests {
 
     #[test]
     fn memory_is_checked_more_often_only_while_it_changes_near_the_bound() {
-        let mut memory_monitor = MemoryMonitor::new(1600 * MIB);
+        let mut memory_monitor = MemoryMonitor::new(1600 * MIB, 0);
         let mut check = |resident| {
             let mut released = false;
             (memory_monitor.check(resident * MIB, || released = true).as_millis(), released)

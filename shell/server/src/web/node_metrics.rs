@@ -24,7 +24,7 @@ pub fn node_metrics(
         ("Clients", "total_subscribers_closed", node.clients.subscribers_closed.load(Relaxed)),
         ("Clients", "total_connections_moved", node.clients.moved.load(Relaxed)),
         ("Clients", "requests_in_flight", sum(|metrics| metrics.in_flight)),
-        ("Memory", "maxmemory", node.config.memory as u64),
+        ("Memory", "maxmemory", node.config.most_memory() as u64),
         ("Memory", "used_memory_rss", memory::resident().unwrap_or(0) as u64),
         ("Memory", "cache_allowance_bytes", node.cache_allowance.load(Relaxed) as u64),
         ("Memory", "client_buffer_bytes", node.clients.buffered.load(Relaxed) as u64),

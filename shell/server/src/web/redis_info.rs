@@ -21,7 +21,7 @@ pub fn fields(node: &Shared) -> impl Iterator<Item = InfoField> {
         ("Clients", "maxclients", node.readings().max_clients.to_string()),
         ("Memory", "used_memory", used.to_string()),
         ("Memory", "used_memory_human", megabytes(used)),
-        ("Memory", "maxmemory_human", megabytes(node.config.memory)),
+        ("Memory", "maxmemory_human", megabytes(node.config.most_memory())),
         ("Memory", "maxmemory_policy", "noeviction".into()),
         ("Memory", "mem_clients_normal", node.clients.buffered.load(Relaxed).to_string()),
         ("Persistence", "aof_enabled", "1".into()),
