@@ -17,7 +17,7 @@ use super::{
 };
 use crate::harness::{Process, eventually};
 
-const FORMAT: u8 = 11;
+const FORMAT: u8 = 12;
 /// Where the format's number is in `IDENTITY`, after the magic.
 const FORMAT_AT: usize = 10;
 
