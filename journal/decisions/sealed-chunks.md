@@ -1,6 +1,6 @@
 # Outcomes and history are written once
 
-**Conclusion.** A spill packs a shard's timed receipts and its pages of history into chunks of 32 KiB, which RocksDB keeps in compressed blob files and never rewrites. RESULTS
+**Conclusion.** A spill packs a shard's timed receipts and its pages of history into chunks of 32 KiB, which RocksDB keeps in compressed blob files and never rewrites. With history on, the engine's time for a trade fell to 0.66, and its writing to 0.49.
 What is left is RocksDB's cost for each row of a key, which only [fewer rows](#what-comes-next) can lower.
 
 ## The problem
@@ -38,12 +38,17 @@ The disk's contract did not change, so the core and the simulator know nothing o
 
     cargo run --profile timing -p tallyport-storage --example engine_cost -- memory=1024 trades=4000000 [history]
 
-TABLE
+This drives one replica's engine alone, on a machine whose cores were all busy and partly stolen, so times differ by 10% or more. Each cell is one run, in µs and bytes written for a trade.
+
+| | without history | with history |
+|---|--:|--:|
+| before | 8.9, 444 | 23.7, 1,776 |
+| chunks alone | 9.0, 335 | 15.8, 868 |
 
 ## The log
 
 A sync costs the same whatever it carries, and a quarter of it is waking the device and other threads. So while at least 16,000 appends a second arrive, writes [start at least 500 µs apart](../../shell/storage/src/log/spacing.rs). A quiet log, one client's, and a disk that takes that long anyway never pause.
-LOG
+That caps the log at 2,000 syncs a second, and can add half a millisecond to a round. Its gain has not been measured, since the shared disk never made 300 syncs a second.
 
 ## Wrong guesses
 

@@ -140,6 +140,7 @@ impl Engine {
             if access == Access::ReadWrite && engine.db.cf_handle(family.name()).is_none() {
                 let options = options::family(family, config, &engine.cache);
                 engine.db.create_cf(family.name(), &options).map_err(OpenError::from_library)?;
+                tracing::info!("gave the engine the family {}", family.name());
             }
         }
         Ok(engine)

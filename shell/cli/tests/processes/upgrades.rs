@@ -31,8 +31,8 @@ use crate::{
 const RELEASES: [&str; 4] = [LATEST, "f4bd482c", MIGRATED[0], MIGRATED[1]];
 /// It was at cluster version 2, and the others at 1. Only it has lists, sorted sets, a split and a standby.
 const LATEST: &str = "b6749427";
-/// Those that have an older format. The second ran with `TALLYPORT_PARALLEL_COMMITS=never`.
-const MIGRATED: [&str; 2] = ["fd0a86f8", "dffd4bf"];
+/// One for each older format. The second ran with `TALLYPORT_PARALLEL_COMMITS=never`.
+const MIGRATED: [&str; 3] = ["fd0a86f8", "dffd4bf", LATEST];
 /// The same with `always`.
 const PARALLEL: &str = "dffd4bf-parallel";
 

@@ -12,7 +12,7 @@ use std::{
 use tempfile::TempDir;
 
 use super::{
-    MIGRATED, PARALLEL, contents, expect_whole_in_place,
+    LATEST, MIGRATED, PARALLEL, contents, expect_whole_in_place,
     fixture::{Fixture, NODES},
 };
 use crate::harness::{Process, eventually};
@@ -21,15 +21,15 @@ const FORMAT: u8 = 12;
 /// Where the format's number is in `IDENTITY`, after the magic.
 const FORMAT_AT: usize = 10;
 
-/// Runs a node that is killed at its `call`th change to a file, or else as soon as it has migrated.
+/// Runs a node that is killed at its `call`th change to a file, or else as soon as it has logged `done`.
 /// Returns whether it got that far.
-fn migrates_before_call(fixture: &Fixture, node: usize, call: u32) -> bool {
+fn migrates_before_call(fixture: &Fixture, node: usize, call: u32, done: &str) -> bool {
     let libraries = ["same_machine.so", "kill_at_call.so"].map(|name| fixture.path(name));
     let mut command = fixture.node(node);
     command.env("LD_PRELOAD", std::env::join_paths(libraries).unwrap());
     let mut child = command.env("KILL_AT_CALL", call.to_string()).spawn().unwrap();
     let mut log = BufReader::new(child.stderr.take().unwrap()).lines();
-    let has_migrated = log.any(|line| line.unwrap().contains("migrated"));
+    let has_migrated = log.any(|line| line.unwrap().contains(done));
     child.kill().unwrap();
     assert_eq!(child.wait().unwrap().signal(), Some(9), "it failed by itself at call {call}");
     has_migrated
@@ -75,9 +75,11 @@ fn a_migration_that_is_killed_at_any_call_gives_what_an_undisturbed_one_does() {
         let before = data_files(&dir);
         let expected = contents::read(&dir);
         let mut kills = [0, 0];
+        // The engine gains its sealed families after the migration has committed.
+        let done = if release == LATEST { "the family history" } else { "migrated" };
         for call in 1.. {
             reset();
-            if migrates_before_call(&fixture, 1, call) {
+            if migrates_before_call(&fixture, 1, call, done) {
                 break;
             }
             let is_committed = format_of(&dir) == FORMAT;
@@ -101,7 +103,7 @@ fn a_cluster_whose_migrations_are_killed_again_and_again_opens_whole() {
             // Each run starts from what the last one left. The nodes are killed at different calls.
             let dir = fixture.path(&format!("killed/node{node}"));
             let mut calls = (1..).step_by(4 * node - 3).take_while(|_| format_of(&dir) != FORMAT);
-            calls.any(|call| migrates_before_call(&fixture, node, call));
+            calls.any(|call| migrates_before_call(&fixture, node, call, "migrated"));
         }
         expect_whole_in_place(fixture);
     }
