@@ -30,9 +30,11 @@ const MOST_CHUNKS_TO_READ: usize = 16_384;
 /// Oldest first.
 pub type Runs = Arc<[Arc<Run>]>;
 
+type ByByte<T> = [OnceLock<Box<T>>; 256];
+
 pub struct Stages {
     /// By the two bytes of a group's number. Every worker looks here for every ID, so that takes no lock.
-    table: [OnceLock<Box<[OnceLock<Box<Stage>>; 256]>>; 256],
+    table: ByByte<ByByte<Stage>>,
     groups: Mutex<Vec<GroupId>>,
     size: AtomicUsize,
     budget: usize,
