@@ -390,6 +390,7 @@ impl LockTable {
     }
 
     /// Notes that a holder's writes have been applied, before it is released.
+    #[inline]
     pub fn note_resolved(&mut self, requests: &[LockRequest]) {
         for request in requests {
             if let Some(amount) = request.delegated_amount() {

@@ -360,6 +360,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_answer_waits_for_its_batch_though_its_round_is_confirmed() {
+        let mut outbox = Outbox::default();
+        let to = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
+        outbox.send_confirmed(
+            outbox.open_batch(),
+            Letter::Reply { to, message: ToCoordinator::DiskFull },
+        );
+        outbox.send_confirmed(outbox.open_batch(), Effect::ReadClocks);
+        assert!(outbox.take_round());
+        outbox.take_batch();
+        outbox.confirmed(RoundId(1));
+        assert_eq!((outbox.outgoing.iter().count(), outbox.ready.len()), (0, 0));
+        outbox.committed(BatchId(1));
+        assert_eq!((outbox.outgoing.iter().count(), outbox.ready.len()), (1, 1));
+    }
+
+    #[test]
     fn notices_of_who_leads_wait_for_a_round_without_counting_as_reads() {
         let mut outbox = Outbox::default();
         let to = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };

@@ -97,6 +97,12 @@ pub fn integer(bytes: &[u8]) -> Option<i64> {
         [b'-', b'1'..=b'9', ..] => (-1, &bytes[1..]),
         _ => return None,
     };
+    // So few digits cannot overflow.
+    if digits.len() <= 18 {
+        let digit = |byte: u8| Some(i64::from(byte.wrapping_sub(b'0'))).filter(|&it| it < 10);
+        let add = |number: i64, &byte| Some(number.wrapping_mul(10).wrapping_add(digit(byte)?));
+        return digits.iter().try_fold(0, add).map(|number| number.wrapping_mul(sign));
+    }
     digits.iter().try_fold(0i64, |number, &digit| {
         number.checked_mul(10)?.checked_add(sign * i64::from(char::from(digit).to_digit(10)?))
     })

@@ -197,7 +197,10 @@ impl Overlay {
         let sum = view.integer(name)?.checked_add(amount).ok_or(Reason::Overflow)?;
         match name {
             Some(name) => drop(self.put_field(key, name, Some(sum.into()))?),
-            None => self.set(key, None, Some(sum.into())),
+            None => {
+                self.added = self.added.wrapping_add(amount);
+                self.set(key, None, Some(sum.into()))
+            }
         }
         Ok(sum)
     }

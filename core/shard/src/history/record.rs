@@ -117,7 +117,7 @@ impl History {
             if overlay.written {
                 ctx.cache.commit(id, overlay, stamp, requests, ctx.outbox);
                 if let Some(&time) = times.as_ref().and_then(|times| times.get(&id)) {
-                    ctx.cache.note_told(stamp.at, time);
+                    ctx.cache.note_told(id, stamp.at, time);
                 }
             }
         }

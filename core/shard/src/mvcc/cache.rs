@@ -15,7 +15,7 @@ use std::{collections::VecDeque, ops, time::Duration};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, Clock, HashMap, Instant, Slot, SlotRange, Timestamp,
+    Blob, Clock, HashMap, Instant, Slot, SlotRange, Threshold, Timestamp,
     codec::{self, Malformed},
     coverage,
     protocol::{Attempt, RequestId},
@@ -41,9 +41,9 @@ use crate::{
         expiry_index::ExpiryIndex,
         fields::{Discarded, LARGE_BYTES},
         header::{self, KeyMeta, Value},
-        key::{Key, Part},
+        key::{Key, Part, versions::Undoing},
         overlay::Overlay,
-        undo_log::{Undo, UndoLog},
+        undo_log::{Chain, Undo, UndoLog},
     },
     outbox::Outbox,
     row_keys::{self, FieldKey, KeyRow, Space},
@@ -58,6 +58,9 @@ const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
 /// A hash sheds this much more than the cache is over its budget, and no more than that at once.
 const SHED_SLACK: usize = 1 << 20;
 const MAX_SHED_BYTES: usize = 32 << 20;
+
+/// Commits that have written this much are forgotten apart from the next.
+const MAX_GROUP_BYTES: Threshold = Threshold::new(4 << 10, 1);
 
 /// Something that waits for a load.
 #[derive(Debug, Clone, Copy)]
@@ -91,6 +94,15 @@ impl Stamp {
     }
 }
 
+/// Some commits of one turn, which are forgotten together.
+struct Commits {
+    made: Instant,
+    /// Their entries in the undo log and in the census, and the bytes that they wrote.
+    entries: usize,
+    counted: usize,
+    written: usize,
+}
+
 pub struct Cache {
     keys: Keys,
     data: Index,
@@ -100,10 +112,13 @@ pub struct Cache {
     loads_at_once: usize,
     loads: Slab<(KeyId, Part)>,
     blocked_requests: HashMap<(KeyId, Part), BlockedRequests>,
-    /// Recent commits, oldest first, each with the entries that it added to the undo log and the
-    /// bytes that it wrote, and whether it has an entry in the census.
-    commits: VecDeque<(Instant, KeyId, usize, usize, bool)>,
-    /// Those bytes together. A key stays in memory for as long as its commit is remembered.
+    /// Recent commits, oldest first.
+    commits: VecDeque<Commits>,
+    /// How many entries the latest of them has in the undo log.
+    latest_entries: usize,
+    /// The keys of recent receipts. Each is pinned, and is evicted when it is forgotten.
+    receipt_keys: VecDeque<(Instant, KeyId)>,
+    /// What the commits wrote. A key stays in memory for as long as its commit is remembered.
     committed_bytes: usize,
     undo_log: UndoLog,
     pub census: Census,
@@ -146,6 +161,8 @@ impl Cache {
             loads: Slab::new(),
             blocked_requests: HashMap::default(),
             commits: VecDeque::new(),
+            latest_entries: 0,
+            receipt_keys: VecDeque::new(),
             committed_bytes: 0,
             undo_log: UndoLog::default(),
             census: Census::after(highest_commit, None),
@@ -437,7 +454,7 @@ impl Cache {
         let (key, remembered) = (&mut self.keys[id.0 as usize], self.undo_log.len());
         let is_counted =
             key.space == Space::Data && self.census.note_commit(id, key, &overlay.value, stamp.at);
-        key.pins += 1;
+
         // mutant: read_below_unlogged/3
         key.certain_after = key.certain_after.max(stamp.certain_after);
         self.key_bytes -= key.bytes();
@@ -449,27 +466,41 @@ impl Cache {
             overlay,
             stamp.at,
             |field| only_adds(requests, field),
-            &mut self.undo_log,
+            &mut Undoing(&mut self.undo_log, id),
             outbox,
         );
         self.key_bytes += key.bytes();
         let written = outbox.size() - logged;
         self.committed_bytes += written;
-        self.commits.push_back((
-            stamp.now,
-            id,
-            self.undo_log.len() - remembered,
-            written,
-            is_counted,
-        ));
+        self.latest_entries = self.undo_log.len() - remembered;
+        let (made, entries, counted) = (stamp.now, self.latest_entries, is_counted.into());
+        match self.commits.back_mut() {
+            Some(last) if last.made == made && last.written < MAX_GROUP_BYTES.get() => {
+                last.entries += entries;
+                last.counted += counted;
+                last.written += written;
+            }
+            _ => self.commits.push_back(Commits { made, entries, counted, written }),
+        }
     }
 
-    /// Notes the time that the latest commit, at `at`, was told.
-    pub fn note_told(&mut self, at: Timestamp, time: Timestamp) {
-        let (_, id, entries, ..) = self.commits.back_mut().expect("it follows a commit");
-        let told = Undo::Told { time, entries: *entries };
-        self.keys[id.0 as usize].remember(at, told, &mut self.undo_log);
-        *entries += 1;
+    /// Notes the time that the latest commit, which was to this key at `at`, was told.
+    pub fn note_told(&mut self, id: KeyId, at: Timestamp, time: Timestamp) {
+        let told = Undo::Told { time, entries: self.latest_entries };
+        self.keys[id.0 as usize].remember(at, told, &mut Undoing(&mut self.undo_log, id));
+        self.commits.back_mut().expect("it follows a commit").entries += 1;
+    }
+
+    /// Has a receipt's key evicted once what is written now has been forgotten.
+    fn keep_receipt(&mut self, id: KeyId, now: Instant) {
+        self.pin(id);
+        self.receipt_keys.push_back((now, id));
+    }
+
+    /// Whether any commit to this key is remembered.
+    #[inline]
+    pub fn is_recently_written(&self, key: &Key) -> bool {
+        self.undo_log.has(key.past())
     }
 
     /// See [`Key::may_have_later_write`].
@@ -535,7 +566,7 @@ impl Cache {
 
     /// Each key that has a history, perhaps many times.
     pub fn recently_written(&self) -> impl Iterator<Item = KeyId> {
-        self.commits.iter().map(|(_, id, ..)| *id)
+        self.undo_log.keys()
     }
 
     /// Whether any receipt is in memory, as all are that the engine may lack.
@@ -570,9 +601,9 @@ impl Cache {
         is_idle
     }
 
-    /// How many commits are remembered.
+    /// About how many commits are remembered.
     pub fn recent_commits(&self) -> usize {
-        self.commits.len()
+        self.undo_log.len()
     }
 
     /// What the old versions take, with the values that replaced them.
@@ -582,7 +613,7 @@ impl Cache {
 
     /// Whether there is anything to [forget](Cache::forget).
     pub fn has_history(&self) -> bool {
-        !self.commits.is_empty() || !self.discarded.is_empty()
+        !self.commits.is_empty() || !self.receipt_keys.is_empty() || !self.discarded.is_empty()
     }
 
     /// Forgets the versions that were overwritten more than `undo_log` ago, and younger ones too
@@ -591,19 +622,22 @@ impl Cache {
     pub fn forget(&mut self, now: Instant, undo_log: Duration, room: usize) {
         self.discarded.retain_mut(|fields| !fields.free_some());
         let held = self.held_since.map(|(since, _)| since);
-        while let Some((_, id, entries, written, is_counted)) =
-            self.commits.pop_front_if(|&mut (at, ..)| {
+        while let Some(Commits { entries, counted, written, .. }) =
+            self.commits.pop_front_if(|&mut Commits { made: at, .. }| {
                 (at + undo_log <= now || self.undo_log.bytes + self.committed_bytes > room)
                     // mutant: pin_holds_versions
                     && held.is_none_or(|since| at < since)
             })
         {
-            self.prefetch_old_commits();
             self.committed_bytes -= written;
-            if is_counted {
-                self.census.forget_oldest();
-            }
-            self.keys[id.0 as usize].forget(entries, &mut self.undo_log);
+            (0..counted).for_each(|_| self.census.forget_oldest());
+            self.undo_log.forget(entries);
+        }
+        while let Some(&(at, id)) = self.receipt_keys.front()
+            && (at + undo_log <= now || self[id].past() != Chain::default())
+            && !self.is_recently_written(&self[id])
+        {
+            self.receipt_keys.pop_front();
             self.unpin(id);
         }
     }
@@ -633,7 +667,8 @@ impl Cache {
     /// resolved. Each loads what it lacks before it runs, so none needs a long string meanwhile.
     fn shed_string(&mut self, id: KeyId) {
         let key = &self[id];
-        let is_stored = key.written_in.max(key.certain_after) <= self.stored && !key.has_history();
+        let is_stored =
+            key.written_in.max(key.certain_after) <= self.stored && !self.is_recently_written(key);
         if is_stored && key.loads == 0 && self.held_since.is_none() {
             self.change(id, Key::shed_string);
         }
@@ -651,7 +686,9 @@ impl Cache {
 
     fn may_evict(&self, key: &Key) -> bool {
         // mutant: evict_stored
-        key.pins == 0 && key.loads == 0 && key.written_in.max(key.certain_after) <= self.stored
+        key.pins == 0 && key.loads == 0
+ // mutant: evict_remembered
+ && !self.is_recently_written(key) && key.written_in.max(key.certain_after) <= self.stored
     }
 
     fn evict(&mut self, id: KeyId) {

@@ -244,5 +244,5 @@ pub struct Unseen {
 
 /// It is zero just if the key is missing.
 pub fn size(value: &Value) -> i64 {
-    (value.fields() as i64).max((*value != Value::Missing).into())
+    (value.fields() as i64).max((!matches!(value, Value::Missing)).into())
 }

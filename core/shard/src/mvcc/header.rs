@@ -139,16 +139,33 @@ impl KeyMeta {
     }
 }
 
-/// Logs a head. The value must be [as the head holds it](Value::in_head).
+/// Logs a head. If it `is_new` and is soon deleted, the engine never hears of it.
+/// The value must be [as the head holds it](Value::in_head).
 #[inline(never)]
-pub fn log(row: &[u8], version: Timestamp, value: &Value, meta: KeyMeta, outbox: &mut Outbox) {
+pub fn log(
+    row: &[u8],
+    is_new: bool,
+    (version, value, meta): (Timestamp, &Value, KeyMeta),
+    outbox: &mut Outbox,
+) {
     let write = |out: &mut Vec<u8>| {
-        codec::encode_into(&(version, value), out);
+        // The commonest head is written without serde, to the same bytes.
+        if let Value::String(text) = value {
+            let mut start = [1; 9];
+            start[..8].copy_from_slice(&version.0.to_le_bytes());
+            out.extend_from_slice(&start);
+            codec::put_bytes(text, out);
+        } else {
+            codec::encode_into(&(version, value), out);
+        }
         if meta != KeyMeta::default() {
             codec::encode_into(&meta, out);
         }
     };
-    outbox.log_with(write, |value| Change::Put { row, value });
+    outbox.log_with(write, |value| match is_new {
+        true => Change::Create { row, value },
+        false => Change::Put { row, value },
+    });
 }
 
 pub fn decode(mut row: &[u8]) -> Result<(Timestamp, Value, KeyMeta), Malformed> {

@@ -1,6 +1,6 @@
 //! One key in memory: its newest value, and how a commit changes it.
 
-mod versions;
+pub mod versions;
 
 use tallyport_model::{Blob, Slot, Threshold, Timestamp, integer, rows::Change};
 
@@ -10,7 +10,7 @@ use crate::{
     mvcc::{
         fields::{Fields, Name},
         header::{self, KeyMeta, Value},
-        undo_log::{Chain, UndoLog},
+        undo_log::Chain,
     },
     outbox::Outbox,
     row_keys::{self, FieldKey, RowName, Space},
@@ -53,16 +53,15 @@ pub struct Key {
     /// The newest commit, or for a missing key something no older than its deletion.
     pub version: Timestamp,
     pub fields: Fields,
+    /// It stays in memory for as long as the undo log has any of this.
     past: Chain,
-    /// Every commit after this one is in `past`.
-    known_from: Timestamp,
     /// The last batch that changed this key. Until that is stored, the engine's copy is stale.
     pub written_in: BatchId,
     /// The batch that must commit before this key's state is revealed.
     // mutant: read_below_unlogged
     pub certain_after: BatchId,
     pub heat: ContentionRate,
-    /// How many requests, intents and versions need this key to stay in memory.
+    /// How many requests and intents need this key to stay in memory.
     pub pins: u32,
     /// Its loads in flight, and the plans that need it and are waiting for any load.
     pub loads: u32,
@@ -81,7 +80,7 @@ impl Key {
             version: Timestamp(0),
             fields: Fields::Unknown,
             past: Chain::default(),
-            known_from: Timestamp(0),
+
             written_in: BatchId::NONE,
             // mutant: read_below_unlogged/2
             certain_after: BatchId::NONE,
@@ -96,6 +95,7 @@ impl Key {
         row_keys::head(self.space, self.slot, &self.name)
     }
 
+    #[inline]
     pub fn bytes(&self) -> usize {
         let index_entry = 2 * size_of::<Blob>();
         size_of::<Key>()
@@ -132,18 +132,17 @@ impl Key {
         self.past
     }
 
-    pub fn has_history(&self) -> bool {
-        !self.past.is_empty()
-    }
-
     /// Takes a head from the engine or from another leader's log, with no history behind it.
     pub fn set_head(&mut self, version: Timestamp, value: Value, meta: KeyMeta) {
-        assert!(self.past.is_empty(), "a key that this leader has written is not loaded again");
+        assert!(
+            self.past == Chain::default(),
+            "a key that this leader has written is not loaded again"
+        );
         if !matches!(value, Value::Hash { .. }) {
             self.fields.mark_complete();
         }
         (self.loaded, self.meta) = (true, meta);
-        (self.value, self.version, self.known_from) = (value, version, version);
+        (self.value, self.version) = (value, version);
     }
 
     /// Whatever is already in memory is at least as new as what the engine returned.
@@ -173,7 +172,10 @@ impl Key {
     fn log_value(&self, was: &Value, head: &[u8], outbox: &mut Outbox) {
         match &*self.value.in_head(self.space) {
             Value::Missing => outbox.log(Change::Delete { row: head }),
-            value => header::log(head, self.version, value, self.meta, outbox),
+            value => {
+                let is_new = matches!(was, Value::Missing) && self.space == Space::Data;
+                header::log(head, is_new, (self.version, value, self.meta), outbox)
+            }
         }
         if self.value.is_long_text(self.space) {
             if let Some(text) = self.value.text().filter(|_| self.value != *was) {
@@ -181,19 +183,6 @@ impl Key {
             }
         } else if was.is_long_text(self.space) {
             outbox.log(Change::Delete { row: &row_keys::contents(head) });
-        }
-    }
-
-    /// Drops every field, in memory or not. That cannot be undone, so older snapshots start again.
-    pub fn delete_all_fields(&mut self) {
-        // mutant: razed_history
-        (self.fields, self.known_from) = (Fields::none(), self.version);
-    }
-
-    /// The oldest `count` entries of the undo log are this key's, and are to go.
-    pub fn forget(&mut self, count: usize, undo_log: &mut UndoLog) {
-        for _ in 0..count {
-            self.known_from = self.known_from.max(undo_log.forget(&mut self.past));
         }
     }
 }

@@ -58,6 +58,8 @@ pub struct Overlay {
     /// A bound on how many of those are removals, which a listing must pass over. One with a long name
     /// counts as several.
     pub removed: u64,
+    /// What `Add` steps have added to the string, modulo 2^64.
+    pub added: i64,
     pub written: bool,
     /// Whether a step has set, edited or deleted the value as a whole. Unlike a comparison of the
     /// values, this does not depend on whether a long string is in memory.
@@ -80,6 +82,7 @@ impl Overlay {
             meta: key.meta,
             fields: ChangedFields::default(),
             removed: 0,
+            added: 0,
             written: false,
             replaces_value: false,
             huge: false,
@@ -234,7 +237,7 @@ impl Overlay {
                 self.fields.insert(FieldKey::new(*place, name.clone()), was.clone());
             }
             Undo::KeyMeta { was } => self.meta = *was,
-            Undo::Told { .. } => {}
+            Undo::Told { .. } | Undo::Nothing | Undo::Lost => {}
             Undo::Added { field, amount } => {
                 // A field that is not loaded is one that this reader did not ask for.
                 if let Ok(Some(sum)) = self.get(key, field.as_ref()) {

@@ -4,6 +4,7 @@
 //! shard, and shard `a` anchors whatever touches it. `scripts/mutants` takes each rule out in turn
 //! to show that its story fails.
 
+mod at_once;
 mod backups;
 mod batched;
 mod batches;

@@ -48,6 +48,7 @@ pub struct Draft {
     pub expired: Option<UnixMillis>,
     pub requests: Vec<LockRequest>,
     bytes: usize,
+    basic_steps: usize,
     /// The work of the steps that are not basic, if there are any.
     spent: Option<Box<Spent>>,
 }
@@ -150,7 +151,7 @@ impl Draft {
         self.outputs.clear();
         self.requests.clear();
         (self.fault, self.soonest, self.expired) = (None, None, None);
-        (self.bytes, self.spent) = (0, None);
+        (self.bytes, self.basic_steps, self.spent) = (0, 0, None);
     }
 
     #[cold]
@@ -185,11 +186,12 @@ impl Draft {
             // mutant: draft_sees_expiries
             self.expired = self.expired.max(cache.census.expired_through(Some(id)));
         }
-        let Some(need) = Need::of_basic(op) else {
+        let (key, overlay) = (&cache[id], &mut self.overlays[place]);
+        // mutant: draft_loads_fields
+        let Some(bytes) = Need::of_basic(op).and_then(|need| need.bytes_if_loaded(key)) else {
             return self.run_owned(step, place, is_replay, cache, engine);
         };
-        self.provide(need, id, cache, engine)?;
-        let (key, overlay) = (&cache[id], &mut self.overlays[place]);
+        self.bytes = with_names(self.bytes, bytes, key)?;
         let output = match op {
             OpRef::Set { field, value } => {
                 overlay.put(key, field, Some(value.into())).map(OutputRef::Integer)
@@ -203,13 +205,12 @@ impl Draft {
                 None => return self.run_owned(step, place, is_replay, cache, engine),
             },
         };
-        CpuCost::Step.count();
-        cache.cost.charge(1, output.map_or(0, OutputRef::size));
+        self.basic_steps += 1;
         let Draft { outputs, fault, bytes, .. } = self;
         note(step, output, is_replay, (outputs, fault, bytes))
     }
 
-    /// Runs a step as a plan would.
+    /// Runs a step as a plan would, once its field has been loaded.
     #[cold]
     fn run_owned(
         &mut self,
@@ -236,7 +237,6 @@ impl Draft {
     }
 
     /// Sees that what a step needs is in memory, and is small.
-    #[inline(always)]
     fn provide(
         &mut self,
         need: Need,
@@ -244,20 +244,17 @@ impl Draft {
         cache: &mut Cache,
         engine: &mut Engine,
     ) -> Option<()> {
-        // Deleting a hash logs its key once for each field.
-        let names = |key: &Key| key.value.fields() * key.name.len();
-        match need.bytes_if_loaded(&cache[id]) {
-            Some(0) => {}
-            Some(bytes) => self.bytes += bytes + names(&cache[id]),
-            // mutant: draft_loads_fields
-            None => self.bytes += load::load_field_at_once(need, id, cache, engine)?,
-        }
+        self.bytes = match need.bytes_if_loaded(&cache[id]) {
+            Some(bytes) => with_names(self.bytes, bytes, &cache[id])?,
+            None => self.bytes + load::load_field_at_once(need, id, cache, engine)?,
+        };
         (self.bytes <= MAX_BYTES).then_some(())
     }
 
     #[inline(always)]
     fn finish(&self, cache: &Cache) -> Option<()> {
-        cache.cost.charge(0, self.bytes);
+        CpuCost::Step.count_many(self.basic_steps);
+        cache.cost.charge(self.basic_steps, self.bytes);
         (self.spent.is_none() || self.logged_bytes(cache) <= 2 * MAX_BYTES).then_some(())
     }
 
@@ -266,6 +263,14 @@ impl Draft {
         let all = self.keys.iter().zip(&self.overlays);
         all.map(|(&id, overlay)| overlay.logged_bytes(&cache[id])).sum()
     }
+}
+
+/// Adds the bytes of a whole value, unless that is too much. Deleting a hash logs its key once for each field.
+#[inline(always)]
+fn with_names(so_far: usize, bytes: usize, key: &Key) -> Option<usize> {
+    let names =
+        if bytes > 0 && key.value.fields() > 0 { key.value.fields() * key.name.len() } else { 0 };
+    Some(so_far + bytes + names).filter(|&all| all <= MAX_BYTES)
 }
 
 /// Takes what a step has found.

@@ -164,7 +164,7 @@ impl Cache {
             ReceiptPlace::Key(key) => self.commit_receipt(key, encoded, stamp, outbox),
             ReceiptPlace::New(id) => {
                 let value = Value::String(encoded);
-                header::log(&id.row, stamp.at, &value, KeyMeta::default(), outbox);
+                header::log(&id.row, false, (stamp.at, &value, KeyMeta::default()), outbox);
                 let Value::String(encoded) = value else { unreachable!("it is a string") };
                 let (at, batch) = (stamp.at, outbox.open_batch());
                 self.new_receipts.push(NewReceipt { id, at, batch, encoded });
@@ -178,5 +178,6 @@ impl Cache {
         let mut overlay = Overlay::of(&self[id]);
         overlay.set(&self[id], None, Some(encoded));
         self.commit(id, &mut overlay, stamp, &[], outbox);
+        self.keep_receipt(id, stamp.now);
     }
 }

@@ -6,19 +6,15 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    prefetch,
     records::ToShardRef,
     step::{StepRef, Traits},
 };
 
 use super::{Cache, index::NameHash};
-use crate::{Leader, ids::KeyId, row_keys::Space};
+use crate::{Leader, ids::KeyId};
 
 /// More keys than this would not all stay in the nearest cache until they were used.
 const MOST_KEYS: usize = 48;
-/// How many commits lie between two of the loads that come before one is forgotten.
-const COMMITS_APART: usize = 6;
-
 /// Keys that are about to be used, on any of a worker's shards.
 #[derive(Default)]
 pub struct Prefetch<'a> {
@@ -91,23 +87,6 @@ impl<'a> Prefetch<'a> {
             if uses_fields && let Some(packed) = cache[id].fields.packed() {
                 packed.prefetch();
             }
-        }
-    }
-}
-
-impl Cache {
-    /// Fetches what it takes to [forget](Cache::forget) the commits that come soon after the oldest.
-    /// A receipt is then evicted, which reads its name and finds it in the index.
-    #[inline]
-    pub(super) fn prefetch_old_commits(&self) {
-        let ahead = |loads| self.commits.get(loads * COMMITS_APART).map(|commit| commit.1);
-        let receipt = |loads| Some(&self[ahead(loads)?]).filter(|key| key.space == Space::Receipts);
-        ahead(3).into_iter().for_each(|id| self.keys.prefetch(id));
-        if let Some(receipt) = receipt(2) {
-            prefetch(&*receipt.name);
-        }
-        if let Some(receipt) = receipt(1) {
-            self.receipts.prefetch(NameHash::of(&receipt.name));
         }
     }
 }

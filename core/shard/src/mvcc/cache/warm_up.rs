@@ -12,6 +12,7 @@ use super::{BlockedRequest, Cache};
 use crate::{
     ids::{BatchId, KeyId},
     mvcc::{
+        fields::Fields,
         header::{self, KeyMeta, Value},
         key::{Key, Part},
     },
@@ -78,7 +79,7 @@ impl Cache {
         self[id].written_in = batch;
         if !matches!(which, KeyRow::Head) {
             self.change(id, |key| match (which, change, value) {
-                (_, Change::DeleteAll { .. }, _) => key.delete_all_fields(),
+                (_, Change::DeleteAll { .. }, _) => key.fields = Fields::none(),
                 (KeyRow::Field(field), _, value) => {
                     key.fields.set(&field, value.map(Blob::new).as_ref(), batch)
                 }
@@ -98,9 +99,9 @@ impl Cache {
             head = self[id].value.clone();
         }
         self.change(id, |key| key.set_head(version, head, meta));
-        // It is let go as a leader's own writes are, which keeps receipts from piling up.
-        self.pin(id);
-        self.commits.push_back((now, id, 0, 0, false));
+        if self[id].space == Space::Receipts {
+            self.keep_receipt(id, now);
+        }
         Ok(value.is_none().then_some(id))
     }
 

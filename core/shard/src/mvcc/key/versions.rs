@@ -5,22 +5,27 @@ use tallyport_model::{Blob, Timestamp, coverage, integer, rows::Change, step::Ti
 use super::Key;
 use crate::{
     cost::Cost,
+    ids::KeyId,
     mvcc::{
+        fields::Fields,
         header::{Growth, KeyMeta, Value},
         overlay::Overlay,
-        undo_log::{Chain, Undo, UndoLog, UndoRecord},
+        undo_log::{Undo, UndoLog, UndoRecord},
     },
     outbox::Outbox,
     row_keys::{self, FieldKey},
 };
 
+/// Where a commit notes how to undo itself: the undo log, and the ID of its key.
+pub struct Undoing<'a>(pub &'a mut UndoLog, pub KeyId);
+
 impl Key {
     /// The key as it was at `at`, unless that is too long ago.
     pub fn rewind(&self, at: Timestamp, undo_log: &UndoLog, cost: &Cost) -> Option<Overlay> {
-        // mutant: history_ends
-        let mut overlay = (at >= self.known_from).then(|| Overlay::of(self))?;
-        let newer = if self.version > at { self.past } else { Chain::default() };
-        for past in undo_log.walk(newer).take_while(|past| past.highest > at) {
+        let mut overlay = Overlay::of(self);
+        for past in undo_log.walk((self.past, self.version), at) {
+            // mutant: history_ends
+            let past = past?;
             cost.charge(1, past.bytes());
             if past.at > at {
                 overlay.undo(self, &past.undo);
@@ -38,7 +43,7 @@ impl Key {
         cost: &Cost,
     ) -> bool {
         let mut earlier_entries = 0;
-        let is_later_write = |past: &UndoRecord| {
+        let mut is_later_write = |past: &UndoRecord| {
             cost.charge(1, 0);
             if earlier_entries > 0 {
                 earlier_entries -= 1;
@@ -54,12 +59,11 @@ impl Key {
                 Undo::Field { place, name, .. } => is_chosen(&FieldKey::new(*place, name.clone())),
                 Undo::Added { field: Some(name), .. } => is_chosen(&FieldKey::of(name.clone())),
                 Undo::String { .. } | Undo::Added { field: None, .. } => true,
-                Undo::KeyMeta { .. } => false,
+                Undo::KeyMeta { .. } | Undo::Nothing | Undo::Lost => false,
             }
         };
         // mutant: timed_write_needs_undo_log
-        since < self.known_from
-            || undo_log.walk(self.past).take_while(|past| past.highest > since).any(is_later_write)
+        undo_log.walk((self.past, self.version), since).any(|it| it.is_none_or(&mut is_later_write))
     }
 
     /// Whether the key can still be [rewound](Key::rewind) once `overlay` has been committed.
@@ -79,12 +83,12 @@ impl Key {
         overlay: &mut Overlay,
         at: Timestamp,
         shared: impl Fn(Option<&Blob>) -> bool,
-        undo_log: &mut UndoLog,
+        undo_log: &mut Undoing,
         outbox: &mut Outbox,
     ) {
         let row = &self.row();
         self.written_in = outbox.open_batch();
-        self.version = self.version.max(at);
+        let past = self.past;
 
         let is_emptied = overlay.empties_long_key(self);
         if is_emptied || !self.can_undo(overlay) || overlay.meta != self.meta {
@@ -101,13 +105,17 @@ impl Key {
             self.commit_field((field, value), (at, is_shared), row, undo_log, outbox);
         });
         if text.is_some() {
-            let undo = match difference(self.value.text(), text, shared(None)) {
-                Some(amount) => Undo::Added { field: None, amount },
-                None => Undo::String { was: self.value.text().cloned() },
+            let undo = match self.value.text() {
+                // mutant: shared_add_is_subtracted
+                Some(_) if shared(None) => Undo::Added { field: None, amount: overlay.added },
+                was => Undo::String { was: was.cloned() },
             };
             self.remember(at, undo, undo_log);
         }
 
+        if self.past == past {
+            self.remember(at, Undo::Nothing, undo_log);
+        }
         std::mem::swap(&mut self.value, &mut overlay.value);
         self.log_value(&overlay.value, row, outbox);
         if !matches!(self.value, Value::Hash { .. }) {
@@ -122,7 +130,7 @@ impl Key {
         overlay: &Overlay,
         at: Timestamp,
         row: &[u8],
-        undo_log: &mut UndoLog,
+        undo_log: &mut Undoing,
         outbox: &mut Outbox,
     ) {
         if overlay.deletes_all_fields || overlay.empties_long_key(self) {
@@ -130,12 +138,14 @@ impl Key {
         }
         if overlay.deletes_all_fields {
             coverage::reached("a vast hash is deleted whole");
-            self.delete_all_fields();
+            self.fields = Fields::none();
+            // mutant: razed_history
+            self.remember(at, Undo::Lost, undo_log);
         }
         if self.loses_unloaded_string(overlay) {
             // The old string was never loaded, so older snapshots start again.
             // mutant: unloaded_string
-            self.known_from = self.version;
+            self.remember(at, Undo::Lost, undo_log);
         }
         if overlay.meta != self.meta {
             self.remember(at, Undo::KeyMeta { was: self.meta }, undo_log);
@@ -150,7 +160,7 @@ impl Key {
         (field, value): (&FieldKey, Option<&Blob>),
         (at, is_shared): (Timestamp, bool),
         head: Option<&[u8]>,
-        undo_log: &mut UndoLog,
+        undo_log: &mut Undoing,
         outbox: &mut Outbox,
     ) {
         let (name, was) = (&field.name, self.fields.row(field).map(Blob::new));
@@ -170,8 +180,9 @@ impl Key {
         self.fields.set(field, value, self.written_in);
     }
 
-    pub fn remember(&mut self, at: Timestamp, undo: Undo, undo_log: &mut UndoLog) {
-        undo_log.remember(&mut self.past, UndoRecord { at, highest: self.version, undo });
+    #[inline(never)]
+    pub fn remember(&mut self, at: Timestamp, undo: Undo, undo_log: &mut Undoing) {
+        undo_log.0.remember((undo_log.1, &mut self.past, &mut self.version), at, undo);
     }
 
     fn change_meta(&mut self, meta: KeyMeta, head: &[u8], outbox: &mut Outbox) {

@@ -278,9 +278,10 @@ impl Jobs {
             if mode.is_on_hash() {
                 continue;
             }
-            let key = &mut ctx.cache[lock.key];
+
             let is_unshared = matches!(mode, Mode::Exclusive | Mode::Delegated)
-                || *mode == Mode::Read && key.has_history();
+                || *mode == Mode::Read && ctx.cache.is_recently_written(&ctx.cache[lock.key]);
+            let key = &mut ctx.cache[lock.key];
             // A retry keeps a key hot, but does not make it so, or one transaction alone could.
             let counts =
                 is_unshared && (!job.is_retry || key.heat.rate(job.arrived) >= ctx.tuning.hot);

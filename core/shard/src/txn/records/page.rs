@@ -114,3 +114,26 @@ impl Pages {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_position_finds_only_the_entry_that_was_put_there() {
+        let attempt = |incarnation| Attempt { start_ts: Timestamp(1), incarnation };
+        let (kind, at, unresolved) = (Kind::Overruled, Timestamp(0), SmallVec::new());
+        let (mut pages, position) = (Pages::default(), Position { page: 0, place: 0 });
+        pages.open.entries.push(Entry {
+            attempt: attempt(1),
+            kind,
+            start: 0,
+            at,
+            keeper: None,
+            unresolved,
+        });
+        let wanted = [(1, kind), (1, Kind::Decided), (2, kind)];
+        let found = wanted.map(|(it, kind)| pages.entry(attempt(it), kind, position).is_some());
+        assert_eq!(found, [true, false, false]);
+    }
+}

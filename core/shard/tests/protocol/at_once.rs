@@ -1,0 +1,68 @@
+//! A write that runs from its record must keep every rule that a job keeps.
+
+use std::time::Duration;
+
+use crate::harness::{Harness, Kind::*, WAITING};
+
+#[test]
+fn a_resend_finds_a_receipt_that_the_engine_does_not_have_yet() {
+    let mut harness = Harness::new();
+    harness.shard('b').stalls.engine = true;
+    for _ in 0..2 {
+        assert_eq!(harness.run("ID b1, ADD b 1"), "ok");
+        harness.pass(1500);
+    }
+    assert_eq!(harness.run("GET b"), "11");
+}
+
+#[test]
+fn a_new_receipt_is_not_revealed_before_it_has_committed() {
+    let mut harness = Harness::new();
+    harness.shard('b').stalls.log = true;
+    harness.send("ID b1, ADD b 1");
+    let peek = harness.send("PEEK b1");
+    harness.pass(50);
+    assert_eq!(harness.answer(peek), WAITING);
+    harness.shard('b').stalls.log = false;
+    assert_eq!(harness.wait(peek), "ok");
+}
+
+#[test]
+fn a_flat_intent_whose_commit_finds_the_log_full_is_given_a_plan() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.max_batch_bytes = 1000);
+    assert_eq!(harness.run("SET b1 1, SET b2.f 1, SET b3 1"), "ok");
+    harness.delay(Resolve);
+    assert_eq!(harness.run("ADD a 1, ADD b3 3, ADD b2.f 2, ADD b1 1"), "ok");
+    harness.shard('b').stalls.proposals = true;
+    harness.send(&format!("SET b4 {}", "x".repeat(1000)));
+    harness.allow(Resolve);
+    assert_eq!(harness.report('b').open_intents, 1);
+    harness.shard('b').stalls.proposals = false;
+    assert_eq!(harness.run("GET b1, GET b2.f, GET b3"), "2 3 4");
+}
+
+#[test]
+fn a_decide_that_is_too_late_to_commit_makes_no_failure_final() {
+    let age = Duration::from_millis(100);
+    let mut harness = Harness::tuned(|tuning| tuning.shard.max_attempt_age = age);
+    harness.delay(Decide);
+    harness.send("ID b1, IF b GE 11, ADD b 1");
+    harness.kill_coordinator();
+    harness.pass(200);
+    harness.allow(Decide);
+    assert_eq!(harness.run("ADD b 1"), "ok");
+    assert_eq!(harness.run("ID b1, IF b GE 11, ADD b 1"), "ok");
+}
+
+#[test]
+fn a_cold_key_and_a_cold_field_are_loaded_on_the_spot() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b2.f 5, SET b2.g 6"), "ok");
+    harness.fail_over('b');
+    harness.delay(Decide);
+    let write = harness.send("ID b1, ADD b 1, ADD b2.f 1");
+    harness.pass(1000);
+    harness.allow(Decide);
+    assert_eq!(harness.wait(write), "ok");
+    assert_eq!(harness.run("GET b, GET b2.f, GET b2.g"), "11 6 6");
+}
