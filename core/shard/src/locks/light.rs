@@ -19,6 +19,7 @@ const BUCKETS: Threshold = Threshold::new(2048, 4);
 /// The most holds in one chain.
 const MAX_CHAIN: Threshold = Threshold::new(12, 3);
 const END: u32 = u32::MAX;
+const UNUSED: Bucket = Bucket { first: END, inflated: 0 };
 
 pub struct LightHolds {
     buckets: Box<[Bucket]>,
@@ -42,8 +43,20 @@ pub struct Hold {
 
 impl LightHolds {
     pub fn new() -> LightHolds {
-        let buckets = vec![Bucket { first: END, inflated: 0 }; BUCKETS.get()].into();
-        LightHolds { buckets, holds: Slab::new() }
+        LightHolds { buckets: Box::new([UNUSED]), holds: Slab::new() }
+    }
+
+    /// A shard that has never had a lock has a single bucket, since a node may lead thousands of those.
+    #[inline(always)]
+    fn bucket_to_fill(&mut self, key: KeyId) -> &mut Bucket {
+        #[cold]
+        fn all_buckets() -> Box<[Bucket]> {
+            vec![UNUSED; BUCKETS.get()].into()
+        }
+        if self.buckets.len() == 1 {
+            self.buckets = all_buckets();
+        }
+        &mut self.buckets[self.place(key)]
     }
 
     pub fn is_empty(&self) -> bool {
@@ -65,7 +78,7 @@ impl LightHolds {
 
     /// Notes that the table has gained a lock on this key, or lost one.
     pub fn count_inflated(&mut self, key: KeyId, change: i32) {
-        let bucket = &mut self.buckets[self.place(key)];
+        let bucket = self.bucket_to_fill(key);
         bucket.inflated = bucket.inflated.strict_add_signed(change);
     }
 
@@ -82,9 +95,9 @@ impl LightHolds {
 
     #[inline]
     pub fn add(&mut self, holder: &LockHolder, request: &LockRequest, since: Instant) {
-        let first = &mut self.buckets[self.place(request.lock.key)].first;
-        let hold = Hold { next: *first, since, holder: *holder, request: request.clone() };
-        *first = self.holds.insert(hold) as u32;
+        let number = self.holds.vacant_key() as u32;
+        let next = std::mem::replace(&mut self.bucket_to_fill(request.lock.key).first, number);
+        self.holds.insert(Hold { next, since, holder: *holder, request: request.clone() });
     }
 
     /// Gives the holder's new state to its holds on this key. Returns whether it has any.

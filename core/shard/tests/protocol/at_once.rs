@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::harness::{Harness, Kind::*, WAITING};
+use crate::harness::{Harness, Kind::*, TRANSFER, WAITING};
 
 #[test]
 fn a_resend_finds_a_receipt_that_the_engine_does_not_have_yet() {
@@ -65,4 +65,34 @@ fn a_cold_key_and_a_cold_field_are_loaded_on_the_spot() {
     harness.allow(Decide);
     assert_eq!(harness.wait(write), "ok");
     assert_eq!(harness.run("GET b, GET b2.f, GET b2.g"), "11 6 6");
+}
+
+#[test]
+fn an_id_that_an_intent_holds_is_not_taken_for_unused() {
+    let mut harness = Harness::new();
+    let first = harness.prepare("ID b1, ADD a 1");
+    let second = harness.send("ID b1, ADD b 1");
+    assert_eq!(harness.answer(second), WAITING);
+    assert_eq!(harness.decide(&first), "ok");
+    assert_ne!(harness.wait(second), "ok");
+    assert_eq!(harness.run("GET a, GET b"), "11 10");
+}
+
+#[test]
+fn adds_that_resolve_out_of_order_are_undone_one_by_one_however_short_memory_is() {
+    let mut harness = Harness::new();
+    let (first, second) = (harness.prepare(TRANSFER), harness.prepare("ADD a1 1, ADD b 100"));
+    harness.delay(Resolve);
+    assert_eq!(harness.decide(&first), "ok");
+    let pin = harness.send("PIN");
+    assert_eq!(harness.decide(&second), "ok");
+    assert_eq!(harness.run("SET b1 1"), "ok");
+    harness.shard('b').leader.set_memory(0);
+    harness.pass(100);
+    let mut resolves = harness.intercept(Resolve);
+    resolves.reverse();
+    harness.deliver(&resolves);
+    assert_eq!(harness.wait(pin), "pinned");
+    assert_eq!(harness.run("PINNED GET b, GET b1"), "11 nil");
+    harness.kill_coordinator();
 }
