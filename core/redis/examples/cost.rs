@@ -1,6 +1,6 @@
 //! What a session spends on one command, from bytes in to bytes out, with a node that costs nothing.
 //!
-//!     cargo run --release -p tallyport-redis --example cost -- [NAME]
+//!     cargo run --release -p tallyport-redis --example cost -- [NAME [ROUNDS]]
 
 use std::{hint::black_box, time::Instant};
 
@@ -33,7 +33,7 @@ fn main() {
 
 #[expect(clippy::disallowed_methods, reason = "this measures the core from outside")]
 fn measure(name: &str, commands: &str, depth: u32) {
-    const ROUNDS: u32 = 5000;
+    let rounds = std::env::args().nth(2).map_or(50_000, |it| it.parse().expect("a number"));
     if std::env::args().nth(1).is_some_and(|wanted| wanted != name) {
         return;
     }
@@ -41,14 +41,14 @@ fn measure(name: &str, commands: &str, depth: u32) {
     let mut session = Session::new(1);
     let mut time = || {
         let start = Instant::now();
-        for _ in 0..ROUNDS {
+        for _ in 0..rounds {
             session.receive(black_box(bytes.as_bytes()), NOW);
             while let Some((id, Call::Request(request))) = session.poll(NOW) {
                 session.respond(id, Response::Answer(answer(black_box(request))));
             }
             session.written(black_box(session.output()).len());
         }
-        start.elapsed() / (ROUNDS * depth)
+        start.elapsed() / (rounds * depth)
     };
     println!("{name:24}{:?}", (0..20).map(|_| time()).min().expect("there were runs"));
 }

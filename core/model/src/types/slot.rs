@@ -40,10 +40,26 @@ impl Slot {
 }
 
 /// What stands between the first `{` and the next `}`, if anything does.
+#[inline]
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {
-    let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
-    let tag = &rest[..rest.iter().position(|&byte| byte == b'}')?];
+    let rest = &key[find(b'{', key)? + 1..];
+    let tag = &rest[..find(b'}', rest)?];
     (!tag.is_empty()).then_some(tag)
+}
+
+/// Looks at eight bytes at a time. Keys are too short for a library's vector search to pay.
+#[inline(always)]
+fn find(wanted: u8, bytes: &[u8]) -> Option<usize> {
+    const EACH: u64 = u64::MAX / 255;
+    let (words, rest) = bytes.as_chunks::<8>();
+    for (index, word) in words.iter().enumerate() {
+        let other = u64::from_le_bytes(*word) ^ (EACH * u64::from(wanted));
+        // The lowest bit that is left is that of the first byte in which the two agree.
+        if let found @ 1.. = other.wrapping_sub(EACH) & !other & (0x80 * EACH) {
+            return Some(8 * index + found.trailing_zeros() as usize / 8);
+        }
+    }
+    rest.iter().position(|&byte| byte == wanted).map(|place| bytes.len() - rest.len() + place)
 }
 
 #[cfg(test)]
@@ -53,6 +69,15 @@ mod tests {
     #[test]
     fn every_slot_has_some_key() {
         assert!((0..Slot::COUNT).map(Slot).all(|slot| Slot::of(&slot.some_key()) == slot));
+    }
+
+    #[test]
+    fn a_brace_is_found_wherever_it_first_stands_and_whatever_is_around_it() {
+        for (other, place) in (0..=255).flat_map(|other| (0..20).map(move |place| (other, place))) {
+            let mut key = [other; 19];
+            key.iter_mut().skip(place).step_by(3).for_each(|byte| *byte = b'{');
+            assert_eq!(find(b'{', &key), key.iter().position(|&byte| byte == b'{'));
+        }
     }
 
     #[test]

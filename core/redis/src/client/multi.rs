@@ -23,6 +23,8 @@ use crate::{
     script_cache::identity,
 };
 
+const FIRST_STEP_BYTES: usize = 256;
+
 #[derive(Default)]
 pub struct Block {
     /// `MULTI` has been seen.
@@ -130,6 +132,10 @@ impl Block {
             return Err(Limit::Commands.into());
         }
         self.admit(arguments)?;
+        // Most blocks fit in this, and would otherwise be moved at each of their first few steps.
+        if self.plan.flat.is_empty() {
+            self.plan.flat.reserve(FIRST_STEP_BYTES);
+        }
         self.plan.position = BLOCK_POSITIONS + self.reply_formats.len() as u32 + 1;
         let (length, summary) = (self.plan.flat.as_bytes().len(), self.plan.flat.summary());
         match compile(arguments, &mut self.plan) {
@@ -200,6 +206,7 @@ impl Block {
     }
 
     /// A short command, or one with short words, keeps many times the bytes that were sent.
+    #[inline]
     pub fn memory(&self) -> usize {
         let commands = self.reply_formats.capacity() * size_of::<ReplyFormat>()
             + self.deferred.capacity() * size_of::<Deferred>()

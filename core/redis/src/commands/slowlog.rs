@@ -71,11 +71,14 @@ impl RequestSummary {
         let is_on_all_keys = |step: &StepRef| {
             steps.has(Traits::KEYSPACE) && matches!(step.rare_op(), Some(Op::Keyspace(_)))
         };
-        let has_more_keys = steps.iter().filter(|step| !is_on_all_keys(step)).any(|step| {
-            let mut places = names.iter_mut();
-            let place = places.find(|name| name.as_ref().is_none_or(|name| **name == *step.key()));
-            place.map(|place| place.get_or_insert_with(|| step.key().into())).is_none()
-        });
+        let (mut count, mut has_more_keys) = (usize::from(id.is_some()), false);
+        for key in steps.iter().filter(|step| !is_on_all_keys(step)).map(StepRef::key) {
+            if names[..count].iter().flatten().rev().all(|name| **name != *key) {
+                has_more_keys = count == names.len();
+                let Some(name) = names.get_mut(count) else { break };
+                (*name, count) = (Some(key.into()), count + 1);
+            }
+        }
         let command = client.command;
         let client_name =
             client.name.get(..MAX_NAME_BYTES).map_or_else(|| client.name.clone(), Blob::new);

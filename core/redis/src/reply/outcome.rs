@@ -59,6 +59,14 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
     Err(error.into())
 }
 
+/// The reply to a command outside any block, from its outputs.
+#[inline(never)]
+pub fn reply_from(format: &ReplyFormat, outputs: OutputsRef, replies: &mut Replies) -> Result {
+    check_fit(std::slice::from_ref(format), outputs)?;
+    format.reply(outputs, replies);
+    Ok(())
+}
+
 /// The reply to `TXN` and `OUTCOME`. A block's memo has its reply formats, and a `TXN`'s at most a note.
 pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
     match outcome {

@@ -153,6 +153,11 @@ impl Replies {
         self.buffer.drain(self.sent + unsent..).as_slice().to_vec()
     }
 
+    /// The same, but it adds them to others.
+    pub fn move_back(&mut self, unsent: usize, others: &mut Vec<u8>) {
+        others.extend_from_slice(self.buffer.drain(self.sent + unsent..).as_slice());
+    }
+
     /// Drops what was written since so many bytes were unsent if that is a nil, and says whether it was.
     pub fn take_back_nil(&mut self, unsent: usize) -> bool {
         let is_nil = matches!(&self.unsent()[unsent..], b"*-1\r\n" | b"$-1\r\n" | b"_\r\n");
@@ -168,6 +173,7 @@ impl Replies {
 
     /// If replies are being withheld, adds what was written since so many bytes were unsent, and returns
     /// the size of them all.
+    #[inline]
     pub fn withhold(&mut self, unsent: usize) -> Option<usize> {
         let withheld = self.withheld.as_mut()?;
         withheld.extend(self.buffer.drain(self.sent + unsent..));
@@ -197,6 +203,7 @@ impl Replies {
         self.append(b"+OK\r\n");
     }
 
+    #[inline]
     pub fn status(&mut self, status: &'static str) {
         self.line(b'+', status.as_bytes());
     }
@@ -304,14 +311,13 @@ impl Replies {
     /// All the pairs of a map.
     #[inline(never)]
     pub fn entries(&mut self, pairs: PairsRef) {
-        let (start, mut rest) = (self.buffer.len(), pairs.packed);
-        if rest.len() <= BUFFER_BYTES {
-            self.buffer.resize(start + short_strings::room(rest.len(), 2 * pairs.len()), 0);
-            let written = short_strings::write(&mut rest, &mut self.buffer[start..]);
-            self.buffer.truncate(start + written);
-        }
-        while let Some(text) = codec::take_bytes(&mut rest) {
-            self.put_bulk(text);
+        let (mut rest, mut piece) = (pairs.packed, [0; short_strings::PIECE_BYTES]);
+        loop {
+            match short_strings::write(&mut rest, &mut piece) {
+                0 if let Some(text) = codec::take_bytes(&mut rest) => self.put_bulk(text),
+                0 => return,
+                written => self.buffer.extend_from_slice(&piece[..written]),
+            }
         }
     }
 

@@ -6,8 +6,8 @@
 /// The longest string that is copied so, and a shorter piece for names and counters.
 const LONG: usize = 64;
 const SHORT: usize = 16;
-/// The most that a string of under 100 bytes grows by: `$99\r\n` and `\r\n` replace one byte.
-const GROWTH: usize = 6;
+/// So much is written at a time, on the stack, since room in a vector would first have to be cleared.
+pub const PIECE_BYTES: usize = 1024;
 /// What the writing of one string may touch.
 const REACH: usize = 8 + LONG + 2;
 
@@ -24,11 +24,6 @@ const HEADS: [[u8; 8]; LONG + 1] = {
     }
     heads
 };
-
-/// How much room lets [`write`] take all of so many short strings, which are packed in so many bytes.
-pub fn room(bytes: usize, strings: usize) -> usize {
-    bytes + GROWTH * strings + REACH
-}
 
 /// Moves strings from the front of `packed` until one is long or is near either end, and returns how
 /// many bytes it has written.

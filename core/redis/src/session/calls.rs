@@ -33,6 +33,8 @@ impl Session {
         while let Some((id, call)) = self.next_call(now) {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock);
+            let is_authorized = is_authorized
+                || matches!(&call, Call::Request(it) if self.client.needs_no_authorizing(it));
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
                 Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
                     coverage::reached("connections: a stale write is refused");

@@ -130,7 +130,7 @@ impl Session {
             }
         }
         if is_behind_others && self.output().len() > unsent {
-            self.pipeline.enqueue_reply(&self.client.replies.take_back(unsent));
+            self.pipeline.take_back_reply(&mut self.client.replies, unsent);
         }
         self.arrivals.has_write_without_id |= self.client.call.as_ref().is_some_and(must_be_fresh);
         if !self.is_current_alone {
@@ -239,6 +239,7 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
 }
 
 /// Answers a command with an error, and sees that no `EXEC` goes ahead without it.
+#[cold]
 fn refuse(client: &mut Client, name: &[u8], error: Error) {
     if is(name, "watch") {
         client.block.watch_failed = true;

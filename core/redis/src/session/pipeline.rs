@@ -37,6 +37,7 @@ use crate::{
     api::{Call, Moment, Response, Sequence},
     client::{Awaited, Client, read_modify_write::ReadModifyWrite},
     limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH},
+    resp::Replies,
 };
 
 #[derive(Default)]
@@ -56,6 +57,8 @@ pub struct Pipeline {
     /// The unanswered plain commands, in the order sent.
     plain: VecDeque<Sequence>,
     batching: Batching,
+    /// Every command from this one on is plain.
+    only_plain_from: Sequence,
     /// No command from this one on is anything but a plain write.
     only_plain_writes_from: Sequence,
     /// The memory that the entries' requests take, and that their replies take.
@@ -150,6 +153,8 @@ impl Pipeline {
         };
         let (id, steps) = id_and_steps(&request);
         let is_plain = id.is_none() && !client.is_unordered;
+        // mutant: plain_follows_ids
+        let may_wait = !self.is_empty() && (!is_plain || self.first < self.only_plain_from);
         let sequence = self.push(Entry {
             source,
             awaited: Some(awaited),
@@ -164,19 +169,22 @@ impl Pipeline {
             while let Some(step) = rest.next() {
                 only_adds &= step.writes() && step.commutes();
                 if rest.peek().is_none_or(|next| !next.has_key_of(step)) {
-                    self.order_by(step.key(), sequence, only_adds);
+                    self.use_name(step.key(), sequence, only_adds, may_wait);
                     only_adds = id.is_some();
                 }
             }
-            id.inspect(|id| self.order_by(id, sequence, false));
+            id.inspect(|id| self.use_name(id, sequence, false, may_wait));
         }
         if !(is_plain && matches!(request, Request::Write { .. })) {
             self.only_plain_writes_from = sequence + 1;
         }
         if is_plain {
             self.plain.push_back(sequence);
-        } else if self.entry(sequence).blockers == 0 {
-            self.ready.push(Reverse(sequence));
+        } else {
+            self.only_plain_from = sequence + 1;
+            if self.entry(sequence).blockers == 0 {
+                self.ready.push(Reverse(sequence));
+            }
         }
         self.entry(sequence).request = Some(request);
     }
@@ -203,6 +211,13 @@ impl Pipeline {
         let last = self.entries.back_mut().expect("a reply is queued behind some command");
         last.later_replies.extend_from_slice(reply);
         self.reply_bytes += reply.len();
+    }
+
+    /// The same for a reply that has been written, after so many bytes of the output.
+    pub fn take_back_reply(&mut self, replies: &mut Replies, unsent: usize) {
+        let last = self.entries.back_mut().expect("a reply is queued behind some command");
+        self.reply_bytes += replies.unsent().len() - unsent;
+        replies.move_back(unsent, &mut last.later_replies);
     }
 
     /// The request of the next command that is not plain, if one may start. The oldest always may.
@@ -244,11 +259,21 @@ impl Pipeline {
         self.first + self.entries.len() as u64 - 1
     }
 
+    #[inline]
     fn entry(&mut self, sequence: Sequence) -> &mut Entry {
         &mut self.entries[(sequence - self.first) as usize]
     }
 
+    #[inline]
+    fn use_name(&mut self, name: &[u8], sequence: Sequence, only_adds: bool, may_wait: bool) {
+        match may_wait {
+            true => self.order_by(name, sequence, only_adds),
+            false => self.key_order.list(name, sequence, only_adds),
+        }
+    }
+
     /// Makes a command wait for the unanswered ones that it follows because of this key or ID.
+    #[inline(never)]
     fn order_by(&mut self, name: &[u8], sequence: Sequence, only_adds: bool) {
         let (queued, is_plain) = (self.first..sequence, self.entry(sequence).is_plain);
         for earlier in self.key_order.record(name, sequence, only_adds) {
@@ -311,14 +336,26 @@ impl Pipeline {
         sequence: Sequence,
         response: Response,
     ) -> Option<usize> {
-        self.drop_read_modify_write(sequence);
-        let awaited = self.entry(sequence).awaited.take().expect("a command is answered once");
-        let before = client.replies.unsent().len();
         self.unavailable += usize::from(lacks_shard(&response));
-        let result = client.resume(awaited, response).map_err(|it| client.replies.error(it));
+        self.answer_by(client, sequence, |client, awaited| client.resume(awaited, response))
+    }
+
+    /// The same, with a function that writes the reply.
+    #[inline]
+    fn answer_by(
+        &mut self,
+        client: &mut Client,
+        sequence: Sequence,
+        reply: impl FnOnce(&mut Client, Awaited) -> crate::error::Result,
+    ) -> Option<usize> {
+        let entry = &mut self.entries[(sequence - self.first) as usize];
+        self.timed -= usize::from(entry.read_modify_write.take().is_some());
+        let awaited = entry.awaited.take().expect("a command is answered once");
+        let before = client.replies.unsent().len();
+        let result = reply(client, awaited).map_err(|it| client.replies.error(it));
         let bytes = client.replies.unsent().len() - before;
-        self.entry(sequence).has_failed = result.is_err();
-        for dependent in std::mem::take(&mut self.entry(sequence).dependents) {
+        entry.has_failed = result.is_err();
+        for dependent in std::mem::take(&mut entry.dependents) {
             let entry = self.entry(dependent);
             entry.blockers -= 1;
             if entry.blockers == 0 && !entry.is_plain {
@@ -337,13 +374,16 @@ impl Pipeline {
 
     /// Writes the replies that were held, up to the first command that is unanswered.
     fn write_replies(&mut self, client: &mut Client) {
-        while let Some(entry) = self.entries.pop_front_if(|entry| entry.awaited.is_none()) {
-            client.replies.append(&entry.reply);
-            client.replies.append(&entry.later_replies);
+        while let Some(entry) = self.entries.front().filter(|entry| entry.awaited.is_none()) {
+            if let held @ 1.. = entry.reply.len() + entry.later_replies.len() {
+                client.replies.append(&entry.reply);
+                client.replies.append(&entry.later_replies);
+                self.reply_bytes -= held;
+            }
             self.request_bytes -= entry.bytes;
-            self.reply_bytes -= entry.reply.len() + entry.later_replies.len();
             self.first += 1;
             self.served += u64::from(!entry.has_failed);
+            self.entries.pop_front();
         }
         if self.entries.is_empty() {
             self.entries.shrink_to(IDLE_CAPACITY);

@@ -12,7 +12,7 @@ use crate::{
     error::{Limit, Result},
     reply::{
         ReplyFormat,
-        outcome::{self, settled},
+        outcome::{self, reply_from, settled},
     },
     resp::Replies,
 };
@@ -193,13 +193,6 @@ impl Client {
             Next::Exec(exec) => self.exec(exec),
         }
     }
-}
-
-#[inline(never)]
-fn reply_from(reply_format: &ReplyFormat, outputs: OutputsRef, replies: &mut Replies) -> Result {
-    outcome::check_fit(std::slice::from_ref(reply_format), outputs)?;
-    reply_format.reply(outputs, replies);
-    Ok(())
 }
 
 /// Replies to a command outside any block.

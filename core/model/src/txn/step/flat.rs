@@ -56,16 +56,23 @@ impl Steps {
     #[inline(always)]
     pub fn push_in(&mut self, slot: Slot, key: &[u8], op: OpRef, position: u32, answered: bool) {
         debug_assert_eq!(slot, Slot::of(key));
-        let start = self.bytes.len();
-        record::put(&mut self.bytes, slot, key, op, position, answered);
-        self.summary.add(StepRef::new(&self.bytes[start..]));
+        if let OpRef::Rare(op) = op {
+            return self.push_rare(slot, key, &op.decode(), position, answered);
+        }
+        let (code, weight) = record::put(&mut self.bytes, slot, key, op, position, answered);
+        self.summary.add_coded(code, answered, weight);
     }
 
     /// As [`push_in`](Steps::push_in), for an operation of any kind.
     pub fn push_op(&mut self, slot: Slot, key: &[u8], op: &Op, position: u32, answered: bool) {
-        if let Some(op) = OpRef::inline(op) {
-            return self.push_in(slot, key, op, position, answered);
+        match OpRef::inline(op) {
+            Some(op) => self.push_in(slot, key, op, position, answered),
+            None => self.push_rare(slot, key, op, position, answered),
         }
+    }
+
+    #[inline(never)]
+    fn push_rare(&mut self, slot: Slot, key: &[u8], op: &Op, position: u32, answered: bool) {
         record::put_rare(&mut self.bytes, slot, key, op, position, answered);
         self.summary.add_rare(key, op, answered);
     }

@@ -44,7 +44,7 @@ use crate::{
         BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH,
         PROMPT_RUN,
     },
-    reply::ReplyFormat,
+    reply::{ReplyFormat, outcome::reply_from},
 };
 
 /// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
@@ -183,6 +183,7 @@ impl Pipeline {
 
     /// The most of the first `count` commands that can go together without any write's having both
     /// tied keys and others. Those others would be tied too, to keep it whole, and a lost shard could hold them.
+    #[inline(never)]
     fn without_torn_writes(&self, count: usize) -> usize {
         let batch = || self.plain_entries().take(count).zip(1..);
         // For each key, the length of the shortest batch that ties it.
@@ -234,7 +235,9 @@ impl Pipeline {
             return Some(self.start_alone(first, client));
         }
         self.note_start(first, client);
-        (0..count).for_each(|place| self.update_time(self.plain[place]));
+        if self.timed > 0 {
+            (0..count).for_each(|place| self.update_time(self.plain[place]));
+        }
         let commands = || self.plain_entries().take(count).map(Entry::steps);
         let mut steps = Steps::with_capacity(commands().map(|own| own.as_bytes().len()).sum());
         commands().for_each(|own| steps.append(own));
@@ -256,10 +259,8 @@ impl Pipeline {
         if is_write {
             self.batching.span_width.note_end(count);
         }
-        let (is_unavailable, is_overloaded) = (
-            response == Response::Answer(Answer::Unavailable),
-            response == Response::Answer(Answer::Overloaded),
-        );
+        let is_unavailable = matches!(response, Response::Answer(Answer::Unavailable));
+        let is_overloaded = matches!(response, Response::Answer(Answer::Overloaded));
         let steps = || self.plain_entries().take(count).flat_map(Entry::steps);
         let may_name_lost_shard = count > 1
             && (is_unavailable || is_overloaded && !is_write && self.spans_shards(steps()));
@@ -355,6 +356,9 @@ impl Pipeline {
     /// are cheaper as a snapshot.
     fn next_batch_len(&self, is_write: bool) -> usize {
         let width = if is_write { self.batching.write_width } else { self.batching.read_width };
+        if self.plain.len() == 1 {
+            return 1;
+        }
         let width = match self.batching.retry {
             Some(Retry::Survivors { count }) => width.min(count),
             _ => width,
@@ -412,6 +416,7 @@ impl Pipeline {
     }
 
     /// Refuses those of the first `count` commands that name a lost shard, and returns whether any do.
+    #[cold]
     fn refuse_for_lost_shards(
         &mut self,
         client: &mut Client,
@@ -438,6 +443,7 @@ impl Pipeline {
 
     /// Keeps those of the first `count` commands that name a suspected shard out of batches, and returns
     /// whether any do.
+    #[cold]
     fn isolate_suspected_shards(&mut self, count: usize, response: &Response) -> bool {
         let Response::Answer(Answer::Outages(outages)) = response else { return false };
         let mut has_any = false;
@@ -452,6 +458,7 @@ impl Pipeline {
     }
 
     /// Answers the refused commands that no unanswered plain command precedes.
+    #[inline]
     fn answer_refused(&mut self, client: &mut Client) {
         while let Some(&Reverse(sequence)) = self.batching.refused.peek()
             && self.plain.front().is_none_or(|&next| sequence < next)
@@ -462,6 +469,7 @@ impl Pipeline {
     }
 
     /// Sees to it that the commands of a failed batch are tried again in smaller ones.
+    #[cold]
     fn split_batch(&mut self, count: usize, is_write: bool) {
         if is_write {
             self.batching.write_width = 1;
@@ -482,8 +490,19 @@ impl Pipeline {
         if outputs_of(&mut answer).is_some() && outputs.len() != expected {
             answer = Answer::Unknown;
         }
+        let has_outputs = outputs_of(&mut answer).is_some();
         let mut answer_one = |_| {
             let entry = self.entry(self.plain[0]);
+            if has_outputs && matches!(entry.awaited, Some(Awaited::Single(_))) {
+                let own = outputs.take_first(entry.outputs());
+                let sequence = self.plain.pop_front().expect("a batch has a command");
+                let reply_bytes = self.answer_by(client, sequence, |client, awaited| {
+                    let Awaited::Single(format) = &awaited else { unreachable!("it was matched") };
+                    reply_from(format, own, &mut client.replies)
+                });
+                self.answer_refused(client);
+                return reply_bytes.unwrap_or(0);
+            }
             let mut own = match answer {
                 // A read has no effect, whatever becomes of the writes around it.
                 Answer::Unknown if !entry.is_write() => Answer::Unavailable,
@@ -506,8 +525,12 @@ impl Pipeline {
 }
 
 impl Entry {
+    #[inline]
     fn steps(&self) -> StepsRef<'_> {
-        id_and_steps(self.request.as_ref().expect("it has not gone alone")).1
+        match self.request.as_ref().expect("it has not gone alone") {
+            Request::Read(steps) | Request::Write { steps, .. } => steps.view(),
+            other => id_and_steps(other).1,
+        }
     }
 
     fn first_key(&self) -> Option<&[u8]> {

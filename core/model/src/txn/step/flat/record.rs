@@ -54,11 +54,6 @@ pub(super) mod code {
 pub struct StepRef<'a>(&'a [u8]);
 
 impl<'a> StepRef<'a> {
-    #[inline(always)]
-    pub(super) fn new(bytes: &'a [u8]) -> StepRef<'a> {
-        StepRef(bytes)
-    }
-
     /// The flat form. Any sequence of these is a [`StepsRef`](super::StepsRef).
     #[inline(always)]
     pub fn as_bytes(self) -> &'a [u8] {
@@ -297,8 +292,16 @@ fn check_rare(step: StepRef) -> Result<Box<Op>, Malformed> {
     }
 }
 
+/// Appends a step that is not rare, and returns its opcode and its weight.
 #[inline(always)]
-pub(super) fn put(out: &mut Vec<u8>, slot: Slot, key: &[u8], op: OpRef, at: u32, answered: bool) {
+pub(super) fn put(
+    out: &mut Vec<u8>,
+    slot: Slot,
+    key: &[u8],
+    op: OpRef,
+    at: u32,
+    answered: bool,
+) -> (u8, usize) {
     let mut number = [0; 8];
     let mut spell = |value: i64| {
         number = value.to_le_bytes();
@@ -324,7 +327,7 @@ pub(super) fn put(out: &mut Vec<u8>, slot: Slot, key: &[u8], op: OpRef, at: u32,
         OpRef::Set { field, value } => (code::SET, field, Some(value)),
         OpRef::Delete { field } => (code::DELETE, field, none),
         OpRef::Add { field, amount } => (code::ADD, field, spell(amount)),
-        OpRef::Rare(op) => return put_rare(out, slot, key, &op.decode(), at, answered),
+        OpRef::Rare(_) => unreachable!("a rare operation has no opcode of its own"),
     };
     let operand = operand.unwrap_or(&number);
     let flags = u8::from(answered) * ANSWERED + u8::from(code >= code::SET) * WRITES;
@@ -334,6 +337,8 @@ pub(super) fn put(out: &mut Vec<u8>, slot: Slot, key: &[u8], op: OpRef, at: u32,
         None if operand.is_empty() => {}
         None => out.extend_from_slice(operand),
     }
+    let value = if code == code::SET { operand.len() } else { 0 };
+    (code, key.len() + field.map_or(0, <[u8]>::len) + value)
 }
 
 #[inline(never)]

@@ -116,10 +116,14 @@ impl Summary {
 
     #[inline(always)]
     pub(super) fn add_inline(&mut self, step: StepRef) {
-        let traits = INLINE_TRAITS[usize::from(step.code() % code::RARE)]
-            | Traits::NOT_SIMPLE_READ.only_if(!step.answered());
-        let (answered, weight) = (step.answered().into(), step.inline_weight() as u32);
-        self.merge(Summary { count: 1, answered, weight, traits });
+        self.add_coded(step.code(), step.answered(), step.inline_weight());
+    }
+
+    #[inline(always)]
+    pub(super) fn add_coded(&mut self, code: u8, answered: bool, weight: usize) {
+        let traits = INLINE_TRAITS[usize::from(code % code::RARE)]
+            | Traits::NOT_SIMPLE_READ.only_if(!answered);
+        self.merge(Summary { count: 1, answered: answered.into(), weight: weight as u32, traits });
     }
 
     #[inline(never)]
