@@ -14,7 +14,7 @@ use crate::{
     txn::receipt::Receipt,
 };
 
-stored_types!(Applied, ChangeRecord, Epoch, Hearsay, LastRun, Receipt);
+stored_types!(step::Op, Applied, ChangeRecord, Epoch, Hearsay, LastRun, Receipt);
 
 #[test]
 fn the_changes_in_a_log_entry_match_their_golden_bytes() {

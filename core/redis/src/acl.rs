@@ -257,17 +257,23 @@ impl Access {
 
     #[inline(never)]
     fn lend_to_scripts(&self, steps: &mut Steps) {
-        let (user, mut lent) = (self.restricted_user(), Steps::with_capacity(steps.memory()));
+        let user = self.restricted_user();
+        let with_rights = |step: StepRef| {
+            let Some(Op::Script(mut op)) = step.rare_op() else { return None };
+            let ScriptOp::Run(script) = &mut *op else { return None };
+            (std::mem::replace(&mut script.user, user.clone()) != user).then_some(Op::Script(op))
+        };
+        // A script is compiled with its user's rights, which have seldom changed since.
+        if steps.iter().all(|step| with_rights(step).is_none()) {
+            return;
+        }
+        let mut lent = Steps::with_capacity(steps.as_bytes().len());
         for step in &*steps {
-            if let Some(Op::Script(mut op)) = step.rare_op()
-                && let ScriptOp::Run(script) = &mut *op
-                && script.user != user
-            {
-                script.user.clone_from(&user);
-                let op = Op::Script(op);
-                lent.push_op(step.slot(), step.key(), &op, step.position(), step.answered());
-            } else {
-                lent.push_ref(step);
+            match with_rights(step) {
+                Some(op) => {
+                    lent.push_op(step.slot(), step.key(), &op, step.position(), step.answered())
+                }
+                None => lent.push_ref(step),
             }
         }
         *steps = lent;

@@ -5,7 +5,7 @@
 //! wants its replies in any order says so with [`ASYNC`](crate::commands::async_requests).
 //!
 //! This file holds the session's state. `dispatch` runs the next command, `calls` exchanges calls
-//! and responses with the node, `runs` takes many `ASYNC` commands at once, and `flow_control` bounds the connection's memory.
+//! and responses with the node, `runs` takes many commands at once, and `flow_control` bounds the connection's memory.
 
 mod arrivals;
 pub mod blocked;

@@ -42,24 +42,32 @@ impl Slot {
 /// What stands between the first `{` and the next `}`, if anything does.
 #[inline]
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {
-    let rest = &key[find(b'{', key)? + 1..];
-    let tag = &rest[..find(b'}', rest)?];
+    let start = find(b'{', key, 0)? + 1;
+    let tag = &key[start..find(b'}', key, start)?];
     (!tag.is_empty()).then_some(tag)
 }
 
-/// Looks at eight bytes at a time. Keys are too short for a library's vector search to pay.
+/// Looks at eight bytes at a time, for one that is not zero. Keys are too short for a library's vector search to pay.
 #[inline(always)]
-fn find(wanted: u8, bytes: &[u8]) -> Option<usize> {
+fn find(wanted: u8, bytes: &[u8], mut from: usize) -> Option<usize> {
     const EACH: u64 = u64::MAX / 255;
-    let (words, rest) = bytes.as_chunks::<8>();
-    for (index, word) in words.iter().enumerate() {
-        let other = u64::from_le_bytes(*word) ^ (EACH * u64::from(wanted));
+    let first_in = |word: u64| {
+        let other = word ^ (EACH * u64::from(wanted));
         // The lowest bit that is left is that of the first byte in which the two agree.
-        if let found @ 1.. = other.wrapping_sub(EACH) & !other & (0x80 * EACH) {
-            return Some(8 * index + found.trailing_zeros() as usize / 8);
+        let found = other.wrapping_sub(EACH) & !other & (0x80 * EACH);
+        (found != 0).then(|| found.trailing_zeros() as usize / 8)
+    };
+    let Some(last) = bytes.last_chunk() else {
+        return bytes.iter().skip(from).position(|&byte| byte == wanted).map(|place| from + place);
+    };
+    while let Some(word) = bytes.get(from..)?.first_chunk() {
+        match first_in(u64::from_le_bytes(*word)) {
+            Some(place) => return Some(from + place),
+            None => from += 8,
         }
     }
-    rest.iter().position(|&byte| byte == wanted).map(|place| bytes.len() - rest.len() + place)
+    let seen = 8 - (bytes.len() - from) as u32;
+    first_in(u64::from_le_bytes(*last).checked_shr(8 * seen)?).map(|place| from + place)
 }
 
 #[cfg(test)]
@@ -76,7 +84,12 @@ mod tests {
         for (other, place) in (0..=255).flat_map(|other| (0..20).map(move |place| (other, place))) {
             let mut key = [other; 19];
             key.iter_mut().skip(place).step_by(3).for_each(|byte| *byte = b'{');
-            assert_eq!(find(b'{', &key), key.iter().position(|&byte| byte == b'{'));
+            for (from, length) in
+                (0..=19).flat_map(|length| (0..=length).map(move |it| (it, length)))
+            {
+                let expected = (from..length).find(|&at| key[at] == b'{');
+                assert_eq!(find(b'{', &key[..length], from), expected);
+            }
         }
     }
 

@@ -65,6 +65,12 @@ impl Client {
         self.library_name.starts_with(b"Lettuce")
     }
 
+    /// Whether any of its next commands may have to be held or refused as part of a tail.
+    #[inline]
+    pub fn may_resend_tail(&self) -> bool {
+        self.tail != Tail::Outside && self.resends_tails()
+    }
+
     /// A tail is the first thing on its connection.
     fn is_new(&self) -> bool {
         matches!(self.tail, Tail::Handshake | Tail::Undecided)

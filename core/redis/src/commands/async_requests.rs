@@ -8,7 +8,7 @@
 use tallyport_model::request::Request;
 
 use super::{
-    command::{CommandTable, Keys, Run},
+    command::{Command, CommandTable, Keys, Run},
     txn_clauses,
 };
 use crate::{
@@ -101,8 +101,25 @@ pub fn start(
     words: Arguments,
 ) -> Result<(usize, Request)> {
     let (command, arguments) = (table.resolve(words)?, words.skip(1));
+    let (mut request, awaited) = compile(client, command, arguments)?;
+    if !client.needs_no_authorizing(&request) {
+        let Call::Request(allowed) = client.authorize(Call::Request(request))? else {
+            unreachable!("a request stays one")
+        };
+        request = allowed;
+    }
+    Ok((client.async_requests.unanswered.insert((number, awaited)), request))
+}
+
+/// The one request of a command that needs no other call. It leaves the connection as it was.
+#[inline(always)]
+pub fn compile(
+    client: &mut Client,
+    command: &Command,
+    arguments: Arguments,
+) -> Result<(Request, Awaited)> {
     client.command = command.name;
-    let (mut request, awaited) = match command.run {
+    Ok(match command.run {
         Run::Read(compile) => {
             let mut plan = Plan::of_one(arguments);
             let reply_format = compile(arguments, &mut plan)?;
@@ -123,14 +140,7 @@ pub fn start(
             }
         }
         _ => return Err(UNFIT.into()),
-    };
-    if !client.needs_no_authorizing(&request) {
-        let Call::Request(allowed) = client.authorize(Call::Request(request))? else {
-            unreachable!("a request stays one")
-        };
-        request = allowed;
-    }
-    Ok((client.async_requests.unanswered.insert((number, awaited)), request))
+    })
 }
 
 #[inline]

@@ -20,6 +20,8 @@ pub struct Command {
     /// Its arguments, in the notation of [`syntax`].
     pub syntax: &'static str,
     pub summary: &'static str,
+    /// See [`syntax::operands_before_keywords`].
+    leading_operands: usize,
 }
 
 /// Writes one reply, makes one call, or fails having done neither.
@@ -80,11 +82,16 @@ impl Keys {
 
 impl Command {
     pub const fn new(name: &'static str, arity: i64, keys: Keys, run: Run) -> Command {
-        Command { name, arity, keys, run, syntax: "", summary: "" }
+        Command { name, arity, keys, run, syntax: "", summary: "", leading_operands: usize::MAX }
     }
 
     pub const fn doc(self, syntax: &'static str, summary: &'static str) -> Command {
-        Command { syntax, summary, ..self }
+        Command {
+            syntax,
+            summary,
+            leading_operands: syntax::operands_before_keywords(syntax),
+            ..self
+        }
     }
 
     /// Whether it is a whole request whose first argument is an ID, by which clients route it.
@@ -111,7 +118,7 @@ impl Command {
             Keys::FirstAndCounted | Keys::CountedBySecond => {
                 counted(arguments.skip(1)).map_or(0, |(keys, _)| 2 + keys.len())
             }
-            _ => syntax::operands_before_keywords(usage),
+            _ => self.leading_operands,
         };
         arguments.iter().map(move |argument| {
             if operands_left > 0 {

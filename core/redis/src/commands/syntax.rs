@@ -21,11 +21,16 @@ pub fn describe(mut syntax: &'static str, replies: &mut Replies) {
 }
 
 /// How many arguments come before the first that can be a keyword.
-pub fn operands_before_keywords(syntax: &str) -> usize {
-    match syntax.find(|letter: char| letter.is_ascii_uppercase()) {
-        Some(first_keyword) => words(&syntax[..first_keyword]).count(),
-        None => usize::MAX,
+pub const fn operands_before_keywords(syntax: &str) -> usize {
+    let (mut rest, mut count, mut is_in_word) = (syntax.as_bytes(), 0, false);
+    while let [letter, after @ ..] = rest {
+        if letter.is_ascii_uppercase() {
+            return count;
+        }
+        count += (letter.is_ascii_alphabetic() && !is_in_word) as usize;
+        (rest, is_in_word) = (after, letter.is_ascii_alphabetic());
     }
+    usize::MAX
 }
 
 /// The keyword that `argument` spells in any case, and how many operands follow that keyword.

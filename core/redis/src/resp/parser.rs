@@ -85,7 +85,11 @@ impl Parser {
     /// The next frame, if all of it is here. It stays the next until it is consumed.
     #[inline]
     pub fn peek(&mut self) -> Option<Frame<'_>> {
-        self.read_short_command();
+        if let State::Start = self.state
+            && self.cursor < self.buffer.len()
+        {
+            self.read_short_command();
+        }
         if !matches!(self.state, State::Complete { .. }) {
             self.read_frame()?;
         }
@@ -107,9 +111,7 @@ impl Parser {
     /// Begins a command that has from 1 to 99 words, and takes those of them that are short.
     #[inline(never)]
     fn read_short_command(&mut self) {
-        if let State::Start = self.state
-            && let Some((count @ 1.., rest)) = short_number(b'*', self.following())
-        {
+        if let Some((count @ 1.., rest)) = short_number(b'*', self.following()) {
             (self.start, self.cursor) = (self.cursor, self.buffer.len() - rest.len());
             self.state = self.read_short_arguments(count).unwrap_or(State::Length { left: count });
         }
@@ -261,7 +263,7 @@ impl Parser {
             && let Some((end, after)) = word.get(length..).and_then(<[u8]>::split_first_chunk)
         {
             // mutant: short_argument_ends
-            if end != b"\r\n" {
+            if u16::from_le_bytes(*end) != u16::from_le_bytes(*b"\r\n") {
                 break;
             }
             let start = command.len().wrapping_sub(word.len());
@@ -388,16 +390,34 @@ impl Parser {
 /// Takes a count or a length of one or two digits that follows this mark.
 #[inline(always)]
 fn short_number(mark: u8, bytes: &[u8]) -> Option<(usize, &[u8])> {
-    // Something always follows such a number, so waiting for a fifth byte holds nothing up.
-    let (&[first, tens, units, third, fourth], after) = bytes.split_first_chunk()?;
-    let (tens, digit) =
-        (usize::from(tens.wrapping_sub(b'0')), usize::from(units.wrapping_sub(b'0')));
-    if first != mark || tens > 9 {
-        None
-    } else if [units, third] == *b"\r\n" {
-        Some((tens, &bytes[4..]))
-    } else {
-        (digit <= 9 && [third, fourth] == *b"\r\n").then_some((10 * tens + digit, after))
+    let (head, after) = bytes.split_first_chunk()?;
+    let (head, zero) = (u32::from_le_bytes(*head), u32::from_le_bytes([mark, b'0', b'\r', b'\n']));
+    // Only the digit is left of a head that fits, and any other byte is rotated above it.
+    if let number @ ..=9 = (head ^ zero).rotate_right(8) {
+        return Some((number as usize, after));
+    }
+    let digits = head ^ u32::from_le_bytes([mark, b'0', b'0', b'\r']);
+    let (tens, units) = ((digits & 0xff00_ffff).rotate_right(8), digits >> 16 & 0xff);
+    let [b'\n', after @ ..] = after else { return None };
+    (tens <= 9 && units <= 9).then(|| ((10 * tens + units) as usize, after))
+}
+
+#[test]
+fn a_short_number_is_one_or_two_digits_between_its_mark_and_a_line_break() {
+    for (text, place, byte) in ["$7\r\n\n", "$42\r\n"].into_iter().flat_map(|text| {
+        (0..5).flat_map(move |place| (0..=255).map(move |byte| (text, place, byte)))
+    }) {
+        let mut bytes = text.as_bytes().to_vec();
+        bytes[place] = byte;
+        let expected = match bytes[..] {
+            [b'$', units @ b'0'..=b'9', b'\r', b'\n', _] => Some((units - b'0', 1)),
+            [b'$', tens @ b'0'..=b'9', units @ b'0'..=b'9', b'\r', b'\n'] => {
+                Some((10 * (tens - b'0') + (units - b'0'), 0))
+            }
+            _ => None,
+        };
+        let found = short_number(b'$', &bytes).map(|(number, rest)| (number as u8, rest.len()));
+        assert_eq!(found, expected, "{bytes:?}");
     }
 }
 

@@ -125,6 +125,9 @@ impl Session {
             && self.run_next().is_some()
         {
             self.client.replies.drop_muted();
+            if self.parser.backlog() > 0 && !self.client.block.open {
+                self.queue_run();
+            }
         }
         self.pipeline.note_length(self.parser.backlog(), self.overload.is_falling_behind(), now);
         if let Some((place, request)) = self.client.async_requests.uncollected.take() {

@@ -143,6 +143,7 @@ impl Pipeline {
     }
 
     /// Takes over the call that the client's last command has made, if it is of a kind to be queued.
+    #[inline]
     pub fn enqueue(&mut self, client: &mut Client, source: Source) {
         let is_one_request = |awaited: &mut Awaited| {
             matches!(awaited, Awaited::Single(_) | Awaited::Exec(_) | Awaited::Outcome)
@@ -151,20 +152,32 @@ impl Pipeline {
         let Some(Call::Request(request)) = client.call.take() else {
             unreachable!("only a request is awaited so")
         };
+        self.queue(request, awaited, source, client.is_unordered);
+    }
+
+    /// Queues a command that is one request.
+    pub fn queue(
+        &mut self,
+        request: Request,
+        awaited: Awaited,
+        source: Source,
+        is_unordered: bool,
+    ) {
         let (id, steps) = id_and_steps(&request);
-        let is_plain = id.is_none() && !client.is_unordered;
+        let is_plain = id.is_none() && !is_unordered;
         // mutant: plain_follows_ids
         let may_wait = !self.is_empty() && (!is_plain || self.first < self.only_plain_from);
-        let sequence = self.push(Entry {
-            source,
-            awaited: Some(awaited),
-            is_plain,
-            // mutant: batch_watch_alone
-            must_go_alone: batch::must_go_alone(steps),
-            bytes: source.bytes + steps.as_bytes().len(),
-            ..Entry::default()
-        });
-        if !client.is_unordered {
+        let bytes = size_of::<Entry>() + source.bytes + steps.as_bytes().len();
+        let sequence = self.first + self.entries.len() as u64;
+        self.request_bytes += bytes;
+        // It is filled in where it stays, since it is too large to be moved cheaply.
+        self.entries.push_back(Entry::default());
+        let entry = self.entry(sequence);
+        (entry.source, entry.awaited, entry.is_plain, entry.bytes) =
+            (source, Some(awaited), is_plain, bytes);
+        // mutant: batch_watch_alone
+        entry.must_go_alone = batch::must_go_alone(steps);
+        if !is_unordered {
             let (mut rest, mut only_adds) = (steps.iter().peekable(), id.is_some());
             while let Some(step) = rest.next() {
                 only_adds &= step.writes() && step.commutes();
@@ -250,13 +263,6 @@ impl Pipeline {
 
     pub fn source(&self, sequence: Sequence) -> Source {
         self.entries[(sequence - self.first) as usize].source
-    }
-
-    fn push(&mut self, mut entry: Entry) -> Sequence {
-        entry.bytes += size_of::<Entry>();
-        self.request_bytes += entry.bytes;
-        self.entries.push_back(entry);
-        self.first + self.entries.len() as u64 - 1
     }
 
     #[inline]
@@ -404,12 +410,20 @@ pub fn lacks_shard(response: &Response) -> bool {
     matches!(response, Response::Answer(Answer::Unavailable | Answer::Unknown))
 }
 
+#[inline]
 fn id_and_steps(request: &Request) -> (Option<&Blob>, StepsRef<'_>) {
     match request {
         Request::Read(steps) => (None, steps.view()),
         Request::Write { steps, idempotency_key } => {
             (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), steps.view())
         }
+        other => id_and_steps_of_rare(other),
+    }
+}
+
+#[inline(never)]
+fn id_and_steps_of_rare(request: &Request) -> (Option<&Blob>, StepsRef<'_>) {
+    match request {
         Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), StepsRef::default()),
         Request::Outcome { id } | Request::Peek { id } => (Some(id), StepsRef::default()),
         Request::KeyScan(_)

@@ -1,19 +1,20 @@
-//! A run of `ASYNC` commands that came in one read, compiled with the checks that were made for its first.
+//! A run of commands that came in one read, compiled with the checks that were made for its first.
 //!
-//! They share their time of arrival, and none of them can change the connection's user, modes or block. So
-//! whether they are stale, late or allowed to start is the same for all. Anything else ends the run, errors
-//! included, and is left as it was for the next [poll](Session::poll).
+//! Each is one request, and either all are `ASYNC` or none is. They share their time of arrival, and none can
+//! change the connection's user, modes or block. So whether they are stale, late or allowed to start is the
+//! same for all. Anything else ends the run, errors included, and is left as it was for `dispatch`.
 
 use tallyport_model::{Instant, activity, request::Request};
 
-use super::Session;
+use super::{Session, pipeline::Source};
 use crate::{
     api::{CallId, Caller},
-    commands::{async_requests, table::TABLE},
+    client::Awaited,
+    commands::{async_requests, snapshots, table::TABLE},
     limits::LARGE_COMMAND_BYTES,
 };
 
-/// What the commands of a run have in common.
+/// What the `ASYNC` commands of a run have in common.
 #[derive(Clone, Copy)]
 pub struct Run {
     /// Where their read ends in the connection's input.
@@ -23,7 +24,57 @@ pub struct Run {
 }
 
 impl Session {
-    /// Begins a run, if the call that [`Session::poll`] has just returned may have one behind it. Nothing
+    /// Queues the commands that follow the last in its read, if that has left some in the pipeline.
+    #[inline(never)]
+    pub(super) fn queue_run(&mut self) {
+        let client = &self.client;
+        let is_special = client.awaited.is_some()
+            || client.closing
+            || client.block.is_in_use()
+            || client.modes.are_in_use()
+            || client.only_listens()
+            || client.may_resend_tail()
+            || self.blocked.is_some();
+        if is_special || self.pipeline.is_empty() || !self.is_logged_in() {
+            return;
+        }
+        let end = self.arrivals.end_of_read();
+        while self.current.end < end && self.queue_next(end).is_some() {}
+    }
+
+    #[inline(always)]
+    fn queue_next(&mut self, end_of_read: u64) -> Option<()> {
+        if self.must_yield()
+            || self.pipeline.is_full()
+            || self.overload.refuses(self.pipeline.len())
+        {
+            return None;
+        }
+        let (client, (words, following)) = (&mut self.client, self.parser.peek_command()?);
+        let (bytes, end) = (words.size().bytes, self.arrivals.received() - following as u64);
+        if end > end_of_read || bytes >= LARGE_COMMAND_BYTES.get() {
+            return None;
+        }
+        let (command, arguments) = (TABLE.resolve(words).ok()?, words.skip(1));
+        snapshots::check_cursor(client, command.name, arguments).ok()?;
+        let _activity = activity::enter_command(command.name, arguments.len());
+        let (request, awaited) = async_requests::compile(client, command, arguments).ok()?;
+        if matches!(&awaited, Awaited::Single(reply_format) if reply_format.can_probe()) {
+            return None;
+        }
+        self.parser.consume();
+        (self.run_bytes, self.command_count) = (self.run_bytes + bytes, self.command_count + 1);
+        if let Awaited::Single(_) = awaited {
+            self.overload.note_offered(false);
+            self.arrivals.has_write_without_id |= matches!(request, Request::Write { .. });
+        }
+        self.current = Source { name: command.name, bytes, end, read_at: self.current.read_at };
+        self.is_current_alone = false;
+        self.pipeline.queue(request, awaited, self.current, client.is_unordered);
+        Some(())
+    }
+
+    /// Begins a run of `ASYNC` commands, if the call that [`Session::poll`] has just returned may have one behind it. Nothing
     /// else may be done to the session while the run is in use.
     #[inline]
     pub fn begin_run(&self, id: CallId, now: Instant) -> Option<Run> {

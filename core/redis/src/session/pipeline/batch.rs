@@ -116,6 +116,7 @@ impl Default for Batching {
 }
 
 /// A `WATCH` would not notice a write that came before it in the same transaction.
+#[inline]
 pub fn must_go_alone(steps: StepsRef) -> bool {
     steps.has(Traits::WATCH)
         && steps.iter().any(|it| matches!(it.rare_op(), Some(Op::Watch { .. })))
@@ -525,12 +526,9 @@ impl Pipeline {
 }
 
 impl Entry {
-    #[inline]
+    #[inline(always)]
     fn steps(&self) -> StepsRef<'_> {
-        match self.request.as_ref().expect("it has not gone alone") {
-            Request::Read(steps) | Request::Write { steps, .. } => steps.view(),
-            other => id_and_steps(other).1,
-        }
+        id_and_steps(self.request.as_ref().expect("it has not gone alone")).1
     }
 
     fn first_key(&self) -> Option<&[u8]> {
