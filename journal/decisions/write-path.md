@@ -3,6 +3,7 @@
 **Conclusion.** A worker mostly waits for memory, and no one place holds much of that. Overlapping the loads of many keys, keeping recent attempts together, and a row of smaller changes each took at most 3% off a worker's time.
 Together that is about 5%, by noisy profiles, and **the aim of halving a trade's cost was missed.** The commit protocol and all stored bytes are unchanged.
 Later work, in which prefetching did gain, is in [waiting-for-memory](waiting-for-memory.md).
+The data path has since been [rebuilt](shard-data-path.md). A leader now does ask the engine for a receipt before it makes a job, which this entry withdrew.
 
 ## The problem
 

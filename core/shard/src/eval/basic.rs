@@ -1,7 +1,7 @@
 //! What the basic operations mean: those that a flat step holds inline, and of which a trade is made.
 //!
 //! They are written once, on borrowed operands. A read batch runs them on a bare key, a
-//! [draft](super::draft) on overlays, and a [plan](super::plan) through [`Overlay::run`].
+//! [draft](super::plan::Draft) on overlays, and a [plan](super::plan) through [`Overlay::run`].
 
 use tallyport_model::{
     Blob,

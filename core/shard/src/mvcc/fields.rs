@@ -135,7 +135,7 @@ impl Fields {
         }
     }
 
-    /// As [`Fields::get`], for a field at any place.
+    /// As [`Fields::get_named`], for a field at any place.
     #[inline]
     pub fn row(&self, field: &FieldKey) -> Option<&[u8]> {
         match self {

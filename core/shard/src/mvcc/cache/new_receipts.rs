@@ -1,7 +1,7 @@
 //! The receipts that anchors have logged and the engine may not have yet.
 //!
 //! An ID is nearly always used once. An anchor that finds it new, and stores its receipt in the same step,
-//! needs no lock on it, and so no [`Key`](crate::mvcc::key::Key). The receipt waits in a queue until its
+//! needs no lock on it, and so no [`Key`]. The receipt waits in a queue until its
 //! batch is stored. Whoever asks for the ID meanwhile gets a key that is filled from there.
 
 use std::collections::VecDeque;
