@@ -648,7 +648,7 @@ fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_firs
     let split = |run: &mut Run, at| {
         let (planner, shards) =
             (run.cluster.leaders()[&GroupId::MAP].0, run.cluster.slots().shard_count());
-        // It asks again, as the command does, since a rebuild may not have settled yet.
+        // It asks again, as the command does.
         for _ in 0..3 {
             run.cluster.admin(planner, AdminRequest::Split(Slot(at)));
             run.pass(seconds(1)).unwrap();
@@ -681,6 +681,8 @@ fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_firs
         run.cluster.start(SURVIVOR);
         recover(&mut run);
         if splits_again {
+            // No shard splits until it has been at rest for three seconds after its rebuild.
+            run.pass_until(seconds(5), |run| !has_the_instruction(run, SURVIVOR)).unwrap();
             split(&mut run, 3000);
         }
 
