@@ -33,6 +33,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [shard-data-path](decisions/shard-data-path.md) | How a leader runs a request from its record, when it makes a job of it, and what a trade still costs there. |
 | [waiting-for-memory](decisions/waiting-for-memory.md) | What prefetching gained, why encoding envelopes between workers did not, and the profile that is left. |
 | [core-instructions](decisions/core-instructions.md) | Counting what the core executes for a trade, and prototypes of shared Raft messages, steps encoded once, arrays of resolutions and reused buffers. |
+| [frames](decisions/frames.md) | One frame for each pair of workers and turn, records that are read in place, and one turn for the server and the simulator. |
+| [light-load](decisions/light-load.md) | Spacing turns and syncs on a lightly loaded node, and why packets and threads still cost most. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |
 | [follower-acks](decisions/follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |

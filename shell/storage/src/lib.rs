@@ -157,6 +157,8 @@ struct Shared {
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
     holds_lost_writes: AtomicBool,
+    /// See [`Disk::space_syncs`]. It is in microseconds.
+    sync_interval: AtomicUsize,
     sync_counts: Arc<tallyport_model::sync_clock::SyncCounts>,
     /// The run that is to be sealed when the disk closes.
     seal: std::sync::OnceLock<(LastRun, Option<RebootTicket>)>,
@@ -306,6 +308,11 @@ impl Disk {
         if !writes.is_empty() {
             self.log_jobs.push(writes);
         }
+    }
+
+    /// From now on, the log begins a sync no sooner than this after it began the last one.
+    pub fn space_syncs(&self, interval: std::time::Duration) {
+        self.shared.sync_interval.store(interval.as_micros() as usize, Relaxed);
     }
 
     fn route(&self, requester: Requester, work: DiskOp, writes: &mut Vec<log::Job>) {

@@ -170,7 +170,7 @@ impl Driver {
             shell.clients.balance(ended - now, ended);
             let (node, registry) = (&shell.dispatcher.node, shell.receiver.registry());
             sockets::hand_over(&mut shell.clients, &worker, registry, node, ended);
-            shell.pacer.end_turn(now, ended);
+            shell.pacer.end_turn(now, ended, node.address_book.peers());
         }
     }
 }
@@ -252,8 +252,9 @@ impl Shell {
         self.clients.note_time(now);
         self.may_read_peers = true;
         for event in events.iter().filter(|event| event.token() != MAIL) {
-            self.pacer.count(1);
+            self.pacer.count_input();
             if event.token().0 < peers::FIRST_TOKEN {
+                self.pacer.count_messages(1);
                 self.clients.note_event(event.token().0, |socket| {
                     socket.handle_event(event);
                     event.is_error() || event.is_write_closed()
@@ -292,7 +293,7 @@ impl Shell {
         self.dispatcher.peers.grace = worker.grace();
         let fixed_rate = self.dispatcher.node.config.packet_rate;
         self.dispatcher.peers.packet_rate = fixed_rate.unwrap_or(worker.packet_rate());
-        self.dispatcher.flush(now);
+        self.dispatcher.flush(self.pacer.sync_interval(), now);
         self.dispatcher.spent.drain(..).for_each(|frame| worker.frame_pool().put(frame));
         self.pool.even_out(worker.frame_pool());
         if self.dispatcher.peers.take_sent_bulk() {
@@ -332,6 +333,7 @@ impl Shell {
         let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
         peers.read(&mut self.scratch, now, (&mut self.unsorted, &mut self.pool));
         for frame in self.unsorted.drain(..) {
+            self.pacer.count_messages(frame.record_count());
             frame.deal(node.address_book.node, node.config.threads, |owner, frame| {
                 match owner == *index {
                     true => self.arrived.push(frame),
@@ -344,8 +346,9 @@ impl Shell {
     }
 
     fn handle_mail(&mut self, worker: &mut Worker, now: Instant) {
-        self.pacer.count(self.mail.len());
-        for mail in self.mail.drain(..) {
+        for mut mail in self.mail.drain(..) {
+            self.pacer.count_input();
+            self.pacer.count_messages(mail.weight());
             match mail {
                 Mail::Input(input) => {
                     if let Input::Disk(event) = &input {
@@ -623,11 +626,12 @@ impl Dispatcher {
 
     /// Sends the turn's output, the slowest destination first: the disk, other workers, the
     /// network.
-    fn flush(&mut self, now: Instant) {
+    fn flush(&mut self, sync_interval: Duration, now: Instant) {
         while let Some(frame) = self.copy_throttle.take_due(now) {
             self.send(frame, now);
         }
         if !self.for_disk.is_empty() {
+            self.node.disk.space_syncs(sync_interval);
             self.node.disk.submit(self.for_disk.drain(..));
         }
         self.flush_siblings();

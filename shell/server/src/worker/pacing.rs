@@ -4,6 +4,10 @@
 //! when inputs are frequent a worker pauses between turns, ignores them all, and then takes them
 //! together. When they are sparse a pause would gather nothing, and it makes none.
 //!
+//! The more peers a node has, the fewer of its messages share a packet, so the longer it pauses. While
+//! it does, it also [spaces its log's syncs](Pacer::sync_interval). Clients that each await an answer
+//! send less when they are made to wait, so a pause that finds little is not tried again for a while.
+//!
 //! A worker that is [pinned](crate::resources::scheduling) to a core of its own waits by
 //! polling. Nobody then pays to wake it, and it starts at once. Any other worker sleeps.
 
@@ -17,11 +21,24 @@ use tallyport_model::Instant;
 use crate::resources::activity::WorkerActivity;
 
 /// The least time from the start of one turn to the start of the next, while busy.
-const TURN_INTERVAL: Duration = Duration::from_micros(100);
+const SHORT_INTERVAL: Duration = Duration::from_micros(100);
 /// A worker is busy while one such interval brings it at least this many sockets and pieces of mail.
 const BUSY_INPUTS: u32 = 4;
-/// How often the pacer decides whether the worker is busy.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// The long interval is this much for each peer, up to a limit. A read waits out a few of them, and
+/// a trade a few dozen.
+const INTERVAL_PER_PEER: Duration = Duration::from_micros(50);
+const LONGEST_INTERVAL: Duration = Duration::from_millis(1);
+/// It is taken up once it would gather this many messages, and kept while it gathers the second number.
+const GATHERED: (u32, u32) = (3, 2);
+/// If it gathers more than this many, it is stretched in proportion, by at most the second number.
+/// Queues would otherwise cost such a node's requests more than the pauses do.
+const STRETCH: (f32, f32) = (6.0, 2.0);
+/// After it has gathered too little, it is left alone for this many samples, which double with each failure in a row.
+const RESTS: (u32, u32) = (2, 64);
+/// Syncs are this many long intervals apart.
+const TURNS_PER_SYNC: u32 = 2;
+/// How often the pacer decides how long to pause.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 /// A shorter sleep would cost more than the wake-up that it might save.
 const MIN_PAUSE: Duration = Duration::from_micros(30);
 /// A worker that has polled for this long in vain goes to sleep.
@@ -35,8 +52,14 @@ pub struct Pacer {
     window_began: Instant,
     /// The inputs of this window, and the time that its turns took.
     inputs: u32,
+    messages: u32,
     worked: Duration,
     is_busy: bool,
+    /// Zero unless it is in use.
+    long_interval: Duration,
+    /// How many samples must pass before it is used again, and how many the next failure will cost.
+    rest: u32,
+    next_rest: u32,
     polls: bool,
     polling_time: Duration,
 }
@@ -47,6 +70,10 @@ impl Pacer {
             activity,
             window_began: Instant(0),
             inputs: 0,
+            messages: 0,
+            long_interval: Duration::ZERO,
+            rest: 0,
+            next_rest: RESTS.0,
             worked: Duration::ZERO,
             is_busy: false,
             polls: false,
@@ -54,8 +81,19 @@ impl Pacer {
         }
     }
 
-    pub fn count(&mut self, inputs: usize) {
-        self.inputs = self.inputs.saturating_add(inputs as u32);
+    /// Counts a socket that is ready, or a piece of mail.
+    pub fn count_input(&mut self) {
+        self.inputs = self.inputs.saturating_add(1);
+    }
+
+    /// Counts the messages that those have brought. Their number does not depend on the pauses.
+    pub fn count_messages(&mut self, messages: usize) {
+        self.messages = self.messages.saturating_add(messages as u32);
+    }
+
+    /// The least time between two of the log's syncs that this worker's pauses leave room for.
+    pub fn sync_interval(&self) -> Duration {
+        self.long_interval * TURNS_PER_SYNC
     }
 
     pub fn polls(&self) -> bool {
@@ -68,9 +106,9 @@ impl Pacer {
     }
 
     /// Pauses after a turn, if that is worth it.
-    pub fn end_turn(&mut self, began: Instant, ended: Instant) {
-        match self.pause_after(began, ended) {
-            Some(pause) if self.polls => _ = self.poll(pause, || false),
+    pub fn end_turn(&mut self, began: Instant, ended: Instant, peers: usize) {
+        match self.pause_after(began, ended, peers) {
+            Some(pause) if self.polls && pause <= SHORT_INTERVAL => _ = self.poll(pause, || false),
             Some(pause) => std::thread::sleep(pause),
             None => {}
         }
@@ -96,16 +134,38 @@ impl Pacer {
         found
     }
 
-    fn pause_after(&mut self, began: Instant, ended: Instant) -> Option<Duration> {
+    fn pause_after(&mut self, began: Instant, ended: Instant, peers: usize) -> Option<Duration> {
         self.worked += ended - began;
         let window = ended - self.window_began;
         if window >= SAMPLE_INTERVAL {
-            self.is_busy = TURN_INTERVAL * self.inputs >= window * BUSY_INPUTS;
+            self.is_busy = SHORT_INTERVAL * self.inputs >= window * BUSY_INPUTS;
+            self.choose_long_interval(window, peers);
             self.polls = self.activity.may_poll.load(Relaxed);
             self.activity.add_working_time(self.worked);
-            (self.window_began, self.inputs, self.worked) = (ended, 0, Duration::ZERO);
+            (self.window_began, self.worked) = (ended, Duration::ZERO);
+            (self.inputs, self.messages) = (0, 0);
         }
-        TURN_INTERVAL.checked_sub(ended - began).filter(|pause| self.is_busy && *pause >= MIN_PAUSE)
+        let short_interval = if self.is_busy { SHORT_INTERVAL } else { Duration::ZERO };
+        let pause = short_interval.max(self.long_interval).checked_sub(ended - began);
+        pause.filter(|pause| *pause >= MIN_PAUSE)
+    }
+
+    fn choose_long_interval(&mut self, window: Duration, peers: usize) {
+        let interval = (INTERVAL_PER_PEER * peers as u32).min(LONGEST_INTERVAL);
+        let was_used = !self.long_interval.is_zero();
+        let least = if was_used { GATHERED.1 } else { GATHERED.0 };
+        let gathers = interval > SHORT_INTERVAL && interval * self.messages >= window * least;
+        self.rest = self.rest.saturating_sub(1);
+        if was_used && gathers {
+            self.next_rest = (self.next_rest / 2).max(RESTS.0);
+        } else if was_used {
+            (self.rest, self.next_rest) = (self.next_rest, (2 * self.next_rest).min(RESTS.1));
+        }
+        let gathered = (interval * self.messages).div_duration_f32(window);
+        self.long_interval = match gathers && self.rest == 0 {
+            true => interval.mul_f32((gathered / STRETCH.0).clamp(1.0, STRETCH.1)),
+            false => Duration::ZERO,
+        };
     }
 }
 
@@ -117,8 +177,8 @@ mod tests {
         let (mut pacer, mut now) = (Pacer::new(Arc::new(WorkerActivity::new(1))), Instant(0));
         let mut turn = || {
             now = now + gap;
-            pacer.count(1);
-            pacer.pause_after(now, now).is_some()
+            pacer.count_input();
+            pacer.pause_after(now, now, 2).is_some()
         };
         (0..10_000).map(|_| turn()).last().unwrap()
     }
@@ -129,14 +189,48 @@ mod tests {
         assert!(!pauses_at_one_input_every(Duration::from_micros(200)));
     }
 
+    /// The interval between the turns of a worker that gets so many messages in a millisecond.
+    fn interval_among(peers: usize, messages: usize) -> Duration {
+        let mut pacer = Pacer::new(Arc::new(WorkerActivity::new(1)));
+        let turn = |millis| {
+            let now = Instant(0) + Duration::from_millis(millis);
+            pacer.count_messages(messages);
+            pacer.pause_after(now, now, peers).unwrap_or_default()
+        };
+        (1..=200).map(turn).last().unwrap()
+    }
+
+    #[test]
+    fn the_pause_grows_with_the_peers_and_the_load_and_an_idle_worker_makes_none() {
+        let micros =
+            |(peers, messages)| (interval_among(peers, messages).as_secs_f64() * 1e6).round();
+        assert_eq!(
+            [(2, 1000), (10, 1), (10, 10), (10, 18), (10, 1000)].map(micros),
+            [0., 0., 500., 750., 1000.]
+        );
+        assert_eq!([(400, 2), (400, 5), (400, 1000)].map(micros), [0., 1000., 2000.]);
+    }
+
+    #[test]
+    fn a_client_that_awaits_each_answer_is_seldom_made_to_wait() {
+        let (mut pacer, mut now) = (Pacer::new(Arc::new(WorkerActivity::new(1))), Instant(0));
+        let (round_trip, mut paused) = (Duration::from_micros(50), Duration::ZERO);
+        while now < Instant(0) + Duration::from_secs(20) {
+            pacer.count_messages(1);
+            let pause = pacer.pause_after(now, now, 10).unwrap_or_default();
+            (now, paused) = (now + round_trip.max(pause), paused + pause);
+        }
+        assert!(!paused.is_zero() && paused < Duration::from_millis(600), "{paused:?}");
+    }
+
     #[test]
     fn only_a_pinned_worker_polls_and_it_does_not_poll_for_long() {
         let activity = Arc::new(WorkerActivity::new(1));
         let (mut pacer, for_ever) = (Pacer::new(activity.clone()), Duration::MAX);
-        pacer.end_turn(Instant(0), Instant(0) + SAMPLE_INTERVAL);
+        pacer.end_turn(Instant(0), Instant(0) + SAMPLE_INTERVAL, 2);
         assert!(!pacer.poll(for_ever, || unreachable!()));
         activity.may_poll.store(true, Relaxed);
-        pacer.end_turn(Instant(0) + SAMPLE_INTERVAL, Instant(0) + 2 * SAMPLE_INTERVAL);
+        pacer.end_turn(Instant(0) + SAMPLE_INTERVAL, Instant(0) + 2 * SAMPLE_INTERVAL, 2);
         assert!(pacer.poll(for_ever, || true));
         assert!(!pacer.poll(for_ever, || false));
         assert!(pacer.polling_time() >= POLL_TIMEOUT);

@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -140,7 +141,9 @@ impl Writer {
                     MaintenanceTask::Trim(self.end_trim_period(shared.log.size())),
                 );
             }
-            if let Some(pause) = spacing.pause_after(appends, began, Instant::now()) {
+            let (ended, asked) = (Instant::now(), shared.sync_interval.load(Relaxed));
+            let asked = Duration::from_micros(asked as u64).checked_sub(ended - began);
+            if let Some(pause) = spacing.pause_after(appends, began, ended).max(asked) {
                 std::thread::sleep(pause);
             }
         }
