@@ -33,7 +33,7 @@ pub use self::{demand::Totals, queue::QueuedRequest};
 use self::{
     line::Line,
     queue::{AdmissionQueue, SHORT_QUEUE},
-    window::Window,
+    window::{Window, nanos},
 };
 use crate::{Tuning, slot_filter::SlotFilter};
 
@@ -47,8 +47,19 @@ const CONTENDED_QUEUE: u32 = 4;
 const QUEUE_DIVISOR: usize = 4;
 /// How long the backlog of a fault is given to clear.
 const RECOVERY_TIME: Duration = Duration::from_secs(6);
-/// After so many equal latencies, their average has all but reached them.
-const LATENCY_SAMPLES: u32 = 32;
+/// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
+/// is no reason to shrink faster.
+const MAX_WAIT_PRESSURE: f32 = 2.0;
+/// The share of a usual latency that is left after so many new ones, each of which counts for an eighth.
+const KEPT_LATENCY: [u64; 32] = {
+    let (mut kept, mut count) = ([WHOLE; 32], 1);
+    while count < kept.len() {
+        kept[count] = kept[count - 1] * 7 / 8;
+        count += 1;
+    }
+    kept
+};
+const WHOLE: u64 = 1 << 16;
 const TIE_BREAKER_STEP: u32 = 0x85eb_ca6b;
 
 /// Stands for a key. Two keys with one hash would only share a limit.
@@ -119,6 +130,26 @@ pub type Limiters = SmallVec<[LimiterId; 8]>;
 pub struct Permit {
     pub limiter: LimiterId,
     cost: u32,
+}
+
+impl Permit {
+    /// One of those that [`Admission::try_acquire`] has counted.
+    pub fn single(limiter: LimiterId) -> Permit {
+        Permit { limiter, cost: 1 }
+    }
+}
+
+/// Some replies that have come together from one shard.
+#[derive(Clone, Copy)]
+pub struct Replies {
+    pub count: u32,
+    /// How many permits they end, which the caller has dropped.
+    pub permits: u32,
+    /// That of the workers through which they came.
+    pub pressure: Pressure,
+    /// How long they took, and the part of that which says something about the shard.
+    pub latency: Duration,
+    pub waited: Duration,
 }
 
 struct Limiter {
@@ -344,12 +375,14 @@ impl Admission {
     ) -> Limiters {
         let (mut limiters, table) = (Limiters::new(), usize::from(is_read));
         if !self.keys[table].is_empty() {
-            for (_, key) in keys.filter(|(slot, _)| self.key_slots[table].contains(*slot)) {
+            for (_, key) in keys.filter(|(slot, _)| self.may_be_hot(*slot, is_read)) {
                 self.add_if_hot(key(), is_read, &mut limiters);
             }
         }
         let is_hot = !limiters.is_empty();
-        shards.for_each(|shard| limiters.push(self.shard(shard, is_hot)));
+        for shard in shards {
+            limiters.push(self.shard(shard, is_hot));
+        }
         limiters
     }
 
@@ -529,6 +562,42 @@ impl Admission {
         Permit { limiter, cost: u32::try_from(cost).expect("no request weighs 4 GiB") }
     }
 
+    /// Counts a permit for one request, unless the limiter is full, or has a queue.
+    #[inline]
+    pub fn try_acquire(&mut self, id: LimiterId) -> bool {
+        let Limiter { window, queue, .. } = &mut self.limiters[id.0 as usize];
+        let is_open = queue.requests.is_empty() && window.has_room(1);
+        if is_open {
+            window.acquire(1);
+            self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
+        }
+        is_open
+    }
+
+    /// Whether a key in this slot may have a limiter.
+    #[inline]
+    pub fn may_be_hot(&self, slot: Slot, is_read: bool) -> bool {
+        self.key_slots[usize::from(is_read)].contains(slot)
+    }
+
+    /// Moves a shard's window by its replies, and gives back their permits. Nobody can measure a queue in
+    /// the network, so a reply that is nearly overdue counts as pressure too.
+    #[inline(never)]
+    pub fn note_replies(
+        &mut self,
+        id: LimiterId,
+        replies: &Replies,
+        tuning: &Tuning,
+        now: Instant,
+    ) {
+        let overdue = nanos(replies.waited) / nanos(tuning.resend_timeout);
+        let pressure = replies.pressure.ratio().max(overdue.min(MAX_WAIT_PRESSURE));
+        self.adjust(id, pressure, replies.count, tuning, now);
+        if replies.permits > 0 {
+            self.complete(id, (replies.permits, 1), replies.latency, tuning, now);
+        }
+    }
+
     /// A shard's worker has reported its pressure in the course of so many requests.
     #[inline]
     pub fn adjust(
@@ -564,7 +633,7 @@ impl Admission {
     }
 
     /// Gives back a permit whose work was done, in this time.
-    #[inline]
+    #[inline(never)]
     pub fn complete_one(
         &mut self,
         permit: Permit,
@@ -576,8 +645,8 @@ impl Admission {
     }
 
     /// The same for so many permits of one cost, which the caller has dropped.
-    #[inline(never)]
-    pub fn complete(
+    #[inline(always)]
+    fn complete(
         &mut self,
         id: LimiterId,
         (count, cost): (u32, u32),
@@ -585,22 +654,19 @@ impl Admission {
         tuning: &Tuning,
         now: Instant,
     ) {
-        if count == 0 {
-            return;
-        }
         let Limiter { resource, window, queue, latency: usual, .. } =
             &mut self.limiters[id.0 as usize];
         // A stall must not be multiplied into a still longer pause.
-        let latency = latency.min(tuning.ping_delay);
-        let nanos = latency.as_nanos() as u64;
-        *usual = (0..count.min(LATENCY_SAMPLES)).fold(*usual, |usual, _| (usual * 7 + nanos) / 8);
+        let nanos = (latency.as_nanos() as u64).min(tuning.ping_delay.as_nanos() as u64);
+        let kept = KEPT_LATENCY[(count as usize).min(KEPT_LATENCY.len() - 1)];
+        *usual = (*usual * kept + nanos * (WHOLE - kept)) / WHOLE;
         if queue.requests.is_empty() && window.is_wider_than(cost) {
             queue.last_served = now;
             let waited_for = window.excess().min(count as usize);
             self.classes[resource.class()].detector.note_served(waited_for);
             return window.release(count as usize * cost as usize);
         }
-        self.complete_in_demand(id, (count, cost), latency, tuning, now);
+        self.complete_in_demand(id, (count, cost), Duration::from_nanos(nanos), tuning, now);
     }
 
     /// As [`Admission::complete`], for a limiter that has a queue, or is narrower than one request.
@@ -673,6 +739,7 @@ impl Admission {
     pub fn verify<'a>(
         &'a self,
         permits: impl Iterator<Item = &'a Permit>,
+        counted_permits: impl Iterator<Item = LimiterId>,
         queued: impl Iterator<Item = (LimiterId, QueuedRequest)>,
     ) -> Consistency {
         CpuCost::EntryVisited.count_many(self.limiters.len());
@@ -680,6 +747,7 @@ impl Admission {
         for permit in permits.chain(self.pausing.iter().map(|(_, permit)| permit)) {
             expected[permit.limiter.0 as usize].0 += permit.cost as usize;
         }
+        counted_permits.for_each(|id| expected[id.0 as usize].0 += 1);
         for (id, request) in queued {
             let is_there = self.limiters[id.0 as usize].queue.requests.contains(&request);
             verify!(is_there, "{request:?} is not in its queue");

@@ -156,6 +156,11 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    /// How many bytes of large replies a read may have. A merged one can be made in another way.
+    pub(crate) fn max_large_bytes(&self, is_merged: bool) -> usize {
+        if is_merged { self.large_bytes_limit } else { self.max_reply_bytes }
+    }
+
     /// How long a shard may be pinged in vain before its requests are refused. It is short of the
     /// deadline, so that the commands behind a refused one on its connection still have time to run.
     pub(crate) fn outage_timeout(&self) -> Duration {

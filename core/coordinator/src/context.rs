@@ -23,6 +23,9 @@ use crate::{
     tasks::download::Download,
 };
 
+/// A reply is given the time of so many of its shard's slowest commits. The next commit may also wait for
+/// room in the log, and for the syncs of a new log file.
+const COMMITS_PER_REPLY: u32 = 3;
 /// What the buffer for a Decide's outputs may keep between its uses.
 const MAX_SPARE_OUTPUT_BYTES: usize = 4 << 10;
 
@@ -41,6 +44,8 @@ pub struct TaskContext {
     /// The pins that clients hold, and when each is next renewed. The shards cap their number.
     pub pins: BTreeMap<PinId, Instant>,
     pub ids: RequestIds,
+    /// A shard whose commits take no longer than this needs no [extra time](TaskContext::extra_reply_time).
+    bearable_commit: Duration,
     /// Whether the task that is running has lost its rights. It repeats a message for as long as it awaits
     /// the reply, and any message may be lost, so those that need rights are dropped.
     pub is_revoked: bool,
@@ -53,6 +58,7 @@ pub struct TaskContext {
 impl TaskContext {
     pub fn new(incarnation: u64, tuning: Tuning) -> TaskContext {
         TaskContext {
+            bearable_commit: tuning.reply_timeout / COMMITS_PER_REPLY,
             tuning,
             routes: Routes::default(),
             hot_keys: HotKeys::default(),
@@ -118,11 +124,17 @@ impl TaskContext {
         is_large: bool,
         now: Instant,
     ) -> Deadline {
-        if !is_large && !self.routes.may_any_be_slow(now) {
+        let is_slow = |part: &Part| self.routes.may_be_slow(part.shard, self.bearable_commit, now);
+        if !is_large && !parts.iter().any(is_slow) {
             return deadline;
         }
+        deadline.sooner_by(self.extra_time_for(parts, is_large, now))
+    }
+
+    #[cold]
+    fn extra_time_for(&self, parts: &[Part], is_large: bool, now: Instant) -> Duration {
         let extra = parts.iter().map(|part| self.extra_reply_time(part.shard, is_large, now));
-        deadline.sooner_by(extra.max().unwrap_or_default())
+        extra.max().unwrap_or_default()
     }
 
     /// How much longer than `reply_timeout` a write must leave for this shard's reply. A Decide takes
@@ -141,9 +153,8 @@ impl TaskContext {
         let for_turns = deadline / 2 * u32::from(has_long_turns);
         let elsewhere = self.routes.slowest_large_commit(now) * u32::from(is_large);
         let slowest = here.max(elsewhere);
-        // The next commit may also wait for room in the log, and for the syncs of a new log file.
         // mutant: untimed_commits
-        let for_log = (3 * slowest).saturating_sub(reply_timeout);
+        let for_log = (COMMITS_PER_REPLY * slowest).saturating_sub(reply_timeout);
         // However slow the shard is, a large write that has just arrived may start.
         for_log.min(deadline.saturating_sub(reply_timeout + 2 * ping_delay)).max(for_turns)
     }
@@ -227,6 +238,16 @@ impl TaskContext {
     #[cold]
     pub fn answer_at_once(&mut self, ticket: Ticket, answer: Answer) {
         self.answer(ticket, answer, Timestamp(0));
+    }
+
+    /// As [`TaskContext::answer`], for a read that has its snapshot, this long after it came.
+    #[inline(always)]
+    pub fn answer_read(&mut self, ticket: Ticket, at: Timestamp, outputs: Outputs, age: Duration) {
+        self.counters.read_latency.record(age);
+        self.counters.snapshots += 1;
+        self.counters.values_read += outputs.len() as u64;
+        let (answer, committed_at) = (Answer::Snapshot { at, outputs }, Timestamp(0));
+        self.effects.push(Effect::Answer { ticket, answer, committed_at });
     }
 
     /// Answers a request, and counts the answer.

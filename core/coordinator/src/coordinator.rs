@@ -1,5 +1,5 @@
 //! The requests in flight. Each is a *call*, which is admitted, driven by replies and by time, and
-//! answered.
+//! answered. Only a simple read of one shard makes do with a [seat](seats).
 //!
 //! Every ticket gets exactly one answer, by its request's deadline. The coordinator routes replies
 //! and runs the timers, and the call's [`Task`] knows the protocol.
@@ -13,6 +13,7 @@ mod copies;
 mod races;
 mod reads;
 mod receive;
+mod seats;
 mod submit;
 mod timing;
 
@@ -103,6 +104,10 @@ impl Coordinator {
 
     /// Until this is called, every request is `Unavailable`.
     pub fn set_routes(&mut self, directory: Arc<dyn Directory>) {
+        // mutant: split_unseats
+        if directory.slots() != self.context.routes.slots {
+            self.unseat_all();
+        }
         let shards = directory.slots().shard_count();
         for shard in (self.context.routes.shards()..shards).map(GroupId) {
             self.admission.add_shard(shard, &self.context.tuning);
@@ -129,6 +134,8 @@ impl Coordinator {
     /// The requests with these tickets were let in under rights that may be gone. They ask no shard
     /// for anything more, and end as they would at their deadline. What they have sent may finish.
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool) {
+        // mutant: revoke_unseats
+        self.unseat_all();
         for (_, call) in self.calls.iter_mut().filter(|(_, call)| is_revoked(call.ticket)) {
             (call.is_revoked, call.quiet_until) = (true, Instant(0));
         }
@@ -183,6 +190,11 @@ impl Coordinator {
         routes.sweep(now, tuning, outgoing);
         recent_attempts.trim(routes, tuning, now);
         let has_changed = routes.take_change();
+        let patience = if has_changed { Duration::ZERO } else { tuning.ping_delay / 2 };
+        // mutant: late_seats_get_calls
+        if let Some(latest) = now.0.checked_sub(patience.as_nanos() as u64) {
+            self.unseat_sent_by(Instant(latest));
+        }
         self.sweep_waves(clock);
 
         let mut listed = std::mem::replace(&mut self.to_poll, std::mem::take(&mut self.polled));
@@ -277,7 +289,7 @@ impl Coordinator {
     /// How many requests have yet to be answered.
     #[inline]
     pub fn in_flight(&self) -> usize {
-        self.calls.len() + self.joined
+        self.calls.len() + self.waves.seated + self.joined
     }
 
     /// Those that were sent again and share the call of an earlier copy, so that they hold no steps.

@@ -300,10 +300,13 @@ impl Routes {
         self.routes[usize::from(shard.0)].pinged.is_some_and(|(first, _)| now >= first + time)
     }
 
-    /// Whether any shard may have long turns, or have lately been timed at a commit.
+    /// Whether it may have long turns, or a commit that has lately taken longer than is `bearable`.
     #[inline]
-    pub fn may_any_be_slow(&self, now: Instant) -> bool {
+    pub fn may_be_slow(&self, shard: GroupId, bearable: Duration, now: Instant) -> bool {
+        let route = &self.routes[usize::from(shard.0)];
         now < self.last_slow_until
+            && (now < route.long_turns_until
+                || now < route.slowest_commit.1 && route.slowest_commit.0 > bearable)
     }
 
     /// Whether its leader keeps answering late.

@@ -56,10 +56,7 @@ impl Task {
     #[inline]
     pub fn new(request: Request, context: &TaskContext, now: Instant) -> Task {
         let (slots, tuning) = (&context.routes.slots, &context.tuning);
-        let most = match request {
-            Request::MergedRead(_) => tuning.large_bytes_limit,
-            _ => tuning.max_reply_bytes,
-        };
+        let most = tuning.max_large_bytes(matches!(request, Request::MergedRead(_)));
         match request {
             Request::Read(steps) | Request::MergedRead(steps) => {
                 Task::Read(Read::new(steps, slots, most))

@@ -15,11 +15,12 @@
 
 use slab::Slab;
 use tallyport_model::{
-    Address, GroupId, Instant, NodeId, Pressure,
+    Address, GroupId, Instant, NodeId, Pressure, TimeLeft,
     protocol::{Confirmation, LeaderAck, RequestId},
     read_batch::Member,
     records::Held,
-    step::Steps,
+    request::Ticket,
+    step::{Steps, StepsRef},
 };
 
 use crate::{
@@ -35,8 +36,10 @@ const MAX_SPARE_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Waves {
-    /// The index and the serial number of each call whose read will leave with the next wave.
-    pub joining: Vec<(usize, u64)>,
+    /// The reads that will leave with the next wave.
+    pub joining: Vec<Seat>,
+    /// How many of those and of the sent ones have no call.
+    pub seated: usize,
     pub sent: Slab<Wave>,
     spare: Vec<Wave>,
 }
@@ -45,13 +48,44 @@ pub struct Waves {
 pub struct Wave {
     pub request_id: RequestId,
     pub sent_at: Instant,
-    /// The index of each member's call, by its number. The call may since have ended.
-    pub members: Vec<u32>,
+    /// Its members, by their numbers.
+    pub seats: Vec<Seat>,
+    pub may_have_seated: bool,
     /// How many members are still in this pass, and one more while the wave itself is being worked on.
     users: usize,
     pub followers: Vec<Follower>,
     /// The leaders' replies that wait for their followers' acks.
     pub held: Vec<HeldReply>,
+}
+
+/// A member of a wave.
+pub enum Seat {
+    Read(SeatedRead),
+    /// The index and the serial number of a call, which may since have ended.
+    Call(u32, u64),
+    Empty,
+}
+
+/// All that is kept of a simple read of one shard, while nothing unusual happens to it.
+pub struct SeatedRead {
+    pub ticket: Ticket,
+    pub submitted: Instant,
+    pub steps: Steps,
+    pub sent: Option<Sent>,
+    pub shard: GroupId,
+    pub is_pipelined: bool,
+    /// Whether it is a [`MergedRead`](tallyport_model::request::Request::MergedRead).
+    pub is_merged: bool,
+}
+
+impl Seat {
+    pub fn take_read(&mut self) -> Option<SeatedRead> {
+        match std::mem::replace(self, Seat::Empty) {
+            Seat::Read(read) => return Some(read),
+            other => *self = other,
+        }
+        None
+    }
 }
 
 /// A follower that has been asked for its ack.
@@ -103,12 +137,25 @@ impl Waves {
     #[inline]
     pub fn open(&mut self, request_id: RequestId, ids: &mut RequestIds, now: Instant) -> usize {
         let spare = self.spare.pop().unwrap_or_default();
-        let index = self.sent.insert(Wave { request_id, sent_at: now, users: 1, ..spare });
+        let index = self.sent.insert(Wave {
+            request_id,
+            sent_at: now,
+            may_have_seated: true,
+            users: 1,
+            ..spare
+        });
         ids.claim(request_id, Owner::Wave(index as u32));
         index
     }
 
-    /// Keeps a wave until a matching [`Waves::leave`].
+    /// Gives a wave its seats, of which so many are members.
+    #[inline]
+    pub fn fill(&mut self, index: usize, seats: Vec<Seat>, members: usize) {
+        let wave = &mut self.sent[index];
+        (wave.seats, wave.users) = (seats, wave.users + members);
+    }
+
+    /// Keeps a wave until a matching [`Waves::leave`]. Each member does so for as long as its pass lasts.
     #[inline]
     pub fn enter(&mut self, index: usize) {
         self.sent[index].users += 1;
@@ -123,19 +170,32 @@ impl Waves {
         }
     }
 
+    /// A seated read has been answered, by a caller that has entered its wave.
+    #[inline]
+    pub fn unseat(&mut self, index: usize) {
+        self.sent[index].users -= 1;
+        self.seated -= 1;
+    }
+
+    /// The reads that have no call.
+    pub fn seated_reads(&self) -> impl Iterator<Item = &SeatedRead> {
+        let seats = self.sent.iter().flat_map(|(_, wave)| &wave.seats).chain(&self.joining);
+        seats.filter_map(|seat| if let Seat::Read(read) = seat { Some(read) } else { None })
+    }
+
     #[inline(never)]
     fn end(&mut self, index: usize, ids: &mut RequestIds) {
         let mut wave = self.sent.remove(index);
         ids.release(wave.request_id);
         if self.spare.len() < MAX_SPARE_WAVES {
-            wave.members.clear();
+            wave.seats.clear();
             wave.followers.clear();
             wave.held.clear();
             self.spare.push(wave);
         }
     }
 
-    /// How many calls keep a wave, when none is being worked on.
+    /// How many members keep a wave, when none is being worked on.
     pub fn users(&self) -> usize {
         self.sent.iter().map(|(_, wave)| wave.users).sum()
     }
@@ -159,31 +219,48 @@ pub struct Batch {
     pub steps: Steps,
 }
 
+impl Batch {
+    #[inline]
+    pub fn push(&mut self, number: u16, steps: StepsRef, is_alone: bool, time_left: TimeLeft) {
+        self.members.push(Member { number, steps: steps.len() as u8, is_alone, time_left });
+        self.steps.append(steps);
+    }
+}
+
 impl Batches {
     pub fn set_shards(&mut self, shards: u16) {
         self.places.resize(shards.into(), 0);
     }
 
-    /// The shard's batch. If it has none yet, `begin` says where that goes and how it is confirmed.
+    /// The place of the shard's batch, if it has one.
     #[inline]
-    pub fn of(
+    pub fn find(&self, shard: GroupId) -> Option<usize> {
+        let place = usize::from(self.places[usize::from(shard.0)]);
+        (place < self.len && self.all[place].shard == shard).then_some(place)
+    }
+
+    #[inline]
+    pub fn add(
         &mut self,
         shard: GroupId,
-        begin: impl FnOnce() -> (Option<(Address, Sent)>, Confirmation),
-    ) -> &mut Batch {
-        let place = &mut self.places[usize::from(shard.0)];
-        if self.all[..self.len].get(usize::from(*place)).is_none_or(|it| it.shard != shard) {
-            let (route, confirmation) = begin();
-            match self.all.get_mut(self.len) {
-                Some(it) => (it.shard, it.route, it.confirmation) = (shard, route, confirmation),
-                None => {
-                    let (members, steps) = Default::default();
-                    self.all.push(Batch { shard, route, confirmation, members, steps });
-                }
+        route: Option<(Address, Sent)>,
+        confirmation: Confirmation,
+    ) -> usize {
+        match self.all.get_mut(self.len) {
+            Some(it) => (it.shard, it.route, it.confirmation) = (shard, route, confirmation),
+            None => {
+                let (members, steps) = Default::default();
+                self.all.push(Batch { shard, route, confirmation, members, steps });
             }
-            (*place, self.len) = (self.len as u16, self.len + 1);
         }
-        &mut self.all[usize::from(*place)]
+        self.places[usize::from(shard.0)] = self.len as u16;
+        self.len += 1;
+        self.len - 1
+    }
+
+    #[inline]
+    pub fn get(&mut self, place: usize) -> &mut Batch {
+        &mut self.all[place]
     }
 
     /// Shows each batch to `send`, and empties it.

@@ -6,11 +6,11 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Tuning};
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, Slot, SlotMap,
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, Slot, SlotMap, Split,
     Timestamp,
     protocol::{
-        Attempt, Confirmation, LeaderAck, LockRank, RequestId, Status, ToCoordinator, ToShard,
-        WriteResult,
+        Attempt, Confirmation, LeaderAck, LockRank, ReadPass, ReadResult, RequestId, Status,
+        ToCoordinator, ToShard, WriteResult,
     },
     read_batch::BatchResult,
     request::{Answer, IdempotencyKey, Request, Ticket},
@@ -23,11 +23,11 @@ use crate::common::{Effect, effects_of};
 const KEYS: [&str; 2] = ["bar", "foo"];
 const ACK: LeaderAck = LeaderAck { replica: ReplicaId(2), incarnation: 1, term: 1 };
 
-struct TwoShards;
+struct Shards(SlotMap);
 
-impl Directory for TwoShards {
+impl Directory for Shards {
     fn slots(&self) -> SlotMap {
-        SlotMap::even(2)
+        self.0.clone()
     }
 
     fn replicas(&self, _: GroupId) -> Vec<NodeId> {
@@ -47,7 +47,7 @@ struct Rig {
 impl Rig {
     fn new(tuning: Tuning) -> Rig {
         let mut coordinator = Coordinator::new(1, tuning).with_read_batches();
-        coordinator.set_routes(Arc::new(TwoShards));
+        coordinator.set_routes(Arc::new(Shards(SlotMap::even(2))));
         let (clock, (sent, answers)) = (Clock::new(Instant(0), Timestamp(0)), Default::default());
         let mut rig = Rig { coordinator, clock, tickets: 0, sent, answers };
         rig.hear_leaders();
@@ -100,13 +100,7 @@ impl Rig {
     /// Reads the first key. Returns the leader's reply to its batch, which gives this value.
     fn read(&mut self, value: i64, required_ack: Option<LeaderAck>) -> (RequestId, ToCoordinator) {
         self.submit(Request::Read(steps(&KEYS[..1], Op::Get { field: None }, true)));
-        let mut replies = self.take(|_, message| {
-            let ToShard::ReadBatch { request_id, members, .. } = message else { return None };
-            let outputs = [Output::Integer(value)].into();
-            let result = BatchResult { members, outputs, expired: None, required_ack };
-            Some((request_id, ToCoordinator::ReadBatch { request_id, result }))
-        });
-        replies.pop().unwrap()
+        self.take(|_, message| reply_to_batch(message, value, required_ack)).pop().unwrap()
     }
 
     fn values(&self) -> Vec<Output> {
@@ -131,6 +125,18 @@ impl Rig {
         self.take(|_, it| if let ToShard::Status { status, .. } = it { Some(status) } else { None })
             .pop()
     }
+}
+
+/// A reply that gives one value.
+fn reply_to_batch(
+    message: ToShard,
+    value: i64,
+    required_ack: Option<LeaderAck>,
+) -> Option<(RequestId, ToCoordinator)> {
+    let ToShard::ReadBatch { request_id, members, .. } = message else { return None };
+    let outputs = [Output::Integer(value)].into();
+    let result = BatchResult { members, outputs, expired: None, required_ack };
+    Some((request_id, ToCoordinator::ReadBatch { request_id, result }))
 }
 
 fn steps(keys: &[&str], op: Op, answered: bool) -> Steps {
@@ -162,15 +168,69 @@ fn commit(attempt: Attempt) -> ToCoordinator {
 #[test]
 fn a_repeated_reply_to_a_batch_does_not_answer_the_read_that_has_taken_a_members_place() {
     let mut rig = Rig::new(Tuning::default());
-    // The read of the other shard keeps the first wave alive.
+    let read_both = |rig: &mut Rig, value| {
+        rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, true)));
+        rig.take(|_, message| Some(reply_to_batch(message, value, None)?.1))
+    };
+    // This read is never answered, and keeps the first wave alive.
     let other = Request::Read(steps(&KEYS[1..], Op::Get { field: None }, true));
     rig.coordinator.submit(Ticket(0), other, &mut rig.clock);
-    let (_, first) = rig.read(1, None);
-    rig.hear(0, first.clone());
-    let (_, second) = rig.read(2, None);
-    rig.hear(0, first);
-    rig.hear(0, second);
-    assert_eq!(rig.values(), [1, 2].map(Output::Integer));
+    let mut first = read_both(&mut rig, 1);
+    let ToCoordinator::ReadBatch { result, .. } = &mut first[0] else { unreachable!() };
+    result.members.remove(0);
+    rig.hear(1, first[0].clone());
+    rig.hear(0, first[1].clone());
+    let second = read_both(&mut rig, 2);
+    rig.hear(0, first[1].clone());
+    (0..2).zip(second).for_each(|(shard, reply)| rig.hear(shard, reply));
+    assert_eq!(rig.values(), [1, 1, 2, 2].map(Output::Integer));
+}
+
+#[test]
+fn a_read_of_two_shards_asks_both() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, true)));
+    let asked = rig.take(|to, message| reply_to_batch(message, 0, None).map(|_| to.endpoint));
+    assert_eq!(asked, [0, 1].map(|shard| Endpoint::Group(GroupId(shard))));
+}
+
+#[test]
+fn a_seated_read_that_a_newer_commit_has_passed_reads_again() {
+    for (newer_by, values, passes) in [(0, 1, 0), (5, 0, 1)] {
+        let mut rig = Rig::new(Tuning::default());
+        let request_id = rig.read(1, None).0.of_member(0);
+        let (at, outputs) = (request_id.issued_at, Some([Output::Nil].into()));
+        let (newest, lifetimes) = (Timestamp(at.0 + newer_by), Default::default());
+        let result = Ok(ReadResult { at, newest, outputs, lifetimes, required_ack: None });
+        rig.hear(0, ToCoordinator::Read { request_id, result });
+        let is_second = |it| matches!(it, ToShard::Read { pass: ReadPass::Second, .. });
+        let second_passes = rig.take(|_, message| is_second(message).then_some(())).len();
+        assert_eq!((rig.values().len(), second_passes), (values, passes));
+    }
+}
+
+#[test]
+fn a_seated_read_follows_a_split_at_once() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.read(1, None);
+    let slots = SlotMap::even(2).with_split(Split { parent: GroupId(0), at: Slot(1) }).unwrap();
+    rig.coordinator.set_routes(Arc::new(Shards(slots)));
+    rig.hear(2, ToCoordinator::LeaderPong);
+    rig.pass(1);
+    let asked = rig.take(|to, message| reply_to_batch(message, 0, None).map(|_| to.endpoint));
+    assert_eq!(asked, [Endpoint::Group(GroupId(2))]);
+}
+
+#[test]
+fn a_seated_read_whose_batch_is_lost_is_sent_again() {
+    let mut rig = Rig::new(Tuning::default());
+    rig.read(1, None);
+    let waited = (10..2000).step_by(10).find(|_| {
+        rig.hear_leaders();
+        rig.pass(10);
+        !rig.take(|_, message| matches!(message, ToShard::Read { .. }).then_some(())).is_empty()
+    });
+    assert_eq!(waited, Some(Tuning::default().resend_timeout.as_millis()));
 }
 
 #[test]
@@ -201,10 +261,11 @@ fn a_vote_for_another_coordinators_attempt_of_the_same_moment_counts_for_nothing
 fn a_quiet_read_goes_to_a_new_leader_at_once() {
     let mut rig = Rig::new(Tuning::default());
     rig.read(1, None);
+    rig.submit(Request::Read(steps(&KEYS, Op::Get { field: None }, true)));
     rig.hear_from(3, 0, ToCoordinator::LeaderPong);
     rig.pass(1);
     let asked = rig.take(|to, it| matches!(it, ToShard::Read { .. }).then_some(to.node));
-    assert_eq!(asked, [NodeId(3)]);
+    assert_eq!(asked, [NodeId(3); 2]);
 }
 
 #[test]

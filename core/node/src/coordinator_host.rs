@@ -13,6 +13,7 @@ use tallyport_model::{
     pubsub,
     records::{Outgoing, Recipient, ToCoordinatorRef},
     request::{Answer, Request, Ticket},
+    step::Traits,
     wall_time,
 };
 
@@ -31,8 +32,14 @@ use crate::{
 /// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
 const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// So many plain requests at most are gathered before the coordinator takes them.
+const MAX_ARRIVALS: usize = 64;
+
 pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
+    /// Plain requests that the coordinator has yet to see. It takes them together, since its code and that
+    /// of the sessions do not both fit in the processor's cache.
+    arrivals: Vec<(Ticket, Request, Instant)>,
     pub lifetime_check: LifetimeCheck,
     pub congestion: CongestionControl,
     script_time: ScriptTime,
@@ -85,6 +92,7 @@ impl CoordinatorHost {
         CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone())
                 .with_read_batches(),
+            arrivals: Vec::new(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             congestion: CongestionControl::default(),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
@@ -131,7 +139,45 @@ impl CoordinatorHost {
         self.is_draining
     }
 
+    #[inline]
     pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        // Whether a request is refused unheard depends on every one before it.
+        let is_calm = !self.congestion.has_window() && !self.coordinator.is_shedding();
+        if !(is_calm && is_plain(&request)) {
+            return self.submit_other(ticket, request, router);
+        }
+        self.arrivals.push((ticket, request, router.now()));
+        if self.arrivals.len() == MAX_ARRIVALS {
+            self.start_arrivals(router);
+        }
+    }
+
+    #[inline(never)]
+    fn start_arrivals(&mut self, router: &mut Router) {
+        let running = self.coordinator.running();
+        for (ticket, request, arrived) in self.arrivals.drain(..) {
+            // mutant: arrivals_keep_their_time
+            self.coordinator.submit_since(arrived, ticket, request, &mut router.clock);
+        }
+        self.congestion.note_calm_starts(self.coordinator.running().saturating_sub(running));
+    }
+
+    #[inline]
+    fn take_arrivals(&mut self, router: &mut Router) {
+        if !self.arrivals.is_empty() {
+            self.start_arrivals(router);
+        }
+    }
+
+    /// How many requests the coordinator, or something on the way to it, has yet to answer.
+    pub fn in_flight(&self) -> usize {
+        let waiting = self.arrivals.len() + self.lifetime_check.len() + self.congestion.waiting();
+        self.coordinator.in_flight() + waiting
+    }
+
+    #[inline(never)]
+    fn submit_other(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        self.take_arrivals(router);
         if Publisher::has_part_in(&request) {
             return self.publisher.submit(ticket, request, router.now(), router);
         }
@@ -199,6 +245,8 @@ impl CoordinatorHost {
 
     /// Stops the requests that were let in under rights which may be gone.
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
+        // mutant: arrivals_are_revoked
+        self.take_arrivals(router);
         let is_revoked = |ticket| !Doubts::owns(ticket) && is_revoked(ticket);
         self.lifetime_check.revoke(is_revoked);
         self.publisher.revoke(is_revoked, router);
@@ -258,6 +306,7 @@ impl CoordinatorHost {
     }
 
     pub fn tick(&mut self, router: &mut Router) {
+        self.take_arrivals(router);
         self.script_time.tick(router);
         self.publisher.tick(router);
         for (ticket, read) in self.publisher.doubts.take_reads(router.now()) {
@@ -285,6 +334,7 @@ impl CoordinatorHost {
             .chain(self.receiver.deadline())
             .chain(self.coordinator.deadline())
             .chain(self.congestion.deadline())
+            .chain(self.arrivals.first().map(|_| Instant(0)))
             .min()
     }
 
@@ -294,6 +344,7 @@ impl CoordinatorHost {
         while let Some((ticket, request)) = self.publisher.take_startable() {
             self.submit(ticket, request, router);
         }
+        self.take_arrivals(router);
         for (ticket, answer) in self.lifetime_check.refusals.drain(..) {
             self.publisher.answer(ticket, answer, Timestamp(0), router);
         }
@@ -368,8 +419,77 @@ impl CoordinatorHost {
     }
 }
 
+/// Whether it is a read or a write that concerns no lifetime, script or subscriber.
+#[inline]
+fn is_plain(request: &Request) -> bool {
+    let inner = if let Request::Continuation { request, .. } = request { request } else { request };
+    match inner {
+        Request::Read(steps)
+        | Request::MergedRead(steps)
+        | Request::Write { steps, .. }
+        | Request::MergedWrite { steps, .. } => !steps.has(Traits::RARE),
+        _ => false,
+    }
+}
+
 fn location(map: &ShardMap, shard: GroupId, leader: Option<NodeId>) -> Location {
     let name = |node| Some(map.profile(node)?.client.clone());
     let replicas = map.nodes_of(shard).into_iter().filter_map(name).collect();
     Location { shard, leader: leader.and_then(name), replicas }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        Timestamp,
+        step::{Op, Step},
+    };
+
+    use super::*;
+
+    struct OneShard;
+
+    impl Directory for OneShard {
+        fn slots(&self) -> SlotMap {
+            SlotMap::even(1)
+        }
+
+        fn replicas(&self, _: GroupId) -> Vec<NodeId> {
+            vec![NodeId(2)]
+        }
+    }
+
+    fn is_read_sent(is_revoked: bool, standstill: Duration) -> bool {
+        let config = Config {
+            node: NodeId(1),
+            identity: Default::default(),
+            index: 0,
+            workers: 1,
+            seed: 1,
+            wall: Timestamp(1),
+            memory: 1 << 20,
+            echo_local: false,
+            tuning: crate::Tuning::default(),
+        };
+        let mut host = CoordinatorHost::new(&config, false, 1);
+        let router = &mut Router::new(&config, Instant(1));
+        host.coordinator.set_routes(Arc::new(OneShard));
+        let get =
+            Step { key: "a".into(), op: Op::Get { field: None }, position: 1, answered: true };
+        host.submit(Ticket(1), Request::Read([get].into()), router);
+        router.clock.advance(router.now() + standstill);
+        host.revoke(|_| is_revoked, router);
+        host.route_effects(router);
+        router.effects().any(|effect| matches!(effect, Effect::Send(_)))
+    }
+
+    #[test]
+    fn a_read_that_arrives_just_before_its_rights_go_asks_no_shard() {
+        assert_eq!([false, true].map(|it| is_read_sent(it, Duration::ZERO)), [true, false]);
+    }
+
+    #[test]
+    fn the_time_of_a_request_runs_while_the_node_stands_still_before_starting_it() {
+        assert_eq!([1, 3].map(|it| is_read_sent(false, Duration::from_secs(it))), [true, false]);
+    }
 }

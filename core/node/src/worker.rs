@@ -357,9 +357,7 @@ impl Worker {
             disk_full: self.replica_set.is_disk_full(),
             slow: self.replica_set.is_slow(router.node),
             draining: coordinator_host.is_draining(),
-            requests_in_flight: coordinator_host.coordinator.in_flight()
-                + coordinator_host.lifetime_check.len()
-                + coordinator_host.congestion.waiting(),
+            requests_in_flight: coordinator_host.in_flight(),
             hot_keys: coordinator_host.coordinator.hot_keys(router.now()),
             replicas: self.replica_set.iter().map(|replica| replica.state(router.now())).collect(),
         }

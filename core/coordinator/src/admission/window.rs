@@ -74,7 +74,7 @@ impl Window {
     /// Work that is larger than the limit goes alone.
     #[inline]
     pub fn has_room(&self, cost: usize) -> bool {
-        self.in_flight == 0 || ((self.in_flight + cost - 1) as f32) < self.limit
+        self.in_flight == 0 || float(self.in_flight + cost - 1) < self.limit
     }
 
     /// How many requests must end before it has room for another.
@@ -106,7 +106,7 @@ impl Window {
     #[inline]
     pub fn acquire(&mut self, cost: usize) {
         self.in_flight += cost;
-        self.usage += (self.in_flight as f32 - self.usage) / USAGE_SAMPLES;
+        self.usage += (float(self.in_flight) - self.usage) / USAGE_SAMPLES;
     }
 
     #[inline]
@@ -115,21 +115,38 @@ impl Window {
     }
 
     /// Moves towards the share for this pressure, by so many requests' part of a round trip's change.
-    #[inline(never)]
-    pub fn adjust(&mut self, pressure: f32, mut requests: u32, tuning: &Tuning, now: Instant) {
+    #[inline]
+    pub fn adjust(&mut self, pressure: f32, requests: u32, tuning: &Tuning, now: Instant) {
         let elapsed = now.0.saturating_sub(std::mem::replace(&mut self.adjusted, now).0);
-        let needed = (HEADROOM * self.usage).max(self.initial);
         // What is not needed fades, or a surge would begin with the windows of the last one.
-        let mut faded = elapsed as i64 as f32 / tuning.resend_timeout.as_nanos() as i64 as f32;
+        let kept = 1.0 - (elapsed as i64 as f32 / nanos(tuning.resend_timeout)).min(1.0);
+        let needed = (HEADROOM * self.usage).max(self.initial);
+        let ceiling =
+            (needed + (self.limit - needed).max(0.0) * kept).min(float(tuning.max_window));
+        let fourth = (pressure * pressure) * (pressure * pressure);
+        if ceiling <= self.limit && fourth * fourth * self.limit < 1.0 {
+            // It is below its share, and as large as is needed. That is so until the shard is busy.
+            self.limit = ceiling;
+            self.follow_trend(1.0, requests as f32);
+        } else {
+            self.move_towards_share(pressure, requests, ceiling);
+        }
+    }
+
+    #[inline(never)]
+    fn move_towards_share(&mut self, pressure: f32, mut requests: u32, ceiling: f32) {
         while requests > 0 {
-            let together =
-                requests.min((self.usage.min(self.limit) / STEPS_PER_ROUND_TRIP) as u32).max(1);
-            let limit = self.step(pressure, together as f32);
-            let kept = 1.0 - std::mem::take(&mut faded).min(1.0);
-            let ceiling = needed + (self.limit - needed).max(0.0) * kept;
-            self.limit = limit.min(ceiling).min(tuning.max_window as f32).max(MIN_LIMIT);
+            let most = (self.usage.min(self.limit) / STEPS_PER_ROUND_TRIP) as u32;
+            let together = requests.min(most).max(1);
+            self.limit = self.step(pressure, together as f32).min(ceiling).max(MIN_LIMIT);
             requests -= together;
         }
+    }
+
+    #[inline]
+    fn follow_trend(&mut self, direction: f32, reports: f32) {
+        let weight = reports / (TREND_ROUND_TRIPS * self.usage).max(reports);
+        self.trend += weight * (direction - self.trend);
     }
 
     /// The limit that so many equal reports call for.
@@ -153,8 +170,7 @@ impl Window {
     #[inline]
     fn gain(&mut self, excess: f32, reports: f32) -> f32 {
         let direction = if excess > 1.0 { -1.0 } else { 1.0 };
-        self.trend +=
-            reports * (direction - self.trend) / (TREND_ROUND_TRIPS * self.usage).max(1.0);
+        self.follow_trend(direction, reports);
         let agreement = (self.trend * direction).max(0.0);
         let least = (1.0 / self.usage).max(MIN_GAIN);
         if excess > 2.0 { 1.0 } else { (agreement * agreement).max(least).min(1.0) }
@@ -171,6 +187,17 @@ impl Window {
         let excess = cost as f32 / self.limit - 1.0;
         (excess > 0.0).then(|| latency.mul_f32(excess))
     }
+}
+
+/// A signed number is converted in one instruction.
+#[inline]
+fn float(count: usize) -> f32 {
+    count as i64 as f32
+}
+
+#[inline]
+pub fn nanos(time: Duration) -> f32 {
+    time.as_nanos() as i64 as f32
 }
 
 #[cfg(test)]

@@ -18,17 +18,15 @@ use tallyport_model::{
 
 use super::{Call, CallId, Coordinator};
 use crate::{
-    Counters, Effect, Tuning,
-    admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource, Totals},
+    Counters, Effect,
+    admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Replies, Resource, Totals},
     context::TaskContext,
     progress::Progress,
     routes::Routes,
     tasks::Task,
+    waves::Seat,
 };
 
-/// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
-/// is no reason to shrink faster.
-const MAX_WAIT_PRESSURE: f32 = 2.0;
 /// The size of the cluster changes the first windows by at most this factor.
 const MAX_INITIAL_SCALE: f32 = 4.0;
 
@@ -58,6 +56,12 @@ impl CallAdmission {
     #[inline]
     pub fn has_held_for(&self, time: Duration, now: Instant) -> bool {
         self.has_permits() && now >= self.granted + time
+    }
+
+    /// Gives it a permit that was counted at this time, before it had a call.
+    pub fn adopt(&mut self, permit: Permit, granted: Instant) {
+        self.permits.push(permit);
+        self.granted = granted;
     }
 
     /// Takes away its permit from this limiter, if it has one.
@@ -127,7 +131,7 @@ impl Coordinator {
     /// How many requests are under way, and wait in no queue.
     #[inline]
     pub fn running(&self) -> usize {
-        self.calls.len() - self.admission.queued()
+        self.calls.len() + self.waves.seated - self.admission.queued()
     }
 
     /// Counts a request that was answered `OVERLOADED` without being submitted.
@@ -418,10 +422,10 @@ impl Coordinator {
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
         let waited = if was_locked { Duration::ZERO } else { latency };
-        self.admission.adjust(id, reply_pressure(pressure, waited, tuning), 1, tuning, now);
-        if let Some(at) = at.filter(|_| is_done || !call.is_hot) {
-            self.admission.complete_one(call.permits.swap_remove(at), latency, tuning, now);
-        }
+        let ended = at.filter(|_| is_done || !call.is_hot).map(|at| call.permits.swap_remove(at));
+        let replies =
+            Replies { count: 1, permits: ended.is_some().into(), pressure, latency, waited };
+        self.admission.note_replies(id, &replies, tuning, now);
         Some(index)
     }
 
@@ -614,26 +618,24 @@ impl Coordinator {
             self.racers.checks_due.iter().all(is_listed),
             "a call that has left is to be checked"
         );
-        let in_flight = calls().filter(|call| call.current.is_some()).count();
+        let seated = || self.waves.seated_reads();
+        verify!(seated().count() == self.waves.seated, "the count of seated reads is wrong");
+        let unsent = self.waves.joining.iter().filter(|it| matches!(it, Seat::Read(_))).count();
+        let in_flight =
+            calls().filter(|it| it.current.is_some()).count() + self.waves.seated - unsent;
         let ids = self.context.ids.len() - self.waves.sent.len() + self.waves.users();
-        verify!(ids == in_flight, "{ids} IDs lead to the {in_flight} calls that have one");
+        verify!(ids == in_flight, "{ids} IDs lead to the {in_flight} requests that have one");
+        let counted = seated().map(|read| self.admission.shard(read.shard, false));
         let permits = calls().flat_map(|call| &call.admission.permits);
         let entry = |(index, Call { admission: call, serial, .. }): (usize, &Call)| {
             Some((call.queued?, call.entry((index, *serial))))
         };
-        self.admission.verify(permits, self.calls.iter().filter_map(entry))
+        self.admission.verify(permits, counted, self.calls.iter().filter_map(entry))
     }
 }
 
 fn with_slots<'a>(keys: &[&'a [u8]]) -> SmallVec<[(Slot, &'a [u8]); 8]> {
     keys.iter().map(|&key| (Slot::of(key), key)).collect()
-}
-
-/// Nobody can measure a queue in the network, so a reply that is nearly overdue counts as pressure too.
-#[inline]
-pub(super) fn reply_pressure(workers: Pressure, latency: Duration, tuning: &Tuning) -> f32 {
-    let nanos = |time: Duration| time.as_nanos() as i64 as f32;
-    workers.ratio().max((nanos(latency) / nanos(tuning.resend_timeout)).min(MAX_WAIT_PRESSURE))
 }
 
 /// For how long a shard has been pinged in vain, if it has no leader or one that has gone quiet.

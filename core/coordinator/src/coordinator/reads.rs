@@ -1,36 +1,41 @@
 //! Sending a turn's reads as a [wave](crate::waves), and taking the replies to them.
 //!
-//! A read has one call and one [`Read`](crate::tasks::read::Read) from its start to its end. Its wave is only
-//! how its first pass travels and is confirmed. So waits, further passes, resends and deadlines need no
-//! change of hands.
+//! A wave is only how a first pass travels and is confirmed. Its members are calls, and reads that have
+//! only a [seat](super::seats).
 
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, Pressure, coverage,
+    Address, Clock, Endpoint, GroupId, Instant, Pressure, TimeLeft, Timestamp, coverage,
     cpu_cost::CpuCost,
     prefetch,
     protocol::{Confirmation, LeaderAck, ReadPass, RequestId},
     read_batch::Member,
     records::{self, Ack, AckRequest, BatchDone, Held, List, ReadDone, ToCoordinatorRef},
-    step::{Lifetimes, Traits},
+    step::{Lifetimes, OutputsRef, StepsRef, Traits, UnixMillis},
 };
 
-use super::{Call, Coordinator, admit::reply_pressure};
+use super::{Call, CallId, Coordinator, submit::SMALL_REQUEST};
 use crate::{
+    admission::Replies,
     context::TaskContext,
     deadline::Deadline,
     request_ids::Owner,
-    tasks::Task,
-    waves::{Follower, HeldReply, Verdict},
+    tasks::{Task, read},
+    waves::{Batches, Follower, HeldReply, Seat, Verdict, Wave},
 };
 
 /// A read of more steps than this has messages of its own, which a worker may turn away.
 const MAX_BATCHED_STEPS: usize = 64;
+/// The members of a smaller batch are not worth fetching ahead.
+const PREFETCHED_MEMBERS: usize = 4;
 /// A wave has at most this many reads, which keeps its messages small.
 const MAX_READS: usize = 256;
 /// After the leader's reply, an ack is awaited for as long again as that took, and at least this.
 const MIN_ACK_TIMEOUT: Duration = Duration::from_millis(10);
+
+/// What this node's own replica of a shard says at this moment.
+type LocalAck<'a> = &'a mut dyn FnMut(GroupId) -> Option<LeaderAck>;
 
 impl Coordinator {
     /// Lets the simple reads of a wave share messages. Without this each has its own, which only tests of
@@ -44,7 +49,7 @@ impl Coordinator {
     pub(super) fn join_wave(&mut self, index: usize) {
         let call = &mut self.calls[index];
         if !std::mem::replace(&mut call.is_joining_wave, true) {
-            self.waves.joining.push((index, call.serial));
+            self.waves.joining.push(Seat::Call(index as u32, call.serial));
         }
     }
 
@@ -56,87 +61,104 @@ impl Coordinator {
         clock: &mut Clock,
         mut local_ack: impl FnMut(GroupId) -> Option<LeaderAck>,
     ) {
-        if !self.waves.joining.is_empty() {
-            let mut joining = std::mem::take(&mut self.waves.joining);
-            joining.chunks(MAX_READS).for_each(|it| self.send_wave(it, clock, &mut local_ack));
-            joining.clear();
-            self.waves.joining = joining;
+        while !self.waves.joining.is_empty() {
+            self.send_wave(clock, &mut local_ack);
         }
     }
 
-    fn send_wave(
-        &mut self,
-        joining: &[(usize, u64)],
-        clock: &mut Clock,
-        local_ack: &mut dyn FnMut(GroupId) -> Option<LeaderAck>,
-    ) {
-        let Coordinator { context, calls, waves, batches, .. } = self;
-        let (request_id, now) = (context.new_request_id(clock), clock.now());
-        let wave = waves.open(request_id, &mut context.ids, now);
-        for &(index, serial) in joining {
-            let Some(call) = calls.get_mut(index).filter(|it| it.serial == serial) else {
-                continue;
-            };
-            call.is_joining_wave = false;
-            let Some(read) = call.task.read_mut().filter(|read| read.needs_wave()) else {
-                continue;
-            };
-            // mutant: batch_revoked
-            if call.is_revoked || read.parts.shards != context.routes.shards() {
-                (call.quiet_until, self.next_sweep) = (Instant(0), Instant(0));
-                continue;
-            }
-            let number = waves.sent[wave].members.len() as u16;
-            waves.sent[wave].members.push(index as u32);
-            waves.enter(wave);
-            let member_id = request_id.of_member(number);
-            read.begin_in_wave(member_id);
-            assert!(call.current.replace(member_id).is_none(), "a read has two passes in flight");
-
-            let steps = read.parts.all_steps();
-            let is_batched = self.batches_reads
-                && !steps.has(Traits::NOT_SIMPLE_READ)
-                && steps.len() <= MAX_BATCHED_STEPS
-                && call.rare.as_ref().is_none_or(|rare| rare.bulk == 0);
-            let time_left = Deadline::after(call.submitted, &context.tuning).time_left(now);
-            let is_alone = read.parts.len() == 1;
-            for place in 0..read.parts.len() {
-                let part = &read.parts[place];
-                let (shard, steps) = (part.shard, read.parts.steps(part));
-                let batch = batches.of(shard, || {
-                    let follower = ask_follower(shard, request_id, local_ack, context, now);
-                    let asked = follower.as_ref().map(|it| Confirmation::FollowerAsked(it.node));
-                    waves.sent[wave].followers.extend(follower);
-                    (context.routes.address(shard, now), asked.unwrap_or(Confirmation::ReadIndex))
-                });
-                if is_batched {
-                    let count = steps.len() as u8;
-                    batch.members.push(Member { number, steps: count, is_alone, time_left });
-                    batch.steps.append(steps);
-                } else if let Some((to, _)) = batch.route {
-                    let message = records::Read {
-                        request_id: member_id,
-                        at: request_id.issued_at,
-                        pass: if is_alone { ReadPass::Alone } else { ReadPass::First },
-                        large: false,
-                        confirmation: batch.confirmation,
-                        time_left,
-                        steps,
-                    };
-                    send_alone(to, &message, context);
+    fn send_wave(&mut self, clock: &mut Clock, local_ack: LocalAck) {
+        let (request_id, now) = (self.context.new_request_id(clock), clock.now());
+        let wave = self.waves.open(request_id, &mut self.context.ids, now);
+        let mut seats = std::mem::take(&mut self.waves.sent[wave].seats);
+        match self.waves.joining.len() {
+            ..=MAX_READS => std::mem::swap(&mut seats, &mut self.waves.joining),
+            _ => seats.extend(self.waves.joining.drain(..MAX_READS)),
+        }
+        let (mut members, time) = (0, self.context.tuning.deadline);
+        for (seat, number) in seats.iter_mut().zip(0..) {
+            match seat {
+                Seat::Read(read) => {
+                    let place = self.batch_for(wave, read.shard, local_ack);
+                    let time_left = TimeLeft::until(read.submitted + time, now);
+                    let batch = self.batches.get(place);
+                    batch.push(number, read.steps.view(), true, time_left);
+                    read.sent = batch.route.map(|(_, sent)| sent);
+                    members += 1;
                 }
-                read.parts[place].sent = batch.route.map(|(_, sent)| sent);
+                &mut Seat::Call(index, serial) => {
+                    let call = (index as usize, serial);
+                    members += usize::from(self.send_first_pass(call, (wave, number), local_ack));
+                }
+                Seat::Empty => {}
             }
         }
-        batches.drain(|batch| {
+        let outgoing = &mut self.context.outgoing;
+        self.batches.drain(|batch| {
             if let Some((to, _)) = batch.route.filter(|_| !batch.members.is_empty()) {
                 let (members, steps) = (List::of(&batch.members), batch.steps.view());
                 let confirmation = batch.confirmation;
-                let message = records::ReadBatch { request_id, confirmation, members, steps };
-                context.outgoing.push(to, &message);
+                outgoing.push(to, &records::ReadBatch { request_id, confirmation, members, steps });
             }
         });
-        waves.leave(wave, &mut context.ids);
+        self.waves.fill(wave, seats, members);
+        self.waves.leave(wave, &mut self.context.ids);
+    }
+
+    /// Adds a call's read to the wave that is being sent, unless it no longer needs one.
+    #[inline(never)]
+    fn send_first_pass(
+        &mut self,
+        (index, serial): CallId,
+        (wave, number): (usize, u16),
+        local_ack: LocalAck,
+    ) -> bool {
+        let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
+            return false;
+        };
+        call.is_joining_wave = false;
+        let Some(read) = call.task.read_mut().filter(|read| read.needs_wave()) else {
+            return false;
+        };
+        // mutant: batch_revoked
+        if call.is_revoked || read.parts.shards != self.context.routes.shards() {
+            (call.quiet_until, self.next_sweep) = (Instant(0), Instant(0));
+            return false;
+        }
+        let Wave { request_id: wave_id, sent_at: now, .. } = self.waves.sent[wave];
+        let request_id = wave_id.of_member(number);
+        read.begin_in_wave(request_id);
+        assert!(call.current.replace(request_id).is_none(), "a read has two passes in flight");
+        let is_batched = self.batches_reads && is_batchable(read.parts.all_steps());
+        let time_left = Deadline::after(call.submitted, &self.context.tuning).time_left(now);
+        let is_alone = read.parts.len() == 1;
+        for part in 0..read.parts.len() {
+            let shard = read.parts[part].shard;
+            let (context, sent) = (&mut self.context, &mut self.waves.sent[wave]);
+            let place = match self.batches.find(shard) {
+                Some(place) => place,
+                None => open_batch(shard, sent, &mut self.batches, context, local_ack),
+            };
+            let (batch, steps) = (self.batches.get(place), read.parts.steps(&read.parts[part]));
+            if is_batched {
+                batch.push(number, steps, is_alone, time_left);
+            } else if let Some((to, _)) = batch.route {
+                let pass = if is_alone { ReadPass::Alone } else { ReadPass::First };
+                let (at, large, confirmation) = (wave_id.issued_at, false, batch.confirmation);
+                let message =
+                    records::Read { request_id, at, pass, large, confirmation, time_left, steps };
+                send_alone(to, &message, context);
+            }
+            read.parts[part].sent = batch.route.map(|(_, sent)| sent);
+        }
+        true
+    }
+
+    #[inline]
+    fn batch_for(&mut self, wave: usize, shard: GroupId, local_ack: LocalAck) -> usize {
+        self.batches.find(shard).unwrap_or_else(|| {
+            let wave = &mut self.waves.sent[wave];
+            open_batch(shard, wave, &mut self.batches, &mut self.context, local_ack)
+        })
     }
 
     /// The wave that has this ID, or of which it names a member.
@@ -155,7 +177,8 @@ impl Coordinator {
     #[inline]
     fn member(&self, wave: usize, number: u16) -> Option<usize> {
         let wave = &self.waves.sent[wave];
-        let index = *wave.members.get(usize::from(number))? as usize;
+        let &Seat::Call(index, _) = wave.seats.get(usize::from(number))? else { return None };
+        let index = index as usize;
         // mutant: member_is_current
         let is_current = self.calls.get(index)?.current == Some(wave.request_id.of_member(number));
         is_current.then_some(index)
@@ -186,45 +209,78 @@ impl Coordinator {
         }
         let (at, sent) = (reply.request_id.issued_at, &self.waves.sent[wave]);
         let latency = now - sent.sent_at;
-        // mutant: batch_lifetimes
-        let lifetimes = Lifetimes { soonest: None, expired: reply.expired };
         self.context.routes.note_majority(shard, now);
         self.context.note_pressure(pressure, now);
-
-        // A call has gone cold while it waited.
-        for member in reply.members.iter().skip(1) {
-            let index = sent.members.get(usize::from(member.number));
-            index.and_then(|&index| self.calls.get(index as usize)).into_iter().for_each(prefetch);
+        if reply.members.len() >= PREFETCHED_MEMBERS {
+            self.prefetch_members(wave, reply);
         }
 
         // Each of the shard's two windows hears once of all its replies, and of the permits that they end.
-        let mut tallies = [(0, 0); 2];
-        let mut outputs = reply.outputs;
+        let mut replies = [Replies { count: 0, permits: 0, pressure, waited: latency, latency }; 2];
+        let (mut outputs, mut seated) = (reply.outputs, 0);
         self.waves.enter(wave);
         for Member { number, steps, .. } in reply.members.iter() {
-            let outputs = outputs.take_first(steps.into());
-            let Some(index) = self.member(wave, number) else { continue };
-            let Call { task, admission, .. } = &mut self.calls[index];
-            let Some(read) = task.read_mut() else { continue };
-            let Some(part) = read.awaited_part(shard) else { continue };
-            read.accept(part, (at, at), lifetimes, Some(outputs));
-            let (replies, permits) = &mut tallies[usize::from(admission.is_hot)];
-            let limiter = self.admission.shard(shard, admission.is_hot);
-            *replies += 1;
-            *permits += u32::from(admission.take_permit(limiter).is_some());
-            if read.parts.missing() == 0 {
-                self.conclude_read(index, clock);
+            let reading = (at, outputs.take_first(steps.into()));
+            if self.answer_seat((wave, number), shard, reading, now) {
+                seated += 1;
+            } else {
+                self.give_outputs(
+                    (wave, number),
+                    shard,
+                    reading,
+                    reply.expired,
+                    &mut replies,
+                    clock,
+                );
             }
         }
         self.waves.leave(wave, &mut self.context.ids);
-        let tuning = &self.context.tuning;
-        let load = reply_pressure(pressure, latency, tuning);
-        for (is_hot, (replies, permits)) in [false, true].into_iter().zip(tallies) {
-            if replies > 0 {
+        let [cold, hot] = &mut replies;
+        (cold.count, cold.permits) = (cold.count + seated, cold.permits + seated);
+        for (replies, is_hot) in [(cold, false), (hot, true)] {
+            if replies.count > 0 {
                 let limiter = self.admission.shard(shard, is_hot);
-                self.admission.adjust(limiter, load, replies, tuning, now);
-                self.admission.complete(limiter, (permits, 1), latency, tuning, now);
+                self.admission.note_replies(limiter, replies, &self.context.tuning, now);
             }
+        }
+    }
+
+    /// The members have gone cold while they waited.
+    #[inline(never)]
+    fn prefetch_members(&self, wave: usize, reply: &BatchDone) {
+        let seats = &self.waves.sent[wave].seats;
+        let seats = reply.members.iter().filter_map(|member| seats.get(usize::from(member.number)));
+        seats.clone().for_each(prefetch);
+        for seat in seats {
+            if let Seat::Call(index, _) = *seat {
+                self.calls.get(index as usize).into_iter().for_each(prefetch);
+            }
+        }
+    }
+
+    /// Gives a member that has a call its part of a batch's reply.
+    #[inline(never)]
+    fn give_outputs(
+        &mut self,
+        (wave, number): (usize, u16),
+        shard: GroupId,
+        (at, outputs): (Timestamp, OutputsRef),
+        expired: Option<UnixMillis>,
+        replies: &mut [Replies; 2],
+        clock: &mut Clock,
+    ) {
+        let Some(index) = self.member(wave, number) else { return };
+        let Call { task, admission, .. } = &mut self.calls[index];
+        let Some(read) = task.read_mut() else { return };
+        let Some(part) = read.awaited_part(shard) else { return };
+        // mutant: batch_lifetimes
+        read.accept(part, (at, at), Lifetimes { soonest: None, expired }, Some(outputs));
+        let replies = &mut replies[usize::from(admission.is_hot)];
+        let limiter = self.admission.shard(shard, admission.is_hot);
+        replies.count += 1;
+        replies.permits += u32::from(admission.take_permit(limiter).is_some());
+        if read.parts.missing() == 0 {
+            self.conclude_read(index, clock);
         }
     }
 
@@ -259,6 +315,10 @@ impl Coordinator {
             None if reply.required_ack.is_some() => return,
             None => {}
         }
+        if wave.is_some_and(|wave| self.answer_seat_alone(wave, shard, reply, pressure, clock)) {
+            return;
+        }
+        self.unseat_named(reply.request_id);
         let Some(index) = self.note_reply(reply.request_id, shard, pressure, true, now) else {
             return;
         };
@@ -279,6 +339,41 @@ impl Coordinator {
             self.note_unused_follower(wave, shard, now);
         }
         self.drive(index, None, clock);
+    }
+
+    /// A shard answers a read by itself if it has had to load a key. That needs no call either.
+    fn answer_seat_alone(
+        &mut self,
+        wave: usize,
+        shard: GroupId,
+        reply: &ReadDone,
+        pressure: Pressure,
+        clock: &mut Clock,
+    ) -> bool {
+        let (Wave { request_id, sent_at, .. }, now) = (&self.waves.sent[wave], clock.now());
+        // mutant: seat_takes_only_final_passes
+        let outputs =
+            reply.outputs.filter(|_| read::is_last_pass(reply.at, reply.newest, reply.lifetimes));
+        let (Some(number), Some(outputs)) = (reply.request_id.member_of(*request_id), outputs)
+        else {
+            return false;
+        };
+        let latency = now - *sent_at;
+        self.waves.enter(wave);
+        let is_answered = self.answer_seat((wave, number), shard, (reply.at, outputs), now);
+        if is_answered {
+            clock.observe(reply.at);
+            self.context.routes.note_majority(shard, now);
+            self.context.note_pressure(pressure, now);
+            let replies = Replies { count: 1, permits: 1, pressure, waited: latency, latency };
+            let limiter = self.admission.shard(shard, false);
+            self.admission.note_replies(limiter, &replies, &self.context.tuning, now);
+            if reply.required_ack.is_none() {
+                self.note_unused_follower(wave, shard, now);
+            }
+        }
+        self.waves.leave(wave, &mut self.context.ids);
+        is_answered
     }
 
     /// A leader has made a round. If a follower was asked for that very purpose, it is of no use.
@@ -329,6 +424,7 @@ impl Coordinator {
         }
         self.waves.enter(wave);
         for &number in members {
+            self.unseat(wave, number);
             if let Some(index) = self.member(wave, number)
                 && let Some(read) = self.calls[index].task.read_mut()
                 && let Some(part) = read.awaited_part(shard)
@@ -389,21 +485,39 @@ impl Coordinator {
     }
 }
 
-/// Asks one of the shard's followers, if any is worth asking. One on this node answers at once.
+/// Whether a read is small, and only returns strings, hashes and parts of them.
 #[inline]
-fn ask_follower(
+pub(super) fn is_batchable(steps: StepsRef) -> bool {
+    !steps.has(Traits::NOT_SIMPLE_READ)
+        && steps.len() <= MAX_BATCHED_STEPS
+        && steps.as_bytes().len() <= SMALL_REQUEST
+}
+
+/// Makes a wave's batch for a shard, and asks one of its followers if any is worth asking. One on this
+/// node answers at once.
+#[inline(never)]
+fn open_batch(
     shard: GroupId,
-    request_id: RequestId,
-    local_ack: &mut dyn FnMut(GroupId) -> Option<LeaderAck>,
+    wave: &mut Wave,
+    batches: &mut Batches,
     context: &mut TaskContext,
-    now: Instant,
-) -> Option<Follower> {
-    let (node, is_local) = context.routes.follower_to_ask(shard, &context.tuning, now)?;
-    if !is_local {
-        let to = Address { node, endpoint: Endpoint::Group(shard) };
-        context.outgoing.push(to, &AckRequest { request_id });
+    local_ack: LocalAck,
+) -> usize {
+    let (mut confirmation, now) = (Confirmation::ReadIndex, wave.sent_at);
+    if let Some((node, is_local)) = context.routes.follower_to_ask(shard, &context.tuning, now) {
+        if !is_local {
+            let to = Address { node, endpoint: Endpoint::Group(shard) };
+            ask_for_ack(to, wave.request_id, context);
+        }
+        wave.followers.push(Follower { shard, node, answer: is_local.then(|| local_ack(shard)) });
+        confirmation = Confirmation::FollowerAsked(node);
     }
-    Some(Follower { shard, node, answer: is_local.then(|| local_ack(shard)) })
+    batches.add(shard, context.routes.address(shard, now), confirmation)
+}
+
+#[inline(never)]
+fn ask_for_ack(to: Address, request_id: RequestId, context: &mut TaskContext) {
+    context.outgoing.push(to, &AckRequest { request_id });
 }
 
 #[inline(never)]

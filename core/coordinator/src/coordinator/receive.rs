@@ -9,7 +9,7 @@ use tallyport_model::{
 };
 
 use super::Coordinator;
-use crate::{context::TaskContext, tasks::Task};
+use crate::{context::TaskContext, progress::Progress, tasks::Task};
 
 impl Coordinator {
     /// Takes a flat reply from a shard, and the pressure of the workers through which it came.
@@ -50,7 +50,7 @@ impl Coordinator {
         self.start_admitted(clock);
     }
 
-    #[inline]
+    #[inline(never)]
     fn receive_vote(
         &mut self,
         shard: GroupId,
@@ -63,12 +63,15 @@ impl Coordinator {
         if let Some(index) = self.note_reply(vote.attempt.into(), shard, pressure, true, now)
             && let Task::Write(write) = &mut self.calls[index].task
         {
-            let progress = write.receive_vote(shard, vote, &mut self.context, now);
-            self.follow(index, progress, clock);
+            match write.receive_vote(shard, vote, &mut self.context, now) {
+                // It awaits other votes, as it did before.
+                Some(Progress::Waiting) => {}
+                progress => self.follow(index, progress, clock),
+            }
         }
     }
 
-    #[inline]
+    #[inline(never)]
     fn receive_commit(
         &mut self,
         shard: GroupId,
@@ -110,6 +113,11 @@ impl Coordinator {
             return;
         }
         let (Some(shard), now) = (self.shard_of(from), clock.now()) else { return };
+        if let ToCoordinator::Read { request_id, .. } | ToCoordinator::Waiting { request_id, .. } =
+            message
+        {
+            self.unseat_named(request_id);
+        }
         let TaskContext { routes, hot_keys, recent_attempts, tuning, outgoing, .. } =
             &mut self.context;
         match message {

@@ -1,4 +1,4 @@
-//! Taking a request, which is answered at once, joins an earlier copy of itself, or becomes a call.
+//! Taking a request, which is answered at once, takes a seat, joins an earlier copy of itself, or becomes a call.
 
 use tallyport_model::{
     Clock, Instant, SlotMap, codec,
@@ -8,19 +8,60 @@ use tallyport_model::{
 };
 
 use super::{Call, Coordinator, copies::Kinship};
-use crate::{deadline::Deadline, tasks::Task};
+use crate::{deadline::Deadline, tasks::Task, waves::SeatedRead};
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
-const SMALL_REQUEST: usize = 4 << 10;
+pub(super) const SMALL_REQUEST: usize = 4 << 10;
 
 impl Coordinator {
     /// Takes a request. Its ticket gets exactly one answer.
-    pub fn submit(&mut self, ticket: Ticket, mut request: Request, clock: &mut Clock) {
-        let (now, mut submitted, mut is_pipelined) = (clock.now(), clock.now(), false);
+    pub fn submit(&mut self, ticket: Ticket, request: Request, clock: &mut Clock) {
+        self.submit_since(clock.now(), ticket, request, clock);
+    }
+
+    /// The same, for a request whose time has been running since it `arrived`.
+    #[inline]
+    pub fn submit_since(
+        &mut self,
+        arrived: Instant,
+        ticket: Ticket,
+        mut request: Request,
+        clock: &mut Clock,
+    ) {
+        let (now, mut submitted, mut is_pipelined) = (clock.now(), arrived, false);
         while let Request::Continuation { begun, is_pipelined: is_so, request: inner } = request {
             (submitted, is_pipelined, request) =
                 (submitted.min(begun), is_pipelined || is_so, *inner);
         }
+        let is_merged = matches!(request, Request::MergedRead(_));
+        match request {
+            Request::Read(steps) | Request::MergedRead(steps)
+                if let Some(shard) = self.admit_to_seat(&steps, submitted, now) =>
+            {
+                let sent = None;
+                self.seat(SeatedRead {
+                    ticket,
+                    submitted,
+                    steps,
+                    sent,
+                    shard,
+                    is_pipelined,
+                    is_merged,
+                })
+            }
+            other => self.submit_call(ticket, other, (submitted, is_pipelined), clock),
+        }
+    }
+
+    #[inline(never)]
+    fn submit_call(
+        &mut self,
+        ticket: Ticket,
+        mut request: Request,
+        (submitted, is_pipelined): (Instant, bool),
+        clock: &mut Clock,
+    ) {
+        let now = clock.now();
         if steps_of(&request).is_none() || self.context.routes.shards() == 0 {
             let Some(other) = self.answer_if_no_task_is_needed(ticket, request, now) else {
                 return;
@@ -107,7 +148,7 @@ impl Coordinator {
 
     /// The queues and the copies have caps of their own, so that they shut out nobody else.
     #[inline]
-    fn has_memory_for(&self, bulk: usize) -> bool {
+    pub(super) fn has_memory_for(&self, bulk: usize) -> bool {
         let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
         // mutant: cap_requests

@@ -241,9 +241,10 @@ impl Read {
     /// Every shard has answered this pass. Returns the answer, unless a further pass must follow.
     #[inline]
     pub fn conclude(&mut self, context: &mut TaskContext) -> Option<Answer> {
-        let may_need_more =
-            self.newest > self.at || self.too_old || self.lifetimes.soonest.is_some();
-        if may_need_more && let Some(pass) = self.further_pass() {
+        let is_expiring = matches!(self.pass, ReadPass::Expiring(_));
+        if (self.too_old || is_expiring || !is_last_pass(self.at, self.newest, self.lifetimes))
+            && let Some(pass) = self.further_pass()
+        {
             context.counters.rereads += 1;
             self.at = self.at.max(self.newest);
             self.begin(pass);
@@ -301,6 +302,12 @@ impl Read {
         self.lifetimes = Lifetimes::default();
         self.parts.reset();
     }
+}
+
+/// Whether a pass at `at`, of which every shard has given its outputs, surely needs no other after it.
+#[inline]
+pub fn is_last_pass(at: Timestamp, newest: Timestamp, lifetimes: Lifetimes) -> bool {
+    newest <= at && !lifetimes.is_torn()
 }
 
 /// The answer to a read whose replies would be too large.

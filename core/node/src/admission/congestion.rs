@@ -111,8 +111,8 @@ struct CalmRate {
 }
 
 impl CalmRate {
-    fn note_start(&mut self) {
-        (self.started, self.excess) = (self.started + 1, self.excess + 1.0);
+    fn note_starts(&mut self, count: u32) {
+        (self.started, self.excess) = (self.started + count, self.excess + count as f32);
     }
 
     fn advance(&mut self, elapsed: Duration, now: Instant) {
@@ -221,12 +221,18 @@ impl CongestionControl {
     /// A request is under way. One that queues for a hot key or a busy shard is not, and takes no room.
     #[inline]
     pub fn note_start(&mut self, ticket: Ticket, now: Instant) {
-        let Some(window) = &mut self.window else { return self.calm.note_start() };
+        let Some(window) = &mut self.window else { return self.calm.note_starts(1) };
         window.in_flight.insert(ticket);
         window.leases.push_back((now + LEASE, ticket));
         if !window.has_room() {
             window.needed_at = now;
         }
+    }
+
+    /// The same for so many requests, while there is no window.
+    pub fn note_calm_starts(&mut self, count: usize) {
+        assert!(self.window.is_none(), "a request has passed the window by");
+        self.calm.note_starts(count as u32);
     }
 
     #[inline]
