@@ -749,7 +749,7 @@ impl Admission {
         }
         counted_permits.for_each(|id| expected[id.0 as usize].0 += 1);
         for (id, request) in queued {
-            let is_there = self.limiters[id.0 as usize].queue.requests.contains(&request);
+            let is_there = self.limiters[id.0 as usize].queue.contains(request);
             verify!(is_there, "{request:?} is not in its queue");
             expected[id.0 as usize].1 += 1;
         }

@@ -17,7 +17,7 @@ impl Admission {
 
     /// When the request that has waited longest arrived.
     pub fn oldest(&self) -> Option<Instant> {
-        let first = |id: &LimiterId| self.limiters[id.0 as usize].queue.requests.first();
+        let first = |id: &LimiterId| self.limiters[id.0 as usize].queue.requests.front();
         self.with_queues.iter().filter_map(first).map(|request| request.arrived).min()
     }
 
@@ -43,7 +43,7 @@ impl Admission {
         if limiter.queue.requests.is_empty() {
             limiter.queue.formed = now;
         }
-        limiter.queue.requests.insert(request);
+        limiter.queue.insert(request);
         if limiter.line.is_some() {
             self.to_ask.push(id);
         }
@@ -55,7 +55,7 @@ impl Admission {
     /// Takes a request out of its queue.
     pub fn withdraw(&mut self, id: LimiterId, request: QueuedRequest) {
         let Limiter { resource, queue, .. } = &mut self.limiters[id.0 as usize];
-        assert!(queue.requests.remove(&request), "{request:?} left a queue that it was not in");
+        queue.remove(request);
         self.queued -= 1;
         queue.independent -= usize::from(!request.is_pipelined);
         if queue.counted > queue.independent {
@@ -80,9 +80,9 @@ impl Admission {
     /// When not all can be served in time the newest goes first, since it still can be.
     pub fn next_in_queue(&self, id: LimiterId) -> Option<&QueuedRequest> {
         let requests = &self.limiters[id.0 as usize].queue.requests;
-        let oldest = requests.first()?;
+        let oldest = requests.front()?;
         let is_newest_first = self.shedding_from(id).is_some_and(|from| oldest.arrived >= from);
-        if is_newest_first { requests.last() } else { Some(oldest) }
+        if is_newest_first { requests.back() } else { Some(oldest) }
     }
 
     /// If a queue is overloaded, the time from which those who arrive get only a short wait. Those
