@@ -20,7 +20,7 @@ mod queue;
 mod waiting;
 mod window;
 
-use std::{hash::BuildHasher, time::Duration};
+use std::time::Duration;
 
 use slab::Slab;
 use smallvec::SmallVec;
@@ -35,7 +35,10 @@ use self::{
     queue::{AdmissionQueue, SHORT_QUEUE},
     window::{Window, nanos},
 };
-use crate::{Tuning, slot_filter::SlotFilter};
+use crate::{
+    Tuning,
+    key_hints::{KeyHash, SlotFilter, hash_of},
+};
 
 /// When this many keys have limiters, a report of another is ignored until some have cooled.
 const MAX_KEYS: usize = 4096;
@@ -61,14 +64,6 @@ const KEPT_LATENCY: [u64; 32] = {
 };
 const WHOLE: u64 = 1 << 16;
 const TIE_BREAKER_STEP: u32 = 0x85eb_ca6b;
-
-/// Stands for a key. Two keys with one hash would only share a limit.
-pub type KeyHash = u64;
-
-#[inline]
-pub fn hash_of(key: &[u8]) -> KeyHash {
-    HashMap::<(), ()>::default().hasher().hash_one(key)
-}
 
 /// Something that only so many requests should use at once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

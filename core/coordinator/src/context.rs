@@ -14,20 +14,15 @@ use tallyport_model::{
 use crate::{
     Counters, Effect, Tuning,
     deadline::Deadline,
+    download::Download,
     guard_check::CheckBudget,
     hot_keys::HotKeys,
+    limits::{COMMITS_PER_REPLY, MAX_SPARE_OUTPUT_BYTES},
     parts::Part,
     recent_attempts::RecentAttempts,
     request_ids::RequestIds,
     routes::{Routes, Sent},
-    tasks::download::Download,
 };
-
-/// A reply is given the time of so many of its shard's slowest commits. The next commit may also wait for
-/// room in the log, and for the syncs of a new log file.
-const COMMITS_PER_REPLY: u32 = 3;
-/// What the buffer for a Decide's outputs may keep between its uses.
-const MAX_SPARE_OUTPUT_BYTES: usize = 4 << 10;
 
 pub struct TaskContext {
     pub tuning: Tuning,

@@ -25,18 +25,10 @@ use tallyport_model::{
     step::{OutputRef, OutputsRef, Reason, Step, StepError, Steps, StepsRef},
 };
 
-use crate::admission::KeyHash;
-
-/// How many of the keys whose guards have lately failed are remembered.
-const LOST_KEYS: usize = 64;
-/// Until a guard has failed, a commit is suspected of having won a race only this often. With many
-/// coordinators, each has the budget to check every commit, and the hot shard would pay for them all.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// Checks that find nothing wrong are wasted, so only this many are made in a second, or in a burst.
-const WASTED_PER_SECOND: u32 = 250;
-const WASTED_IN_A_BURST: u32 = 32;
-/// None is made for this long after a reply from an overloaded worker.
-const PAUSE: Duration = Duration::from_millis(250);
+use crate::{
+    key_hints::KeyHash,
+    limits::{CHECK_PAUSE, LOST_KEYS, PROBE_INTERVAL, WASTED_IN_A_BURST, WASTED_PER_SECOND},
+};
 
 /// The transactions that are queued for hot keys, by the keys that they guard.
 #[derive(Default)]
@@ -114,7 +106,7 @@ impl CheckBudget {
 
     /// A shard's worker is overloaded. The budgets of many coordinators add up to more than it can check.
     pub fn pause(&mut self, now: Instant) {
-        self.full_at = now + CheckBudget::COST * WASTED_IN_A_BURST + PAUSE;
+        self.full_at = now + CheckBudget::COST * WASTED_IN_A_BURST + CHECK_PAUSE;
     }
 
     /// A check has found a race that is over, and so was not wasted.

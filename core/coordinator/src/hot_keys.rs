@@ -11,7 +11,7 @@ use tallyport_model::{
     step::{StepRef, StepsRef},
 };
 
-use crate::slot_filter::SlotFilter;
+use crate::key_hints::SlotFilter;
 
 /// When this many are known, a report is ignored until others have expired.
 const MAX_KEYS: usize = 4096;

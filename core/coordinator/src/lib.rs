@@ -14,13 +14,14 @@
 //! | `admission` | admission control for each shard and hot key |
 //! | `deadline` | how long a request may wait, here and in the shards |
 //! | `routes` | the cache of each shard's leader, and the pings that keep it current |
+//! | `download` | fetching large pages of history in pieces |
 //! | `recent_attempts` | how attempts have ended, for a participant whose anchor is lost |
-//! | `hot_keys`, `slot_filter` | the contended keys, which decide the anchor and the order of locks |
+//! | `hot_keys`, `key_hints` | the contended keys, which decide the anchor and the order of locks |
 //! | `guard_check` | aborting a waiting transaction as soon as one of its guards is false |
 //! | `parts` | grouping steps by shard, and putting their outputs back in order |
 //! | `waves` | the first passes of a turn's reads, and the followers that confirm their leaders |
 //! | `request_ids` | the IDs in flight, each of which leads straight to its call or its wave |
-//! | `api`, `latency` | settings, effects, counters and their histogram |
+//! | `api`, `limits`, `latency` | settings, effects, counters and their histogram |
 
 #![warn(missing_docs)]
 
@@ -29,15 +30,17 @@ mod api;
 mod context;
 mod coordinator;
 mod deadline;
+mod download;
 mod guard_check;
 mod hot_keys;
+mod key_hints;
 mod latency;
+mod limits;
 mod parts;
 mod progress;
 mod recent_attempts;
 mod request_ids;
 mod routes;
-mod slot_filter;
 mod tasks;
 mod waves;
 

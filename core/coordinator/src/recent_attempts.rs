@@ -19,10 +19,7 @@ use tallyport_model::{
     step::OutputsRef,
 };
 
-use crate::{Tuning, parts::Part, routes::Routes};
-
-/// What an entry costs besides its receipt, with its share of the tree.
-const ENTRY_BYTES: usize = 128;
+use crate::{Tuning, limits::RECENT_ATTEMPT_BYTES, parts::Part, routes::Routes};
 
 /// Each table holds up to [`Tuning::max_outcome_bytes`], and then drops its oldest attempts.
 #[derive(Default)]
@@ -198,7 +195,7 @@ impl Table {
 impl Entry {
     #[inline]
     fn size(&self) -> usize {
-        ENTRY_BYTES
+        RECENT_ATTEMPT_BYTES
             + size_of_val(&self.shards[..])
             + self.receipt.as_ref().map_or(0, |it| it.size())
     }
@@ -240,7 +237,7 @@ mod tests {
                 assert_eq!(recent.status(attempt(0), Slot(0)), Some(Status::Aborted));
             }
         }
-        let tuning = Tuning { max_outcome_bytes: 2 * ENTRY_BYTES, ..Tuning::default() };
+        let tuning = Tuning { max_outcome_bytes: 2 * RECENT_ATTEMPT_BYTES, ..Tuning::default() };
         recent.trim(&routes, &tuning, Instant(0));
         let kept: Vec<_> =
             (0..10).filter(|&it| recent.status(attempt(it), Slot(0)).is_some()).collect();

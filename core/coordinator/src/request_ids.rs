@@ -6,9 +6,7 @@
 
 use tallyport_model::{Clock, Timestamp, protocol::RequestId};
 
-/// The table has at least this many places for each ID, so that a free one is seldom far off.
-const PLACES_PER_ID: usize = 4;
-const FIRST_PLACES: usize = 64;
+use crate::limits::{FIRST_PLACES, PLACES_PER_ID};
 
 /// The call or the wave to which an ID belongs, by its index.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -17,21 +17,12 @@ use tallyport_model::{
 };
 
 use self::followers::Followers;
-use crate::{Directory, Tuning};
-
-/// Pings stop when no request has wanted the shard for this long.
-const DEMAND_TTL: Duration = Duration::from_secs(10);
-/// A leader that was given up and then answers is slow, not dead. Giving it up again, and redoing
-/// the work sent to it, would make it slower, so for a while it gets timeouts this many times as
-/// long.
-const SLOW_LEADER_FACTOR: u32 = 3;
-const SLOW_LEADER_TTL: Duration = Duration::from_secs(5);
-/// A leader that takes this long to answer a ping has been in a long turn.
-const LATE_ANSWER: Duration = Duration::from_millis(100);
-/// Up to this many silent shards, about what one node leads, are pinged at the full pace.
-const FEW_SILENT: usize = 16;
-/// The most by which that pace is divided, since intents must be settled soon after a network heals.
-const MAX_PING_SLOWDOWN: usize = 20;
+use crate::{
+    Directory, Tuning,
+    limits::{
+        DEMAND_TTL, FEW_SILENT, LATE_ANSWER, MAX_PING_SLOWDOWN, SLOW_LEADER_FACTOR, SLOW_LEADER_TTL,
+    },
+};
 
 #[derive(Default)]
 pub struct Routes {

@@ -13,7 +13,6 @@
 //! | `history` | the change feed and a key's history, as rounds of a broadcast |
 
 mod broadcast;
-pub mod download;
 mod finalize_outcome;
 mod history;
 mod key_scan;

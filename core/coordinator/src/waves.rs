@@ -24,15 +24,10 @@ use tallyport_model::{
 };
 
 use crate::{
+    limits::{MAX_SPARE_BATCH_BYTES, MAX_SPARE_BATCHES, MAX_SPARE_WAVES},
     request_ids::{Owner, RequestIds},
     routes::Sent,
 };
-
-/// So many finished waves are kept for their memory, and so many batches.
-const MAX_SPARE_WAVES: usize = 16;
-const MAX_SPARE_BATCHES: usize = 256;
-/// What an emptied batch may keep.
-const MAX_SPARE_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Waves {
@@ -270,7 +265,7 @@ impl Batches {
             send(batch);
             batch.members.clear();
             batch.steps.clear();
-            if batch.steps.memory() > MAX_SPARE_BYTES {
+            if batch.steps.memory() > MAX_SPARE_BATCH_BYTES {
                 batch.steps = Steps::new();
             }
         }

@@ -6,7 +6,7 @@ In a long queue every turn came too late for more than the first piece of a slow
 
 **The cause.** Every request began by asking for the first piece, to learn which result the shard had. No further round begins after the deadline, and in a standing queue a turn comes only just before it.
 
-**The fix.** A request that has used half of its time [asks for what is missing](../../../core/coordinator/src/tasks/download.rs) of a result that the same query has begun. The piece names its result by the digest, as any does.
+**The fix.** A request that has used half of its time [asks for what is missing](../../../core/coordinator/src/download.rs) of a result that the same query has begun. The piece names its result by the digest, as any does.
 
 **The test** is `a_crowd_whose_turns_all_come_late_still_gets_past_a_slow_page`.
 

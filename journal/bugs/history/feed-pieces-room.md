@@ -8,7 +8,7 @@ In the protocol tests, such a reader's answer also left every other large page r
 **The cause.** A request's results were kept for ten seconds, however many there were, unless it was answered in its last round. A key's history that is answered without a lost shard's epochs ends before that.
 And any progress renewed a page's claim to the room, although it began again whenever its key was written.
 
-**The fix.** A request meets the results of its page in order. So when it meets a new one, [those that it has not met are dropped](../../../core/coordinator/src/tasks/download.rs), and if they were of its own page, another may take the room. So may one after any answer but `OVERLOADED`.
+**The fix.** A request meets the results of its page in order. So when it meets a new one, [those that it has not met are dropped](../../../core/coordinator/src/download.rs), and if they were of its own page, another may take the room. So may one after any answer but `OVERLOADED`.
 
 **The tests** are `only_the_latest_version_of_a_page_is_kept`, `a_page_that_is_served_beside_a_lost_shard_leaves_its_room` and `a_slow_page_that_keeps_changing_gives_way_to_the_feed`.
 

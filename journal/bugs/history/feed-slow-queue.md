@@ -14,7 +14,7 @@ A page of 0.9 seconds stopped them too, and one of half a second does not in the
   It would also refuse readers of small pages, and of healthy shards, for as long as one consumer kept asking for a page that cannot come. So it was not kept.
 - After such a turn, only requests that had waited for over 0.1 seconds for a page that might be large were refused. That passed the protocol test, but on real nodes three of twelve were served in a minute.
 
-**The fix.** For 30 seconds after a large page has failed to come, its coordinator [asks for large pages in pieces](../../../core/coordinator/src/tasks/download.rs), each of which is sized to take 0.3 seconds on the link. It keeps them for the next request,
+**The fix.** For 30 seconds after a large page has failed to come, its coordinator [asks for large pages in pieces](../../../core/coordinator/src/download.rs), each of which is sized to take 0.3 seconds on the link. It keeps them for the next request,
 so a late turn or a slow link still gets further, and the consumers of one page share one copy. It keeps the pieces of one page at a time. Other large pages are refused until that one is served, or has got no further for 5 seconds. Ordinary pages come whole as before.
 
 A shard [keeps nothing](../../../core/model/src/history/pieces.rs) between two pieces. It scans again, and names what it found by a digest. Every request asks every shard at least once, and takes only the records from what was kept, and only if their digest is the same.

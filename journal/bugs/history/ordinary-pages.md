@@ -6,7 +6,7 @@ An ordinary page of history, or one that took several rounds, got no further fro
 
 **The cause.** Only a large result [went in pieces](feed-slow-queue.md). A page of the feed always had 256 KiB, and up to 512 KiB always came whole. A request that ran out of time between two rounds did not count as a miss at all.
 
-**The fix.** Each miss [quarters a page of the feed](../../../core/coordinator/src/tasks/download.rs), down to 4 KiB or 2 KiB for each shard. It also quarters what may come whole while pages go in pieces, down to 64 KiB. A request that has fetched a large reply and is then refused counts as a miss.
+**The fix.** Each miss [quarters a page of the feed](../../../core/coordinator/src/download.rs), down to 4 KiB or 2 KiB for each shard. It also quarters what may come whole while pages go in pieces, down to 64 KiB. A request that has fetched a large reply and is then refused counts as a miss.
 Each full page of the feed that comes promptly doubles the size again, and 30 seconds without a miss restore it. A page of any size ends at a cursor as before, so nothing is skipped or repeated. Nothing more is kept in memory.
 
 **A wrong guess.** Smaller results alone made the test of twelve readers pass, but other sizes and speeds still served nobody, until a request that ends between rounds was counted too.

@@ -9,13 +9,11 @@ use tallyport_model::{
 
 use super::{Call, Coordinator, call::Rare};
 use crate::{
-    admission::hash_of,
+    key_hints::hash_of,
+    limits::MAX_BULKY_COPIES,
     progress::{OutcomeRequest, Purpose},
     tasks::Task,
 };
-
-/// No more copies of a large request may join its call, since each is given its own outputs.
-const MAX_BULKY_COPIES: usize = 8;
 
 /// Where a request with an ID stands among those in flight.
 pub(super) enum Kinship {

@@ -2,19 +2,20 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, Instant, Threshold, coverage,
+    Clock, Instant, coverage,
     protocol::Refusal,
     request::{Answer, Outcome},
     step::{Step, StepRef},
 };
 
 use super::{Call, Coordinator};
-use crate::{admission::KeyHash, context::TaskContext, progress::Progress, tasks::Task};
-
-/// A queued racer is checked after this many sweeps, then after one more, and then ever less often.
-const FIRST_CHECK_SWEEPS: u32 = 3;
-/// This many calls that guard one key share a check, even if the budget is spent.
-const CROWD: Threshold = Threshold::new(8, 2);
+use crate::{
+    context::TaskContext,
+    key_hints::KeyHash,
+    limits::{CHECK_CROWD, FIRST_CHECK_SWEEPS},
+    progress::Progress,
+    tasks::Task,
+};
 
 impl Coordinator {
     fn guarded_keys(&self, index: usize) -> SmallVec<[KeyHash; 4]> {
@@ -78,7 +79,7 @@ impl Coordinator {
             guarded.extend(self.guarded_keys(index));
         }
         guarded.sort_unstable();
-        for crowd in guarded.chunk_by(|a, b| a == b).filter(|it| it.len() >= CROWD.get()) {
+        for crowd in guarded.chunk_by(|a, b| a == b).filter(|it| it.len() >= CHECK_CROWD.get()) {
             if let Some(newest) = self.racers.newest(crowd[0]) {
                 self.check_guard(newest, Some(crowd[0]), clock);
             }

@@ -3,8 +3,6 @@
 //! A wave is only how a first pass travels and is confirmed. Its members are calls, and reads that have
 //! only a [seat](super::seats).
 
-use std::time::Duration;
-
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, Pressure, TimeLeft, Timestamp, coverage,
     cpu_cost::CpuCost,
@@ -15,24 +13,18 @@ use tallyport_model::{
     step::{Lifetimes, OutputsRef, StepsRef, Traits, UnixMillis},
 };
 
-use super::{Call, CallId, Coordinator, submit::SMALL_REQUEST};
+use super::{Call, CallId, Coordinator};
 use crate::{
     admission::Replies,
     context::TaskContext,
     deadline::Deadline,
+    limits::{
+        MAX_BATCHED_STEPS, MAX_WAVE_READS, MIN_ACK_TIMEOUT, PREFETCHED_MEMBERS, SMALL_REQUEST,
+    },
     request_ids::Owner,
     tasks::{Task, read},
     waves::{Batches, Follower, HeldReply, Seat, Verdict, Wave},
 };
-
-/// A read of more steps than this has messages of its own, which a worker may turn away.
-const MAX_BATCHED_STEPS: usize = 64;
-/// The members of a smaller batch are not worth fetching ahead.
-const PREFETCHED_MEMBERS: usize = 4;
-/// A wave has at most this many reads, which keeps its messages small.
-const MAX_READS: usize = 256;
-/// After the leader's reply, an ack is awaited for as long again as that took, and at least this.
-const MIN_ACK_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// What this node's own replica of a shard says at this moment.
 type LocalAck<'a> = &'a mut dyn FnMut(GroupId) -> Option<LeaderAck>;
@@ -71,8 +63,8 @@ impl Coordinator {
         let wave = self.waves.open(request_id, &mut self.context.ids, now);
         let mut seats = std::mem::take(&mut self.waves.sent[wave].seats);
         match self.waves.joining.len() {
-            ..=MAX_READS => std::mem::swap(&mut seats, &mut self.waves.joining),
-            _ => seats.extend(self.waves.joining.drain(..MAX_READS)),
+            ..=MAX_WAVE_READS => std::mem::swap(&mut seats, &mut self.waves.joining),
+            _ => seats.extend(self.waves.joining.drain(..MAX_WAVE_READS)),
         }
         let (mut members, time) = (0, self.context.tuning.deadline);
         for (seat, number) in seats.iter_mut().zip(0..) {

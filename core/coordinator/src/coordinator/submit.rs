@@ -8,10 +8,7 @@ use tallyport_model::{
 };
 
 use super::{Call, Coordinator, copies::Kinship};
-use crate::{deadline::Deadline, tasks::Task, waves::SeatedRead};
-
-/// Smaller requests are bounded well enough by their number, and are never refused for their size.
-pub(super) const SMALL_REQUEST: usize = 4 << 10;
+use crate::{deadline::Deadline, limits::SMALL_REQUEST, tasks::Task, waves::SeatedRead};
 
 impl Coordinator {
     /// Takes a request. Its ticket gets exactly one answer.

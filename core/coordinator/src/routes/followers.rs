@@ -4,15 +4,10 @@
 //! otherwise each node is asked on behalf of the one before it in its replica set. In a very large
 //! cluster only a local follower is asked.
 
-use std::time::Duration;
-
 use tallyport_model::{GroupId, Instant, NodeId};
 
 use super::Routes;
-use crate::Tuning;
-
-/// How long a follower that has failed a read is passed over.
-const AVOIDANCE: Duration = Duration::from_secs(5);
+use crate::{Tuning, limits::FOLLOWER_AVOIDANCE};
 
 #[derive(Default, Clone)]
 pub(super) struct Followers {
@@ -55,7 +50,7 @@ impl Routes {
     pub fn avoid_follower(&mut self, shard: GroupId, follower: NodeId, now: Instant) {
         let followers = &mut self.routes[usize::from(shard.0)].followers;
         let is_first = followers.order[0].is_some_and(|(node, _)| node == follower);
-        followers.avoid_first_until = if is_first { now + AVOIDANCE } else { now };
+        followers.avoid_first_until = if is_first { now + FOLLOWER_AVOIDANCE } else { now };
     }
 
     #[cold]

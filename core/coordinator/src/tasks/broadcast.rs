@@ -24,13 +24,17 @@ use tallyport_model::{
 };
 
 use super::{
-    download::{Arrival, Download, Fetch},
-    history::{self, HistoryTask, Next, Queries},
+    history::{self, HistoryTask, Next},
     read,
 };
 use crate::{
-    admission::Resource, context::TaskContext, deadline::Deadline, parts::Parts,
-    progress::Progress, routes::Sent,
+    admission::Resource,
+    context::TaskContext,
+    deadline::Deadline,
+    download::{Arrival, Download, Fetch, Queries},
+    parts::Parts,
+    progress::Progress,
+    routes::Sent,
 };
 
 /// A request about history holds more memory than this in records only while it has its permit.

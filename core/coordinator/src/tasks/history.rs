@@ -10,6 +10,7 @@ mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::download::Queries;
 use tallyport_model::{
     Clock, ClusterId, GroupId, Slot, SlotMap, Threshold, Timestamp,
     control::ControlResponse,
@@ -29,8 +30,6 @@ const LEAST_SHARD_BYTES: Threshold = Threshold::new(2 << 10, 150);
 const KEY_BYTES: Threshold = Threshold::new(1 << 20, 500);
 /// More shards than this share what so many may return.
 const KEY_SHARDS: usize = 4;
-
-pub type Queries = BTreeMap<GroupId, ShardQuery>;
 
 /// What a task does after a round.
 pub enum Next {

@@ -14,13 +14,13 @@ use tallyport_model::{
 };
 
 use crate::{
-    admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress, routes::Sent,
+    admission::Resource,
+    context::TaskContext,
+    deadline::Deadline,
+    limits::{MIN_PAGE_SHARDS, PAGE_TIME_DIVISOR},
+    progress::Progress,
+    routes::Sent,
 };
-
-/// A page goes on to further shards for this fraction of a request's time. Its names are yet to be read.
-const PAGE_TIME_DIVISOR: u32 = 8;
-/// It always goes on to so many, so that a stall in a small cluster does not shorten it.
-const MIN_PAGE_SHARDS: u32 = 64;
 
 pub struct KeyScanTask {
     asked: Scope,

@@ -3,18 +3,9 @@
 //! A shard's admission window counts requests, which is fair only among small ones. A write that
 //! carries many bytes or touches many rows is also admitted by its weight.
 
-use tallyport_model::{
-    Threshold,
-    step::{Op, StepRef, StepsRef, Traits, WriteOp},
-};
+use tallyport_model::step::{Op, StepRef, StepsRef, Traits, WriteOp};
 
-/// Writes that touch no more rows than this are bounded well enough by their number.
-const FEW_ROWS: Threshold = Threshold::new(128, 4);
-/// Each row of a larger write weighs about what it will take in a cache. Each key weighs as much
-/// again, since it has an entry and a lock of its own.
-const ROW_WEIGHT: usize = 160;
-/// No request draws more members than this from one shard.
-const MOST_POPPED: u64 = 100_000;
+use crate::limits::{FEW_ROWS, MOST_POPPED, ROW_WEIGHT};
 
 pub struct Cost {
     /// Its weight among the large writes.

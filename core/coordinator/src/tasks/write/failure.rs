@@ -13,16 +13,14 @@ use tallyport_model::{
 
 use super::{Phase, Write};
 use crate::{
-    admission::hash_of,
     context::TaskContext,
     deadline::Deadline,
+    key_hints::hash_of,
+    limits::MAX_DOUBLINGS,
     progress::{OutcomeRequest, Progress, Purpose},
     recent_attempts::State,
     tasks::{finalize_outcome, read::Read},
 };
-
-/// A pause that has doubled so often is longer than any deadline.
-const MAX_DOUBLINGS: u8 = 10;
 
 /// Why a shard failed an attempt's steps.
 enum Failure {

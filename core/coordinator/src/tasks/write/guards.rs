@@ -9,9 +9,9 @@ use tallyport_model::{
 
 use super::{Phase, Write};
 use crate::{
-    admission::{KeyHash, hash_of},
     context::TaskContext,
     guard_check,
+    key_hints::{KeyHash, hash_of},
     progress::Progress,
 };
 

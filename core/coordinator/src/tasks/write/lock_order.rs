@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    GroupId, Instant, Threshold, coverage,
+    GroupId, Instant, coverage,
     protocol::{LockRank, ToShard},
     step::{OpRef, StepRef, StepsRef, Traits},
 };
@@ -16,17 +16,12 @@ use super::{Phase, Write};
 use crate::{
     Tuning,
     context::TaskContext,
+    limits::{MANY_SHARDS, MAX_CLAIM_STEPS, RECEIPT_WEIGHT},
     parts::{Part, Parts},
 };
 
-/// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
-const RECEIPT_WEIGHT: usize = 256;
-/// In a cluster of this many shards, a counter that is read back is taken to be hot without a report.
-const MANY_SHARDS: Threshold = Threshold::new(64, 2);
 /// This is below the rank of every shard.
 const CLAIM_RANK: LockRank = LockRank(0);
-/// A part of more steps than this is not searched for claims.
-const MAX_CLAIM_STEPS: usize = 16;
 
 impl Write {
     /// Chooses the order of an attempt's locks, and returns the index of its anchor.

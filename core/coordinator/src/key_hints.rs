@@ -1,10 +1,20 @@
-//! The slots that have a hot key, so that no other key need be hashed or looked up.
+//! Cheap stand-ins for keys, where a wrong match costs only time.
 
-use tallyport_model::Slot;
+use std::hash::BuildHasher;
+
+use tallyport_model::{HashMap, Slot};
 
 const WORDS: usize = Slot::COUNT as usize / 64;
 
-/// A set of slots.
+/// Stands for a key. Two keys with one hash would only share a limit.
+pub type KeyHash = u64;
+
+#[inline]
+pub fn hash_of(key: &[u8]) -> KeyHash {
+    HashMap::<(), ()>::default().hasher().hash_one(key)
+}
+
+/// The slots that have a hot key, so that no other key need be hashed or looked up.
 pub struct SlotFilter(Box<[u64; WORDS]>);
 
 impl Default for SlotFilter {

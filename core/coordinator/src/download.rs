@@ -15,7 +15,7 @@ use tallyport_model::{
     history::{HistoryRequest, Piece, PieceRequest, Position, QueryResult, ShardQuery},
 };
 
-use super::history::Queries;
+pub type Queries = BTreeMap<GroupId, ShardQuery>;
 
 /// Pages go in pieces for this long after one has missed its deadline.
 const SLOW_TTL: Duration = Duration::from_secs(30);
