@@ -36,6 +36,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [frames](decisions/frames.md) | One frame for each pair of workers and turn, records that are read in place, and one turn for the server and the simulator. |
 | [light-load](decisions/light-load.md) | Spacing turns and syncs on a lightly loaded node, and why packets and threads still cost most. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
+| [coordinator-data-path](decisions/coordinator-data-path.md) | Flat parts, IDs that are their own index, quiet calls, and seats for simple reads. |
 | [read-batches](decisions/read-batches.md) | A turn's simple reads share one message for each shard, and only one that meets trouble gets a task. |
 | [follower-acks](decisions/follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
 | [free-pages](decisions/free-pages.md) | What breaks the budget in a long run of `peak`, and why a busy node keeps its free pages. |

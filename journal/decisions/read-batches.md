@@ -1,7 +1,7 @@
 # Reads in batches
 
 **Conclusion.** A turn's simple reads share one timestamp, and one message and one confirmation for each shard. A read has a task, a plan and messages of its own only if something unusual happens to it.
-That raised `peak`'s ceiling by a fifth or more.
+That raised `peak`'s ceiling by a fifth or more. The coordinator's side has since been [rebuilt](coordinator-data-path.md).
 
 ## The problem
 

@@ -8,7 +8,7 @@
 //!
 //! | module | subject |
 //! |---|---|
-//! | `coordinator` | the requests in flight, and how each is admitted, driven and answered |
+//! | `coordinator` | the requests in flight, as calls or seats, and how each is admitted, driven and answered |
 //! | `tasks` | one state machine for each kind of request, of which `write` is two-phase commit |
 //! | `progress`, `context` | what a task returns, and the state that is lent to it |
 //! | `admission` | admission control for each shard and hot key |
