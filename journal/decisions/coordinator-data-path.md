@@ -45,7 +45,7 @@ There is still one commit protocol. A write's start, its last vote and its decis
 
 ## What is left
 
-The profile is flat. These are instructions for each trade, in a gauge whose turns have only two reads for each shard. Fuller turns make the rows for batches smaller.
+The profile is flat. These are its functions, roughly grouped, for each trade, in a gauge whose turns have only two reads for each shard. Fuller turns make the rows for batches smaller.
 
 | work | instructions | misses |
 |---|--:|--:|
@@ -63,9 +63,9 @@ The profile is flat. These are instructions for each trade, in a gauge whose tur
 
 In order of what they should gain:
 
-1. **One queue for each worker, in front of the coordinator.** At the ceiling many reads queue, and a read that queues still needs a call, which costs it about four times what a seat does. The queue should hold requests unopened, in the place of `CoordinatorHost::arrivals`, and let them out by one permit for count and bytes.
+1. **One queue for each worker, in front of the coordinator.** At the ceiling many reads queue, and a read that queues still needs a call, which I estimate at four times the cost of a seat. The queue should hold requests unopened, in the place of `CoordinatorHost::arrivals`, and let them out by one permit for count and bytes.
    `Admission::try_acquire` and `note_replies` are then all that a shard's share needs, and already take counts. `CallAdmission::permits` becomes a bit in each part, and the lines for hot keys keep their calls. That removes most of the row for admission too.
-2. **Take all of a turn's replies in one run.** About two thirds of the misses are whole paths that are fetched again because a shard's records lie between two replies.
+2. **Take all of a turn's replies in one run.** Most of the misses are whole paths that are fetched again because a shard's records lie between two replies.
 3. **Write records straight into frames,** with one check of capacity for a record's fixed fields. A record is now encoded field by field, at about 200 instructions, and is then copied.
 4. **Let the session group a write's steps.** It knows each step's slot and summary as it writes them. `Parts::group` works both out again.
 5. **Answer into the session's buffer.** An answer is now an allocation, and passes through two lists of effects.

@@ -69,3 +69,4 @@
 | [assignments-use-up-work](assignments-use-up-work.md) | After `0e5ddb12`, a statement with several indexed targets cost up to 24 times the work. |
 | [unpack-probe-is-refused](unpack-probe-is-refused.md) | Each turn of a loop paid for all the memory that the run held, so Dramatiq's first script was out of work. |
 | [wrappers-use-up-work](wrappers-use-up-work.md) | After `0e5ddb12`, a loop could call `string.len`, `math.log` and several other functions only half as often as in the last release. |
+| [sparse-scan](sparse-scan.md) | `SCAN` never ended on thousands of empty shards. |
