@@ -539,7 +539,7 @@ impl Coordinator {
     fn finish_unusual(
         &mut self,
         index: usize,
-        answer: Answer,
+        mut answer: Answer,
         committed_at: Timestamp,
         clock: &mut Clock,
     ) {
@@ -559,6 +559,7 @@ impl Coordinator {
         self.bulk -= rare.bulk;
         self.joined -= rare.copies.len();
         for (ticket, _) in rare.copies {
+            answer.share();
             self.context.effects.push(Effect::Joined(ticket));
             self.context.answer_copy(ticket, answer.clone(), committed_at);
         }

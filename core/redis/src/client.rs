@@ -177,6 +177,7 @@ impl AsyncRequests {
     }
 
     /// Whether a command must wait for earlier ones to be answered.
+    #[inline]
     pub fn holds_back(&self, is_async: bool) -> bool {
         let most = self.room.map_or(MAX_ASYNC, |room| room.min(MAX_ASYNC));
         self.uncollected.is_some()

@@ -91,7 +91,7 @@ impl Operation for OpRef<'_> {
 
 impl Plan {
     /// For one command outside any block. A step is seldom longer than its key's word was, and ten bytes.
-    #[inline]
+    #[inline(always)]
     pub fn of_one(arguments: Arguments) -> Plan {
         let flat = Steps::with_capacity(arguments.size().bytes + 10 * arguments.len());
         Plan { flat, position: 1, ..Plan::default() }

@@ -151,6 +151,17 @@ pub enum Answer {
     History(Box<HistoryAnswer>),
 }
 
+impl Answer {
+    /// Makes its clones [share](Outputs::share) its outputs.
+    pub fn share(&mut self) {
+        if let Answer::Snapshot { outputs, .. }
+        | Answer::Final(Outcome::Committed { outputs, .. }) = self
+        {
+            outputs.share();
+        }
+    }
+}
+
 /// The shards that have been silent for so long that requests for them are refused without a wait.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outages {

@@ -108,7 +108,9 @@ impl ReadPhase {
         (self.asked, self.spent.1) = (0, 0);
     }
 
-    pub fn tell(&mut self, answer: Answer) {
+    pub fn tell(&mut self, mut answer: Answer) {
+        // It is given again on each run of its command.
+        answer.share();
         self.answer_bytes += match &answer {
             Answer::Snapshot { outputs, .. } => {
                 outputs.len() * size_of::<Output>() + outputs.size()

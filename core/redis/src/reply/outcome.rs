@@ -178,7 +178,7 @@ fn recall(memo: &[u8], outputs: OutputsRef) -> Result<Vec<ReplyFormat>> {
 }
 
 /// Outputs come from another node, so they are counted before they are dealt.
-#[inline]
+#[inline(always)]
 pub fn check_fit(reply_formats: &[ReplyFormat], outputs: OutputsRef) -> Result {
     let width = reply_formats.iter().map(ReplyFormat::width).fold(0, usize::saturating_add);
     if width != outputs.len() {

@@ -62,6 +62,7 @@ impl<'a> Arguments<'a> {
 impl Index<usize> for Arguments<'_> {
     type Output = [u8];
 
+    #[inline]
     fn index(&self, index: usize) -> &[u8] {
         &self.bytes[self.spans[index].clone()]
     }

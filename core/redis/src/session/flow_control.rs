@@ -88,10 +88,12 @@ impl Session {
         !self.client.closing && !is_held_up
     }
 
+    #[inline]
     pub(super) fn must_yield(&self) -> bool {
         self.is_output_full() || self.run_bytes >= BUFFER_BYTES
     }
 
+    #[inline]
     pub(super) fn is_output_full(&self) -> bool {
         let limit = if self.is_logged_in() { self.output_limit } else { MAX_UNAUTHENTICATED_BYTES };
         // Only a part of a stream is in the output, and no reply can be put behind the rest.

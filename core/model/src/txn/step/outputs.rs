@@ -3,10 +3,13 @@
 //! The flat form is the encoding of each [`Output`] in turn, and through serde they are a list of those.
 //! So a receipt or a transaction record has the same bytes whichever type wrote it.
 
+mod buffer;
+
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 
+use self::buffer::Buffer;
 use super::{DelegatedValue, Output, PairsRef, Reason};
 use crate::codec::{self, Malformed};
 
@@ -172,7 +175,7 @@ impl fmt::Debug for OutputRef<'_> {
 /// One output for each answered step, in the order of the steps.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Outputs {
-    bytes: Vec<u8>,
+    bytes: Buffer,
     count: usize,
 }
 
@@ -191,27 +194,27 @@ impl Outputs {
 
     /// No outputs, with room for so many bytes of them.
     pub fn with_capacity(bytes: usize) -> Outputs {
-        Outputs { bytes: Vec::with_capacity(bytes), count: 0 }
+        Outputs { bytes: Buffer::Own(Vec::with_capacity(bytes)), count: 0 }
     }
 
     /// Adds an output.
     #[inline(always)]
     pub fn push(&mut self, output: OutputRef) {
-        output.put(&mut self.bytes);
+        output.put(self.bytes.to_mut());
         self.count += 1;
     }
 
     /// Copies outputs from elsewhere.
     #[inline]
     pub fn append(&mut self, outputs: OutputsRef) {
-        self.bytes.extend_from_slice(outputs.bytes);
+        self.bytes.to_mut().extend_from_slice(outputs.bytes);
         self.count += outputs.count;
     }
 
     /// Forgets the outputs, and keeps the buffer.
     #[inline]
     pub fn clear(&mut self) {
-        self.bytes.clear();
+        self.bytes.to_mut().clear();
         self.count = 0;
     }
 
@@ -219,8 +222,15 @@ impl Outputs {
     pub fn truncate(&mut self, count: usize) {
         let kept = self.view().split_at(count).0;
         let (length, count) = (kept.bytes.len(), kept.count);
-        self.bytes.truncate(length);
+        self.bytes.to_mut().truncate(length);
         self.count = count;
+    }
+
+    /// Makes its clones share its bytes. Thousands of copies of a request may be given one answer at once.
+    pub fn share(&mut self) {
+        if let Buffer::Own(bytes) = &mut self.bytes {
+            self.bytes = Buffer::Shared(std::mem::take(bytes).into());
+        }
     }
 
     /// The outputs, borrowed.
@@ -231,7 +241,10 @@ impl Outputs {
 
     /// The bytes that its buffer holds on to.
     pub fn memory(&self) -> usize {
-        self.bytes.capacity()
+        match &self.bytes {
+            Buffer::Own(bytes) => bytes.capacity(),
+            Buffer::Shared(bytes) => bytes.len(),
+        }
     }
 }
 
@@ -277,7 +290,7 @@ impl<'a> OutputsRef<'a> {
     /// A copy in a buffer of its own.
     #[inline]
     pub fn to_outputs(self) -> Outputs {
-        Outputs { bytes: self.bytes.to_vec(), count: self.count }
+        Outputs { bytes: Buffer::Own(self.bytes.to_vec()), count: self.count }
     }
 }
 

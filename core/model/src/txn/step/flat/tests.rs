@@ -206,3 +206,14 @@ fn flat_steps_match_their_golden_bytes() {
     });
     tallyport_golden::check_bytes("model::txn::step::flat", samples);
 }
+
+#[test]
+fn the_clones_of_shared_outputs_take_no_memory_until_they_are_changed() {
+    let mut outputs = Outputs::from([Output::Integer(1)]);
+    outputs.share();
+    let mut clone = outputs.clone();
+    assert_eq!(clone.as_bytes().as_ptr(), outputs.as_bytes().as_ptr());
+    clone.push(OutputRef::Nil);
+    assert_eq!(clone, [Output::Integer(1), Output::Nil]);
+    assert_eq!(outputs, [Output::Integer(1)]);
+}
