@@ -26,4 +26,14 @@ These other fixes were weighed, and not built.
 
 **The tests.** The script, the unit tests of `commit_order.rs` and of the publisher, and the simulator's messaging storms, in which a block that has read another's write must publish after it.
 
-**The cost.** A transaction that publishes takes one more round to every node, even if nobody listens. While a shard is failing, a transaction that waits for it can delay all of a node's messages for its two seconds.
+**The cost.** A transaction that publishes takes one more round to every node, even if nobody listens. That shows when few callers wait for their replies. These are commits a second by twelve callers, from two alternating runs on three cores of a very busy machine, so they are rough. The new build is a `quick` one, and has other changes too.
+
+| each caller sends | `b6749427` | with the fix |
+|---|--:|--:|
+| a block that sets its own key and publishes | 2,935 and 1,821 | 996 and 1,097 |
+| the same on one shared key | 2,089 and 2,019 | 1,565 and 1,084 |
+| a script that counts one key up and publishes the count | 382 and 264, with 12 and 6 out of order | 238 and 226, with none |
+
+A block already makes one round to count its receivers. If that round also announced it, the cost would go for blocks, but the session does not yet know a block's keys then. That is the next step.
+
+While a shard is failing, a transaction that waits for it can delay all of a node's messages for its two seconds.
