@@ -90,8 +90,9 @@ fn a_script_that_writes_nothing_sees_no_time_later_than_its_own() {
 fn a_script_that_names_a_key_by_the_time_ends() {
     let run = &mut cluster(3);
     for keys in ["1 {a}", "0"] {
-        let command =
-            format!(r#"EVAL "{NOW_IN_MICROS} return redis.call('INCR', '{{a}}' .. now)" {keys}"#);
+        let command = format!(
+            r#"EVAL "{NOW_IN_MICROS} return redis.call('INCR', '{{a}}' .. string.format('%d', now))" {keys}"#
+        );
         assert_eq!(say(run, &command), "1");
     }
 }
@@ -174,7 +175,7 @@ fn a_timed_script_stays_at_its_leader_beside_a_read_of_another_shard() {
 #[test]
 fn a_script_that_is_overtaken_on_a_field_that_it_never_reads_is_told_a_later_time() {
     let run = &mut cluster(3);
-    let long = "string.rep('0', 5000) .. now";
+    let long = "string.rep('0', 5000) .. string.format('%d', now)";
     for (key, write, read) in [
         ("h", "'HSET', 'h', 'seen', now", "HGET h seen"),
         ("z", "'ZADD', 'z', now, 'seen'", "ZSCORE z seen"),
