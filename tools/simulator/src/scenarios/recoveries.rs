@@ -681,9 +681,17 @@ fn a_second_recovery_does_not_call_a_write_applied_that_a_child_lost_in_the_firs
         run.cluster.start(SURVIVOR);
         recover(&mut run);
         if splits_again {
-            // No shard splits until it has been at rest for three seconds after its rebuild.
-            run.pass_until(seconds(5), |run| !has_the_instruction(run, SURVIVOR)).unwrap();
+            // No shard splits until it has all of its replicas again, and has been at rest for a while.
+            for machine in LOST {
+                run.cluster.erase(machine);
+                run.cluster.machines[machine].disk_spoiled = true;
+                run.cluster.start(machine);
+            }
+            run.pass(seconds(30)).unwrap();
+            assert!(run.cluster.tolerates_a_failure() && !has_the_instruction(&run, SURVIVOR));
+            assert_eq!(run.cluster.slots().owner(Slot(3000)), child);
             split(&mut run, 3000);
+            lose(&mut run, &LOST);
         }
 
         reboot(&mut run, SURVIVOR);
