@@ -28,8 +28,9 @@ def frame(kind, payload):
 
 
 def check():
-    # Greeting::Hello from node 7, with no address, to whoever listens, on lane 0, in run 0, at version 2.
-    hello, piece = frame(MESSAGES, bytes([0, 7, 0, 0, 0, 0, 0, 0, 2, 2])), frame(FRAGMENT, bytes(1 << 20))
+    # Greeting::Hello from node 7, with no address, to whoever listens, on lane 0, in run 0. It speaks any
+    # version, and requires none.
+    hello, piece = frame(MESSAGES, bytes([0, 7, 0, 0, 0, 0, 0, 0, 127, 0])), frame(FRAGMENT, bytes(1 << 20))
     with Cluster(memory_mib=256) as cluster:
         cluster.settle()
         with socket.create_connection(("127.0.0.1", cluster.peer_port(0)), 10) as link:

@@ -4,6 +4,7 @@
 //! "TP" | format: u16 | length: u24 | kind: u8 | cluster: u64 | checksum: u64 | payload | gossip | its length: u16
 //! ```
 //!
+//! These are the link's own frames. To a link, a message is one of the [workers' frames](tallyport_model::frame).
 //! A frame holds any number of whole messages, or one fragment of a large message. Only a frame whose
 //! kind has the bit [`HAS_GOSSIP`] ends with [gossip](super::sync_gossip).
 //!
