@@ -1,7 +1,7 @@
 # The shard's data path
 
 **Conclusion.** A leader now runs a plain `Prepare`, `Decide`, `Resolve` or batch of reads from the record that it came in, and makes a job only of a request that must wait.
-The shards' part of a trade fell from 80,100 instructions and 4,290 misses of the instruction cache to **45,700 and 2,120. The aim, 25,000 and 300, was missed.**
+The shards' part of a trade fell from 80,100 instructions and 4,290 misses of the instruction cache to **45,600 and 1,780. The aim, 25,000 and 300, was missed.**
 These are the counts of [`scripts/trade-cost`](../../scripts/trade-cost) on 2027-01-10. **No time was measured, and no other shape of trade.** The commit protocol is unchanged. An intent has a new stored form, and the old one is still read.
 
 ## The problem
@@ -30,15 +30,18 @@ The counts are for a trade and its reads. Other parts were being rebuilt at the 
 | Editing small hashes in place | 80,054 | 4,290 | 288,848 and 9,742 |
 | Running from the record, light locks, flat intents and records (with flat steps and frames, which they need) | 47,306 | 2,170 | 241,442 and 7,919 |
 | Forgetting old versions without touching their keys, and smaller changes | 45,654 | 2,121 | 203,666 and 6,396 |
+| The node's delivering a turn's records kind by kind | 45,552 | 1,775 | 179,109 and 4,173 |
 
 ## Wrong guesses
 
 - **Editing hashes in place gained nothing by itself** (the whole trade took 289,800 and 9,620 before it). The owned types around it still made their copies.
 - **Short code does not stay in the cache.** Resolving touches about 19 KB of code and deciding about 38 KB, against a cache of 32 KB. While records of different kinds alternate, nearly every call loads its whole path again.
-  The node has since begun to deliver a turn's records by kind, which **the table does not include**.
+- **Delivering by kind did not halve the misses.** It took off a sixth. The likely reason is that the gauge's turns are small: a prefetch covers 15 records, which is about three of each kind.
 - Hand-encoding heads, not parsing a difference twice and a faster parse of integers gained about 1,100 instructions together. What is left is spread thinly.
 
 ## What is left
+
+This profile is from before the delivery by kind, which changed only the misses.
 
 | part | instructions | misses |
 |---|--:|--:|
@@ -59,7 +62,7 @@ Across those parts, `memcpy` takes 2,087 instructions in 52 calls, `Changes::pus
 
 ## The plan
 
-1. Count again, now that records are delivered by kind. Then measure real time, `drop`, and trades of other shapes.
+1. Measure real time, `drop`, and trades of other shapes. Count how many records a real turn holds at `peak`, since that decides how much the misses matter.
 2. Bring the path of a `Decide` under 32 KB, by moving its rare branches out of line. Until then, delivery by kind cannot help it.
 3. Pass each key's hash or number from the prefetch to the draft.
 4. Make a whole number a form of value, so that a balance is neither parsed nor printed until it is logged.
