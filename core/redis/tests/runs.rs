@@ -86,3 +86,14 @@ proptest! {
         prop_assert_eq!(observe(&reads, stale, true).0, observe(&reads, stale, false).0);
     }
 }
+
+#[test]
+fn a_command_with_many_copies_of_a_long_key_is_not_compiled_while_it_would_wait() {
+    let wide = encode(&format!("HMGET {}{}", "k".repeat(4096), " f".repeat(2000)));
+    let mut session = Session::new(1);
+    session.receive((encode("GET a") + &wide).as_bytes(), Instant(0));
+    let (id, _) = session.poll(Instant(0)).expect("the first is sent");
+    assert!(session.poll(Instant(0)).is_none() && session.buffered_bytes() < 100 << 10);
+    session.respond(id, Response::Answer(Answer::Overloaded));
+    assert!(session.poll(Instant(0)).is_some());
+}

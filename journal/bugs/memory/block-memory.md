@@ -9,7 +9,7 @@ The steps of a command now share its key, and a block that outgrows the clients'
 **The fix.** Steps in a row share one copy of their key. A session is told how much room is left before it runs commands, and an open block is counted as soon as they have run.
 A block of over 64 KiB that would take the clients beyond seven eighths of their share is dropped. That command and the `EXEC` get `OVERLOADED`, and the ID is unused.
 
-**The tests.** `the_steps_of_one_command_share_their_long_key` and `a_block_that_outgrows_the_clients_memory_is_refused_and_its_connection_goes_on`.
+**The tests.** `the_copies_of_a_long_key_count_as_its_blocks_memory`, since [flat steps](../../decisions/flat-steps.md) count those copies in place of sharing them, and `a_block_that_outgrows_the_clients_memory_is_refused_and_its_connection_goes_on`.
 
 **Wrong guesses.** Checking rights as commands are queued would stop only this user. Anyone with a right to one key could do the same.
 

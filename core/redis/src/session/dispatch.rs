@@ -22,7 +22,7 @@ use crate::{
         table::TABLE,
     },
     error::{Error, Limit, Result},
-    limits::{LARGE_COMMAND_BYTES, MAX_KEY_BYTES},
+    limits::{BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_KEY_BYTES},
     plan::Plan,
     reply::outcome::OVERLOADED,
     resp::{Arguments, Frame, is},
@@ -150,7 +150,14 @@ fn may_compile_ahead(command: &Command, words: Arguments) -> bool {
     let is_harmless = matches!(command.run, Run::Read(_) | Run::Write(_) | Run::Constant(_))
         || COMPILED_AHEAD.contains(&command.name)
         || command.name == "client" && is(&words[1], "CACHING");
-    is_harmless && words.size().bytes < LARGE_COMMAND_BYTES.get()
+    is_harmless && is_small(words)
+}
+
+/// Whether a command is small, and so are its steps, each of which may have a copy of its first key.
+#[inline]
+pub(super) fn is_small(words: Arguments) -> bool {
+    let copies = words.get(1).map_or(0, <[u8]>::len) * words.len();
+    words.size().bytes < LARGE_COMMAND_BYTES.get() && copies < BUFFER_BYTES
 }
 
 fn is_one_request(command: &Command) -> bool {

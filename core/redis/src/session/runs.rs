@@ -6,12 +6,11 @@
 
 use tallyport_model::{Instant, activity, request::Request};
 
-use super::{Session, pipeline::Source};
+use super::{Session, dispatch::is_small, pipeline::Source};
 use crate::{
     api::{CallId, Caller},
     client::Awaited,
     commands::{async_requests, snapshots, table::TABLE},
-    limits::LARGE_COMMAND_BYTES,
 };
 
 /// What the `ASYNC` commands of a run have in common.
@@ -52,7 +51,7 @@ impl Session {
         }
         let (client, (words, following)) = (&mut self.client, self.parser.peek_command()?);
         let (bytes, end) = (words.size().bytes, self.arrivals.received() - following as u64);
-        if end > end_of_read || bytes >= LARGE_COMMAND_BYTES.get() {
+        if end > end_of_read || !is_small(words) {
             return None;
         }
         let (command, arguments) = (TABLE.resolve(words).ok()?, words.skip(1));
@@ -99,7 +98,7 @@ impl Session {
         let (bytes, (number, words)) = (words.size().bytes, async_requests::split(words)?);
         let end = received - following as u64;
         // mutant: run_outlasts_its_read
-        if end > run.end || bytes >= LARGE_COMMAND_BYTES.get() {
+        if end > run.end || !is_small(words) {
             return None;
         }
         let _activity = activity::enter_command("async", words.len());
