@@ -47,7 +47,7 @@ The next table is from `core/redis/examples/cost.rs` under Callgrind, and includ
 ## What went wrong
 
 - **Owned outputs shared their bytes, and flat ones did not.** Thousands of copies of one `TXN` are answered at once, and each then held its own 60 KB. `tools/defects/replies_to_copies.py` found a node of 256 MiB at 844. Such an answer is now shared first.
-- The steps of one command likewise shared a long key. Now each has a copy, which counts as its block's memory. In a pipeline, 18 KB could so become 8 MB that waited, and `tools/defects/long_keys_in_pipelines.py` took a node beyond its memory. Such a command is no longer compiled ahead.
+- The steps of one command likewise shared a long key. Now each has a copy, which counts as its block's memory. In a pipeline, 18 KB could so become 8 MB that waited, and `tools/defects/long_keys_in_pipelines.py` took a node beyond its memory. Such a command is no longer compiled ahead, and goes straight to the coordinator, which counts it.
 - The first version cleared room in the output for a whole hash. Writing a kilobyte at a time on the stack needs no such pass.
 - Idle connections were first given a timer. A worker never sleeps for long, so they need none.
 

@@ -34,6 +34,8 @@ const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// So many plain requests at most are gathered before the coordinator takes them.
 const MAX_ARRIVALS: usize = 64;
+/// A request with more bytes of steps is not gathered, since nothing counts its memory meanwhile.
+const MAX_ARRIVAL_BYTES: usize = 16 << 10;
 
 pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
@@ -419,7 +421,7 @@ impl CoordinatorHost {
     }
 }
 
-/// Whether it is a read or a write that concerns no lifetime, script or subscriber.
+/// Whether it is a small read or write that concerns no lifetime, script or subscriber.
 #[inline]
 fn is_plain(request: &Request) -> bool {
     let inner = if let Request::Continuation { request, .. } = request { request } else { request };
@@ -427,7 +429,9 @@ fn is_plain(request: &Request) -> bool {
         Request::Read(steps)
         | Request::MergedRead(steps)
         | Request::Write { steps, .. }
-        | Request::MergedWrite { steps, .. } => !steps.has(Traits::RARE),
+        | Request::MergedWrite { steps, .. } => {
+            !steps.has(Traits::RARE) && steps.as_bytes().len() <= MAX_ARRIVAL_BYTES
+        }
         _ => false,
     }
 }
