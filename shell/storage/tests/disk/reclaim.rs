@@ -14,7 +14,7 @@ use tallyport_model::{
 };
 use tallyport_storage::Config;
 
-use crate::harness::{Harness, applied, body, config, files, scratch};
+use crate::harness::{Harness, applied, body, config, files, listing, scratch};
 
 const MIB: u64 = 1 << 20;
 /// What each test stores at first.
@@ -116,11 +116,10 @@ fn a_deleted_range_counts_for_what_it_holds() {
     }
     (1..=30).for_each(|key| change(&mut harness, fields(key, 0..1100), Some(b"")));
     flush(&mut harness);
-    let size = || harness.disk.usage().engine_bytes;
     // The tables of the load may still be merging.
-    let mut before = 0;
-    while std::mem::replace(&mut before, size()) != before {
-        std::thread::sleep(Duration::from_secs(2));
+    let (engine, mut before) = (dir.path().join("engine"), Vec::new());
+    while std::mem::replace(&mut before, listing(&engine)) != before {
+        std::thread::sleep(Duration::from_secs(3));
     }
     let tables = files(dir.path(), "sst");
     (1..=30).for_each(|key| delete_all(&mut harness, key));

@@ -150,9 +150,16 @@ fn copy_snapshot(harness: &mut Harness, from: u16, to: u16, max_bytes: usize) {
 fn random_appends_and_exceptions_read_back_like_a_map_through_crashes_and_copies() {
     let (mut dir, mut random) = (scratch(), Rng::with_seed(1));
     let (mut models, mut newest) = ([Model::new(), Model::new()], [0, 0]);
+    let mut last = bytes::Bytes::new();
     for _crash in 0..12 {
         let mut harness = open(dir.path(), 3);
+        // The disk flushes when it likes, so the crash may have kept the last checkpoint.
+        let applied = harness.recovered.replicas.first().and_then(|it| it.applied.as_ref());
+        if applied.is_some_and(|it| it.position.index == 2) {
+            Changes::decode(&last).for_each(|it| it.unwrap().apply(&mut models[0]));
+        }
         harness.ask(0, DiskOp::OpenSnapshot { snapshot: 1 });
+        harness.checkpoint(0, 1, Vec::new());
         let frozen = models[0].clone();
         for _ in 0..40 {
             let group = random.u16(..2);
@@ -176,8 +183,10 @@ fn random_appends_and_exceptions_read_back_like_a_map_through_crashes_and_copies
         }
         copy_snapshot(&mut harness, 0, 2, random.usize(2000..100_000));
         assert!(harness.all_rows(2) == rows_of(&frozen));
-        // The copy ended with a flush, so this is lost.
-        harness.ask(0, changes(OUTCOMES, 0..newest[0], None));
+        // The copy ended with a flush, so only this can be lost.
+        let names: Vec<_> = (0..newest[0]).map(|it| name(OUTCOMES, it)).collect();
+        last = body(names.iter().map(|row| Change::Delete { row }));
+        harness.checkpoint(0, 2, vec![last.clone()]);
         let image = harness.crash_image();
         drop(harness);
         dir = image;
@@ -231,6 +240,22 @@ fn a_deletion_from_every_chunk_writes_no_chunk_again_unless_it_frees_much() {
     };
     assert_eq!((delete(&mut harness, 100), files(dir, "blob")), (7920, vec![file]));
     assert_eq!((delete(&mut harness, 2), files(dir, "blob").len()), (4000, 2));
+}
+
+#[test]
+fn a_row_whose_name_is_a_chunks_key_can_be_deleted() {
+    let dir = scratch();
+    let mut harness = open(dir.path(), 1);
+    let names: Vec<_> = (0..6).map(|zeros| [name(HISTORY, 0), vec![0; zeros]].concat()).collect();
+    for part in [&names[..4], &names[4..]] {
+        let puts = part.iter().map(|row| Change::Put { row, value: &[7; 17_000] });
+        harness.checkpoint(0, 1, vec![body(puts)]);
+        flush(&mut harness, 0);
+    }
+    for (left, row) in names.iter().enumerate().rev() {
+        harness.checkpoint(0, 1, vec![body([Change::Delete { row }])]);
+        assert_eq!(harness.all_rows(0).len(), left);
+    }
 }
 
 #[test]
