@@ -1,6 +1,6 @@
 # Outcomes and history are written once
 
-**Conclusion.** A spill packs a shard's timed receipts and its pages of history into chunks of 32 KiB, which RocksDB keeps in compressed blob files and never rewrites. With history on, the engine's time for a trade fell to 0.66, and its writing to 0.49.
+**Conclusion.** A spill packs a shard's timed receipts and its pages of history into chunks of 32 KiB, which RocksDB keeps in compressed blob files and never rewrites. With cheaper merges, the engine's time for a trade fell to about 0.75, where the aim was 0.55 or less. With history on it writes half as much, and its cost stayed level over four million trades. No longer run has been made.
 What is left is RocksDB's cost for each row of a key, which only [fewer rows](#what-comes-next) can lower.
 
 ## The problem
@@ -44,16 +44,32 @@ This drives one replica's engine alone, on a machine whose cores were all busy a
 |---|--:|--:|
 | before | 8.9, 444 | 23.7, 1,776 |
 | chunks alone | 9.0, 335 | 15.8, 868 |
+| by quarters of those runs: before | 4.6, 8.1, 14.1, 8.7 | 15.4, 31.6, 23.3, 24.5 |
+| by quarters: chunks alone | 5.5, 10.2, 10.7, 9.7 | 15.8, 15.9, 15.1, 16.2 |
+
+The pairs below ran side by side, and so shared their noise. Those without history had `memory=2048`.
+
+| | before | after |
+|---|--:|--:|
+| merging runs with one comparison for each tie, 2 million trades | 6.6 | 6.1 |
+| then eight runs at a time, and less in the write buffer's filters | 6.1 | 6.0 |
+| or sixteen at a time and no such filters, which was not kept since it slows reads | 6.1 | 5.7 |
+| everything, 4 million trades | 7.3, 307 | 5.5, 240 |
+| everything, with history, 3 million trades | 18.3, 1,733 | 14.0, 949 |
+
+Of the last 5.5 µs, the stage and the write buffer take 3.2, flushes 0.9 and compaction 1.3. With history, compaction is still 5.9, and none of that is history. Its chunks fill the write buffer, so the keys are flushed and compacted twice as often.
+Just after a flush, an ID that was in flight may lie within the last chunk, which must then be read once. That was 1 to 3% of the benchmark's few lookups, where it had been under 1.5%.
 
 ## The log
 
-A sync costs the same whatever it carries, and a quarter of it is waking the device and other threads. So while at least 16,000 appends a second arrive, writes [start at least 500 µs apart](../../shell/storage/src/log/spacing.rs). A quiet log, one client's, and a disk that takes that long anyway never pause.
+A sync costs the same whatever it carries, and a quarter of it is waking the device and other threads. So while at least 16,000 appends a second arrive, writes [start at least 500 µs apart](../../shell/storage/src/log/spacing.rs). A quiet log, one client's, and a disk that takes that long anyway never pause. A node with many peers [spaces them further](light-load.md).
 That caps the log at 2,000 syncs a second, and can add half a millisecond to a round. Its gain has not been measured, since the shared disk never made 300 syncs a second.
 
 ## Wrong guesses
 
 - Outcomes were taken for most of the compaction in `peak`. They were a small part. The rest is the inventories' fields, four million rows that are rewritten after every eight flushes.
 - The first version rewrote a chunk at every deletion. A split that takes one slot in a hundred deletes a row from every chunk, so one write could have held all of a shard's outcomes in memory. Hence the masks, and a limit on what one write rewrites.
+- The test against the ordered map took a crash to lose the last checkpoint, and failed in one run of ten on a busy machine. The engine had flushed by itself, as it may, so the test now asks which checkpoint was kept.
 - Four fifths of `MemTable::Add` were cache misses in the write buffer's filter, and not in its skip list. Without any filter the engine was a few percent cheaper still, but every cold read would search the list.
 
 ## What comes next
