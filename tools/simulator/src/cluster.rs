@@ -313,6 +313,7 @@ impl Cluster {
                 turn_clock: Timestamp(0),
                 restless_turns: 0,
                 cpu_time: Duration::ZERO,
+                quota: None,
                 unverified_turns: 0,
             }
         };

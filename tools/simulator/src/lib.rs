@@ -39,6 +39,7 @@ mod network;
 mod overload;
 mod pin_waits;
 mod promise;
+mod quota;
 mod restore;
 mod rng;
 mod run;

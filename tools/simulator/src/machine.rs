@@ -111,6 +111,8 @@ pub struct Thread {
     pub restless_turns: u32,
     /// What all its turns have cost.
     pub cpu_time: Duration,
+    /// Without one, it has a core to itself.
+    pub quota: Option<crate::quota::Quota>,
     /// How many turns are to pass before its state is verified again.
     pub unverified_turns: u64,
 }

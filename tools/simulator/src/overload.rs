@@ -18,6 +18,8 @@ mod node_loss;
 mod scenario;
 mod traffic;
 mod usage;
+#[cfg(test)]
+mod weak_nodes;
 
 use std::{fmt, ops::Range, time::Duration};
 

@@ -9,7 +9,7 @@ use tallyport_model::{
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Surroundings, Worker};
 
-use crate::{cost::TurnCost, disk::Disk};
+use crate::{cost::TurnCost, disk::Disk, quota::Quota, rng::Time};
 
 /// No time passes within it. Its length is worked out afterwards, and its effects then leave together.
 pub struct SimulatedTurn<'a> {
@@ -17,7 +17,9 @@ pub struct SimulatedTurn<'a> {
     /// A driver reads the time once, when it wakes, so some messages are newer than the time that
     /// comes with them.
     pub woke: Instant,
-    pub cpu_time: Duration,
+    pub cpu_time: &'a mut Duration,
+    /// The thread's quota, if it has one, and the true time.
+    pub quota: Option<(&'a mut Quota, Time)>,
     pub disk: &'a mut Disk,
     pub inbox: &'a mut Vec<Input>,
     pub requests: &'a mut VecDeque<Input>,
@@ -50,7 +52,7 @@ impl Surroundings for SimulatedTurn<'_> {
     }
 
     fn cpu_time(&self) -> Duration {
-        self.cpu_time
+        *self.cpu_time
     }
 
     fn try_load(&mut self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
@@ -85,7 +87,9 @@ impl Surroundings for SimulatedTurn<'_> {
     fn flush(&mut self, worker: &mut Worker, now: Instant) -> Duration {
         let outcome = &mut self.outcome;
         (outcome.clock, outcome.latest_timestamp) = (worker.clock(now), worker.latest_timestamp());
-        outcome.length = self.cost.end(&outcome.effects);
+        let work = self.cost.end(&outcome.effects);
+        *self.cpu_time += work;
+        outcome.length = self.quota.as_mut().map_or(work, |(it, began)| it.stretch(*began, work));
         self.intake.end_turn(outcome.length, Duration::ZERO);
         outcome.length
     }

@@ -52,7 +52,8 @@ impl Cluster {
             let mut turn = SimulatedTurn {
                 clocks: (now, wall),
                 woke: process.clock.read(woke.max(thread.stuck_until).min(self.now)),
-                cpu_time: thread.cpu_time,
+                cpu_time: &mut thread.cpu_time,
+                quota: thread.quota.as_mut().map(|quota| (quota, self.now)),
                 disk,
                 inbox,
                 requests,
@@ -80,7 +81,6 @@ impl Cluster {
             self.leaps.check(clock, self.now, &self.setup, &self.history)?;
             (thread.unsent, thread.turn_clock) = (Some(effects), latest_timestamp);
             self.longest_turn = self.longest_turn.max((length, index));
-            thread.cpu_time += length;
             let is_restless = !had_input && worker.deadline().is_some_and(|due| due <= now);
             *restless_turns = if is_restless { *restless_turns + 1 } else { 0 };
             ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");
