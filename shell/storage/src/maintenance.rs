@@ -25,6 +25,8 @@ const CHECK_INTERVAL: Duration = Hearsay::CHECK_INTERVAL;
 const MAX_TRIM_SPREAD: Duration = Duration::from_secs(2);
 /// A node whose log is smaller than this has had no real work, and keeps no ballast.
 const MIN_LOG_BYTES_FOR_BALLAST: u64 = 1 << 20;
+/// However large the engine is, the log outgrows its budget by no more for a follower that is losing ground.
+const MAX_EXCESS_FOR_LAGGARDS: u64 = 2 << 30;
 
 pub(crate) enum MaintenanceTask {
     /// Flush, and report that the snapshot which ends at this index is installed.
@@ -151,11 +153,7 @@ impl Maintenance<'_> {
     /// Says how far the log has outgrown its budget by keeping entries for lagging followers.
     fn log_pressure(&self) -> LogPressure {
         let Shared { config, log, engine, space, .. } = self.shared;
-        match log.size().saturating_sub(config.log_budget) {
-            excess if excess > space.room() / 2 => LogPressure::Critical,
-            excess if excess > engine.size() => LogPressure::High,
-            _ => LogPressure::Low,
-        }
+        log_pressure(log.size(), config.log_budget, engine.size(), space.room())
     }
 
     fn flush(&self) -> Result<(), DiskError> {
@@ -187,5 +185,26 @@ impl Maintenance<'_> {
         }
         self.shared.notifier.notify(events);
         Ok(())
+    }
+}
+
+/// The pressure on a log of this `size`, beside an engine of that size, on a disk with so much `room`.
+fn log_pressure(size: u64, budget: u64, engine: u64, room: u64) -> LogPressure {
+    match size.saturating_sub(budget) {
+        excess if excess > room / 2 => LogPressure::Critical,
+        excess if excess > engine.min(MAX_EXCESS_FOR_LAGGARDS) => LogPressure::High,
+        _ => LogPressure::Low,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_that_is_kept_for_a_lagging_follower_does_not_grow_with_the_engine() {
+        let pressure = |size: u64| log_pressure(size << 30, 1 << 30, 100 << 30, 200 << 30);
+        let expected = [LogPressure::Low, LogPressure::High, LogPressure::Critical];
+        assert_eq!([3, 4, 102].map(pressure), expected);
     }
 }
