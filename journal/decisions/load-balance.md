@@ -1,6 +1,8 @@
 # Balancing leaders by load
 
-**Conclusion.** Shards are weighed against the mean at any load. Hot ones are spread first, by copying them if need be, and the rest fill in. In placement's scenarios the busiest node came within 1.4 times its share inside a minute, and nothing moved afterwards. On [nine real nodes](growth-runs.md) it came within 1.5 in 20 seconds.
+**Conclusion.** This design has been replaced by [measured room](measured-room.md). The rest of this entry is from before that.
+
+Shards are weighed against the mean at any load. Hot ones are spread first, by copying them if need be, and the rest fill in. In placement's scenarios the busiest node came within 1.4 times its share inside a minute, and nothing moved afterwards. On [nine real nodes](growth-runs.md) it came within 1.5 in 20 seconds.
 
 **The problem.** A weight was a whole multiple of the median, and of at least 1,000 requests a second. A shard at 1.8 times the median counted as ordinary, and a leader could move only among its three replicas.
 

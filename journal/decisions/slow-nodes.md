@@ -1,6 +1,7 @@
 # Slow nodes: moving leaders off a machine that is slow but not dead
 
 **Conclusion.** A node's neighbours compare it with each other by pings, and a node that they find slow loses its leaders in about 2 s. Busy nodes were not evicted.
+Nodes that were slow in turn were, which made leaders churn in a bulk load. [Measured room](measured-room.md) has the cure.
 The figures for overload and for clearing a backlog are from before [admission control](admission-control.md) was rebuilt.
 
 ## The problem

@@ -119,7 +119,8 @@ impl Supervisor {
                 router.tell_workers(SupervisorCommand::Stopped(group));
                 self.agent().lose(group, replica)
             }
-            WorkerReport::NodeMetrics(samples) => {
+            WorkerReport::NodeMetrics(samples, waits) => {
+                self.agent.set_waits(worker, waits, router.now());
                 self.samples.update(worker, samples, router.now())
             }
             WorkerReport::Leaders(leaders) => {

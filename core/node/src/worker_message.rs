@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    health::NodeMetrics,
+    health::{NodeMetrics, Waits},
     placement::{ReplicaReport, ShardMap},
     wall_time::Witnesses,
 };
@@ -58,8 +58,8 @@ pub(crate) enum WorkerReport {
     Lost(GroupId, ReplicaId),
     /// This peer has left the worker's messages unanswered, or could not be dialled.
     Silent(NodeId),
-    /// What the worker has measured of itself, for the slow-node detector.
-    NodeMetrics(NodeMetrics),
+    /// What the worker has measured of itself, for the slow-node detector and the planner.
+    NodeMetrics(NodeMetrics, Waits),
     /// This peer goes by an older edition of the users.
     OldUsers(NodeId),
     /// This peer is in another history of the cluster.

@@ -22,7 +22,7 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskCondition, DiskUsage, Recovered, RecoveredReplica},
-    health::Slowness,
+    health::{Slowness, Waits},
     last_run::RebootTicket,
     placement::{AdminRequest, Message, Participation, ReplicaReport},
     request::Ticket,
@@ -247,6 +247,11 @@ impl Agent {
             self.heartbeater.report_soon();
         }
         self.heartbeater.slow_nodes = slow_nodes;
+    }
+
+    /// Notes how long a worker's work has lately waited, for the next report.
+    pub fn set_waits(&mut self, worker: u16, waits: Waits, now: Instant) {
+        self.heartbeater.waits[usize::from(worker)] = (waits, now);
     }
 
     /// These are all the replicas that `worker` runs.

@@ -187,8 +187,6 @@ pub struct Tuning {
     pub repairs_per_node: usize,
     /// The same limit for a copy that starts for balance.
     pub moves_per_node: usize,
-    /// Leading an idle shard counts as serving this many requests a second.
-    pub idle_rate: u32,
     /// Replicas move for balance even while groups are short of voters. New nodes then fill sooner, but a
     /// shard's only replica may move, so only tests turn this on. See journal/decisions/five-replicas.md.
     pub balances_during_repair: bool,
@@ -197,6 +195,8 @@ pub struct Tuning {
     /// The size of the ping that tests whether a slow node's link has bandwidth again. The default
     /// is late on a link of less than about 140 Mbit/s.
     pub bandwidth_test_bytes: usize,
+    /// A node that logs this many bytes a second is expected to be slow now and then, while it compacts.
+    pub heavy_log_rate: u32,
     /// How many shards `init` gives each worker thread to lead.
     pub shards_per_worker: usize,
     /// The fewest shards that `init` makes by default.
@@ -231,10 +231,10 @@ impl Default for Tuning {
             sync_seq_save_interval: Duration::from_secs(5),
             repairs_per_node: 6,
             moves_per_node: 2,
-            idle_rate: 10,
             balances_during_repair: false,
             cell_size: 9,
             bandwidth_test_bytes: 512 << 10,
+            heavy_log_rate: 1 << 20,
             shards_per_worker: 2,
             min_shards: 12,
             splits_automatically: true,

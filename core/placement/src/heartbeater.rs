@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_model::{
     GroupId, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
-    health::Slowness,
+    health::{Slowness, Waits},
     placement::{
         DiskDoubt, LeaderStatus, Message, NodeReport, Participation, Profile, ReplicaReport,
         ShardMap, StallCause,
@@ -45,6 +45,8 @@ pub(crate) struct Heartbeater {
     /// Not durable: the damage may have been a passing fault, and a restart tries each one again.
     pub lost: Vec<(GroupId, ReplicaId)>,
     pub slow_nodes: Vec<(NodeId, Slowness)>,
+    /// What each worker last said of its waits, and when. A worker that has no work says nothing.
+    pub waits: Vec<(Waits, Instant)>,
     /// Names the evidence under which the node runs.
     pub evidence: u64,
     pub is_trusted: bool,
@@ -89,6 +91,7 @@ impl Heartbeater {
             disk_damaged: false,
             lost: Vec::new(),
             slow_nodes: Vec::new(),
+            waits: vec![Default::default(); usize::from(workers)],
             evidence: 0,
             is_trusted: false,
             release: Release::default(),
@@ -177,6 +180,7 @@ impl Heartbeater {
             slow_nodes.retain(|(node, _)| *node != me.id);
             slow_nodes.push((me.id, Slowness::hung_disk()));
         }
+        let waits = self.waits.iter().map(|&(waits, _)| waits);
         Some(NodeReport {
             cluster: map.cluster,
             profile: me.clone(),
@@ -195,6 +199,11 @@ impl Heartbeater {
             broken_links: self.broken_links.clone(),
             lost: self.lost.clone(),
             slow_nodes,
+            waits: if waits.clone().any(|it| it != Waits::default()) {
+                waits.collect()
+            } else {
+                Vec::new()
+            },
             evidence: self.evidence,
             is_trusted: self.is_trusted,
             release: self.release.clone(),
@@ -258,6 +267,8 @@ impl Heartbeater {
         if self.unanswered > 0 && (self.next..awaited_until).contains(&now) {
             self.next = awaited_until.min(now + self.interval / 2);
         }
+        let stale = self.waits.iter_mut().filter(|(_, at)| now - *at >= 2 * self.interval);
+        stale.for_each(|(waits, _)| *waits = Waits::default());
         if now >= self.next
             && let Some(map) = &record.map
             && let Some(report) = self.report(record, &out.me)

@@ -119,7 +119,7 @@ pub(crate) fn first_map(
     if cell_count > 1 {
         map.properties.set(Property::Cells(cells));
     }
-    while let changes @ [_, ..] = &successors::improvements(&map, |_| 1, |_| true)[..] {
+    while let changes @ [_, ..] = &successors::improvements(&map, |_| true)[..] {
         for (group, successor) in changes {
             let shard = map.groups.get_mut(group).expect("it was found in the map");
             successors::name(&mut Arc::make_mut(shard).target, *successor);
@@ -294,7 +294,7 @@ fn leaders(
             (worker, Reverse(led[node].workers()), average, ranks[node])
         });
         let leader = leader.expect("a cluster has a node");
-        led[leader].add(group, 1);
+        led[leader].add(group);
         leader
     })
 }

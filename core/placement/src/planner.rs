@@ -11,7 +11,8 @@
 //! | `splits` | which shards split, and where |
 //! | `repair`, `rebalance`, `exchange`, `moves` | which replicas move, and where to |
 //! | `cell_balance` | which cell each node and each shard belongs in |
-//! | `leader_balance`, `weights` | which replica of each group should lead |
+//! | `leader_balance`, `relief` | which replica of each group should lead: by count, unless a worker queues |
+//! | `waits`, `room`, `traffic` | how long each worker's work waits, and what each shard serves |
 //! | `maintenance` | the mode in which no node counts as dead |
 //! | `upgrade` | raising the cluster version |
 //! | `map_store` | the map as replicated rows |
@@ -27,11 +28,14 @@ mod map_store;
 mod moves;
 mod quiescence;
 mod rebalance;
+mod relief;
 mod repair;
+mod room;
 mod run_records;
 mod splits;
+mod traffic;
 mod upgrade;
-mod weights;
+mod waits;
 
 use std::{sync::Arc, time::Duration};
 
@@ -55,10 +59,11 @@ use tallyport_model::{
 pub use self::map_store::map_query;
 use self::{
     cluster_load::ClusterLoad,
-    leader_balance::LeaderBalance,
     liveness::{Liveness, ReportKind, ReportResult},
     map_store::MapStore,
     quiescence::Quiescence,
+    relief::Relief,
+    room::Room,
 };
 use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery, settings};
 
@@ -75,7 +80,7 @@ pub(crate) struct Planner {
     map_store: MapStore,
     liveness: Liveness,
     quiescence: Quiescence,
-    leader_balance: LeaderBalance,
+    relief: Relief,
     planned: Instant,
     plan_at: Instant,
     invite_at: Instant,
@@ -113,7 +118,7 @@ impl Planner {
             map_store,
             quiescence: Quiescence::new(now),
             split_watch: Default::default(),
-            leader_balance: LeaderBalance::default(),
+            relief: Relief::default(),
             maintenance_since: now,
             planned: now,
             plan_at: now + tuning.plan_interval,
@@ -469,14 +474,14 @@ impl Planner {
         self.retire_empty_nodes();
         self.finish_rebuilds(now);
         self.note_restore(now);
-        self.liveness.update_weights(now);
         self.liveness.raise_size_estimates(self.map_store.draft(), now);
 
         // Plan moves, the most urgent first, since each uses up some of the copies that may run at
         // once.
         let repair_tuning = self.repair_tuning();
         let in_maintenance = self.map_store.draft().maintenance().is_some();
-        let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
+        let homes = self.relief.homes(self.map_store.draft());
+        let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, homes, now);
         cell_balance::arrange(&cluster_load, &mut self.map_store, &repair_tuning);
         repair::keep_mended_voters(&mut cluster_load, &mut self.map_store);
         let repairs = repair::repair(&mut cluster_load, &mut self.map_store, &repair_tuning);
@@ -495,10 +500,13 @@ impl Planner {
             );
         }
         let searched = rebalance::balance_stride(&cluster_load);
-        let changed = self.leader_balance.choose(&mut cluster_load, &mut self.map_store, may_copy);
+        let mut room = Room::new(&cluster_load, self.map_store.draft(), self.relief.relieved());
+        self.relief.review(&cluster_load, &room);
+        leader_balance::choose(&mut cluster_load, &mut room, &mut self.map_store, &self.relief);
+        self.relief.plan(&mut cluster_load, &mut room, &mut self.map_store, may_copy);
         leader_balance::name_successors(&cluster_load, &mut self.map_store);
         out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));
-        for group in changed {
+        for group in cluster_load.redirected {
             self.liveness.note_group_change(group, now);
         }
         self.plan_splits(now, out);

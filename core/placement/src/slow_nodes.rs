@@ -6,8 +6,8 @@
 //!
 //! 1. Each node pings a few neighbours (`neighbours`). The answers also say how long the
 //!    neighbour's disk takes, and whether its threads were paused or merely busy.
-//! 2. At the end of each period it notes which of them were much later than the rest (`lateness`).
-//!    It *suspects* a neighbour that is late in most periods, and tells it so.
+//! 2. At the end of each period it notes which of them were much later than the rest (`lateness`),
+//!    and than the rest have lately been under a heavy load (`spells`). It *suspects* a neighbour that is late in most periods, and tells it so.
 //! 3. A node that half of its neighbours suspect, and at least two, accepts that it is *slow*
 //!    (`slow_state`). Its replicas then give up their leaderships, and its reports tell the planner
 //!    and `status`.
@@ -19,6 +19,7 @@ mod bandwidth_test;
 mod lateness;
 mod neighbours;
 mod slow_state;
+mod spells;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration, vec::Drain};
 
@@ -35,6 +36,7 @@ use self::{
     bandwidth_test::BandwidthTest,
     lateness::{History, Sample},
     slow_state::SlowState,
+    spells::Spells,
 };
 use crate::{PlacementView, Tuning};
 
@@ -47,7 +49,7 @@ const PING_UNIT: Duration = Duration::from_millis(50);
 /// It keeps up that pace for this long after it last had work.
 const ACTIVE_TTL: Duration = Duration::from_secs(2);
 /// A follower has work if it logs this many bytes a second. An idle shard map logs far fewer.
-const ACTIVE_LOG_RATE: u32 = 4096;
+pub const ACTIVE_LOG_RATE: u32 = 4096;
 /// Among more than so many nodes, any node has work only if it logs that many. Small nodes that share
 /// machines would otherwise spend more on pings than on requests.
 const LARGE_CLUSTER: (usize, u32) = (64, 256 << 10);
@@ -80,6 +82,7 @@ pub struct SlowNodeDetector {
     me: NodeId,
     rng: Rng,
     bandwidth_test: BandwidthTest,
+    heavy_log_rate: u32,
     map: Option<Arc<ShardMap>>,
     /// The nodes that this one has chosen to watch.
     chosen: Vec<NodeId>,
@@ -111,6 +114,9 @@ struct Peer {
     /// The round trip of the period's first ping, which is the one that may be padded.
     first_round_trip: Option<Duration>,
     history: History,
+    /// Its spells of long syncs, and of late answers.
+    sync_spells: Spells,
+    delay_spells: Spells,
     /// When the first ping since its last answer was sent.
     unanswered_since: Option<Instant>,
     /// What it last said of itself in a suspicion report, and when.
@@ -156,6 +162,7 @@ impl SlowNodeDetector {
             me,
             rng: Rng::with_seed(seed),
             bandwidth_test: BandwidthTest::new(tuning.bandwidth_test_bytes),
+            heavy_log_rate: tuning.heavy_log_rate,
             map: None,
             chosen: Vec::new(),
             peers: BTreeMap::new(),
@@ -349,7 +356,7 @@ impl SlowNodeDetector {
     fn end_period(&mut self, metrics: NodeMetrics, now: Instant) {
         self.measure_distances();
         self.peers.values_mut().for_each(|peer| peer.count_missing_answer(now));
-        let findings = self.compare_peers(metrics);
+        let findings = self.compare_peers(metrics, now);
         // Only a minority can usefully be called slow, since a majority has to do the work.
         let slow = self.watched().filter(|peer| peer.says_slow.is_some()).count();
         let may_suspect_more = 2 * (slow + 1) <= self.watched().count();
@@ -358,6 +365,10 @@ impl SlowNodeDetector {
             let peer = self.peers.get_mut(&node).expect("findings are about peers");
             let was_suspected = peer.history.suspicion().is_some();
             peer.history.record(sample, finding, self.padded, now);
+            if metrics.log_rate.max(sample.log_rate()) >= self.heavy_log_rate {
+                peer.sync_spells.record(sample.sync(), now);
+                peer.delay_spells.record(sample.worst_delay(), now);
+            }
             peer.history.update_suspicion(peer.says_slow.is_some(), may_suspect_more);
             // A slow node's measurements say more about itself than about its neighbours.
             if self.slow_state.slowness().is_some() {
@@ -398,7 +409,11 @@ impl SlowNodeDetector {
     }
 
     /// For each watched peer that has answered in this period, why it was late, if it was.
-    fn compare_peers(&self, own_metrics: NodeMetrics) -> Vec<(NodeId, Sample, Option<Slowness>)> {
+    fn compare_peers(
+        &self,
+        own_metrics: NodeMetrics,
+        now: Instant,
+    ) -> Vec<(NodeId, Sample, Option<Slowness>)> {
         let watched = self.peers.iter().filter(|(_, peer)| peer.watched);
         let samples: Vec<_> = watched
             .filter_map(|(&node, peer)| {
@@ -409,11 +424,19 @@ impl SlowNodeDetector {
             let others = samples.iter().filter(|(other, _)| *other != node);
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
             let finding = lateness::lateness(sample, &others, own_metrics, self.padded);
+            let common = |spells: fn(&Peer) -> &Spells| {
+                let others = self.peers.iter().filter(|&(&it, peer)| peer.watched && it != node);
+                spells::common(others.map(|(_, peer)| spells(peer)), now)
+            };
             // In a late cluster some neighbour is always far later than the rest, by chance.
             let stands_out = |it: &Slowness| match it.cause {
-                Cause::Disk => true,
+                // mutant: disks_slow_in_turn
+                Cause::Disk => it.measured.get() > 2 * common(|peer| &peer.sync_spells),
                 Cause::Loss => self.grace < PERIOD / 2,
-                _ => it.measured.get() > 2 * self.chance_delay(node),
+                _ => {
+                    it.measured.get()
+                        > 2 * self.chance_delay(node).max(common(|peer| &peer.delay_spells))
+                }
             };
             (node, sample, finding.filter(stands_out))
         };

@@ -12,21 +12,22 @@ use crate::worker_loads::WorkerLoads;
 /// Some shards that have a better successor than the one that they name, each with that one.
 pub(crate) fn improvements(
     map: &ShardMap,
-    weight: impl Fn(GroupId) -> u32,
     may_lead: impl Fn(NodeId) -> bool,
 ) -> Vec<(GroupId, ReplicaId)> {
     let mut leaders = BTreeMap::<NodeId, Succession>::new();
     for (&group, shard) in map.groups.range(..GroupId::MAP).filter(|(_, it)| it.target.len() > 2) {
         let succession = leaders.entry(shard.target[0].node()).or_default();
-        let (followers, weight) = (&shard.target[1..], weight(group));
+        let followers = &shard.target[1..];
         for (nth, node) in followers.iter().map(|follower| follower.node()).enumerate() {
             let follower = succession.followers.entry(node).or_insert_with(|| Follower {
                 may_lead: may_lead(node),
                 inherits: WorkerLoads::new(map.members[&node].profile.workers),
             });
-            follower.inherits.add(group, if nth == 0 { weight } else { 0 });
+            if nth == 0 {
+                follower.inherits.add(group);
+            }
         }
-        succession.shards.push(Shard { group, weight, followers, successor: followers[0] });
+        succession.shards.push(Shard { group, followers, successor: followers[0] });
     }
     let shards = leaders.into_values().flat_map(|mut succession| {
         (0..succession.shards.len()).for_each(|shard| succession.choose_again(shard));
@@ -47,7 +48,6 @@ struct Succession<'a> {
 #[derive(Clone, Copy)]
 struct Shard<'a> {
     group: GroupId,
-    weight: u32,
     followers: &'a [ReplicaId],
     successor: ReplicaId,
 }
@@ -61,15 +61,15 @@ impl Succession<'_> {
     /// How bad it is for this follower to inherit the shard, which it may be named to do already.
     fn cost(&self, shard: Shard, follower: ReplicaId) -> (bool, u32, u32) {
         let Follower { may_lead, inherits } = &self.followers[&follower.node()];
-        let added = if follower == shard.successor { 0 } else { shard.weight };
+        let added = u32::from(follower != shard.successor);
         let (worker, average) = inherits.with(shard.group, added);
         (!may_lead, average, worker)
     }
 
     fn assign(&mut self, index: usize, successor: ReplicaId) {
-        let Shard { group, weight, successor: former, .. } = self.shards[index];
-        self.followers.entry(former.node()).and_modify(|it| it.inherits.remove(group, weight));
-        self.followers.entry(successor.node()).and_modify(|it| it.inherits.add(group, weight));
+        let Shard { group, successor: former, .. } = self.shards[index];
+        self.followers.entry(former.node()).and_modify(|it| it.inherits.remove(group));
+        self.followers.entry(successor.node()).and_modify(|it| it.inherits.add(group));
         self.shards[index].successor = successor;
     }
 
@@ -80,16 +80,14 @@ impl Succession<'_> {
     }
 
     /// The follower that would inherit most may follow no shard together with one that has room. Then it
-    /// yields a shard to a third, which yields another of the same weight, and so on.
+    /// yields a shard to a third, which yields another, and so on.
     fn chain(&self) -> Option<Vec<(usize, ReplicaId)>> {
         let (&start, fullest) =
             self.followers.iter().max_by_key(|(_, it)| it.inherits.average())?;
         let (mut visited, mut queue) = (vec![start], VecDeque::from([(start, Vec::new())]));
         while let Some((node, chain)) = queue.pop_front() {
-            let weight = chain.first().map(|&(index, _): &(usize, _)| self.shards[index].weight);
-            let yielded = self.shards.iter().enumerate().filter(|(_, shard)| {
-                shard.successor.node() == node && weight.is_none_or(|it| it == shard.weight)
-            });
+            let yielded =
+                self.shards.iter().enumerate().filter(|(_, it)| it.successor.node() == node);
             for (index, &shard) in yielded {
                 for &next in shard.followers {
                     let (is_in_wrong_zone, average, _) = self.cost(shard, next);

@@ -2,7 +2,7 @@
 
 use tallyport_model::{Endpoint, GroupId};
 
-/// Something that shards put on a node, added up for each of its workers.
+/// A count of shards for each of a node's workers.
 #[derive(Debug, Clone)]
 pub(crate) struct WorkerLoads {
     workers: Vec<u32>,
@@ -34,22 +34,22 @@ impl WorkerLoads {
         usize::from(Endpoint::Group(group).worker(self.workers.len() as u16))
     }
 
-    /// Where `group` would run, how high the level would be with `weight` more. Moving a shard only
+    /// Where `group` would run, how high the level would be with `added` more. Moving a shard only
     /// to where it makes a lower level than it leaves evens things out, and can never go in circles.
-    pub fn with(&self, group: GroupId, weight: u32) -> Level {
-        let average = (self.total + weight) * 1000 / self.workers.len() as u32;
-        (self.workers[self.worker(group)] + weight, average)
+    pub fn with(&self, group: GroupId, added: u32) -> Level {
+        let average = (self.total + added) * 1000 / self.workers.len() as u32;
+        (self.workers[self.worker(group)] + added, average)
     }
 
-    pub fn add(&mut self, group: GroupId, weight: u32) {
+    pub fn add(&mut self, group: GroupId) {
         let worker = self.worker(group);
-        self.workers[worker] += weight;
-        self.total += weight;
+        self.workers[worker] += 1;
+        self.total += 1;
     }
 
-    pub fn remove(&mut self, group: GroupId, weight: u32) {
+    pub fn remove(&mut self, group: GroupId) {
         let worker = self.worker(group);
-        self.workers[worker] -= weight;
-        self.total -= weight;
+        self.workers[worker] -= 1;
+        self.total -= 1;
     }
 }

@@ -165,7 +165,6 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         placement.rebalance_delay => [millis(500)];
         placement.sync_seq_save_interval => [millis(500)];
         placement.repairs_per_node => [1];
-        placement.idle_rate => [1];
         placement.cell_size => [3];
     }
     if cramped {

@@ -247,6 +247,8 @@ pub enum MoveReason {
     NodeSlow,
     /// The old node's disk has no room.
     DiskFull,
+    /// Work queues on the old node, and the new one has room.
+    Queueing,
 }
 
 impl Event {
@@ -442,6 +444,7 @@ impl MoveReason {
             MoveReason::NodeDown => "the old node is down",
             MoveReason::NodeLeaving => "the old node is leaving or has been replaced",
             MoveReason::NodeSlow => "the old node is slow",
+            MoveReason::Queueing => "work queues on the old node",
             MoveReason::DiskFull => "the old node's disk is full",
         }
     }

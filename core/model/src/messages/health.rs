@@ -1,4 +1,4 @@
-//! The messages by which neighbouring nodes measure each other, and the verdict that one is slow.
+//! What nodes measure of themselves and of their neighbours, and the verdict that one is slow.
 
 use std::{fmt, ops::AddAssign, time::Duration};
 
@@ -73,6 +73,54 @@ pub struct NodeMetrics {
     pub log_rate: u32,
     /// The share of its packets that TCP had to send again, in millionths, if it sent enough to tell.
     pub retransmitted: Option<u32>,
+}
+
+/// How long one worker's work has waited in the last half second or so. All are zero if it had none.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    /// For the worker to finish other work.
+    pub work: Micros,
+    /// For a core that something else had.
+    pub core: Micros,
+    /// For a synced write.
+    pub disk: Micros,
+    /// In the queues of its links, over a round trip.
+    pub links: Micros,
+    /// The share of the time that went on turns, with or without a core.
+    pub busy_percent: u8,
+}
+
+impl Waits {
+    /// A wait, or a difference between two, that is too short to act on.
+    pub const MARGIN: Duration = Duration::from_millis(4);
+
+    /// The percentage of its turns' time for which the worker was denied a core.
+    pub fn denied_percent(self) -> u8 {
+        let (core, work) = (u64::from(self.core.0), u64::from(self.work.0));
+        (100 * core / (core + work).max(1)) as u8
+    }
+
+    /// The part that comes from what the worker itself does.
+    pub fn own(self) -> Duration {
+        self.work.get() + self.links.get()
+    }
+
+    /// All of the waits together.
+    pub fn total(self) -> Duration {
+        self.own() + self.core.get() + self.disk.get()
+    }
+
+    /// The mean of two measurements.
+    pub fn midpoint(self, other: Waits) -> Waits {
+        let mean = |one: Micros, other: Micros| Micros(one.0.midpoint(other.0));
+        Waits {
+            work: mean(self.work, other.work),
+            core: mean(self.core, other.core),
+            disk: mean(self.disk, other.disk),
+            links: mean(self.links, other.links),
+            busy_percent: self.busy_percent.midpoint(other.busy_percent),
+        }
+    }
 }
 
 /// A count of the packets that TCP has sent to another node.

@@ -457,6 +457,8 @@ pub struct NodeReport {
     pub broken_links: Vec<NodeId>,
     /// This node if it is slow, and those of its neighbours that it thinks slow.
     pub slow_nodes: Vec<(NodeId, Slowness)>,
+    /// How long each worker's work waits. It is empty if none of them has any.
+    pub waits: Vec<crate::health::Waits>,
     /// Names the [evidence](crate::disk::Evidence) under which the node runs.
     pub evidence: u64,
     /// An operator has given their word that the disk is current, and replicas still wait.
@@ -520,7 +522,7 @@ pub struct LeaderStatus {
     pub membership: Membership,
     /// Heard from lately and not far behind. The leader is one.
     pub caught_up: Vec<ReplicaId>,
-    /// Requests served in this leadership; the planner takes the rate as the group's load.
+    /// Requests served in this leadership; the planner takes their rate.
     pub requests: u64,
     /// How many intents the shard holds.
     pub open_intents: u64,

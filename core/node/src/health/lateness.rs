@@ -75,6 +75,12 @@ pub(crate) struct Queueing {
     pub samples: u64,
 }
 
+impl Queueing {
+    pub fn current_delay_ms(self) -> u16 {
+        if self.is_current { self.delay_ms } else { 0 }
+    }
+}
+
 /// One worker's measure of lateness.
 #[derive(Default)]
 pub(crate) struct LatenessMeter {

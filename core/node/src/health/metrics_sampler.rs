@@ -7,8 +7,11 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     GroupId, Instant, NodeId,
     disk::{DiskOp, DiskRequest},
-    health::{NodeMetrics, PacketCount},
+    health::{NodeMetrics, PacketCount, Waits},
 };
+use tallyport_placement::slow_nodes::ACTIVE_LOG_RATE;
+
+use super::wait_meter::WaitMeter;
 
 /// The timer whose lateness is measured. It falls due together with Raft's tick.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,11 +45,24 @@ pub(crate) struct MetricsSampler {
     sync_seconds: (f64, f64),
     /// One write at a time is timed: its group, its number, and when it was asked for.
     timed_write: Option<(GroupId, u64, Instant)>,
+    last_turn_ended: Instant,
+    wait_meter: WaitMeter,
 }
 
 impl MetricsSampler {
     pub fn note_request(&mut self) {
         self.metrics.serving = true;
+    }
+
+    /// `queueing_ms` is the queueing that the worker's round trips now meet.
+    pub fn note_turn(&mut self, began: Instant, ended: Instant, queueing_ms: u16) {
+        self.last_turn_ended = ended;
+        self.wait_meter.note_turn(ended - began, Duration::from_millis(queueing_ms.into()));
+    }
+
+    /// How long the worker's work waited, as of the last report.
+    pub fn waits(&self) -> Waits {
+        self.wait_meter.waits()
     }
 
     pub fn note_bulk_transfer(&mut self, now: Instant) {
@@ -101,6 +117,12 @@ impl MetricsSampler {
             cpu.saturating_sub(used) * 100 >= (now - at) * percent
         };
         let stall = now - next_sample(last.0).max(timer);
+        let overslept = stall.min(now - self.last_turn_ended);
+        self.wait_meter.note_wake_up(if overslept >= MIN_STALL {
+            overslept
+        } else {
+            Duration::ZERO
+        });
         if stall >= MIN_STALL && ran_for(WORKING_PERCENT, last) {
             self.metrics.working = self.metrics.working.max(stall.into());
         } else if stall >= MIN_STALL {
@@ -114,7 +136,7 @@ impl MetricsSampler {
     }
 
     fn report(&mut self, now: Instant, cpu: Duration) -> NodeMetrics {
-        let (began, _) = std::mem::replace(&mut self.reported, (now, cpu));
+        let (began, used) = std::mem::replace(&mut self.reported, (now, cpu));
         self.metrics.sending_bulk = now < self.sending_bulk_until;
         // Writes are timed one after another, so a stall of any length is only one of them. Weighing
         // each by its length gives what a write that arrives at a random moment would meet.
@@ -126,6 +148,9 @@ impl MetricsSampler {
         self.metrics.log_rate = (self.log_bytes as f64 / (now - began).as_secs_f64()) as u32;
         self.log_bytes = 0;
         self.metrics.retransmitted = self.take_retransmitted_share();
+        let has_work = self.metrics.serving || self.metrics.log_rate >= ACTIVE_LOG_RATE;
+        let disk = self.metrics.sync.unwrap_or_default().get();
+        self.wait_meter.end_interval(now - began, cpu.saturating_sub(used), disk, has_work);
         std::mem::take(&mut self.metrics)
     }
 

@@ -21,6 +21,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     Address, Endpoint, HashSet, Instant, Message, NodeId, ReplicaId, coverage,
+    health::Waits,
     leader_transfer::{Cached, Message as TransferMessage},
     protocol::ToCoordinator,
 };
@@ -37,13 +38,16 @@ const WARMUP_BATCH_KEYS: usize = 32;
 const WARMUP_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// A worker that is never idle waits this many times as long again, since requests come first.
 const BUSY_SLOWDOWN: f32 = 8.0;
+/// A leader that waits for its core costs its callers more than a cold cache would, so it waits only this long.
+const WEAK_LEADER_PATIENCE: Duration = Duration::from_millis(400);
 /// Any further callers learn of the leader transfer when they next call.
 const MAX_CALLERS: usize = 4096;
 
 /// The leader's side.
 pub(super) struct OutgoingTransfer {
     transferee: NodeId,
-    /// The node that has said that it is ready to lead.
+    began: Instant,
+    /// The node that has said that it is ready to lead, or that is no longer waited for.
     ready: Option<NodeId>,
     next_reminder: Instant,
     /// Who has sent requests during the transfer, and must be told of the new leader.
@@ -138,12 +142,18 @@ impl Replica {
         }
         let fresh = || OutgoingTransfer {
             transferee,
+            began: now,
             ready: None,
             next_reminder: now,
             callers: HashSet::default(),
         };
         let transfer = self.outgoing_transfer.get_or_insert_with(fresh);
         transfer.transferee = transferee;
+        if now - transfer.began >= WEAK_LEADER_PATIENCE
+            && ctx.metrics_sampler.waits().core.get() >= Waits::MARGIN
+        {
+            transfer.ready = Some(transferee);
+        }
         if transfer.next_reminder <= now {
             transfer.next_reminder = now + REMINDER_INTERVAL;
             self.send_transfer_message(transferee, TransferMessage::Prepare, ctx);

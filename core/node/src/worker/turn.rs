@@ -138,7 +138,8 @@ impl Worker {
             metrics_sampler.abandon_timed_write();
         }
         let metrics = metrics_sampler.sample(now, self.replica_set.next_timer(), cpu_time);
-        metrics.inspect(|&metrics| router.tell_supervisor(WorkerReport::NodeMetrics(metrics)))
+        let report = |metrics| WorkerReport::NodeMetrics(metrics, metrics_sampler.waits());
+        metrics.inspect(|&metrics| router.tell_supervisor(report(metrics)))
     }
 
     /// Lets every part act, with at most one log entry and one ReadIndex round for each group.
@@ -191,11 +192,9 @@ impl Worker {
         let utilization = self.pressure_meter.utilization();
         self.ctx.coordinator_host.congestion.utilization = utilization;
         self.ctx.busy_share = self.pressure_meter.busy_share();
-        self.packet_rate.advance(
-            self.ctx.router.lateness_meter.queueing(ended),
-            utilization,
-            ended,
-        );
+        let queueing = self.ctx.router.lateness_meter.queueing(ended);
+        self.packet_rate.advance(queueing, utilization, ended);
+        self.ctx.metrics_sampler.note_turn(began, ended, queueing.current_delay_ms());
         self.ctx.step_limiter.end_turn(began, ended, |id| {
             self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
         });

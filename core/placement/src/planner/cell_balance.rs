@@ -108,7 +108,7 @@ fn place_shards(cells: &mut Cells, map: &ShardMap) {
             let held_by = map.groups[&group].target.iter().filter_map(|it| of_node.get(&it.node()));
             *cell = held_by.copied().max_by_key(|&cell| replicas_in(group, cell)).unwrap_or(0);
         }
-        loads[usize::from(*cell)].add(group, 1);
+        loads[usize::from(*cell)].add(group);
     }
 
     let mut moves = 0..MOVES_PER_ROUND;
@@ -132,8 +132,8 @@ fn place_shards(cells: &mut Cells, map: &ShardMap) {
                 movable.min_by_key(|&it| (Reverse(replicas_in(it, to)), replicas_in(it, from)));
             let group = cheapest.expect("the fullest cell has a shard");
             of_shard[usize::from(group.0)] = to;
-            loads[usize::from(from)].remove(group, 1);
-            loads[usize::from(to)].add(group, 1);
+            loads[usize::from(from)].remove(group);
+            loads[usize::from(to)].add(group);
         }
     }
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    GroupId, HashMap, Instant, NodeId, ReplicaId,
+    GroupId, HashMap, HashSet, Instant, NodeId, ReplicaId,
     event::{Event, MoveReason},
     placement::{Assignment, Role, ShardMap},
 };
@@ -12,7 +12,7 @@ use tallyport_model::{
 use super::{
     liveness::{GroupState, Liveness},
     map_store::MapStore,
-    weights::ORDINARY,
+    room::Worker,
 };
 use crate::{
     failure_domain::FailureDomain,
@@ -20,8 +20,8 @@ use crate::{
     worker_loads::WorkerLoads,
 };
 
-/// A shard of this weight or more is hot.
-pub(super) const HOT: u32 = ORDINARY * 3 / 2;
+/// The workers' reports show what a change of leader has done after this long.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct NodeLoad {
     pub node: NodeId,
@@ -45,10 +45,8 @@ pub(super) struct NodeLoad {
     /// Known to be down, full, hung or going.
     is_unfit: bool,
     pub replicas: WorkerLoads,
-    /// By weight.
+    /// A leader that is [lent](super::relief) counts at its home.
     pub leaders: WorkerLoads,
-    /// The same, of the hot shards only.
-    pub hot_leaders: WorkerLoads,
     /// How many replicas it is sending or receiving.
     pub copies: usize,
 }
@@ -59,8 +57,12 @@ pub(super) struct ClusterLoad<'a> {
     pub node_loads: Vec<NodeLoad>,
     /// What this round has decided.
     pub events: Vec<Event>,
-    /// Some shards are much busier than others.
-    pub is_traffic_uneven: bool,
+    /// The home of each shard that was lent as the round began.
+    pub homes: HashMap<GroupId, NodeId>,
+    /// The groups whose preferred leader this round has changed.
+    pub redirected: Vec<GroupId>,
+    /// Those, and the groups whose leader has just changed or is about to.
+    pub unsettled: HashSet<GroupId>,
     /// A worker may hold this many replicas for the sake of its cell, which is just over the mean.
     pub replica_limit: u32,
     pub sharing: Sharing,
@@ -69,7 +71,12 @@ pub(super) struct ClusterLoad<'a> {
 }
 
 impl<'a> ClusterLoad<'a> {
-    pub fn new(map: &ShardMap, liveness: &'a Liveness, now: Instant) -> ClusterLoad<'a> {
+    pub fn new(
+        map: &ShardMap,
+        liveness: &'a Liveness,
+        homes: HashMap<GroupId, NodeId>,
+        now: Instant,
+    ) -> ClusterLoad<'a> {
         let tuning = &liveness.tuning;
         let failure_domains = FailureDomain::of_each(
             map.members.values().map(|member| &member.profile),
@@ -87,8 +94,8 @@ impl<'a> ClusterLoad<'a> {
                     silence: node.silence(now),
                     is_available: uptime.is_some(),
                     is_steady: uptime.is_some_and(|uptime| uptime >= tuning.rebalance_delay)
-                        && !node.slow,
-                    slow: node.slow,
+                        && node.slow.is_none(),
+                    slow: node.slow.is_some(),
                     disk_damaged: node.disk_damaged,
                     full_for: node.full_since.map(|since| now - since),
                     room: node.disk_usage.as_ref().map_or(u64::MAX, |usage| usage.room),
@@ -98,7 +105,6 @@ impl<'a> ClusterLoad<'a> {
                         || node.silence(now) >= tuning.down_timeout,
                     replicas: WorkerLoads::new(member.profile.workers),
                     leaders: WorkerLoads::new(member.profile.workers),
-                    hot_leaders: WorkerLoads::new(member.profile.workers),
                     copies: 0,
                 }
             });
@@ -114,13 +120,20 @@ impl<'a> ClusterLoad<'a> {
             node_loads,
             events: Vec::new(),
             index,
-            is_traffic_uneven: map.groups.keys().any(|&group| liveness.weight(group) != ORDINARY),
+            homes,
+            redirected: Vec::new(),
+            unsettled: HashSet::default(),
             replica_limit: (replicas / workers.max(1)) as u32 + 1,
             sharing: Sharing::default(),
             is_worth_spreading: is_worth_spreading(map.shards, active, map.replication_factor()),
         };
         for (&group, assignment) in &map.groups {
             cluster_load.count(group, assignment);
+            if cluster_load.state(group).is_none_or(|it| {
+                it.leader != assignment.target[0].node() || it.unchanged_for(now) < SETTLING_TIME
+            }) {
+                cluster_load.unsettled.insert(group);
+            }
             if let Some(state) = cluster_load.state(group) {
                 let voters = &state.leading.membership.voters;
                 let is_filled = |it| state.leading.caught_up.contains(it);
@@ -160,6 +173,34 @@ impl<'a> ClusterLoad<'a> {
                 && assignment.is_met_by(&state.leading.membership)
                 && state.unchanged_for(self.now) >= self.liveness.tuning.rebalance_delay
         })
+    }
+
+    /// The worker of this node that would run the group.
+    pub fn worker(&self, group: GroupId, node: NodeId) -> Worker {
+        (node, self.node_load(node).leaders.worker(group))
+    }
+
+    /// The followers that could take over now.
+    pub fn eligible_leaders(
+        &self,
+        group: GroupId,
+        assignment: &Assignment,
+    ) -> impl Iterator<Item = ReplicaId> {
+        let leading = self.state(group).map(|state| &state.leading);
+        assignment.target[1..].iter().copied().filter(move |replica| {
+            let node_load = self.node_load(replica.node());
+            node_load.is_available
+                && !node_load.slow
+                && node_load.full_for.is_none()
+                && leading.is_some_and(|it| {
+                    it.membership.voters.contains(replica) && it.caught_up.contains(replica)
+                })
+        })
+    }
+
+    /// Whether the shard has been led for a while where the map wants it.
+    pub fn has_settled(&self, group: GroupId) -> bool {
+        !self.unsettled.contains(&group)
     }
 
     pub fn has_just_lost_a_node(&self) -> bool {
@@ -242,16 +283,14 @@ impl<'a> ClusterLoad<'a> {
         &mut self,
         group: GroupId,
         assignment: &Assignment,
-        change: fn(&mut WorkerLoads, GroupId, u32),
+        change: fn(&mut WorkerLoads, GroupId),
     ) {
         if group != GroupId::MAP {
             for replica in &assignment.target {
-                change(&mut self.node_load_mut(replica.node()).replicas, group, 1);
+                change(&mut self.node_load_mut(replica.node()).replicas, group);
             }
-            let weight = self.liveness.weight(group);
-            let leader = self.node_load_mut(assignment.target[0].node());
-            change(&mut leader.leaders, group, weight);
-            change(&mut leader.hot_leaders, group, if weight >= HOT { weight } else { 0 });
+            let home = self.homes.get(&group).copied().unwrap_or(assignment.target[0].node());
+            change(&mut self.node_load_mut(home).leaders, group);
         }
     }
 

@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, HashMap, Instant, NodeId, ReplicaId,
     disk::DiskUsage,
-    health::Slowness,
+    health::{Cause, Slowness},
     placement::{LeaderStatus, NodeReport, ShardMap},
     version::Version,
 };
 
-use super::weights::{ORDINARY, Traffic, Weighing};
+use super::{traffic::Traffic, waits::WaitHistory};
 use crate::Tuning;
 
 /// The furthest that a node's disk is known to have synced, and which process said so.
@@ -74,8 +74,9 @@ pub(super) struct NodeState {
     pub full_since: Option<Instant>,
     pub disk_usage: Option<Arc<DiskUsage>>,
     pub disk_damaged: bool,
-    pub slow: bool,
+    pub slow: Option<Cause>,
     pub disk_hangs: bool,
+    pub waits: WaitHistory,
     /// The newest cluster version that its release speaks, and the one that its disk requires.
     pub speaks: Version,
     pub requires: Version,
@@ -100,7 +101,6 @@ pub(super) struct Liveness {
     pub tuning: Tuning,
     nodes: BTreeMap<NodeId, NodeState>,
     groups: HashMap<GroupId, GroupState>,
-    weighing: Weighing,
 }
 
 impl Liveness {
@@ -110,8 +110,8 @@ impl Liveness {
         tuning: Tuning,
         now: Instant,
     ) -> Liveness {
-        let (nodes, groups, weighing) = Default::default();
-        let mut liveness = Liveness { tuning, nodes, groups, weighing };
+        let (nodes, groups) = Default::default();
+        let mut liveness = Liveness { tuning, nodes, groups };
         map.members.keys().for_each(|&node| liveness.expect(node, map.version, now));
         for (node, sync_seq) in sync_seqs {
             liveness.nodes.entry(node).and_modify(|node| node.sync_seq = sync_seq);
@@ -192,8 +192,8 @@ impl Liveness {
             node.disk_usage.clone_from(&report.disk_usage);
             report_kind = report_kind.max(ReportKind::Traffic);
         }
-        let slow = report.slow_nodes.iter().any(|(slow, _)| *slow == report.profile.id);
-        if mem::replace(&mut node.slow, slow) != slow {
+        let slow = report.slow_nodes.iter().find(|(slow, _)| *slow == report.profile.id);
+        if mem::replace(&mut node.slow, slow.map(|it| it.1.cause)).is_some() != slow.is_some() {
             report_kind = ReportKind::Urgent;
         }
         let disk_hangs = report.slow_nodes.contains(&(report.profile.id, Slowness::hung_disk()));
@@ -206,6 +206,7 @@ impl Liveness {
         (node.version, node.draining) = (report.version, report.draining);
         node.disk_damaged = report.disk_damaged;
         node.evidence = report.evidence;
+        node.waits.record(&report.waits, self.tuning.report_interval, now);
         if node.lost != report.lost {
             (node.lost, node.lost_changed) = (report.lost.clone(), now);
         }
@@ -251,19 +252,6 @@ impl Liveness {
         (group.leader, group.heard_at) = (leader, now);
         group.leading.clone_from(leading);
         report_kind
-    }
-
-    pub fn update_weights(&mut self, now: Instant) {
-        let shards = self.groups.iter_mut().filter(|(group, _)| **group != GroupId::MAP);
-        self.weighing.update(
-            shards.map(|(_, shard)| (shard.leader, &mut shard.traffic)).collect(),
-            &self.tuning,
-            now,
-        );
-    }
-
-    pub fn weight(&self, group: GroupId) -> u32 {
-        self.groups.get(&group).map_or(ORDINARY, |group| group.traffic.weight())
     }
 
     /// About how many bytes a new replica of the group would take.

@@ -7,7 +7,7 @@
 //! disk that is full, or that it would fill.
 
 use tallyport_model::{
-    GroupId, NodeId, ReplicaId,
+    GroupId, NodeId, ReplicaId, coverage,
     event::{Event, MoveReason},
     placement::{Assignment, LeaderStatus, ShardMap},
 };
@@ -160,6 +160,22 @@ pub(super) fn start_move(
         // mutant: second_replica_deferred
         assignment.defers_promotion = assignment.target.len() == 2 && is_second;
     });
+}
+
+/// Makes one of the group's followers its preferred leader.
+pub(super) fn prefer_leader(
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
+    group: GroupId,
+    from: NodeId,
+    to: ReplicaId,
+    reason: MoveReason,
+) {
+    coverage::reached("placement: a leader moves");
+    cluster_load.events.push(Event::PreferredLeaderChanged { group, from, to: to.node(), reason });
+    cluster_load.redirected.push(group);
+    cluster_load.unsettled.insert(group);
+    cluster_load.edit(map_store, group, |it| it.target.sort_by_key(|&it| it != to));
 }
 
 /// Takes a replica out of the target, and perhaps puts a leaving one back in its place.

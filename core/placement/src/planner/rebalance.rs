@@ -148,7 +148,7 @@ fn best_move(
         let source = cluster_load.node_load(from.node());
         let here @ (overlaps_removed, _, was_stray, source_level) = cost(source, 0);
         // A leader may have been put where it is because of the load.
-        let is_pinned = cluster_load.is_traffic_uneven && from == assignment.target[0];
+        let is_pinned = !cluster_load.homes.is_empty() && from == assignment.target[0];
         let is_better = |node_load: &&NodeLoad| {
             let there @ (overlaps, _, is_stray, _) = cost(node_load, 1);
             overlaps < overlaps_removed || there < here && !is_stray && !is_pinned

@@ -84,6 +84,19 @@ impl Sample {
         Sample { distance, ..self }
     }
 
+    /// How far its slowest round trip exceeded the distance.
+    pub fn worst_delay(&self) -> Duration {
+        self.slowest.saturating_sub(self.distance)
+    }
+
+    pub fn sync(&self) -> Duration {
+        self.metrics.sync.unwrap_or_default().get()
+    }
+
+    pub fn log_rate(&self) -> u32 {
+        self.metrics.log_rate
+    }
+
     /// How much later a padded ping was answered than the distance and the two nodes' loads explain.
     pub fn delay_from_padding(&self, round_trip: Duration, own: NodeMetrics) -> Duration {
         let loads = self.delay_from_work() + own.paused.max(own.working).get();
@@ -262,7 +275,7 @@ impl History {
         padded: bool,
         now: Instant,
     ) {
-        let worst_delay = sample.slowest.saturating_sub(sample.distance);
+        let worst_delay = sample.worst_delay();
         self.periods.push_front(Period {
             lateness,
             padded,

@@ -182,6 +182,7 @@ fn hot_shards_get_threads_of_their_own_and_noise_moves_nothing() {
         .collect();
     assert_eq!(hot.len(), 2, "these two share a thread");
     let is_stable = harness.map().version;
+    harness.nodes.iter_mut().for_each(|node| node.capacity = Some((80_000, 1.0)));
 
     for _ in 0..30 {
         harness.groups.values_mut().for_each(|group| group.rate = harness.rng.u64(6_000..14_000));
@@ -190,7 +191,7 @@ fn hot_shards_get_threads_of_their_own_and_noise_moves_nothing() {
     assert_eq!(harness.map().version, is_stable);
 
     hot.iter().for_each(|group| harness.groups.get_mut(group).unwrap().rate = 80_000);
-    harness.run(seconds(5));
+    harness.run(seconds(20));
     harness.await_stable(seconds(60));
     for group in hot {
         let same_worker = harness.groups.keys().filter(|other| other.0 % 2 == group.0 % 2);

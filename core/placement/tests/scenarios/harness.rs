@@ -16,6 +16,7 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
     disk::{DiskCondition, Recovered, RecoveredReplica},
     event::Event,
+    health::Waits,
     last_run::LastRun,
     placement::{
         AdminAnswer, AdminRequest, DiskDoubt, Message, Participation, ReplicaReport, ShardMap,
@@ -67,6 +68,10 @@ pub struct Node {
     pub run: Option<RunStatus>,
     /// What each of its replicas reports of itself.
     pub standing: (Participation, Option<DiskDoubt>),
+    /// The requests a second that each of its workers can lead on a whole core, and how much of a core it has.
+    /// Without them it reports no waits.
+    pub capacity: Option<(u64, f64)>,
+    pub shortest_turn: Duration,
     /// Replicas that it has stopped as damaged since it was started.
     stopped: Vec<(GroupId, ReplicaId)>,
     unsynced: Option<(u64, Bytes)>,
@@ -217,6 +222,8 @@ impl Harness {
             stops: Vec::new(),
             run: None,
             standing: Default::default(),
+            capacity: None,
+            shortest_turn: Duration::from_micros(500),
             stopped: Vec::new(),
             unsynced: None,
         });
@@ -386,6 +393,7 @@ impl Harness {
         }
         if self.steps.is_multiple_of(STEPS_PER_WORKER_STATUS) {
             self.move_groups();
+            self.report_waits();
         }
         self.replicate_map();
     }
@@ -433,6 +441,32 @@ impl Harness {
                 agent.synced(sync_seq);
                 agent.observe(0, replicas, now);
             });
+        }
+    }
+
+    /// A worker's turns grow with its load as a queue does.
+    fn report_waits(&mut self) {
+        for index in 0..self.nodes.len() {
+            let Node { capacity: Some((capacity, core)), workers, shortest_turn, .. } =
+                self.nodes[index]
+            else {
+                continue;
+            };
+            let mut rates = vec![0; workers.into()];
+            for shard in self.shards().into_iter().filter(|&it| self.leader_of(it) == Some(index)) {
+                rates[usize::from(shard.0 % workers)] += self.groups[&shard].rate;
+            }
+            for (worker, rate) in (0..).zip(rates) {
+                let load = (rate as f64 / capacity as f64 / core).min(0.99);
+                let turn = (shortest_turn * u32::from(rate > 0)).div_f64(1.0 - load);
+                let waits = Waits {
+                    work: turn.mul_f64(core).into(),
+                    core: turn.mul_f64(1.0 - core).into(),
+                    busy_percent: (100.0 * load) as u8,
+                    ..Waits::default()
+                };
+                self.with_agent(index, |agent, now| agent.set_waits(worker, waits, now));
+            }
         }
     }
 

@@ -1,8 +1,11 @@
-//! Leaders follow the load, across the whole cluster, and then stay where they are.
+//! Leaders go from workers that queue to workers that have room, and then stay where they are.
 
 use std::time::Duration;
 
-use tallyport_model::{GroupId, event::Event};
+use tallyport_model::{
+    GroupId,
+    event::{Event, MoveReason},
+};
 
 use crate::harness::{Harness, seconds};
 
@@ -16,13 +19,48 @@ fn offer(harness: &mut Harness, rates: &[u64], time: Duration) {
     }
 }
 
-/// The busiest node's load, as a percentage of the mean.
-fn busiest(harness: &Harness, rates: &[u64]) -> u64 {
-    let mut loads = vec![0; harness.nodes.len()];
-    (0..).zip(rates).for_each(|(it, rate)| loads[harness.leader_of(GroupId(it)).unwrap()] += rate);
-    100 * loads.iter().max().unwrap() * loads.len() as u64 / rates.iter().sum::<u64>()
+/// Gives every worker a whole core, and so much capacity that the average one is at this percentage of it.
+fn set_capacity(harness: &mut Harness, rates: &[u64], percent: u64) {
+    let workers: u64 = harness.nodes.iter().map(|node| u64::from(node.workers)).sum();
+    let capacity = rates.iter().sum::<u64>() * 100 / percent / workers;
+    harness.nodes.iter_mut().for_each(|node| node.capacity = Some((capacity, 1.0)));
 }
 
+fn set_core(harness: &mut Harness, node: usize, share: f64) {
+    harness.nodes[node].capacity.as_mut().unwrap().1 = share;
+}
+
+fn leader_moves(harness: &Harness) -> usize {
+    harness.events.iter().filter(|it| matches!(it, Event::PreferredLeaderChanged { .. })).count()
+}
+
+fn led_by(harness: &Harness, node: usize) -> usize {
+    harness.shards().into_iter().filter(|&it| harness.leader_of(it) == Some(node)).count()
+}
+
+/// A cluster in three zones that has had an even load for a while, at this percentage of its capacity.
+fn loaded(nodes: usize, workers: u16, percent: u64) -> (Harness, Vec<u64>) {
+    let mut harness = Harness::in_zones(nodes, 3, workers);
+    let rates = vec![1000; harness.shards().len()];
+    set_capacity(&mut harness, &rates, percent);
+    harness.events.clear();
+    offer(&mut harness, &rates, seconds(10));
+    (harness, rates)
+}
+
+/// The busiest worker's load, as a percentage of the mean. One that leads a single shard can do no better.
+fn busiest(harness: &Harness, rates: &[u64]) -> u64 {
+    let workers = usize::from(harness.nodes[0].workers);
+    let mut led = vec![Vec::new(); harness.nodes.len() * workers];
+    for (shard, &rate) in rates.iter().enumerate() {
+        let node = harness.leader_of(GroupId(shard as u16)).unwrap();
+        led[node * workers + shard % workers].push(rate);
+    }
+    let loads = led.iter().filter(|it| it.len() > 1).map(|it| it.iter().sum::<u64>());
+    100 * loads.max().unwrap() * led.len() as u64 / rates.iter().sum::<u64>()
+}
+
+/// Noise may take a worker that is nearly full over the edge at any time, but nothing may move back.
 #[track_caller]
 fn assert_settled(harness: &mut Harness, rates: &[u64]) {
     offer(harness, rates, seconds(60));
@@ -32,23 +70,20 @@ fn assert_settled(harness: &mut Harness, rates: &[u64]) {
         matches!(event, Event::PreferredLeaderChanged { .. } | Event::ReplicaMoveBegan { .. })
     };
     harness.events.retain(is_move);
-    assert_eq!(harness.events, []);
+    let is_return = |event: &Event| {
+        matches!(event, Event::PreferredLeaderChanged { reason: MoveReason::Balance, .. })
+    };
+    let events = &harness.events;
+    assert!(events.len() <= rates.len() / 10 && !events.iter().any(is_return), "{events:?}");
 }
 
 #[test]
 fn a_crowd_on_the_shards_of_one_node_is_spread_over_the_cluster_within_a_minute() {
-    for (nodes, workers, hot, usual_rate) in [
-        (3, 2, 3, 50),
-        (9, 2, 6, 50),
-        (9, 4, 6, 5000),
-        (18, 2, 10, 100),
-        (18, 4, 12, 1000),
-        (27, 4, 16, 200),
-    ] {
-        let mut harness = Harness::in_zones(nodes, 3, workers);
-        let mut shards = harness.shards();
-        let mut rates = vec![usual_rate; shards.len()];
-        offer(&mut harness, &rates, seconds(10));
+    for (nodes, workers, hot) in
+        [(3, 2, 3), (9, 2, 6), (9, 4, 6), (18, 2, 10), (18, 4, 12), (27, 4, 16)]
+    {
+        let (mut harness, mut rates) = loaded(nodes, workers, 50);
+        let (mut shards, usual_rate) = (harness.shards(), rates[0]);
 
         // Half of all traffic goes to the shards that the first node leads, and then to others that it holds.
         shards.sort_by_key(|&it| {
@@ -56,6 +91,7 @@ fn a_crowd_on_the_shards_of_one_node_is_spread_over_the_cluster_within_a_minute(
         });
         let hot_rate = usual_rate * (shards.len() - hot) as u64 / hot as u64;
         shards[..hot].iter().for_each(|shard| rates[usize::from(shard.0)] = hot_rate);
+        set_capacity(&mut harness, &rates, 70);
         let before = busiest(&harness, &rates);
         offer(&mut harness, &rates, seconds(60));
         let after = busiest(&harness, &rates);
@@ -70,7 +106,8 @@ fn any_uneven_load_settles_and_its_end_restores_the_even_layout() {
     for seed in 0..6 {
         let mut harness = Harness::in_zones([5, 12, 18][seed % 3], 1, 2);
         harness.rng.seed(seed as u64);
-        let rates: Vec<_> = harness.shards().iter().map(|_| 20 << harness.rng.u8(..7)).collect();
+        let rates: Vec<_> = harness.shards().iter().map(|_| 200 << harness.rng.u8(..7)).collect();
+        set_capacity(&mut harness, &rates, 70);
         offer(&mut harness, &rates, seconds(60));
         assert!(busiest(&harness, &rates) <= 150, "seed {seed}: {}%", busiest(&harness, &rates));
         assert_settled(&mut harness, &rates);
@@ -83,32 +120,100 @@ fn any_uneven_load_settles_and_its_end_restores_the_even_layout() {
 
 /// In an overload a shard's rate is what it can serve, and that swings as its leader's neighbours change.
 #[test]
-fn rates_that_swing_about_one_mean_soon_stop_moving_leaders() {
-    let mut harness = Harness::in_zones(9, 1, 6);
-    let moves = [(); 4].map(|()| {
-        harness.events.clear();
-        for _ in 0..12 {
-            let rates: Vec<_> =
-                harness.shards().iter().map(|_| harness.rng.u64(400..1600)).collect();
+fn rates_that_swing_about_one_mean_move_nothing_if_all_have_room_or_none_has() {
+    for percent in [50, 250] {
+        let (mut harness, rates) = loaded(9, 6, percent);
+        for _ in 0..48 {
+            let rates: Vec<_> = rates.iter().map(|_| harness.rng.u64(400..1600)).collect();
             offer(&mut harness, &rates, seconds(5));
         }
-        harness
-            .events
-            .iter()
-            .filter(|it| matches!(it, Event::PreferredLeaderChanged { .. }))
-            .count()
-    });
-    assert!(moves[2] + moves[3] <= 20, "{moves:?} in each minute");
+        assert_eq!((leader_moves(&harness), harness.moves()), (0, 0), "at {percent}%");
+    }
+}
+
+/// The first node has a quarter of a core and the others have most of one, but all are full.
+#[test]
+fn nothing_moves_to_a_worker_that_queues_nearly_as_long() {
+    let (mut harness, rates) = loaded(9, 1, 150);
+    set_core(&mut harness, 0, 0.25);
+    (1..9).for_each(|node| set_core(&mut harness, node, 0.9));
+    harness.nodes[1..].iter_mut().for_each(|node| node.shortest_turn = Duration::from_micros(300));
+    offer(&mut harness, &rates, seconds(30));
+    assert_eq!((leader_moves(&harness), harness.moves()), (0, 0));
 }
 
 #[test]
-fn a_saturated_node_is_given_no_leaders_because_its_shards_serve_so_little() {
-    let mut harness = Harness::in_zones(9, 3, 4);
-    for _ in 0..60 {
-        let is_starved = |&shard: &GroupId| harness.leader_of(shard) == Some(0);
-        let shards = harness.shards();
-        assert_eq!(shards.iter().filter(|it| is_starved(it)).count(), 8);
-        let rates = Vec::from_iter(shards.iter().map(|it| if is_starved(it) { 400 } else { 1000 }));
-        offer(&mut harness, &rates, seconds(1));
+fn a_light_crowd_moves_nothing() {
+    let (mut harness, mut rates) = loaded(3, 2, 10);
+    for shard in harness.shards().into_iter().filter(|&it| harness.leader_of(it) == Some(0)) {
+        rates[usize::from(shard.0)] *= 5;
     }
+    offer(&mut harness, &rates, seconds(30));
+    assert_eq!(leader_moves(&harness), 0);
+}
+
+#[test]
+fn a_shard_that_would_fill_any_worker_is_left_alone_on_its_own() {
+    let (mut harness, mut rates) = loaded(9, 2, 30);
+    let leader = harness.leader_of(GroupId(0));
+    rates[0] *= 10;
+    offer(&mut harness, &rates, seconds(120));
+    assert_eq!((harness.leader_of(GroupId(0)), leader_moves(&harness)), (leader, 1));
+}
+
+/// Its cores are its own, so only the others' idleness shows that they could do better.
+#[test]
+fn a_saturated_node_is_relieved_although_its_shards_serve_least() {
+    let (mut harness, mut rates) = loaded(9, 4, 40);
+    harness.nodes[0].capacity = Some((600, 1.0));
+    for shard in harness.shards().into_iter().filter(|&it| harness.leader_of(it) == Some(0)) {
+        rates[usize::from(shard.0)] = 400;
+    }
+    offer(&mut harness, &rates, seconds(8));
+    assert_eq!((led_by(&harness, 0), leader_moves(&harness), harness.moves()), (4, 4, 0));
+}
+
+#[test]
+fn a_weak_node_is_relieved_at_once_and_takes_its_work_back_by_degrees() {
+    let (mut harness, rates) = loaded(9, 1, 50);
+    let led = led_by(&harness, 0);
+    set_core(&mut harness, 0, 0.3);
+    offer(&mut harness, &rates, seconds(3));
+    assert_eq!((led_by(&harness, 0), leader_moves(&harness)), (0, led));
+
+    set_core(&mut harness, 0, 1.0);
+    let counts = [(); 50].map(|()| {
+        offer(&mut harness, &rates, seconds(1));
+        led_by(&harness, 0)
+    });
+    let is_gradual = counts.windows(3).all(|it| it[2] <= it[0] + 1);
+    assert!(counts[25] == 0 && is_gradual && counts[49] == led, "{counts:?}");
+    assert_eq!((leader_moves(&harness), harness.moves()), (2 * led, 0));
+}
+
+/// A node that leads nothing may have no work to wait for, and then looks well.
+#[test]
+fn a_node_that_stays_weak_is_tried_ever_more_rarely() {
+    let (mut harness, rates) = loaded(9, 1, 50);
+    set_core(&mut harness, 0, 0.2);
+    let moves = [(); 4].map(|()| {
+        offer(&mut harness, &rates, seconds(150));
+        leader_moves(&harness)
+    });
+    assert!(moves[0] <= 12 && moves[3] - moves[0] <= 8, "{moves:?}");
+    assert_eq!(harness.moves(), 0);
+}
+
+#[test]
+fn nodes_that_are_weak_in_turn_soon_keep_their_leaders() {
+    let (mut harness, rates) = loaded(9, 4, 50);
+    for _ in 0..80 {
+        for node in 0..9 {
+            let share = if harness.rng.u8(..3) == 0 { 0.4 } else { 1.0 };
+            set_core(&mut harness, node, share);
+        }
+        offer(&mut harness, &rates, seconds(3));
+    }
+    assert!(leader_moves(&harness) < rates.len(), "{}", leader_moves(&harness));
+    assert_eq!(harness.moves(), 0);
 }

@@ -1,10 +1,10 @@
-//! Five replicas, zones, successors and balance by load, while trading goes on.
+//! Five replicas, zones and successors, while trading goes on.
 
 use serde_json::Value;
 
 use crate::{
     fleet::{assert_nothing_lost, each, is_at_rest},
-    harness::{Cluster, Traffic, eventually, fails, succeeds, tallyport},
+    harness::{Cluster, Traffic, fails, succeeds, tallyport},
     session::Session,
 };
 
@@ -77,29 +77,5 @@ fn four_peers_share_the_leaders_of_a_node_that_dies() {
         let mut leaders = each(status, "leaders");
         leaders.sort_unstable();
         leaders == [4, 5, 5, 5, 5]
-    });
-}
-
-#[test]
-fn a_light_load_on_the_shards_of_one_node_spreads_them() {
-    let cluster = Cluster::start(3);
-    cluster.await_status("even leaders", |status| each(status, "leaders") == [4; 3]);
-    let mut client = tallyport_client::Client::new([cluster.host(0)]);
-    let mut read_and_locate = |key: &u32| -> (u16, Option<String>) {
-        use tallyport_client::redis::cmd;
-        client.insist::<Option<String>>(cmd("GET").arg(key)).unwrap();
-        let (shard, leader, _): (_, _, Vec<String>) =
-            client.insist(cmd("LOCATE").arg(key)).unwrap();
-        (shard, leader)
-    };
-    let mut crowded = std::collections::BTreeMap::new();
-    for key in 0..200 {
-        let (shard, leader) = read_and_locate(&key);
-        crowded.extend((leader.as_deref() == Some(cluster.host(1))).then_some((shard, key)));
-    }
-    eventually("every node to lead one of them", || {
-        let reads = crowded.values().cycle().take(80).map(&mut read_and_locate);
-        let leaders: std::collections::BTreeSet<_> = reads.filter_map(|it| it.1).collect();
-        (leaders.len() == 3).then_some(())
     });
 }

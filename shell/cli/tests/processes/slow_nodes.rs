@@ -6,13 +6,13 @@ use std::{
     net::TcpStream,
     sync::mpsc::{self, TryRecvError},
     thread::{self, sleep},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, Process, eventually, succeeds};
 
 /// The status line of the page, and its body.
 pub fn get(cluster: &Cluster, node: usize, path: &str) -> Option<(String, String)> {
@@ -67,4 +67,32 @@ fn a_node_that_stutters_gives_up_its_leaders_says_why_and_gets_them_back() {
     for line in ["this node is slow", "no longer leads shard", "no longer slow", "elected leader"] {
         assert!(log.contains(line), "the log lacks {line:?}");
     }
+}
+
+/// Its pauses are too short for its neighbours to call it slow. They grow little by little, so that they
+/// come to stand out however busy the machine is.
+#[test]
+fn a_node_that_has_a_fifth_of_a_core_gives_up_its_leaders_under_load_and_gets_them_back() {
+    let cluster = &Cluster::start(3);
+    cluster.await_status("even leaders", |it| it["nodes"][2]["leaders"] == 4);
+    succeeds(cluster.workload("load peak --players 2000"));
+    let traffic =
+        Process::adopt(cluster.workload("run peak --rate 500 --duration 120").spawn().unwrap());
+    thread::scope(|scope| {
+        let (_weak, cured) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            let began = Instant::now();
+            while cured.try_recv() == Err(TryRecvError::Empty) {
+                let growth = began.elapsed().saturating_sub(Duration::from_secs(15)) / 1000;
+                let fifth = Duration::from_millis(6) + growth;
+                cluster.signal(2, Signal::STOP);
+                sleep(4 * fifth);
+                cluster.signal(2, Signal::CONT);
+                sleep(fifth);
+            }
+        });
+        cluster.await_status("the node to lead nothing", |it| it["nodes"][2]["leaders"] == 0);
+    });
+    drop(traffic);
+    cluster.await_status("it to lead its share again", |it| it["nodes"][2]["leaders"] == 4);
 }
