@@ -30,6 +30,7 @@ These are from `scripts/trade-cost`, for a trade and its five reads.
 | frames, the one turn and flat steps, with every view copied into an owned message for the old shard and coordinator | 280,700 | 10,520 |
 
 The misses rose, because the copies were more code. That is the result of the earlier try again: a flat form pays only once nothing converts it.
+Delivery kind by kind and Raft's flat messages came later, between changes to the shard and the coordinator, and their own gains were not measured.
 
 ## The turn
 

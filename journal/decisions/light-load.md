@@ -1,7 +1,7 @@
 # A lightly loaded node
 
 **In a cluster of more than three, a worker with steady traffic starts its turns 50 µs apart for each peer,** up to 1 ms, and up to twice that as its load grows.
-Its log syncs once in two such intervals. On 12 nodes that takes a quarter off the cost of a trade and halves its p99. **The aim was a cost of 0.4, and this misses it.**
+Its log syncs once in two such intervals. On 12 nodes the longest interval takes a quarter off the cost of a trade and halves its p99. **The aim was a cost of 0.4, and this misses it.**
 What is left is packets and the hops between a node's threads.
 
 ## The problem
@@ -36,7 +36,7 @@ Twelve nodes of three workers shared 12 cores of a quiet AMD EPYC, with `peak --
 
 - **A wrong guess: that any pause would save processor time.** Without one the cores were full, and waiting for a core batched the work just as well. A short pause freed the cores, the packet rate rose, and the cost went up.
 - Spacing the syncs took the log's thread from 16% of a core to 10%, and cost no latency that showed.
-- At 1,500 a second, the reads' p99 is just within 5 ms at 550 µs. At 6,000, the trades' p99 is just within 25 ms at 1,100. So the interval is stretched from one to the other as it gathers more than six messages. That threshold is an estimate.
+- At 1,500 a second, the reads' p99 is just within 5 ms at 550 µs. At 6,000, the trades' p99 is just within 25 ms at 1,100. So the interval is stretched from one to the other as it gathers more than six messages. That threshold is an estimate, and the stretching rule itself is in none of these runs.
 - Callers that await their answers send less when they are made to wait. So a pause that gathers fewer than two messages is given up, and is tried ever less often. Two callers lost nothing.
 - Three nodes keep the old pause, since they were not measured.
 
