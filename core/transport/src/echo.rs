@@ -1,0 +1,119 @@
+//! When a connection is written: once the peer has answered the last write.
+//!
+//! The two ends so take turns, and a network that slows down is sent fewer and fuller packets. The
+//! peer's own frames carry its answer, and a bare answer is written only if it has none.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tallyport_model::{Instant, codec::Malformed};
+
+use crate::{
+    limits::{LONGEST_RAFT_GAP, LONGEST_RIDE_WAIT, NEVER, PACKET_BYTES, PROBE_GAP},
+    packet::Head,
+    round_trip::RoundTrip,
+};
+
+pub(crate) struct Echo {
+    pub round_trip: RoundTrip,
+    /// When two packets cross, neither answers the other, and the end that has this writes next.
+    wins_ties: bool,
+    has_turn: bool,
+    last_write: Option<Instant>,
+    /// The time and size of each write that the peer has yet to answer, and the sum of the sizes.
+    unanswered: VecDeque<(Instant, usize)>,
+    in_flight: usize,
+    /// How many writes the peer has answered, and when it last did.
+    answered: (u32, Instant),
+    /// How many of the peer's have been read, and when the last was.
+    read: (u32, Instant),
+    /// The bytes that have been read and not answered, and when they must be.
+    owed: (usize, Instant),
+}
+
+impl Echo {
+    pub fn new(wins_ties: bool) -> Echo {
+        Echo {
+            round_trip: RoundTrip::UNKNOWN,
+            wins_ties,
+            has_turn: true,
+            last_write: None,
+            unanswered: VecDeque::new(),
+            in_flight: 0,
+            answered: (0, Instant(0)),
+            read: (0, Instant(0)),
+            owed: (0, NEVER),
+        }
+    }
+
+    /// Notes a packet of `size` bytes from the peer, and says whether it answers anything new.
+    pub fn hear(&mut self, head: Head, size: usize, now: Instant) -> Result<bool, Malformed> {
+        let newly = head.read.wrapping_sub(self.answered.0) as usize;
+        if newly > self.unanswered.len() {
+            return Err(Malformed::new("a packet answers more than was written"));
+        }
+        let answered = self.unanswered.drain(..newly);
+        if let Some((written, bytes)) = answered.reduce(|sum, it| (it.0, sum.1 + it.1)) {
+            let sample = (now - written).saturating_sub(head.held);
+            self.round_trip.learn(sample, bytes, self.in_flight);
+            self.in_flight -= bytes;
+            self.answered = (head.read, now);
+        }
+        self.has_turn |= self.unanswered.is_empty() || self.wins_ties;
+        if head.asks {
+            self.read = (self.read.0.wrapping_add(1), now);
+            let bytes = self.owed.0 + size;
+            // The peer's window may be waiting for this answer.
+            let by = if bytes >= PACKET_BYTES / 2 { now } else { now + LONGEST_RIDE_WAIT };
+            self.owed = (bytes, self.owed.1.min(by));
+        }
+        Ok(newly > 0)
+    }
+
+    /// Notes a write, and returns its answer: the packets read, and how long ago the last was.
+    pub fn write(&mut self, asks: bool, size: usize, now: Instant) -> (u32, Duration) {
+        if asks {
+            (self.has_turn, self.last_write) = (false, Some(now));
+            self.unanswered.push_back((now, size));
+            self.in_flight += size;
+        }
+        self.owed = (0, NEVER);
+        (self.read.0, now - self.read.1)
+    }
+
+    /// From when frames may be written.
+    pub fn next_write(&self, has_raft: bool, least_gap: Duration) -> Instant {
+        let mut gap = self.round_trip.longest_gap();
+        // mutant: grid_echo
+        if self.has_turn {
+            gap = Duration::ZERO;
+        }
+        gap = gap.max(least_gap);
+        // mutant: grid_raft_gap
+        if has_raft {
+            gap = gap.min(LONGEST_RAFT_GAP);
+        }
+        self.last_write.map_or(Instant(0), |last| last + gap)
+    }
+
+    pub fn answer_due(&self) -> Instant {
+        self.owed.1
+    }
+
+    pub fn probe_due(&self) -> Instant {
+        self.last_write.map_or(Instant(0), |last| last + PROBE_GAP)
+    }
+
+    pub fn is_unwritten(&self) -> bool {
+        self.last_write.is_none()
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
+    /// For how long an answer has been awaited with none coming. Packets that answer nothing new do
+    /// not end a silence, since a link may work one way only.
+    pub fn silence(&self, now: Instant) -> Duration {
+        self.unanswered.front().map_or(Duration::ZERO, |it| now - it.0.max(self.answered.1))
+    }
+}

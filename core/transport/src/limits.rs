@@ -1,0 +1,86 @@
+//! The crate's sizes and times.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Instant,
+    transport::{QueueLimits, TokenBucket},
+};
+
+/// What a node's owner may choose.
+#[derive(Debug, Clone, Copy)]
+pub struct Settings {
+    /// The least time between two writes of a link is this, times the node's fixed links up to
+    /// twenty. So a node with few links hardly waits.
+    pub gap_per_link: Duration,
+    /// How much may wait on each link. Control messages, small frames and large ones are counted apart.
+    pub queues: QueueLimits,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings { gap_per_link: Duration::from_micros(25), queues: QueueLimits::SERVER }
+    }
+}
+
+pub(crate) const NEVER: Instant = Instant(u64::MAX);
+
+/// A cluster of up to this many nodes is a mesh.
+pub(crate) const MESH_NODES: usize = 48;
+/// Cells fill a square of this side row by row, which then grows by a column and a row in turn.
+pub(crate) const FIRST_SIDE: u16 = 8;
+
+/// A node is in a minority unless most members are within this many hops.
+pub(crate) const MAJORITY_HOPS: u8 = 4;
+/// No frame takes more hops. Any two majorities share a node, so this joins any two nodes that have one.
+pub const MAX_HOPS: u8 = 2 * MAJORITY_HOPS;
+/// The searches for frames whose shortest ways all lead back. One takes tens of microseconds.
+pub(crate) const DETOURS: TokenBucket = TokenBucket::new(256, Duration::from_micros(250));
+/// The outsiders that a node in a minority dials.
+pub(crate) const BRIDGE_DIALS: TokenBucket = TokenBucket::new(8, Duration::from_millis(125));
+
+/// More links than this do not lengthen the least gap.
+pub(crate) const PACED_LINKS: usize = 20;
+/// The longest that a frame waits for the peer's answer, and the longest that Raft's does.
+pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(10);
+pub(crate) const LONGEST_RAFT_GAP: Duration = Duration::from_micros(1500);
+/// How long an answer, or a frame that is not urgent, waits for a packet that is written anyway.
+pub(crate) const LONGEST_RIDE_WAIT: Duration = Duration::from_millis(20);
+/// A link with nothing to say asks for an answer this often.
+pub(crate) const PROBE_GAP: Duration = Duration::from_millis(500);
+
+/// A link is dead after this much silence, plus its round trip's timeout up to the second figure.
+pub(crate) const SILENCE: (Duration, Duration) =
+    (Duration::from_millis(1750), Duration::from_millis(750));
+/// The round trip of a link that has yet to be timed.
+pub(crate) const FIRST_ROUND_TRIP: Duration = Duration::from_millis(1);
+/// The least and the most time from one dial of a peer to the next.
+pub(crate) const REDIAL_GAP: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_secs(1));
+/// A link that neither end keeps is closed when it has carried no frame for this long.
+pub(crate) const IDLE: Duration = Duration::from_secs(10);
+/// How often timeouts are checked, and routes are brought up to date with the news.
+pub(crate) const CHORES_GAP: Duration = Duration::from_millis(100);
+
+/// So many bytes are worth a packet at once. A large frame is cut into pieces of this size.
+pub(crate) const PACKET_BYTES: usize = 32 << 10;
+/// The least and the most that large frames may have unanswered on a link.
+pub(crate) const WINDOW_BYTES: (usize, usize) = (PACKET_BYTES, 8 << 20);
+/// Small frames may go this far beyond the window.
+pub(crate) const SMALL_ALLOWANCE_BYTES: usize = 4 * PACKET_BYTES;
+/// The window shrinks while it adds more than this to the round trip.
+pub(crate) const WINDOW_DELAY: Duration = Duration::from_millis(50);
+/// A dead link must carry this much, which fills a jumbo frame, before it is trusted again.
+pub(crate) const PADDING_BYTES: usize = 9216;
+/// No frame comes near this size.
+pub(crate) const MAX_FRAME_BYTES: usize = 1 << 30;
+
+/// The reports that a node makes of its own links.
+pub(crate) const REPORTS: TokenBucket = TokenBucket::new(3, Duration::from_millis(500));
+/// News alone makes a link write at most this often.
+pub(crate) const NEWS_GAP: Duration = Duration::from_millis(50);
+/// A node holds the reports of at most this many nodes, and a report lists at most so many links of a kind.
+pub(crate) const MAX_REPORTERS: usize = 16_384;
+pub(crate) const MAX_REPORTED_LINKS: usize = 1024;
+/// For how long a new member's neighbours announce it, for the nodes whose maps still lack it.
+pub(crate) const NEWCOMER: Duration = Duration::from_secs(60);

@@ -1,0 +1,142 @@
+//! What one write of a link holds.
+//!
+//! ```text
+//! packet   flags: u8 | packets read: u32 | microseconds since the last was read: u32 | items
+//! item     kind: u8 | length: u32 | body
+//! frame    relays: u8 | their IDs | the frame, or the last piece of a large one
+//! ```
+//!
+//! Numbers are little-endian. A connection keeps packets whole and in order and loses none, so they
+//! are counted and not numbered.
+
+use std::time::Duration;
+
+use tallyport_model::{NodeId, codec::Malformed, frame::Frame};
+
+use crate::limits::MAX_HOPS;
+
+const HEAD_BYTES: usize = 9;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Head {
+    /// The packet is counted, and must be answered. Any other is a bare answer.
+    pub asks: bool,
+    /// Its sender needs the link even while it is idle.
+    pub is_kept: bool,
+    /// Its sender needs the link to reach a majority.
+    pub is_bridge: bool,
+    /// How many of the receiver's packets its sender has read. The count wraps.
+    pub read: u32,
+    /// How long ago it read the last of them.
+    pub held: Duration,
+}
+
+impl Head {
+    /// Empties `packet`, but for room for a head.
+    pub fn reserve(packet: &mut Vec<u8>) {
+        packet.clear();
+        packet.resize(HEAD_BYTES, 0);
+    }
+
+    pub fn has_items(packet: &[u8]) -> bool {
+        packet.len() > HEAD_BYTES
+    }
+
+    pub fn write(self, packet: &mut [u8]) {
+        let held = u32::try_from(self.held.as_micros()).unwrap_or(u32::MAX);
+        packet[0] =
+            u8::from(self.asks) | u8::from(self.is_kept) << 1 | u8::from(self.is_bridge) << 2;
+        packet[1..5].copy_from_slice(&self.read.to_le_bytes());
+        packet[5..HEAD_BYTES].copy_from_slice(&held.to_le_bytes());
+    }
+
+    pub fn take(bytes: &mut &[u8]) -> Result<Head, Malformed> {
+        let [flags] = take(bytes)?;
+        let (read, held) = (u32::from_le_bytes(take(bytes)?), u32::from_le_bytes(take(bytes)?));
+        let [asks, is_kept, is_bridge] = [1, 2, 4].map(|bit| flags & bit != 0);
+        if flags >= 8 || !asks && !bytes.is_empty() {
+            return Err(Malformed::new("a packet's flags make no sense"));
+        }
+        Ok(Head { asks, is_kept, is_bridge, read, held: Duration::from_micros(held.into()) })
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Item {
+    Frame,
+    Piece,
+    LastPiece,
+    Report,
+    Padding,
+}
+
+impl Item {
+    const ALL: [Item; 5] = [Item::Frame, Item::Piece, Item::LastPiece, Item::Report, Item::Padding];
+
+    /// Appends an item, whose body is the trail, if it has one, and then `rest`.
+    pub fn write(self, trail: Option<&Trail>, rest: &[u8], packet: &mut Vec<u8>) {
+        let length = trail.map_or(0, |it| 1 + size_of_val(it.relays())) + rest.len();
+        packet.push(self as u8);
+        packet.extend_from_slice(&(length as u32).to_le_bytes());
+        if let Some(trail) = trail {
+            packet.push(trail.count);
+            packet.extend(trail.relays().iter().flat_map(|relay| relay.0.to_le_bytes()));
+        }
+        packet.extend_from_slice(rest);
+    }
+
+    pub fn take<'a>(bytes: &mut &'a [u8]) -> Result<(Item, &'a [u8]), Malformed> {
+        let ([kind], length) = (take(bytes)?, u32::from_le_bytes(take(bytes)?));
+        let item = Item::ALL.get(usize::from(kind)).copied();
+        item.zip(bytes.split_off(..length as usize))
+            .ok_or_else(|| Malformed::new("a packet has an item that is unknown or cut short"))
+    }
+}
+
+/// The relays that a frame has passed. It is never sent back to one, so it cannot loop.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Trail {
+    relays: [NodeId; MAX_HOPS as usize - 1],
+    count: u8,
+}
+
+impl Trail {
+    pub const EMPTY: Trail = Trail { relays: [NodeId(0); _], count: 0 };
+
+    pub fn relays(&self) -> &[NodeId] {
+        &self.relays[..self.count.into()]
+    }
+
+    /// The number of the hop that the frame is on.
+    pub fn hop(&self) -> u8 {
+        self.count + 1
+    }
+
+    /// The trail after one more relay, unless the frame has had all its hops.
+    pub fn through(mut self, relay: NodeId) -> Option<Trail> {
+        *self.relays.get_mut(usize::from(self.count))? = relay;
+        self.count += 1;
+        Some(self)
+    }
+
+    pub fn take(bytes: &mut &[u8]) -> Result<Trail, Malformed> {
+        let [count] = take(bytes)?;
+        (0..count).try_fold(Trail::EMPTY, |trail, _| {
+            let relay = NodeId(u64::from_le_bytes(take(bytes)?));
+            trail.through(relay).ok_or_else(|| Malformed::new("a frame has taken too many hops"))
+        })
+    }
+}
+
+/// A frame on its way.
+pub(crate) struct Parcel {
+    pub frame: Frame,
+    pub trail: Trail,
+}
+
+pub(crate) fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], Malformed> {
+    let (field, rest) =
+        bytes.split_first_chunk().ok_or_else(|| Malformed::new("a packet is cut short"))?;
+    *bytes = rest;
+    Ok(*field)
+}

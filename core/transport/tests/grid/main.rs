@@ -1,0 +1,7 @@
+//! Whole networks of transports, from 3 nodes to 1,000.
+
+mod faults;
+mod layouts;
+mod links;
+mod network;
+mod traffic;
