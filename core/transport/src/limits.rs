@@ -34,8 +34,8 @@ pub(crate) const FIRST_SIDE: u16 = 8;
 pub(crate) const MAJORITY_HOPS: u8 = 4;
 /// No frame takes more hops. Any two majorities share a node, so this joins any two nodes that have one.
 pub const MAX_HOPS: u8 = 2 * MAJORITY_HOPS;
-/// The searches for frames whose shortest ways all lead back. One takes tens of microseconds.
-pub(crate) const DETOURS: TokenBucket = TokenBucket::new(256, Duration::from_micros(250));
+/// The searches for frames that cannot take a shortest way. One takes tens of microseconds.
+pub(crate) const SEARCHES: TokenBucket = TokenBucket::new(256, Duration::from_micros(250));
 /// The outsiders that a node in a minority dials.
 pub(crate) const BRIDGE_DIALS: TokenBucket = TokenBucket::new(8, Duration::from_millis(125));
 

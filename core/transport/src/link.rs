@@ -10,7 +10,9 @@ use tallyport_model::{
 
 use crate::{
     echo::Echo,
-    limits::{IDLE, MAX_FRAME_BYTES, NEVER, NEWS_GAP, PACKET_BYTES, PADDING_BYTES, REDIAL_GAP},
+    limits::{
+        IDLE, MAX_FRAME_BYTES, NEVER, NEWS_GAP, PACKET_BYTES, PADDING_BYTES, REDIAL_GAP, SILENCE,
+    },
     news::News,
     packet::{Head, Item, Parcel, Trail},
     queue::Queue,
@@ -86,7 +88,7 @@ impl Link {
     /// Whether it carries any frame. The others carry only those that need a direct link, so that
     /// they fall idle when those end.
     pub fn is_route(&self) -> bool {
-        self.is_trusted && self.is_fixed || self.is_extra()
+        self.is_trusted && (self.is_fixed || self.peer_keeps()) || self.is_extra()
     }
 
     pub fn is_kept(&self) -> bool {
@@ -94,8 +96,10 @@ impl Link {
     }
 
     pub fn is_unneeded(&self, now: Instant) -> bool {
-        let peer_keeps = self.connection().is_some_and(|it| it.peer_keeps);
-        !self.is_kept() && !peer_keeps && now >= self.wanted_until && now - self.used_at >= IDLE
+        !self.is_kept()
+            && !self.peer_keeps()
+            && now >= self.wanted_until
+            && now - self.used_at >= IDLE
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -137,18 +141,24 @@ impl Link {
         mem::take(&mut self.queue)
     }
 
-    /// How long a frame would be held up by taking this link, on a node whose links usually have
-    /// such a round trip. A longer one counts only beyond twice that, since zones differ.
-    pub fn delay(&self, usual: Duration, least_gap: Duration, now: Instant) -> Duration {
-        let Some(Connection { echo, .. }) = self.connection() else { return Duration::MAX };
-        let mut delay = echo.next_write(self.queue.has_raft(), least_gap) - now;
+    /// How far the peer is behind, on a node whose links usually have such a round trip. A longer one
+    /// counts only beyond twice that, since zones differ.
+    pub fn lateness(&self, usual: Duration, now: Instant) -> Duration {
+        let Some(Connection { echo, .. }) = self.connection() else { return SILENCE.0 };
+        let mut lateness = Duration::ZERO;
         // mutant: grid_passes_slow_relays
-        delay += echo.round_trip.usual().saturating_sub(usual * 2);
+        lateness += echo.round_trip.usual().saturating_sub(usual * 2);
         // mutant: grid_passes_silent_relays
         if echo.silence(now) > echo.round_trip.overdue_after() {
-            delay += echo.silence(now);
+            lateness += echo.silence(now);
         }
-        delay + Duration::from_nanos(self.queue.bytes() as u64 * NANOS_PER_BYTE)
+        lateness
+    }
+
+    /// How long a frame would wait here to be written.
+    pub fn wait(&self, least_gap: Duration, now: Instant) -> Duration {
+        let next = self.connection().map(|it| it.echo.next_write(self.queue.has_raft(), least_gap));
+        next.unwrap_or(now) - now + Duration::from_nanos(self.queue.bytes() as u64 * NANOS_PER_BYTE)
     }
 
     /// When it should next be written.
@@ -232,6 +242,10 @@ impl Link {
             self.used_at = now;
         }
         Ok(())
+    }
+
+    fn peer_keeps(&self) -> bool {
+        self.connection().is_some_and(|it| it.peer_keeps)
     }
 
     fn connection(&self) -> Option<&Connection> {

@@ -57,6 +57,14 @@ pub struct Counts {
     pub unroutable: u64,
 }
 
+struct KnownRoutes {
+    shortest: Routes,
+    /// How much of the news they heed.
+    heeded: u64,
+    /// Some peers that were late, and the ways that avoid them.
+    round_late: Option<(Vec<NodeId>, Routes)>,
+}
+
 /// One node's end of the grid. After any other call, [`poll`](Transport::poll) it before sleeping.
 pub struct Transport {
     node: NodeId,
@@ -64,14 +72,14 @@ pub struct Transport {
     layout: Arc<Layout>,
     links: BTreeMap<NodeId, Link>,
     news: News,
-    /// They are found when they are next needed, and hold how much of the news they heed.
-    routes: Option<(Routes, u64)>,
+    /// They are found when they are next needed.
+    routes: Option<KnownRoutes>,
     least_gap: Duration,
     usual_round_trip: Duration,
     chores_at: Instant,
     reports: TokenBucket,
     bridge_dials: TokenBucket,
-    detours: TokenBucket,
+    searches: TokenBucket,
     random: fastrand::Rng,
     deliveries: Vec<(Frame, u8)>,
     counts: Counts,
@@ -102,7 +110,7 @@ impl Transport {
             chores_at: now,
             reports: limits::REPORTS,
             bridge_dials: limits::BRIDGE_DIALS,
-            detours: limits::DETOURS,
+            searches: limits::SEARCHES,
             random: fastrand::Rng::with_seed(seed),
             deliveries: Vec::new(),
             counts: Counts::default(),
@@ -206,7 +214,7 @@ impl Transport {
     /// silent, or have been refused by it.
     pub fn reaches(&mut self, node: NodeId) -> bool {
         self.find_routes();
-        self.routes.as_ref().is_some_and(|(routes, _)| routes.reaches(&self.layout, node))
+        self.routes.as_ref().is_some_and(|it| it.shortest.reaches(&self.layout, node))
             || self.links.get(&node).is_some_and(Link::is_route)
     }
 
@@ -233,6 +241,10 @@ impl Transport {
     /// The buffers of frames that have been written, which the owner may even out with its workers'.
     pub fn pool(&mut self) -> &mut FramePool {
         &mut self.pool
+    }
+
+    fn peers(&self, is_wanted: impl Fn(&Link) -> bool) -> Vec<NodeId> {
+        self.links.iter().filter(|(_, link)| is_wanted(link)).map(|it| *it.0).collect()
     }
 
     /// The link to `peer`, which is made if need be.

@@ -1,6 +1,6 @@
 //! What a node does about its links ten times a second, and whenever one comes or goes.
 
-use tallyport_model::{Instant, NodeId};
+use tallyport_model::Instant;
 
 use super::{Action, Transport};
 use crate::{limits::CHORES_GAP, link::Link, routes::Search};
@@ -10,7 +10,7 @@ impl Transport {
         self.close_links(now, act);
         let lists = [self.dead_links().collect(), self.peers(Link::is_extra)];
         self.news.report(self.node, lists, || self.reports.try_take(now));
-        self.routes.take_if(|(_, heeded)| *heeded < self.news.latest());
+        self.routes.take_if(|it| it.heeded < self.news.latest());
         self.keep_majority(now);
         self.dial_links(now, act);
 
@@ -52,7 +52,7 @@ impl Transport {
     /// while it is in a minority it makes bridges to outsiders, and keeps them until the grid will do.
     fn keep_majority(&mut self, now: Instant) {
         self.find_routes();
-        let Some((routes, _)) = &self.routes else { return };
+        let Some(routes) = self.routes.as_ref().map(|it| &it.shortest) else { return };
         // mutant: grid_only_minority_dials
         if routes.has_majority() {
             return self.release_bridges();
@@ -76,9 +76,5 @@ impl Transport {
                 self.routes = None;
             }
         }
-    }
-
-    fn peers(&self, is_wanted: impl Fn(&Link) -> bool) -> Vec<NodeId> {
-        self.links.iter().filter(|(_, link)| is_wanted(link)).map(|it| *it.0).collect()
     }
 }

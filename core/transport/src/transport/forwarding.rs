@@ -2,9 +2,10 @@
 
 use tallyport_model::{Instant, NodeId, transport::Handling};
 
-use super::Transport;
+use super::{KnownRoutes, Transport};
 use crate::{
-    limits::{IDLE, MAX_HOPS},
+    limits::{IDLE, LONGEST_GAP, MAX_HOPS},
+    link::Link,
     packet::Parcel,
     routes::{Routes, Search},
 };
@@ -57,19 +58,46 @@ impl Transport {
             }
         }
         self.find_routes();
-        let (routes, _) = self.routes.as_ref()?;
-        let best = self.best_relay(routes, parcel, now);
-        if best.is_some() || trail.relays().is_empty() || !routes.reaches(&self.layout, to) {
-            return best;
+        let routes = &self.routes.as_ref()?.shortest;
+        match self.best_relay(routes, parcel, now) {
+            // mutant: grid_sidesteps
+            Some(peer) if self.is_late(&self.links[&peer], now) => {
+                self.sidestep(parcel, now).or(Some(peer))
+            }
+            None if !trail.relays().is_empty() && routes.reaches(&self.layout, to) => {
+                self.detour(parcel, now)
+            }
+            best => best,
         }
-        // This node and the last disagree about the links, and every shortest way leads back.
+    }
+
+    /// A longer way, for a frame whose shortest ways all begin with late relays.
+    #[cold]
+    fn sidestep(&mut self, parcel: &Parcel, now: Instant) -> Option<NodeId> {
+        let late = self.peers(|link| link.is_route() && self.is_late(link, now));
+        let is_known = self.routes.as_ref()?.round_late.as_ref().is_some_and(|it| it.0 == late);
+        if !is_known && self.searches.try_take(now) {
+            let routes = Search { avoided: &late, ..self.search() }.run();
+            self.routes.as_mut()?.round_late = Some((late, routes));
+        }
+        self.best_relay(&self.routes.as_ref()?.round_late.as_ref()?.1, parcel, now)
+    }
+
+    /// A way for a frame whose shortest ways all lead back, since this node and the last disagree.
+    #[cold]
+    fn detour(&mut self, parcel: &Parcel, now: Instant) -> Option<NodeId> {
         // mutant: grid_detours
-        if self.detours.try_take(now) {
-            let avoided = [trail.relays(), &[origin]].concat();
+        if self.searches.try_take(now) {
+            let avoided = [parcel.trail.relays(), &[parcel.frame.route().from.node]].concat();
             let routes = Search { avoided: &avoided, ..self.search() }.run();
             return self.best_relay(&routes, parcel, now);
         }
         None
+    }
+
+    /// Whether it is so far behind that a further hop would be quicker.
+    fn is_late(&self, link: &Link, now: Instant) -> bool {
+        link.lateness(self.usual_round_trip, now) > self.usual_round_trip * 2 + LONGEST_GAP
     }
 
     fn best_relay(&self, routes: &Routes, parcel: &Parcel, now: Instant) -> Option<NodeId> {
@@ -78,18 +106,22 @@ impl Transport {
             .first_hops(&self.layout, route.to.node, MAX_HOPS + 1 - trail.hop())
             // mutant: grid_never_returns
             .filter(|peer| *peer != route.from.node && !trail.relays().contains(peer))
-            .min_by_key(|peer| self.links[peer].delay(self.usual_round_trip, self.least_gap, now))
+            .min_by_key(|peer| {
+                let link = &self.links[peer];
+                link.lateness(self.usual_round_trip, now) + link.wait(self.least_gap, now)
+            })
     }
 
     /// Whatever changes which links are routes also clears the routes, so they name only links that exist.
     pub(super) fn find_routes(&mut self) {
         if self.routes.is_none() {
-            self.routes = Some((self.search().run(), self.news.latest()));
+            let (shortest, heeded) = (self.search().run(), self.news.latest());
+            self.routes = Some(KnownRoutes { shortest, heeded, round_late: None });
         }
     }
 
     pub(super) fn search(&self) -> Search<'_> {
-        let peers = self.links.iter().filter(|(_, link)| link.is_route()).map(|it| *it.0).collect();
+        let peers = self.peers(Link::is_route);
         let (layout, news) = (&*self.layout, &self.news);
         Search { layout, news, from: self.node, peers, avoided: &[], uses_extra_links: true }
     }

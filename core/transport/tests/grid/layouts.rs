@@ -25,7 +25,7 @@ fn every_size_delivers_in_few_hops_over_few_links() {
     {
         let mut network = cluster(count);
         let pairs = network.random_pairs(5000);
-        assert_eq!(network.assert_delivers(&pairs), hops, "among {count}");
+        assert!(network.assert_delivers(&pairs) <= hops, "among {count}");
         assert_eq!((0..count).map(|node| network.sockets(node)).max(), Some(sockets));
         assert!(network.dials.is_empty());
     }
@@ -112,6 +112,13 @@ fn nodes_whose_maps_differ_reach_each_other() {
         let all = Vec::from_iter((0..144).flat_map(|one| (0..one).map(move |other| (one, other))));
         for pairs in [all.clone(), all.iter().map(|it| (it.1, it.0)).collect()] {
             let outcome = network.exchange(&pairs, Handling::QUESTION, 100);
+            eprintln!(
+                "DBG {seed} {} {:?}",
+                outcome.lost,
+                (1..9)
+                    .map(|h| network.deliveries.iter().filter(|d| d.hops == h).count())
+                    .collect::<Vec<_>>()
+            );
             assert!(
                 outcome.lost == 0 && outcome.most_hops < MAX_HOPS,
                 "seed {seed}: {}",

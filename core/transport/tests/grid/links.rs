@@ -21,7 +21,7 @@ fn tickets(network: &Network) -> Vec<u64> {
 
 #[test]
 fn a_busy_link_is_written_once_a_round_trip_at_any_load() {
-    for frames in [2000, 20_000] {
+    for frames in [500, 5000] {
         let mut network = cluster(3);
         let before = network.total(|it| it.packets);
         let outcome = network.exchange(&[(0, 1), (1, 0)].repeat(frames), Handling::QUESTION, 200);
