@@ -5,6 +5,7 @@
 //! Clients keep to one node, and make five reads for each trade. Each message has a frame of its
 //! own, and the round trip is about 2 ms. Nodes, disks and packets take no time, so this shows the
 //! grid's cost in latency and its saving in packets, and not what that saving buys.
+//! A mesh of 400 nodes takes some minutes to play.
 
 #[expect(dead_code, reason = "it breaks nothing")]
 #[path = "../tests/grid/network.rs"]
@@ -12,7 +13,7 @@ mod network;
 
 use std::{env, mem, time::Duration};
 
-use network::{Network, frame, members, ms};
+use network::{Network, cell, frame, members, ms};
 use tallyport_model::{Instant, transport::Handling};
 use tallyport_transport::{Member, Settings};
 
@@ -74,8 +75,9 @@ impl Play {
 
     /// One of a leader's followers, in its cell and in the zone that is `nth` after its own.
     fn follower(&mut self, leader: usize, nth: usize) -> usize {
-        let first = leader / 9 * 9 % (self.network.nodes.len() / 9 * 9);
-        first + 3 * self.network.random.usize(..3) + (leader + nth) % 3
+        9 * cell(leader, self.network.nodes.len())
+            + 3 * self.network.random.usize(..3)
+            + (leader + nth) % 3
     }
 
     fn begin(&mut self, is_measured: bool) {

@@ -82,5 +82,5 @@ pub(crate) const NEWS_GAP: Duration = Duration::from_millis(50);
 /// A node holds the reports of at most this many nodes, and a report lists at most so many links of a kind.
 pub(crate) const MAX_REPORTERS: usize = 16_384;
 pub(crate) const MAX_REPORTED_LINKS: usize = 1024;
-/// For how long a new member's neighbours announce it, for the nodes whose maps still lack it.
-pub(crate) const NEWCOMER: Duration = Duration::from_secs(60);
+/// For how long after a change of members a node allows for others that have yet to hear of it.
+pub(crate) const MAP_LAG: Duration = Duration::from_secs(30);

@@ -43,7 +43,7 @@ pub(crate) struct Link {
     pub is_fixed: bool,
     /// This node dialled it to reach a majority.
     pub is_bridge: bool,
-    /// While some maps may lack the peer, until when the link is reported for their sake.
+    /// While maps may differ about it or its peer, until when it is used and reported for their sake.
     pub announced_until: Option<Instant>,
     /// Until when a frame of this node's would like it to be dialled.
     pub wanted_until: Instant,

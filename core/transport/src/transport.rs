@@ -14,7 +14,7 @@ use tallyport_model::{
 
 use crate::{
     layout::Layout,
-    limits::{self, NEVER, NEWCOMER, PACED_LINKS, Settings},
+    limits::{self, MAP_LAG, NEVER, PACED_LINKS, Settings},
     link::Link,
     news::News,
     packet::{Parcel, Trail},
@@ -122,9 +122,11 @@ impl Transport {
         transport
     }
 
-    /// Follows a change of members. A link that is no longer fixed stays while its peer needs it.
+    /// Follows a change of members. For the sake of older maps, the node goes on using and reporting
+    /// its former links for a while, and reports its links to new members.
     pub fn set_layout(&mut self, layout: Arc<Layout>, now: Instant) {
         let old = mem::replace(&mut self.layout, layout);
+        let were_fixed = self.peers(|link| link.is_fixed);
         self.links.values_mut().for_each(|link| link.is_fixed = false);
         for peer in self.layout.neighbours(self.node) {
             self.links.entry(peer).or_insert_with(|| Link::new(true, now)).is_fixed = true;
@@ -132,9 +134,9 @@ impl Transport {
         for (&peer, link) in &mut self.links {
             if !self.layout.contains(peer) {
                 link.announced_until = Some(NEVER);
-            } else if !old.contains(peer) {
+            } else if !old.contains(peer) || !link.is_fixed && were_fixed.contains(&peer) {
                 // mutant: grid_announces_newcomers
-                link.announced_until = Some(now + NEWCOMER);
+                link.announced_until = Some(now + MAP_LAG);
             }
         }
         self.news.forget(|node| old.contains(node) && !self.layout.contains(node));

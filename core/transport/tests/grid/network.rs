@@ -26,10 +26,14 @@ pub fn ms(milliseconds: u64) -> Duration {
 
 /// Cells of nine in three zones. The nodes that are left over join the first cells.
 pub fn members(count: usize) -> Vec<Member> {
-    let full = (count / 9).max(1);
-    let cell = |node| if node < 9 * full { node / 9 } else { (node - 9 * full) % full };
-    let member = |node| Member { node: id(node), cell: Some(cell(node) as u16), zone: zone(node) };
+    let member =
+        |node| Member { node: id(node), cell: Some(cell(node, count) as u16), zone: zone(node) };
     (0..count).map(member).collect()
+}
+
+pub fn cell(node: usize, count: usize) -> usize {
+    let full = (count / 9).max(1);
+    if node < 9 * full { node / 9 } else { (node - 9 * full) % full }
 }
 
 pub fn zone(node: usize) -> u64 {
