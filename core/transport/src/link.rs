@@ -32,6 +32,7 @@ struct Connection {
     peer_bridges: bool,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every link is open")]
 enum State {
     Closed,
     Dialling { since: Instant },

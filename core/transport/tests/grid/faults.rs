@@ -188,6 +188,21 @@ fn a_chain_is_followed_up_to_the_limit_of_hops() {
 }
 
 #[test]
+fn a_frame_that_outruns_the_news_goes_on_and_not_back() {
+    let mut network = cluster(6);
+    let working = [(0, 1), (0, 2), (1, 4), (2, 4), (1, 3), (3, 5), (2, 5)];
+    for pair in (0..6).flat_map(|node| (0..node).map(move |peer| (peer, node))) {
+        if !working.contains(&pair) {
+            network.cut(pair.0, pair.1);
+        }
+    }
+    network.run(ms(REPAIR_MS));
+    network.cut(1, 4);
+    network.nodes[1].transport.link_down(id(4), network.now);
+    assert_eq!(network.assert_delivers(&[(0, 4)]), 5, "by 1, 3, 5 and 2");
+}
+
+#[test]
 fn a_restarted_node_withdraws_the_report_of_its_last_run() {
     let mut network = cluster(4);
     for peer in [2, 3] {

@@ -102,6 +102,7 @@ fn a_transfer_yields_when_its_link_slows_down() {
     network.run(ms(4000));
     let outcome = network.exchange(&[(0, 1); 20], Handling::QUESTION, 1000);
     assert!(outcome.lost == 0 && outcome.slowest() < ms(150), "{outcome:?}");
+    assert!(network.dials.is_empty(), "the link was taken for dead");
 }
 
 #[test]
