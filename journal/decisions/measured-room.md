@@ -1,8 +1,8 @@
 # Placing leaders by measured room
 
 **Conclusion.** Leaders are balanced by count, and leave a worker only if its work waits far longer than another's would. That replaced [weighing shards by their requests](load-balance.md).
-In the simulator, a node with a third of a core loses its two leaders in about 2 s, and from 5 s on the p99 is about 1.5 times the calm one.
-Leaders churned in a bulk load because machines that are slow in turn were each evicted and refilled. That now happens about a seventh as often, which **still misses the aim** of fewer changes than shards in the simulator.
+In the simulator, a node with a third of a core loses its two leaders in about 2 s, and from 5 s on the p99 is 1.4 to 1.8 times the calm one.
+Leaders churned in a bulk load because machines that are slow in turn were each evicted and refilled. That now happens a sixth to a ninth as often, which **still misses the aim** of fewer changes than shards in the simulator.
 
 ## The problem
 
@@ -10,7 +10,7 @@ On 40 machines, two or three weak ones made the whole cluster's p99 seconds long
 
 ## Why leaders churned
 
-The first guess was the weights, since they had churned in overloads before. Counting each change by its cause showed that it was the slow-node detector.
+The first guess was the weights, since they had churned in overloads before. Counting each change by its cause showed that in both reproductions it was the slow-node detector.
 
 | load, at `b6749427` | shards | elections | verdicts of slowness | handed over as slow | handed back for balance |
 |---|--:|--:|---|--:|--:|
@@ -41,24 +41,25 @@ Requests are still counted, to choose which shard moves, to keep a crowd from re
 
 ## Measured
 
-Nine simulated nodes, each with two leaders, carry 60% of their capacity. The weak one hosts the planner and has no clients. The calm p99 is 14 ms, and the figures are the p99 of each 3 s from the fifth second on, in ms.
+Nine simulated nodes, each with two leaders, carry 60% of their capacity. The weak one hosts the planner and has no clients. The calm p99 is 14.7 ms, and the figures are the p99 of each 3 s from the fifth second on, in ms.
 
 | the weak node computes for | at `b6749427` | now | elections now |
 |---|---|---|--:|
-| 0.3 ms of each 1 | 22, 22, 26, **183, 175** | 21, 22, 21, 24, 23 | 3 |
-| 3 ms of each 10 | 23, 22, 23, **196, 134** | 20, 21, 21, 21, 22 | 3 |
-| 30 ms of each 100 | 23, 22, 21, **186**, 22 | 20, 21, 19, 21, 20 | 3 |
+| 0.3 ms of each 1 | 22, 22, 26, **183, 175** | 23, 21, 25, 26, 24 | 3 |
+| 3 ms of each 10 | 23, 22, 23, **196, 134** | 23, 21, 23, 23, 22 | 3 |
+| 30 ms of each 100 | 23, 22, 21, **186**, 22 | 22, 22, 21, 22, 22 | 3 |
 
-In the first four seconds the p99 still reaches 1.1 to 1.8 s. Here the detector acts at about the same time as the planner, so most of the gain is from not handing the leaders back.
+In the first four seconds the p99 still reaches 1.3 to 1.5 s. With syncs 10 ms slower it stays at 15 ms, and nothing moves. Here the detector acts at about the same time as the planner, so most of the gain is from not handing the leaders back.
 
 | the bulk load above | simulated | processes |
 |---|--:|--:|
 | at `b6749427` | 469 | 352 |
 | with relief, and each neighbour compared with the others' bad spells | 72 | |
 | and a hold of 30 s that begins whenever a node is found to pause | 64 | 38 |
+| the same rules, after other changes to the core had altered the run | 80 | |
 
 The first simulated row had cores twice as fast as the others. The processes shared three cores of a very busy machine, and each figure is one run. The gains of relief and of remembering spells were not measured apart.
-Of the 64, 36 come from the first three disks that were slow, before any other had been.
+The test allows two changes for each shard. Of the 64, about 36 come from the first three disks that were slow, before any other had been.
 
 In placement's scenarios, where a worker's wait follows a formula, half of all traffic goes to one node's shards at 70% load. The busiest worker that leads several shards ends at 87 to 133% of the mean.
 Among 27 nodes that took 21 moves of leaders and 6 copies, where the weights had made 31 copies.
