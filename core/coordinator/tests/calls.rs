@@ -318,3 +318,33 @@ fn a_write_of_a_hot_key_has_a_window_of_its_own_and_is_decided_on_that_keys_shar
     let prepared = rig.take(|to, it| prepared_attempt(to, it).map(|_| to.endpoint));
     assert_eq!(prepared, [Endpoint::Group(GroupId(1))]);
 }
+
+#[test]
+fn each_vote_for_a_hot_key_sends_the_next_prepare_at_once() {
+    let mut rig = Rig::new(Tuning::default());
+    let slots = SlotMap::even(2).with_split(Split { parent: GroupId(0), at: Slot(4000) }).unwrap();
+    rig.coordinator.set_routes(Arc::new(Shards(slots)));
+    let keys = ["b", "foo", "bar"];
+    for (shard, key) in (0..).zip(keys) {
+        let (key, rank) = (key.into(), LockRank(1));
+        rig.hear(shard, ToCoordinator::LeaderPong);
+        rig.hear(shard, ToCoordinator::Hot { key, heat: 100, rank, is_settled: true });
+    }
+    rig.submit(write(&keys, None));
+    let attempts = rig.take(prepared_attempt);
+    assert_eq!(attempts.len(), 1);
+    rig.hear(0, vote(attempts[0]));
+    assert_eq!(rig.take(prepared_attempt), attempts);
+}
+
+#[test]
+fn a_decide_is_repeated_only_while_its_rights_last() {
+    for (is_revoked, copies) in [(false, 1), (true, 0)] {
+        let mut rig = Rig::new(Tuning::default());
+        rig.decide();
+        rig.coordinator.revoke(|_| is_revoked);
+        rig.pass(500);
+        let decides = rig.take(|_, it| matches!(it, ToShard::Decide(_)).then_some(()));
+        assert_eq!(decides.len(), copies);
+    }
+}
