@@ -1,7 +1,7 @@
 # The coordinator's data path
 
 **Conclusion.** A simple read of one shard has a seat of 80 bytes in its turn's wave. Any other request has one call, whose steps stay in one buffer and are copied straight into records.
-A trade and its five reads cost the coordinator 22,700 instructions and 660 misses of the instruction cache. The aim was 12,000 and 150, and the last section says what stands in the way.
+A trade and its five reads cost the coordinator 22,900 instructions and 410 misses of the instruction cache. The aim was 12,000 and 150, and the last section says what stands in the way.
 
 ## The problem
 
@@ -18,8 +18,9 @@ The first row has flat steps in its requests and converts them at the crate's ed
 | owned steps, calls, and promotion of batched reads | "Carry flat steps and outputs in requests, answers and messages" | 66,200 | 2,540 |
 | flat parts and records, and one call for every request | "Rebuild the coordinator's data path on flat steps and records" | 33,400 | 1,290 |
 | seats, gathered arrivals, and a short way for an idle window | "Give a simple read of one shard a seat in its wave, and no call" | 22,700 | 660 |
+| the same, once the worker delivers a turn's records kind by kind | | 22,900 | 410 |
 
-The changes within a row were not built apart, but the profiles tell some of them. In the last row, seats saved about 6,500 instructions. Asking each shard, and not the whole cluster, whether its commits are slow saved 1,400, and the window 900.
+The changes within a row were not built apart, but the profiles tell some of them. In the third row, seats saved about 6,500 instructions. Asking each shard, and not the whole cluster, whether its commits are slow saved 1,400, and the window 900.
 Gathering arrivals costs 160, and together with seats it took the misses of submitting and admitting from about 450 to 90.
 The sorted deque for admission's queues is not measured, since nothing queues in that gauge.
 
@@ -45,7 +46,7 @@ There is still one commit protocol. A write's start, its last vote and its decis
 
 ## What is left
 
-The profile is flat. These are its functions, roughly grouped, for each trade, in a gauge whose turns have only two reads for each shard. Fuller turns make the rows for batches smaller.
+The profile is flat. These are its functions, roughly grouped, for each trade, in a gauge whose turns have only two reads for each shard. Fuller turns make the rows for batches smaller. The misses are those of the third design above.
 
 | work | instructions | misses |
 |---|--:|--:|
@@ -65,7 +66,7 @@ In order of what they should gain:
 
 1. **One queue for each worker, in front of the coordinator.** At the ceiling many reads queue, and a read that queues still needs a call, which I estimate at four times the cost of a seat. The queue should hold requests unopened, in the place of `CoordinatorHost::arrivals`, and let them out by one permit for count and bytes.
    `Admission::try_acquire` and `note_replies` are then all that a shard's share needs, and already take counts. `CallAdmission::permits` becomes a bit in each part, and the lines for hot keys keep their calls. That removes most of the row for admission too.
-2. **Take all of a turn's replies in one run.** Most of the misses are whole paths that are fetched again because a shard's records lie between two replies.
+2. **Shorten a write's code.** Each path is now fetched about once in a turn, so the misses that are left are the size of the code, about 100 KB. `Write::poll` is the largest, with 50. A call is also still about 400 bytes and a write 500 more, where the prototype's call has 128.
 3. **Write records straight into frames,** with one check of capacity for a record's fixed fields. A record is now encoded field by field, at about 200 instructions, and is then copied.
 4. **Let the session group a write's steps.** It knows each step's slot and summary as it writes them. `Parts::group` works both out again.
 5. **Answer into the session's buffer.** An answer is now an allocation, and passes through two lists of effects.
