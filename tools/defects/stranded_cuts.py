@@ -12,7 +12,9 @@ from rig import CONTROL, SetUpFailed, Skipped, at_once, eventually
 from staggered_volumes import Copied
 
 NODES = range(3)
-SHARD_0, SHARD_1, NO_SHARD = b"\0\0", b"\0\1", b"\0\x7f"
+SHARD_0, SHARD_1, NO_SHARD = 0, 1, 0x7F
+FRAGMENT, LAST_FRAGMENT = 1, 2
+FRAME_HEAD, RECORD_HEAD = 81, 11
 PUT_OWNERSHIP, PUT_HANDOVER, DROP_COPY = b"\0\2\0\x1e", b"\0\2\0\x1f", b"\3\1\0\3\1\1\3\1\2"
 
 
@@ -34,29 +36,49 @@ class Stranding(FarCluster, Copied):
         def deliver() -> None:
             with suppress(OSError, struct.error), source.makefile("rb") as frames:
                 sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                is_within_message = False
                 while header := frames.read(24):
                     word, cluster = struct.unpack_from("<IQ", header, 4)
-                    payload = self.misaddress(frames.read(word & 0xFFFFFF))
+                    payload, kind = frames.read(word & 0xFFFFFF), word >> 24 & 0x7F
+                    is_fragment = kind in (FRAGMENT, LAST_FRAGMENT)
+                    if not (is_fragment and is_within_message):
+                        payload = self.misaddress(bytearray(payload))
+                    if is_fragment:
+                        is_within_message = kind == FRAGMENT
                     sink.sendall(header[:16] + struct.pack("<Q", self.checksum(payload, seed=cluster ^ word >> 24)) + payload)
             with suppress(OSError):
                 sink.shutdown(socket.SHUT_RDWR)
 
         spawn(deliver)
 
-    def misaddress(self, payload: bytes) -> bytes:
-        ids = self.ids
-        for sender, receiver in ((one, other) for one in ids for other in ids):
-            start = ids[sender] + SHARD_0 + ids[receiver]
-            if all(mark in payload for mark in (start + SHARD_0, PUT_HANDOVER, PUT_OWNERSHIP)) and sender not in self.cutters:
+    def records(self, payload: bytearray):
+        """The place, the two nodes and the body of each record, in the workers' frames with which the payload begins."""
+        nodes, start = {name: node for node, name in self.ids.items()}, 0
+        while start + FRAME_HEAD <= len(payload):
+            length, _, count, sender, receiver = struct.unpack_from("<IHH8s8s", payload, start)
+            if sender not in nodes or receiver not in nodes:
+                return
+            at = start + FRAME_HEAD
+            for _ in range(count):
+                if at + RECORD_HEAD > len(payload):
+                    return
+                end = at + RECORD_HEAD + struct.unpack_from("<I", payload, at)[0]
+                yield at, nodes[sender], nodes[receiver], payload[at + RECORD_HEAD : end]
+                at = end
+            start += length
+
+    def misaddress(self, payload: bytearray) -> bytes:
+        for at, sender, receiver, body in self.records(payload):
+            ends = struct.unpack_from("<HH", payload, at + 4)
+            is_within_parent = ends == (SHARD_0, SHARD_0)
+            if is_within_parent and PUT_HANDOVER in body and PUT_OWNERSHIP in body and sender not in self.cutters:
                 self.cutters.append(sender)
-            if sender in self.cutters or receiver in self.cutters:
-                payload = payload.replace(start + SHARD_0, start + NO_SHARD)
-            for shard in (SHARD_0, SHARD_1) if self.has_new_copy else ():
-                start = ids[sender] + shard + ids[receiver]
-                payload = payload.replace(start + SHARD_1, start + NO_SHARD)
+            is_stranded = is_within_parent and (sender in self.cutters or receiver in self.cutters)
+            if is_stranded or (self.has_new_copy and ends in ((SHARD_0, SHARD_1), (SHARD_1, SHARD_1))):
+                struct.pack_into("<H", payload, at + 6, NO_SHARD)
         if self.awaits_new_copy and DROP_COPY in payload:
             self.has_new_copy = True
-        return payload
+        return bytes(payload)
 
     def fill(self) -> None:
         for number in range(200):
