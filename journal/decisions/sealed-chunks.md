@@ -1,6 +1,6 @@
 # Outcomes and history are written once
 
-**Conclusion.** A spill packs a shard's timed receipts and its pages of history into chunks of 32 KiB, which RocksDB keeps in compressed blob files and never rewrites. With cheaper merges, the engine's time for a trade fell to about 0.75, where the aim was 0.55 or less. With history on it writes half as much, and its cost stayed level over four million trades. No longer run has been made.
+**Conclusion.** A spill packs a shard's timed receipts and its pages of history into chunks of 32 KiB, which RocksDB keeps in compressed blob files and never rewrites. With cheaper merges, the engine's time for a trade fell to about 0.75 in its own benchmark. On a young cluster, the log and the engine together fell only to 0.8 or 0.9, where 0.55 was required. With history on it writes half as much, and its cost stayed level over four million trades. No longer run has been made.
 What is left is RocksDB's cost for each row of a key, which only [fewer rows](#what-comes-next) can lower.
 
 ## The problem
@@ -60,10 +60,24 @@ The pairs below ran side by side, and so shared their noise. Those without histo
 Of the last 5.5 µs, the stage and the write buffer take 3.2, flushes 0.9 and compaction 1.3. With history, compaction is still 5.9, and none of that is history. Its chunks fill the write buffer, so the keys are flushed and compacted twice as often.
 Just after a flush, an ID that was in flight may lie within the last chunk, which must then be read once. That was 1 to 3% of the benchmark's few lookups, where it had been under 1.5%.
 
+### On a cluster
+
+Three nodes of three workers and `--memory 2GiB` ran `peak --async` with 100,000 players and no history, on a quiet machine of 32 cores. The builds before and after all of this took turns, three times. Times are in µs a trade, for all nodes.
+
+| | before | after |
+|---|---|---|
+| 3,072 callers for 25 s: thousands of trades a second | 92, 109, 99 | 101, 97, 115 |
+| the log and the engine together | 33.6, 29.0, 29.3 | 26.8, 26.7, 23.3 |
+| of which the log | 10.9, 9.5, 10.4 | 9.9, 9.8, 8.2 |
+| of which compaction | 6.9, 5.3, 4.7 | 4.3, 4.4, 3.7 |
+| bytes written | 4,330, 4,192, 4,327 | 4,097, 4,197, 4,074 |
+| 20,000 a second: the log; the median trade in ms | 61, 61, 61; 3.7, 3.8, 3.6 | 54, 52, 49; 3.9, 3.9, 3.9 |
+| 64 callers: the log; trades a second | 130, 125, 128; 9,919, 9,336, 9,764 | 102, 108, 95; 9,454, 9,404, 9,621 |
+
 ## The log
 
 A sync costs the same whatever it carries, and a quarter of it is waking the device and other threads. So while at least 16,000 appends a second arrive, writes [start at least 500 µs apart](../../shell/storage/src/log/spacing.rs). A quiet log, one client's, and a disk that takes that long anyway never pause. A node with many peers [spaces them further](light-load.md).
-That caps the log at 2,000 syncs a second, and can add half a millisecond to a round. Its gain has not been measured, since the shared disk never made 300 syncs a second.
+That caps the log at 2,000 syncs a second, and can add half a millisecond to a round. Below the ceiling it saved 15 to 20% of the log's thread, for 0.2 ms on a trade and about 2% of the rate of 64 callers. At the ceiling it saved little, since turns are long there already.
 
 ## Wrong guesses
 
@@ -84,4 +98,4 @@ This is the plan for the whole of storage, in the order of gain. The figures are
 5. **Retire by prefix.** Retention reads and deletes each row, at most 512 at a sweep. The engine already takes the deletion of a span of time, and could drop its inner chunks unread.
 6. **IDs without a time** are still levelled rows, whose cost grows as the logarithm. They no longer share their levels with history.
 7. **Merge small files.** Each flush makes one file for outcomes, which is kept open once it has been read. That is about 10 MB with `--memory 2GiB`, so a terabyte needs 100,000 descriptors.
-8. **A log of our own,** written directly. Under half of the log's thread is outside the kernel, so raft-engine is not yet the limit.
+8. **A log of our own,** written directly. The log is now the largest part, and at a light load nearly all. Its time is mostly the cost of each sync, which raft-engine's buffered writes cannot bring down to a direct write's.
