@@ -94,10 +94,12 @@ impl From<rocksdb::Error> for DiskError {
 
 impl From<raft_engine::Error> for DiskError {
     fn from(error: raft_engine::Error) -> DiskError {
-        use raft_engine::Error::{Codec, Corruption, Protobuf};
+        use raft_engine::Error::{Codec, Corruption, Other, Protobuf};
         let text = format!("log: {error}");
         match error {
             Corruption(_) | Codec(_) | Protobuf(_) => DiskError::Damaged(text),
+            // No checksum covers the byte that says whether a write is compressed.
+            Other(_) if text.contains("Decompression failed") => DiskError::Damaged(text),
             _ => DiskError::Failed(text),
         }
     }

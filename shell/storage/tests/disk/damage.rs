@@ -126,6 +126,28 @@ fn no_flipped_bit_in_the_log_goes_unnoticed() {
     }
 }
 
+/// Only by chance does the test above flip this bit, since a write's length varies.
+#[test]
+fn a_write_that_is_wrongly_marked_as_compressed_is_damage() {
+    let original = closed_after(2);
+    let bytes = fs::read(&files(original.path(), "raftlog")[0]).unwrap();
+    // The mark is in the write's header, which its one entry follows.
+    let body = bytes.windows(5).position(|it| it == b"<1.2>").unwrap();
+    for at in body - 32..body {
+        let dir = scratch();
+        copy(original.path(), dir.path()).unwrap();
+        edit_log(dir.path(), 1, |bytes, _| bytes[at] ^= 1);
+        let fetch = DiskOp::Fetch { fetch: 0, first: 1, last: 2, max_bytes: usize::MAX };
+        match Harness::try_open(&config(dir.path())).map(|mut harness| harness.try_ask(1, fetch)) {
+            Ok(Ok(DiskCompletion::Fetched { entries, .. })) => {
+                assert_eq!(entries, [entry(1, 1, 40), entry(1, 2, 40)], "byte {at}");
+            }
+            Ok(Err(_)) | Err(OpenError::Damaged(_)) => {}
+            other => panic!("byte {at}: {other:?}"),
+        }
+    }
+}
+
 #[test]
 fn an_alignment_in_the_header_of_a_log_file_is_damage() {
     let original = closed_after(2);
