@@ -36,9 +36,27 @@ Twelve nodes of three workers shared 12 cores of a quiet AMD EPYC, with `peak --
 
 - **A wrong guess: that any pause would save processor time.** Without one the cores were full, and waiting for a core batched the work just as well. A short pause freed the cores, the packet rate rose, and the cost went up.
 - Spacing the syncs took the log's thread from 16% of a core to 10%, and cost no latency that showed.
-- At 1,500 a second, the reads' p99 is just within 5 ms at 550 µs. At 6,000, the trades' p99 is just within 25 ms at 1,100. So the interval is stretched from one to the other as it gathers more than six messages. That threshold is an estimate, and the stretching rule itself is in none of these runs.
+- At 1,500 a second, the reads' p99 is just within 5 ms at 550 µs. At 6,000, the trades' p99 is just within 25 ms at 1,100. So the interval is stretched from one to the other as it gathers more than six messages. That threshold is an estimate.
 - Callers that await their answers send less when they are made to wait. So a pause that gathers fewer than two messages is given up, and is tried ever less often. Two callers lost nothing.
 - Three nodes keep the old pause, since they were not measured.
+
+## The rule that was kept
+
+The builds without it and with it ran in turn on the same kind of machine, three times each. Each cell has the range.
+
+| cluster and load | committed | µs a trade | trades' median, ms | trades' p99 |
+|---|--:|--:|--:|--:|
+| 12 nodes, 6,000 a second, without | 6,000 | 1,697 to 1,719 | 13.8 to 15.6 | 29 to 35 |
+| with | 6,000 | **1,241 to 1,329** | 15.8 to 16.3 | 21 to 22 |
+| 12 nodes, 1,500 a second, without | 1,500 | 5,906 to 5,969 | 4.1 to 4.6 | 7.8 to 8.4 |
+| with | 1,500 | 4,464 to 4,686 | 9.2 to 9.3 | 12 to 13 |
+| 5 nodes, 8 callers, without | 1,005 to 1,019 | 3,977 to 4,269 | 2.9 to 3.1 | 4.8 to 4.9 |
+| with | 1,002 to 1,014 | 4,128 to 4,273 | 3.0 to 3.1 | 4.8 to 5.0 |
+| 5 nodes, 128 callers, without | 9,736 to 9,896 | 809 to 820 | 5.2 to 5.5 | 8.4 to 8.6 |
+| with | **6,757 to 6,962** | 666 to 731 | 7.3 to 7.6 | 10.2 to 10.6 |
+
+So it saves a quarter of the processor time, and it has a price. A moderate number of callers that await their answers wait 2 ms longer, and commit 30% less.
+It was kept because players arrive by themselves, and the wait stays within the budget. At 6,000 a second the reads' p99 fell from 14 ms to 9, which is still over it.
 
 ## What stands in the way
 
