@@ -105,3 +105,12 @@ A grid gained nothing at this size, though it sent a third of the packets. The r
 | about 9 GB for each disk | Half had finished at 165 s, 14 at 173 s, and the fifteenth at 257 s. | Five stopped because one request had been refused for a minute, and took 82 to 166 s more when run again. Two disks filled again, and nodes ended with 18 to 44 replicas. Ten minutes later replicas were still moving. |
 
 The network could have carried the second load in about 75 s [E]. In its 435 s, **leaders changed about 7,100 times among 480 shards, with no node down.** The median machine wrote 78 GB to keep 11, and compaction took as much processor time as the workers.
+
+## With flat steps, frames and the shard's short path
+
+### The questions
+
+These were written before any machine was borrowed. One machine cannot hold 40 million players three times, and has no network and no weak hosts.
+
+1. Do 40 million players now load onto 40 machines at the first try, and does a shared check count every coin and item within two minutes?
+2. A trade takes about 40% fewer instructions. How much of that shows on 40 machines, and where does the time go now?
