@@ -40,7 +40,7 @@ pub enum Effect {
         ticket: Ticket,
         /// The request's only answer.
         answer: Answer,
-        /// For a commit, its timestamp, or a later one if only its receipt was found. Otherwise it is zero.
+        /// For a commit, its timestamp. It is zero for a write of which only the receipt was found, and for other answers.
         committed_at: Timestamp,
     },
     /// Comes just before the answer to a request that was slow.

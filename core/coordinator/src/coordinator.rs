@@ -515,14 +515,14 @@ impl Coordinator {
     #[inline(never)]
     fn note_end_of_other(&mut self, index: usize, answer: &Answer, clock: &Clock) -> Timestamp {
         let (call, context, now) = (&self.calls[index], &mut self.context, clock.now());
-        let (age, mut committed_at) = (now - call.submitted, None);
+        let (age, mut committed_at) = (now - call.submitted, clock.reading());
         match &call.task {
             Task::Read(_) | Task::KeyScan(_) => context.counters.read_latency.record(age),
             Task::FinalizeOutcome(_) => context.counters.write_latency.record(age),
             Task::Write(write) => {
                 context.counters.write_latency.record(age);
                 write.note_answer(context, now);
-                committed_at = write.committed_at;
+                committed_at = write.committed_at.unwrap_or(Timestamp(0));
             }
             Task::Broadcast(task) => task.note_end(answer, &mut context.download, now),
         }
@@ -530,7 +530,7 @@ impl Coordinator {
             self.by_id.remove(&hash.get());
         }
         match answer {
-            Answer::Final(Outcome::Committed { .. }) => committed_at.unwrap_or(clock.reading()),
+            Answer::Final(Outcome::Committed { .. }) => committed_at,
             _ => Timestamp(0),
         }
     }

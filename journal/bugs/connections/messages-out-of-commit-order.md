@@ -24,6 +24,8 @@ These other fixes were weighed, and not built.
 | Let the shard's leader publish, from its log. | Messages become part of the log and must outlive elections. Transactions that meet only on a participant are still unordered. |
 | Let the publishers take turns on a key. | Each message would wait for two rounds after the one before, which would cap a busy key at a few thousand a second. |
 
+**A wrong guess.** A commit of which a later attempt found only the receipt was ranked at the time of finding it. Seed 668 showed that a transaction which had read its write then went first. Such a commit now counts as a gap, which closes the subscribers. To send the receipt's timestamp with it would spare them.
+
 **The tests.** The script, the unit tests of `commit_order.rs` and of the publisher, and the simulator's messaging storms, in which a block that has read another's write must publish after it.
 
 **The cost.** A transaction that publishes takes one more round to every node, even if nobody listens. That shows when few callers wait for their replies. These are commits a second by twelve callers, from two alternating runs on three cores of a very busy machine, so they are rough. The new build is a `quick` one, and has other changes too.

@@ -273,12 +273,16 @@ impl Publisher {
                 }
                 _ => false,
             };
+            // A receipt does not tell when its transaction committed, so those messages have no place.
+            let rank = match answer {
+                Answer::Snapshot { at, .. } => Some(Rank { at, is_read: true }),
+                // mutant: undated_commit_is_a_gap
+                _ if committed_at == Timestamp(0) => None,
+                _ => Some(Rank { at: committed_at, is_read: false }),
+            };
+            self.has_lost_messages |= has_succeeded && rank.is_none();
             // mutant: publish_after_success
-            if has_succeeded {
-                let rank = match answer {
-                    Answer::Snapshot { at, .. } => Rank { at, is_read: true },
-                    _ => Rank { at: committed_at, is_read: false },
-                };
+            if has_succeeded && let Some(rank) = rank {
                 self.enqueue(ticket, committed(name, rank, ops), begun, router.now()).answer =
                     Some(answer);
                 return;

@@ -144,7 +144,12 @@ fn a_revoked_message_is_neither_sent_nor_sent_again() {
 
 #[test]
 fn every_node_is_told_that_it_has_missed_the_messages_of_a_transaction_in_doubt() {
-    for (answer, expected) in [(Answer::Unknown, NODES as usize), (Answer::Unavailable, 0)] {
+    let undated = Outcome::Committed { outputs: Default::default(), memo: Blob::default() };
+    for (answer, expected) in [
+        (Answer::Unknown, NODES as usize),
+        (Answer::Final(undated), NODES as usize),
+        (Answer::Unavailable, 0),
+    ] {
         let mut harness = Harness::new();
         harness.ask(PubSubOp::Receivers);
         harness.answer(0..NODES, |_| Output::Integer(1));
