@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 import redis
-from tallyport import Client, RetryBudget, Unsettled
+from tallyport import Client, RetryBudget, Transaction, Unsettled
 
 CALLERS = 200
 
@@ -65,3 +65,17 @@ def test_a_scripts_error_that_only_begins_like_a_temporary_one_is_final(monkeypa
     monkeypatch.setattr(client.redis, "execute_command", Mock(side_effect=redis.ResponseError("UNKNOWN_ITEM sword")))
     with pytest.raises(redis.ResponseError):
         client.insist("GET", "key")
+
+
+@pytest.mark.parametrize("refusal", ["Error compiling script", "script used too much CPU time"])
+def test_a_script_that_one_node_cannot_compile_or_finish_is_refused_only_if_no_copy_went_before(monkeypatch, refusal):
+    def run_on(*errors):
+        client = Client([f"127.0.0.1:{port}" for port in range(1, len(errors) + 1)])
+        for node, error in zip(client._nodes, errors, strict=True):
+            monkeypatch.setattr(node, "execute_command", Mock(side_effect=[error]))
+        client.run(Transaction("{ann}:1").add("{ann}", -1).add("{bob}", 1))
+
+    with pytest.raises(redis.ResponseError, match=refusal):
+        run_on(redis.ResponseError(refusal))
+    with pytest.raises(Unsettled, match=refusal):
+        run_on(redis.ConnectionError(), redis.ResponseError(refusal))
