@@ -144,3 +144,36 @@ fn explain(error: Error) -> anyhow::Error {
         error => anyhow!("{error}; check --host, and `tallyport status`"),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{io::Write, net::TcpListener, thread};
+
+    use tallyport_client::redis::Parser;
+
+    use super::*;
+
+    /// What a node is taken to say, if it gives this reply to `INFO` and 0 to everything else.
+    fn rebuild_id_of(info: &'static str) -> Result<String> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let client = Client::new([listener.local_addr()?.to_string()]);
+        thread::spawn(move || {
+            let (mut stream, mut parser) = (listener.accept().unwrap().0, Parser::new());
+            while let Ok(request) = parser.parse_value(&stream) {
+                let reply = match parse::<Vec<String>>(request).unwrap()[0].as_str() {
+                    "INFO" => format!("${}\r\n{info}\r\n", info.len()),
+                    _ => ":0\r\n".into(),
+                };
+                stream.write_all(reply.as_bytes()).unwrap();
+            }
+        });
+        Target::new(client, Arc::new(Imported::new(true))).rebuild_id()
+    }
+
+    #[test]
+    fn a_node_that_gives_no_rebuild_id_is_refused() {
+        assert_eq!(rebuild_id_of("cluster_id:1\r\nrebuild_id:7\r\n").unwrap(), "7");
+        let error = rebuild_id_of("cluster_id:1\r\n").unwrap_err().to_string();
+        assert!(error.contains("gives no rebuild_id"), "{error}");
+    }
+}
