@@ -169,7 +169,7 @@ fn a_bulk_load_on_uneven_machines_moves_few_leaders() {
     let goodput = overload.clients.goodput(&(began..overload.run.cluster.now));
     let (elections, causes) = overload.changes_since(began);
     println!("{goodput:.0}/s, {elections} {causes:?}");
-    assert!(elections < 2 * usize::from(shards), "{elections} {causes:?}");
+    assert!(2 * elections < 3 * usize::from(shards), "{elections} {causes:?}");
     overload.check_the_answers();
 }
 
