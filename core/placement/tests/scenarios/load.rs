@@ -1,6 +1,6 @@
 //! Leaders go from workers that queue to workers that have room, and then stay where they are.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
     GroupId,
@@ -60,7 +60,8 @@ fn busiest(harness: &Harness, rates: &[u64]) -> u64 {
     100 * loads.max().unwrap() * led.len() as u64 / rates.iter().sum::<u64>()
 }
 
-/// Noise may take a worker that is nearly full over the edge at any time, but nothing may move back.
+/// Noise may take a worker that is nearly full over the edge at any time, so there may be one more move
+/// for every ten shards. No leader may move twice, or move back.
 #[track_caller]
 fn assert_settled(harness: &mut Harness, rates: &[u64]) {
     offer(harness, rates, seconds(60));
@@ -70,11 +71,14 @@ fn assert_settled(harness: &mut Harness, rates: &[u64]) {
         matches!(event, Event::PreferredLeaderChanged { .. } | Event::ReplicaMoveBegan { .. })
     };
     harness.events.retain(is_move);
-    let is_return = |event: &Event| {
-        matches!(event, Event::PreferredLeaderChanged { reason: MoveReason::Balance, .. })
+    let (events, mut moved) = (&harness.events, BTreeSet::new());
+    let is_churn = |event: &Event| match event {
+        Event::PreferredLeaderChanged { group, reason, .. } => {
+            *reason != MoveReason::Queueing || !moved.insert(*group)
+        }
+        _ => false,
     };
-    let events = &harness.events;
-    assert!(events.len() <= rates.len() / 10 && !events.iter().any(is_return), "{events:?}");
+    assert!(events.len() <= rates.len() / 10 && !events.iter().any(is_churn), "{events:?}");
 }
 
 #[test]
