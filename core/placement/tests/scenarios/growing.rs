@@ -191,17 +191,20 @@ fn hot_shards_get_threads_of_their_own_and_noise_moves_nothing() {
     assert_eq!(harness.map().version, is_stable);
 
     hot.iter().for_each(|group| harness.groups.get_mut(group).unwrap().rate = 80_000);
-    harness.run(seconds(20));
+    let shards_on_their_threads = |harness: &Harness| {
+        Vec::from_iter(hot.iter().map(|&group| {
+            let same_worker = harness.groups.keys().filter(|other| other.0 % 2 == group.0 % 2);
+            same_worker.filter(|&&it| harness.leader_of(it) == harness.leader_of(group)).count()
+        }))
+    };
+    // Their worker gives one away once it has been crowded for three seconds. That crowds the taker, which
+    // gives up one of its own two after three more, and the other once that move has settled for two. Each
+    // of the three moves also waits for a round of planning.
+    let (crowded, settled) = (seconds(3), seconds(2));
+    harness.run(2 * crowded + settled + 3 * harness.tuning.plan_interval);
+    assert_eq!(shards_on_their_threads(&harness), [1, 1]);
     harness.await_stable(seconds(60));
-    for group in hot {
-        let same_worker = harness.groups.keys().filter(|other| other.0 % 2 == group.0 % 2);
-        assert_eq!(
-            same_worker
-                .filter(|&&other| harness.leader_of(other) == harness.leader_of(group))
-                .count(),
-            1
-        );
-    }
+    assert_eq!(shards_on_their_threads(&harness), [1, 1]);
 }
 
 #[test]
