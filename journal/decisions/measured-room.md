@@ -59,7 +59,7 @@ In the first four seconds the p99 still reaches 1.3 to 1.5 s. With syncs 10 ms s
 | the same rules, after other changes to the core had altered the run | 80 | |
 
 The first simulated row had cores twice as fast as the others. The processes shared three cores of a very busy machine, and each figure is one run. The gains of relief and of remembering spells were not measured apart.
-The test allows two changes for each shard. Of the 64, about 36 come from the first three disks that were slow, before any other had been.
+The test allows one and a half changes for each shard. Of the 64, about 36 come from the first three disks that were slow, before any other had been.
 
 In placement's scenarios, where a worker's wait follows a formula, half of all traffic goes to one node's shards at 70% load. The busiest worker that leads several shards ends at 87 to 133% of the mean.
 Among 27 nodes that took 21 moves of leaders and 6 copies, where the weights had made 31 copies.
@@ -73,6 +73,15 @@ Among 27 nodes that took 21 moves of leaders and 6 copies, where the weights had
 - **Nodes that were weak in turn made relief churn too,** with 346 moves in four minutes among 72 shards. More patience once a fifth of the nodes have been relieved gave 116, and longer holds brought it under 72.
 - **Loans piled up, looked like a crowd, and were copied.** Only a worker whose shards are themselves hot is relieved by a copy.
 - **With cores 24 times slower than real ones, a weak node was called down.** A turn may take 4,096 messages, which then lasted for seconds. That bound should be a time.
+
+## What stricter tests found
+
+These three tests fail, and so are not in the suite.
+
+- **Swinging rates at 85% of capacity.** The scenario that runs at 50% and 250% moved 12, 14, 14 and 18 leaders in its four minutes, and began six copies in the last. The weights had been held to 20 moves in the last two minutes.
+- **No copy once a load has settled.** With seed 5 of `any_uneven_load_settles_and_its_end_restores_the_even_layout`, two copies began after the first minute. The other eleven cases made at most one move of a leader in two minutes, and no copy.
+- **Faults that strike relief's moves.** Five simulated nodes had cores ten times slower than real ones, and one had 1.2 ms of each 10. When links were cut, the others chose it as a relay. Its turns took up to 430 ms, a thousand messages queued, and a call went unanswered for 3 s.
+  A call also went unanswered with cores 30 times slower and 2 ms of each 20, which was not traced. A turn should be bounded by time, and a weak node should be the last choice for a relay.
 
 ## The log
 
