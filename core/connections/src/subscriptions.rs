@@ -46,6 +46,8 @@ pub(crate) struct Subscriptions {
     /// Notices for these workers, and about the memory that they take.
     held: CommitOrder<(u16, Notice)>,
     held_bytes: usize,
+    /// How many messages this node has been sent.
+    pub published: u64,
 }
 
 /// One message for the subscribers that one worker has of one channel or pattern.
@@ -53,6 +55,8 @@ pub(crate) struct Delivery {
     pub subscription: Topic,
     pub channel: Blob,
     pub message: Blob,
+    /// How many messages came to this node before it.
+    pub number: u64,
     pub receivers: Arc<BTreeSet<usize>>,
     /// Those with lower keys have been given it.
     pub next_key: usize,
@@ -163,6 +167,7 @@ impl ClientLoad {
                     subscription: topic.clone(),
                     channel: channel.name.clone(),
                     message: message.clone(),
+                    number: subscriptions.published,
                     receivers: receivers.clone(),
                     next_key: 0,
                 };
@@ -170,6 +175,7 @@ impl ClientLoad {
                 held.push((worker, Notice::Deliver(delivery)));
             }
         }
+        subscriptions.published += 1;
         subscriptions.held_bytes += bytes;
         let mut is_in_order = true;
         for notice in held {

@@ -26,6 +26,8 @@ These other fixes were weighed, and not built.
 
 **A wrong guess.** A commit of which a later attempt found only the receipt was ranked at the time of finding it. Seed 668 showed that a transaction which had read its write then went first. Such a commit now counts as a gap, which closes the subscribers. To send the receipt's timestamp with it would spare them.
 
+**A hole in that fix.** After a pause of about a second, a subscriber was closed as it should be, but one that subscribed again at once got the rest of the backlog out of order. A held message names its receivers by their keys in the worker's table, and the new connection had been given the closed one's key. A node now numbers its messages, and a connection gets none that came before it subscribed. The test is `a_subscriber_gets_no_message_that_was_held_for_a_closed_one_with_its_key`.
+
 **The tests.** The script, the unit tests of `commit_order.rs` and of the publisher, and the simulator's messaging storms, in which a block that has read another's write must publish after it.
 
 **The cost.** A transaction that publishes takes one more round to every node, even if nobody listens. That shows when few callers wait for their replies. These are commits a second by twelve callers, from two alternating runs on three cores of a very busy machine, so they are rough. The new build is a `quick` one, and has other changes too.

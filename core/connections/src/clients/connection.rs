@@ -73,6 +73,9 @@ pub(super) struct Connection<S> {
     pub is_pipelining: bool,
     /// Since when it has had some subscription, if it has any.
     pub subscribed_at: Instant,
+    /// The number of the first message to come since then. An earlier one that names its key is for a
+    /// connection that has ended, and may be out of order or follow a gap.
+    pub first_message: u64,
     /// Its commands in the current period of [`balance`](super::balance).
     pub recent_commands: u64,
     /// Whether it is left unread so that it can move to another worker, and when that may next be tried.
@@ -108,6 +111,7 @@ impl<S: Stream> Connection<S> {
             arriving: None,
             is_pipelining: false,
             subscribed_at: Instant(0),
+            first_message: 0,
             recent_commands: 0,
             is_leaving: false,
             stays_until: Instant(0),

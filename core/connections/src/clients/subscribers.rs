@@ -34,10 +34,13 @@ impl<S: Stream> Clients<S> {
             self.take_notices(now);
             return self.deliver_messages();
         }
-        let added = lock(&self.load.subscriptions).add(topics, self.worker, key);
+        let mut subscriptions = lock(&self.load.subscriptions);
+        let added = subscriptions.add(topics, self.worker, key);
         if self.connections[key].session.subscriptions().next().is_none() {
             self.connections[key].subscribed_at = now;
+            self.connections[key].first_message = subscriptions.published;
         }
+        drop(subscriptions);
         self.respond(ticket, added.map_or_else(Response::Refused, |()| Response::Done));
     }
 
@@ -91,6 +94,9 @@ impl<S: Stream> Clients<S> {
 
     fn deliver(&mut self, delivery: &Delivery, key: usize) {
         let Some(connection) = self.connections.get_mut(key) else { return };
+        if delivery.number < connection.first_message {
+            return;
+        }
         let unsent = connection.session.output().len().max(connection.session.stream_backlog());
         if !connection.session.deliver(&delivery.subscription, &delivery.channel, &delivery.message)
         {

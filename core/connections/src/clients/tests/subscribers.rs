@@ -1,7 +1,8 @@
 //! Messages that take many turns to deliver.
 
 use tallyport_model::{
-    pubsub::{Namespace, PubSubOp, Topic},
+    Slot,
+    pubsub::{Namespace, PubSubOp, Rank, Stage, Topic, TxnName},
     request::Outcome,
 };
 use tallyport_node::Subscribers;
@@ -84,4 +85,44 @@ fn a_slow_subscriber_lingers_only_if_it_has_written() {
         assert_eq!(node.clients.load.serve(&message), Some(vec![Output::Integer(0)]));
         assert_eq!(node.clients.connections.len(), usize::from(command != "PING"), "{command}");
     }
+}
+
+#[test]
+fn a_subscriber_gets_no_message_that_was_held_for_a_closed_one_with_its_key() {
+    let mut node = Node::new(usize::MAX);
+    let load = node.clients.load.clone();
+    let op = |sender, stage| PubSubOp::Txn(TxnName { sender, number: 1 }, stage);
+    let announce = |sender| op(sender, Stage::Announce(vec![Slot(1)]));
+    let commit_late = |at| {
+        let topic = Topic { namespace: Namespace::Channel, name: "news".into() };
+        let rank = Rank { at: Timestamp(at), is_read: false };
+        load.serve(&[
+            announce(at),
+            op(at, Stage::Commit { rank, is_late: true }),
+            op(at, Stage::Publish(topic, at.to_string().as_str().into())),
+            op(at, Stage::End),
+        ]);
+    };
+    let first = node.connect();
+    first.peer.send("SUBSCRIBE news\r\n");
+    serve(&mut node);
+    // Two commits come in the wrong order, and wait for a transaction that is still under way.
+    load.serve(&[announce(9)]);
+    [2, 1].into_iter().for_each(commit_late);
+    serve(&mut node);
+    assert!(first.is_finished());
+    first.peer.reset();
+    node.turn(Instant(0));
+
+    let second = node.connect();
+    assert_eq!(second.key.get(), first.key.get());
+    second.peer.send("SUBSCRIBE news\r\n");
+    serve(&mut node);
+    commit_late(3);
+    load.serve(&[op(9, Stage::End)]);
+    serve(&mut node);
+    let subscribed = "*3\r\n$9\r\nsubscribe\r\n$4\r\nnews\r\n:1\r\n";
+    let third = "*3\r\n$7\r\nmessage\r\n$4\r\nnews\r\n$1\r\n3\r\n";
+    assert_eq!(second.replies(), format!("{subscribed}{third}"));
+    assert!(!second.is_finished());
 }
