@@ -51,6 +51,29 @@ The next table is from `core/redis/examples/cost.rs` under Callgrind, and includ
 - The first version cleared room in the output for a whole hash. Writing a kilobyte at a time on the stack needs no such pass.
 - Idle connections were first given a timer. A worker never sleeps for long, so they need none.
 
+## Long keys with many fields
+
+100 connections each sent 20 `ASYNC HMGET`s of a 4 KB key with 1,900 fields, to one of three nodes of 256 MiB. Nearly all were refused, but only once each had been compiled into 8 MB.
+A profile gave 61% of the time to the slot's CRC, which was worked out for each step, and most of the rest to the copies and their page faults. A turn's budget counts time, but looks at the clock only after 32 calls, which then took most of a second.
+
+Two things changed, both only for requests whose keys come to 64 KiB. They were measured together.
+
+- A plan remembers the slot of its last long key.
+- A session is told how many bytes of steps its coordinator would take. A command on hashes or sets, or a `ZMSCORE`, whose copies would exceed that or the limit on a request is refused before any is made.
+
+| build | the node's CPU seconds | a bystander's longest wait | elections | served |
+|---|--:|--:|--:|--:|
+| `b6749427`, with shared keys | 1.1 | 0.3 s | 0 | 17 |
+| flat steps | 56 | 12.6 s | 2 | 3 |
+| with both changes, three runs | 0.3 | 0.2 s | 0 | 6 to 8 |
+| each command in a block: `b6749427` | 1.8 | 0.1 s | 0 | not counted |
+| in a block, with only the remembered slot | 16.6 | 2.0 s | 5 | not counted |
+| in a block, with both, three runs | 1.6 to 2.1 | 0.2 s | 0 | not counted |
+
+The changed builds used the `quick` profile, and the machine was busy. The first version left blocks out, and the fifth row shows that the slot alone is not enough.
+
+**What is left.** A command that fits still makes its copies, so fewer fit at once: without `ASYNC`, 39 and 50 were served, against 68. Steps that come from a read phase, as a script's and `RESTORE`'s do, are neither refused early nor spared the CRC. By the profile above that is about 20 ms for 8 MB, but no flood of them was tried. The coordinator's count of refusals leaves out the early ones.
+
 ## Idle connections
 
 A connection kept up to 32 KiB of buffers and about 5 KB of tables for ever. So 1,200 idle ones left a small node no room for a block, and 8,000 kept it over its budget, in which state every turn sorts all connections.

@@ -102,6 +102,8 @@ pub struct Clients<S> {
     slots: SlotMap,
     /// See [`Session::set_node_alone`].
     is_node_alone: bool,
+    /// See [`Session::limit_steps`].
+    room_for_steps: usize,
     /// How many requests this worker has room for.
     max_requests: usize,
     load: Arc<ClientLoad>,
@@ -172,6 +174,7 @@ impl<S: Stream> Clients<S> {
             pipelining: 0,
             slots: SlotMap::even(Slot::COUNT),
             is_node_alone: false,
+            room_for_steps: usize::MAX,
             max_requests,
             resends: ResendDetector::new(load.refusal_marks.clone()),
             load,

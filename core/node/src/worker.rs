@@ -220,6 +220,12 @@ impl Worker {
         self.ctx.coordinator_host.congestion.waiting() > 0
     }
 
+    /// A large request whose steps have more bytes than this would now be refused.
+    #[inline]
+    pub fn room_for_steps(&self) -> usize {
+        self.ctx.coordinator_host.coordinator.room_for_steps()
+    }
+
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
     pub fn is_shedding(&self) -> bool {
         self.is_congested() || self.ctx.coordinator_host.coordinator.is_shedding()

@@ -64,6 +64,8 @@ pub struct Client {
     pub tail: tail::Tail,
     /// The most memory that the block may take, if the node has said.
     pub block_allowance: Option<usize>,
+    /// How many bytes of steps the node would take in one request, if it has said.
+    pub room_for_steps: Option<usize>,
     /// Between `SNAPSHOT BEGIN` and `END`.
     pub pin: Option<Pin>,
     /// After `CLIENT UNORDERED ON`.

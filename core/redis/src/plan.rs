@@ -14,11 +14,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     error::{Limit, Result},
-    limits::{MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES},
+    limits::{BUFFER_BYTES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_REQUEST_BYTES},
     plan::read_phase::ReadPhase,
     reply::ReplyFormat,
     resp::Arguments,
 };
+
+/// Once a plan's keys fill a buffer, the slot of one that is this long is remembered for the next step.
+const LONG_KEY_BYTES: usize = 64;
 
 /// Adds a command's steps to a plan, and says how their outputs make its reply. It checks its
 /// arguments before it [asks](crate::plan::read_phase) anything, so that `MULTI` can refuse it at once.
@@ -39,6 +42,10 @@ pub struct Plan {
     pub comparisons: usize,
     /// Only while a read-modify-write compiles.
     pub read_phase: Option<Box<ReadPhase>>,
+    /// How many bytes of steps the node would take, if it has said.
+    pub room: Option<usize>,
+    /// The last long key, and its slot.
+    pub long_key: Option<Box<(Blob, Slot)>>,
 }
 
 /// An operation that a plan can take. The common ones are borrowed from their command's words.
@@ -97,6 +104,27 @@ impl Plan {
         Plan { flat, position: 1, ..Plan::default() }
     }
 
+    /// The same, for a node that has said how many bytes of steps it would take.
+    #[inline(always)]
+    pub fn within(room: Option<usize>, arguments: Arguments) -> Plan {
+        let mut plan = Plan::of_one(arguments);
+        plan.room = room;
+        plan
+    }
+
+    /// Says that so many steps will each have a copy of this key. If those would get the request
+    /// refused, it fails before any is made, since a few KB as sent can come to megabytes.
+    #[inline(always)]
+    pub fn expect_copies(&self, key: &[u8], count: usize) -> Result {
+        let bytes = key.len().saturating_mul(count);
+        match self.room {
+            _ if bytes < BUFFER_BYTES || key.len() > MAX_KEY_BYTES => Ok(()),
+            Some(_) if bytes > MAX_REQUEST_BYTES => Err(Limit::Request.into()),
+            Some(room) if bytes > room => Err(Limit::Memory.into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Adds a step whose output the reply needs.
     #[inline]
     pub fn ask(&mut self, key: &[u8], op: impl Operation) -> Result {
@@ -122,14 +150,28 @@ impl Plan {
             return Err(Limit::Field.into());
         }
         self.key_bytes += key.len();
-        if self.key_bytes > MAX_REQUEST_BYTES {
-            return Err(Limit::Request.into());
+        if self.key_bytes >= BUFFER_BYTES {
+            if self.key_bytes > MAX_REQUEST_BYTES {
+                return Err(Limit::Request.into());
+            }
+            if key.len() >= LONG_KEY_BYTES && self.read_phase.is_none() {
+                self.push_long(key, op.into_op(), answered);
+                return Ok(());
+            }
         }
         match self.read_phase {
             None => op.push_to(&mut self.flat, key, self.position, answered),
             Some(_) => self.push_owned(key, op, answered),
         }
         Ok(())
+    }
+
+    /// Finding a slot takes far longer than comparing its key with the last.
+    #[cold]
+    fn push_long(&mut self, key: &[u8], op: Op, answered: bool) {
+        self.long_key.take_if(|last| *last.0 != *key);
+        let slot = self.long_key.get_or_insert_with(|| Box::new((key.into(), Slot::of(key)))).1;
+        self.flat.push_op(slot, key, &op, self.position, answered);
     }
 
     #[cold]
@@ -161,5 +203,28 @@ impl Fingerprint {
     #[inline]
     pub fn add(&mut self, word: impl AsRef<[u8]>) {
         self.0 = xxh3_64_with_seed(word.as_ref(), self.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::step::Test;
+
+    use super::*;
+
+    #[test]
+    fn a_remembered_slot_gives_the_same_steps_as_one_that_is_worked_out() {
+        let (mut plan, mut expected) = (Plan::default(), Steps::new());
+        for count in 0..120 {
+            let key = [b'a' + count / 7 % 3; 4096];
+            let op = match count % 3 {
+                0 => Op::Get { field: Some("f".into()) },
+                1 => Op::Guard { field: None, test: Test::Exists },
+                _ => Op::ReadOp(tallyport_model::step::ReadOp::Members),
+            };
+            expected.push_op(Slot::of(&key), &key, &op, 0, true);
+            assert!(plan.ask(&key, op).is_ok());
+        }
+        assert!(plan.flat == expected && plan.long_key.is_some());
     }
 }

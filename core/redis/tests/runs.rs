@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use proptest::{collection::vec, prelude::*, sample::select};
-use tallyport_model::{Instant, request::Answer};
+use tallyport_model::{
+    Instant,
+    request::{Answer, Request},
+};
 use tallyport_redis::{Call, Response, Session};
 
 const COMMANDS: &[&str] = &[
@@ -96,4 +99,48 @@ fn a_command_with_many_copies_of_a_long_key_is_not_compiled_while_it_would_wait(
     assert!(session.poll(Instant(0)).is_none() && session.buffered_bytes() < 100 << 10);
     session.respond(id, Response::Answer(Answer::Overloaded));
     assert!(session.poll(Instant(0)).is_some());
+}
+
+#[test]
+fn no_steps_are_made_of_a_command_whose_copies_of_its_key_the_node_has_no_room_for() {
+    // The bytes of steps that the node is given, and the reply if there is one at once.
+    let run = |command: &str, words: usize, room: usize| {
+        let command = format!("{command} {}{}", "k".repeat(4096), " f".repeat(words));
+        let mut session = Session::new(1);
+        session.limit_steps(room);
+        session.receive(encode(&command).as_bytes(), Instant(0));
+        let bytes = match session.poll(Instant(0)) {
+            Some((_, Call::Request(Request::Read(steps) | Request::Write { steps, .. }))) => {
+                steps.as_bytes().len()
+            }
+            None => 0,
+            other => panic!("{other:?}"),
+        };
+        (bytes, String::from_utf8_lossy(session.output()).into_owned())
+    };
+    for (prefix, head) in [("", "-"), ("ASYNC 7 ", "*2\r\n:7\r\n-")] {
+        for name in ["HMGET", "HDEL", "HSET", "HMSET", "SADD", "SREM", "SMISMEMBER", "ZMSCORE"] {
+            let command = format!("{prefix}{name}");
+            let (bytes, reply) = run(&command, 1900, 1 << 20);
+            assert!(bytes == 0 && reply.starts_with(&format!("{head}OVERLOADED")), "{command}");
+            let (bytes, reply) = run(&command, 4200, 0);
+            assert!(bytes == 0 && reply.starts_with(&format!("{head}ERR")), "{command}");
+            assert!(run(&command, 1900, 8 << 20).0 > 950 * 4096, "{command}");
+            assert!(run(&command, 14, 0).0 > 7 * 4096, "{command}");
+        }
+    }
+}
+
+#[test]
+fn a_block_with_such_a_command_is_overloaded_as_a_whole() {
+    let wide = format!("HMGET {}{}", "k".repeat(4096), " f".repeat(100));
+    let mut session = Session::new(1);
+    session.limit_block_growth(8 << 20);
+    session.limit_steps(100 << 10);
+    let block = ["MULTI", "SET a 1", &wide, "SET b 1", "EXEC"].map(encode).concat();
+    session.receive(block.as_bytes(), Instant(0));
+    assert!(session.poll(Instant(0)).is_none());
+    let replies = String::from_utf8_lossy(session.output()).into_owned();
+    let codes = Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next()));
+    assert_eq!(codes, ["+OK", "+QUEUED", "-OVERLOADED", "+QUEUED", "-OVERLOADED"]);
 }

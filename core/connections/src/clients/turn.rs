@@ -107,6 +107,7 @@ impl<S: Stream> Clients<S> {
             let mut left = CALLS_PER_CHECK;
             while left > 0 && self.may_have_calls() {
                 left -= 1;
+                self.room_for_steps = worker.room_for_steps();
                 let is_shedding = expects_resends || worker.is_shedding();
                 let mut refuses = |keys: &[&[u8]], is_read, is_resent| match is_resent {
                     true => worker.refuses_resent(keys, is_read, now),
@@ -274,6 +275,7 @@ impl<S: Stream> Clients<S> {
         connection.session.set_node_alone(self.is_node_alone);
         connection.session.limit_async(self.max_requests);
         connection.session.limit_block_growth(room);
+        connection.session.limit_steps(self.room_for_steps);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
         if let Some(refuses) = shedder
             && connection.session.shed_async(BURST, refuses, &mut self.resends, now) == BURST

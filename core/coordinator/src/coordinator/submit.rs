@@ -143,6 +143,15 @@ impl Coordinator {
         None
     }
 
+    /// A large request whose steps have more bytes than this would now be refused.
+    #[inline]
+    pub fn room_for_steps(&self) -> usize {
+        match self.bulk {
+            0 => usize::MAX,
+            bulk => self.context.tuning.max_request_bytes.saturating_sub(bulk),
+        }
+    }
+
     /// The queues and the copies have caps of their own, so that they shut out nobody else.
     #[inline]
     pub(super) fn has_memory_for(&self, bulk: usize) -> bool {

@@ -121,12 +121,12 @@ pub fn compile(
     client.command = command.name;
     Ok(match command.run {
         Run::Read(compile) => {
-            let mut plan = Plan::of_one(arguments);
+            let mut plan = Plan::within(client.room_for_steps, arguments);
             let reply_format = compile(arguments, &mut plan)?;
             (Request::Read(plan.flat), Awaited::Single(reply_format))
         }
         Run::Write(compile) if super::blocking::awaited_kind(command).is_none() => {
-            let mut plan = Plan::of_one(arguments);
+            let mut plan = Plan::within(client.room_for_steps, arguments);
             let reply_format = compile(arguments, &mut plan)?;
             let request = Request::Write { steps: plan.flat, idempotency_key: None };
             (request, Awaited::Single(reply_format))

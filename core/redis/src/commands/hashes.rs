@@ -100,12 +100,16 @@ fn hdel(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn hset(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    stores("hset", arguments)?.try_for_each(|op| plan.ask(&arguments[0], op))?;
+    let mut ops = stores("hset", arguments)?;
+    plan.expect_copies(&arguments[0], arguments.len() / 2)?;
+    ops.try_for_each(|op| plan.ask(&arguments[0], op))?;
     Ok(ReplyFormat::Total(arguments.len() / 2))
 }
 
 fn hmset(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    stores("hmset", arguments)?.try_for_each(|op| plan.apply(&arguments[0], op))?;
+    let mut ops = stores("hmset", arguments)?;
+    plan.expect_copies(&arguments[0], arguments.len() / 2)?;
+    ops.try_for_each(|op| plan.apply(&arguments[0], op))?;
     Ok(ReplyFormat::Ok)
 }
 
@@ -150,6 +154,7 @@ fn each_field(
     op: fn(Option<&[u8]>) -> OpRef,
 ) -> Result<usize> {
     let fields = arguments.skip(1);
+    plan.expect_copies(&arguments[0], fields.len())?;
     fields.iter().try_for_each(|field| plan.ask(&arguments[0], op(Some(field))))?;
     Ok(fields.len())
 }

@@ -105,6 +105,7 @@ pub fn member(bytes: &[u8]) -> Result<Blob> {
 /// Asks the same of each member after the key, and counts them.
 fn each(op: fn(Blob) -> Op, arguments: Arguments, plan: &mut Plan) -> Result<usize> {
     let members = arguments.skip(1);
+    plan.expect_copies(&arguments[0], members.len())?;
     members.iter().try_for_each(|bytes| plan.ask(&arguments[0], op(member(bytes)?)))?;
     Ok(members.len())
 }

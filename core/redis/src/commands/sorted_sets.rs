@@ -202,6 +202,7 @@ fn zrem(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 
 /// Asks for the score of each member after the key, and counts them.
 fn scores(arguments: Arguments, plan: &mut Plan) -> Result<usize> {
+    plan.expect_copies(&arguments[0], arguments.len() - 1)?;
     for name in arguments.skip(1).iter() {
         ask(&arguments[0], SortedSetStep::Score(member(name)?), plan)?;
     }

@@ -205,9 +205,14 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
             if command.keys.among(arguments).any(|key| key.len() > MAX_KEY_BYTES) {
                 return Err(Limit::Key.into());
             }
-            client
+            client.block.plan.room = client.room_for_steps.min(client.block_allowance);
+            let queued = client
                 .block
-                .queue(command.name, compile, arguments, || command.normalize(arguments))?;
+                .queue(command.name, compile, arguments, || command.normalize(arguments));
+            if queued.as_ref().is_err_and(|error| *error == Limit::Memory.into()) {
+                client.block.shed();
+            }
+            queued?;
             client.block.has_write |= matches!(command.run, Run::Write(_));
             if client.block_allowance.is_some_and(|most| client.block.memory() > most) {
                 client.block.shed();
@@ -225,13 +230,13 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
             compile(arguments, &mut plan)?.reply(OutputsRef::default(), &mut client.replies);
         }
         Run::Write(compile) => {
-            let mut plan = Plan::of_one(arguments);
+            let mut plan = Plan::within(client.room_for_steps, arguments);
             let reply_format = compile(arguments, &mut plan)?;
             let request = Request::Write { steps: plan.flat, idempotency_key: None };
             client.request(request, Awaited::Single(reply_format))?;
         }
         Run::Read(compile) => {
-            let mut plan = Plan::of_one(arguments);
+            let mut plan = Plan::within(client.room_for_steps, arguments);
             let reply_format = compile(arguments, &mut plan)?;
             let awaited = match reply_format.can_probe() {
                 true => {

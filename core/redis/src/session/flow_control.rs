@@ -19,6 +19,13 @@ impl Session {
         self.client.async_requests.room = Some(requests);
     }
 
+    /// Says how many bytes of steps the node would now take in one request. A command whose copies of
+    /// its key come to more is answered `OVERLOADED` before they are made. A small command always fits.
+    #[inline]
+    pub fn limit_steps(&mut self, bytes: usize) {
+        self.client.room_for_steps = Some(bytes);
+    }
+
     /// Says how much output may be unsent before commands stop running. At first it is one buffer.
     pub fn limit_output(&mut self, bytes: usize) {
         self.needs_poll |= std::mem::replace(&mut self.output_limit, bytes) < bytes;
