@@ -114,3 +114,61 @@ These were written before any machine was borrowed. One machine cannot hold 40 m
 
 1. Do 40 million players now load onto 40 machines at the first try, and does a shared check count every coin and item within two minutes?
 2. A trade takes about 40% fewer instructions. How much of that shows on 40 machines, and where does the time go now?
+
+### The answers
+
+**One machine gained 1.6 to 1.8 times, and 40 machines gained almost nothing.** They still carry 200,000 a second, and fail at 400,000. The load of 40 million players failed again. A check of 20 million took 53 seconds.
+
+### On one machine
+
+Each build ran three times in turn on a quiet 32-core AMD EPYC, with thin link-time optimisation. The counts are those of `scripts/trade-cost`. The prototype's figures are from another machine.
+
+| | `b6749427` | now | the prototype |
+|---|--:|--:|--:|
+| instructions for a trade | 289,800 | 169,700 | 45,000 |
+| instruction-cache misses | 9,620 | 3,770 | 290 |
+| the ceiling on 3 × 4 cores, thousands a second, run by run | 59, 61, 72 | 93, 109, 114 | 268 to 297 |
+| µs a trade at the ceiling | 192, 190, 157 | 126, 106, 102 | 20 |
+| the same with shared connections | 216, 179, 181 | 154, 133, 130 | |
+| the same with plain connections | 443, 375, 410 | 350, 303, 311 | 47 to 54 |
+| 12 nodes at 500 a second each | 1,677, 1,737, 1,716 | 1,287, 1,122, 1,072 | |
+
+What each part gained by itself is in the entries on [steps](flat-steps.md), [frames](frames.md), the [shard](shard-data-path.md), the [coordinator](coordinator-data-path.md), [storage](sealed-chunks.md) and [light loads](light-load.md).
+
+### Forty machines of 8 cores, with 20 million players
+
+The build had thin link-time optimisation, and lacked the last few fixes. There were 20 generators, routed clients with `ASYNC` that resend, three zones, no filler and `--memory 20GiB`. **Each column is one run of 12 seconds,** and each is void by the generator's rule, since 1.6 to 15% of arrivals were late.
+These were other machines than in the first tables, with half the players, and the prototypes were not run on them. So the limit is that of the first tables, and small differences mean nothing. Cores are those of the median machine.
+
+| trades offered a second | 60,000 | 200,000 | 400,000 | 600,000 |
+|---|--:|--:|--:|--:|
+| committed | 59,900 | 200,000 | 384,000 | 434,000 |
+| trade, median / p99 ms | 77 / 328 | 125 / 897 | 295 / 4,522 | 1,548 / 4,948 |
+| read | 29 / 251 | 47 / 840 | 111 / 4,588 | 1,360 / 4,948 |
+| bare round trip | 7 / 101 | 10 / 115 | 10 / 111 | 16 / 174 |
+| failed | 0.08% | 0.16% | 9.6% | 48% |
+| **µs a trade** | **1,422** | **600** | **444** | **476** |
+| the same at `b6749427`, with 2 and 40 million players | 1,520; 2,080 | 610; 820 | 450; 570 | 490; 530 |
+| the same for `limit` | 130 | 70 | 60 | |
+| cores: the node; everything else; idle; stolen | 2.2; 1.4; 2.9; 1.0 | 3.0; 1.2; 2.0; 1.1 | 4.3; 1.2; 1.4; 0.8 | 5.4; 1.1; 0.7; 0.7 |
+| workers: running; waiting for a core | 1.3; 0.5 | 2.2; 1.0 | 3.5; 1.2 | 4.7; 0.9 |
+| threads that load keys | 0.2; 0.2 | 0.4; 1.2 | 0.3; 1.1 | 0.2; 0.5 |
+| the disk was busy for | 19% | 20% | 19% | 18% |
+| MB, and thousands of packets, sent | 15; 16 | 39; 16 | 75; 11 | 108; 6 |
+| thousands of turns; syncs; messages; refusals | 3.7; 0.2; 57; 0 | 3.6; 0.2; 132; 0 | 2.3; 0.2; 239; 12 | 0.9; 0.2; 323; 258 |
+| the median trade's ms: preparing; deciding; admission | 42; 24; 0 | 73; 44; 0 | 138; 79; 40 | 160; 99; 79 |
+| the slowest fiftieth: the same | 116; 30; 0 | 228; 48; 2 | 722; 82; 135 | 875; 102; 120 |
+| the median read through half of the nodes; nine in ten; the last | 16; 30; 52 | 30; 72; 205 | 70; 197; 917 | 130; 207; 575 |
+
+- **The workers still take 365 µs a trade at 400,000,** which is over four times what they take on one machine. A node sends 25 messages for each trade, since few requests of a turn share one of 480 shards. `trades` has 18 shards and three nodes, so it does not show that cost. No profile was taken, and that is the next thing to do.
+- **The last machines were again those whose hosts took most cores,** from 2.4 to 4.9. They still led 4 to 13 shards each, and still served clients.
+- **Refusals feed themselves.** At 600,000 the median node refused 258,000 requests a second, and the generators were 95% busy.
+- At a tenth of the peak a node takes 3,700 turns a second, where it took 12,700, and its workers wait a quarter as long for a core.
+
+| phase | half of the generators | 90% | the last | what happened |
+|---|--:|--:|--:|---|
+| loading 40 million | 181 s | 203 s | 203 s | **It failed.** Four of 20 loaders finished, and the others stopped at a minute of `disk full`. Ten disks were full, with logs of up to 7.3 GB and engines of up to 15.8. Then 244 shards lacked a replica, and 76 were moving. There were 3,121 elections, the first 480 included. |
+| loading 20 million | 82 s | 88 s | 145 s | Two loaders had a request refused for a minute, and were run again. The median machine ran 3.4 cores, of which 1.2 flushed and compacted, and wrote 233 MB a second. The load and the runs had 1,353 elections. |
+| checking 20 million | 53 s | 53 s | 53 s | Every coin and item was right, with `--recorded-listings` and one ID in 20. The servers used 1.8 cores each, so they were not the limit. At that rate 40 million would take 106 s [E]. |
+
+So a limit of 2 GiB on the log that is kept for a slow follower did not stop the disks from filling. A node's own log has no bound yet, and a full disk still starts moves that fill others.
