@@ -8,10 +8,20 @@ use std::{collections::VecDeque, time::Duration};
 use tallyport_model::{Instant, codec::Malformed};
 
 use crate::{
-    limits::{LONGEST_RAFT_GAP, LONGEST_RIDE_WAIT, NEVER, PACKET_BYTES, PROBE_GAP},
-    packet::Head,
+    limits::{LONGEST_RAFT_GAP, LONGEST_RIDE_WAIT, NEVER, PACKET_BYTES, PROBE_GAP, PROGRESS_GAP},
+    packet::{Answer, Head},
     round_trip::RoundTrip,
 };
+
+/// The times that all of a node's links go by.
+#[derive(Default)]
+pub(crate) struct Pace {
+    pub least_gap: Duration,
+    /// The queues that its links meet. A full network is written less often by that much.
+    pub queueing: Duration,
+    /// How much longer than usual a reply may take, because the whole cluster is late.
+    pub grace: Duration,
+}
 
 pub(crate) struct Echo {
     pub round_trip: RoundTrip,
@@ -22,12 +32,13 @@ pub(crate) struct Echo {
     /// The time and size of each write that the peer has yet to answer, and the sum of the sizes.
     unanswered: VecDeque<(Instant, usize)>,
     in_flight: usize,
-    /// How many writes the peer has answered, and when it last did.
+    /// How many writes the peer has answered, and when it last got further with them.
     answered: (u32, Instant),
     /// How many of the peer's have been read, and when the last was.
     read: (u32, Instant),
     /// The bytes that have been read and not answered, and when they must be.
     owed: (usize, Instant),
+    is_reading: bool,
 }
 
 impl Echo {
@@ -42,23 +53,29 @@ impl Echo {
             answered: (0, Instant(0)),
             read: (0, Instant(0)),
             owed: (0, NEVER),
+            is_reading: false,
         }
     }
 
     /// Notes a packet of `size` bytes from the peer, and says whether it answers anything new.
     pub fn hear(&mut self, head: Head, size: usize, now: Instant) -> Result<bool, Malformed> {
-        let newly = head.read.wrapping_sub(self.answered.0) as usize;
+        let newly = head.answer.read.wrapping_sub(self.answered.0) as usize;
         if newly > self.unanswered.len() {
             return Err(Malformed::new("a packet answers more than was written"));
         }
         let answered = self.unanswered.drain(..newly);
         if let Some((written, bytes)) = answered.reduce(|sum, it| (it.0, sum.1 + it.1)) {
-            let sample = (now - written).saturating_sub(head.held);
+            let sample = (now - written).saturating_sub(head.answer.held);
             self.round_trip.learn(sample, bytes, self.in_flight);
             self.in_flight -= bytes;
-            self.answered = (head.read, now);
+            self.answered = (head.answer.read, now);
+        }
+        // mutant: grid_slow_packet_is_no_silence
+        if head.answer.is_reading {
+            self.answered.1 = now;
         }
         self.has_turn |= self.unanswered.is_empty() || self.wins_ties;
+        self.is_reading = false;
         if head.asks {
             self.read = (self.read.0.wrapping_add(1), now);
             let bytes = self.owed.0 + size;
@@ -69,28 +86,33 @@ impl Echo {
         Ok(newly > 0)
     }
 
-    /// Notes a write, and returns its answer: the packets read, and how long ago the last was.
-    pub fn write(&mut self, asks: bool, size: usize, now: Instant) -> (u32, Duration) {
+    pub fn hear_part(&mut self, now: Instant) {
+        (self.is_reading, self.owed.1) = (true, self.owed.1.min(now + PROGRESS_GAP));
+    }
+
+    /// Notes a write, and returns its answer.
+    pub fn write(&mut self, asks: bool, size: usize, now: Instant) -> Answer {
         if asks {
             (self.has_turn, self.last_write) = (false, Some(now));
             self.unanswered.push_back((now, size));
             self.in_flight += size;
         }
         self.owed = (0, NEVER);
-        (self.read.0, now - self.read.1)
+        let is_reading = std::mem::take(&mut self.is_reading);
+        Answer { read: self.read.0, held: now - self.read.1, is_reading }
     }
 
     /// From when frames may be written.
-    pub fn next_write(&self, has_raft: bool, least_gap: Duration) -> Instant {
-        let mut gap = self.round_trip.longest_gap();
+    pub fn next_write(&self, has_raft: bool, pace: &Pace) -> Instant {
+        let mut gap = self.round_trip.longest_gap(pace.queueing);
         // mutant: grid_echo
         if self.has_turn {
             gap = Duration::ZERO;
         }
-        gap = gap.max(least_gap);
+        gap = gap.max(pace.least_gap);
         // mutant: grid_raft_gap
         if has_raft {
-            gap = gap.min(LONGEST_RAFT_GAP);
+            gap = gap.min(LONGEST_RAFT_GAP + pace.queueing / 2);
         }
         self.last_write.map_or(Instant(0), |last| last + gap)
     }
@@ -109,6 +131,16 @@ impl Echo {
 
     pub fn in_flight(&self) -> usize {
         self.in_flight
+    }
+
+    pub fn answered_at(&self) -> Instant {
+        self.answered.1
+    }
+
+    /// From when the link will be in doubt, unless an answer comes first.
+    pub fn doubted_at(&self) -> Instant {
+        let doubted = |since: Instant| since.max(self.answered.1) + self.round_trip.doubted_after();
+        self.unanswered.front().map_or(NEVER, |it| doubted(it.0))
     }
 
     /// For how long an answer has been awaited with none coming. Packets that answer nothing new do

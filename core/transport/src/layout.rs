@@ -34,13 +34,18 @@ pub struct Layout {
 impl Layout {
     /// Lays out these members, in whatever order they come. A node that is listed twice counts once.
     pub fn new(members: impl IntoIterator<Item = Member>) -> Layout {
+        Layout::with_mesh_of(MESH_NODES, members)
+    }
+
+    /// The same, if only up to so many nodes are a mesh. The simulator makes small clusters relay by it.
+    pub fn with_mesh_of(most: usize, members: impl IntoIterator<Item = Member>) -> Layout {
         let unique = BTreeMap::from_iter(members.into_iter().map(|it| (it.node, it)));
         let mut members = Vec::from_iter(unique.into_values());
         members.sort_by_key(|it| (it.zone, it.node));
         let vertices = members.iter().map(|it| it.node).zip(0..).collect();
         let mut layout = Layout { links: vec![Vec::new(); members.len()], members, vertices };
 
-        let is_mesh = layout.members.len() <= MESH_NODES;
+        let is_mesh = layout.members.len() <= most;
         let mut cells = BTreeMap::<u16, Vec<u32>>::new();
         let mut guests = Vec::new();
         for (member, vertex) in layout.members.iter().zip(0..) {

@@ -4,23 +4,28 @@
 //!
 //! A [`Transport`] is one node's end of all its links. It is a state machine with no socket or
 //! clock: its owner gives it frames, packets and the events of connections, and
-//! [polls](Transport::poll) it for what to dial, close, write and deliver.
+//! [polls](Transport::poll) it for what to dial, close, write and tell the workers.
 //!
 //! - The [`Layout`] says which nodes are linked. A frame usually takes up to three hops.
 //! - A link is written when its peer has answered the last write, so a busy link's frames share
 //!   packets and an idle link's wait for nothing.
 //! - Each hop takes one of the shortest ways that are left, and passes over relays that are late.
 //!   A frame visits no node twice, and takes at most [`MAX_HOPS`] hops.
+//! - A link that falls silent is gone round within about 0.1 s, and is dead after about 2 s.
 //! - A node floods the list of its dead links. One that is left in a minority dials outsiders.
 //! - Raft and large transfers take a direct link wherever one works.
 //!
 //! Delivery is best effort. A frame may be lost or overtaken, and the core resends what still
 //! matters. One group's appends keep their order while they keep to one link.
 
+mod api;
+mod budget;
 mod echo;
+mod lateness;
 mod layout;
 mod limits;
 mod link;
+mod links;
 mod news;
 mod packet;
 mod queue;
@@ -28,6 +33,8 @@ mod round_trip;
 mod routes;
 mod transport;
 
+pub use api::{Action, Counts, Dialler, Lateness, LinkNews, Order, Queueing};
+pub use budget::{Budget, Reservation};
 pub use layout::{Layout, Member};
-pub use limits::{MAX_HOPS, Settings};
-pub use transport::{Action, Counts, Transport};
+pub use limits::{MAX_HOPS, MESH_NODES, Settings};
+pub use transport::Transport;

@@ -7,26 +7,44 @@ use tallyport_model::{
     transport::{QueueLimits, TokenBucket},
 };
 
+use crate::budget::Budget;
+
 /// What a node's owner may choose.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 pub struct Settings {
     /// The least time between two writes of a link is this, times the node's fixed links up to
     /// twenty. So a node with few links hardly waits.
     pub gap_per_link: Duration,
     /// How much may wait on each link. Control messages, small frames and large ones are counted apart.
     pub queues: QueueLimits,
+    /// For the huge pages of history and the pages of backups that wait on all links.
+    pub page_budget: Budget,
+    /// For the pieces that have come of unfinished frames. It must hold the largest frame.
+    pub piece_budget: Budget,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { gap_per_link: Duration::from_micros(25), queues: QueueLimits::SERVER }
+        Settings {
+            gap_per_link: Duration::from_micros(25),
+            queues: QueueLimits::SERVER,
+            page_budget: Budget::new(1 << 30),
+            piece_budget: Budget::new(1 << 30),
+        }
+    }
+}
+
+impl Settings {
+    /// The same, for a node whose busy links together write at most about so many packets a second.
+    pub fn with_packet_rate(self, rate: u32) -> Settings {
+        Settings { gap_per_link: Duration::from_secs(1) / rate.max(1), ..self }
     }
 }
 
 pub(crate) const NEVER: Instant = Instant(u64::MAX);
 
 /// A cluster of up to this many nodes is a mesh.
-pub(crate) const MESH_NODES: usize = 48;
+pub const MESH_NODES: usize = 48;
 /// Cells fill a square of this side row by row, which then grows by a column and a row in turn.
 pub(crate) const FIRST_SIDE: u16 = 8;
 
@@ -49,6 +67,20 @@ pub(crate) const LONGEST_RIDE_WAIT: Duration = Duration::from_millis(20);
 /// A link with nothing to say asks for an answer this often.
 pub(crate) const PROBE_GAP: Duration = Duration::from_millis(500);
 
+/// While a packet is arriving, its sender is told so this often.
+pub(crate) const PROGRESS_GAP: Duration = Duration::from_millis(40);
+/// When both ends dial, the two connections come up within this time of each other.
+pub(crate) const CROSSED_DIALS: Duration = Duration::from_secs(1);
+
+/// A link is in doubt after this much silence, plus its round trip's timeout. Raft's next heartbeat then
+/// goes round it, long before a follower would call an election.
+pub(crate) const DOUBT: Duration = Duration::from_millis(100);
+/// A frame that is on this hop or a later one does not go round a link that is in doubt.
+pub(crate) const DOUBTING_HOPS: u8 = 4;
+/// A link is called broken when it has been in doubt for so long, and its peer has been heard through
+/// others for so long.
+pub(crate) const BROKEN_AFTER: (Duration, Duration) =
+    (Duration::from_millis(500), Duration::from_millis(300));
 /// A link is dead after this much silence, plus its round trip's timeout up to the second figure.
 pub(crate) const SILENCE: (Duration, Duration) =
     (Duration::from_millis(1750), Duration::from_millis(750));
@@ -72,8 +104,10 @@ pub(crate) const SMALL_ALLOWANCE_BYTES: usize = 4 * PACKET_BYTES;
 pub(crate) const WINDOW_DELAY: Duration = Duration::from_millis(50);
 /// A dead link must carry this much, which fills a jumbo frame, before it is trusted again.
 pub(crate) const PADDING_BYTES: usize = 9216;
-/// No frame comes near this size.
-pub(crate) const MAX_FRAME_BYTES: usize = 1 << 30;
+/// A page of history is larger than this only if it has a large transaction.
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Every request has been answered this long after it began, so nobody awaits its pages any more.
+pub(crate) const PAGE_LIFETIME: Duration = Duration::from_secs(3);
 
 /// The reports that a node makes of its own links.
 pub(crate) const REPORTS: TokenBucket = TokenBucket::new(3, Duration::from_millis(500));
@@ -84,3 +118,31 @@ pub(crate) const MAX_REPORTERS: usize = 16_384;
 pub(crate) const MAX_REPORTED_LINKS: usize = 1024;
 /// For how long after a change of members a node allows for others that have yet to hear of it.
 pub(crate) const MAP_LAG: Duration = Duration::from_secs(30);
+
+/// With fewer timed links than this, a node has no measure of lateness. A small cluster has too few
+/// links for their remedies to feed an overload.
+pub(crate) const MIN_TIMED_LINKS: usize = 8;
+/// A link counts as timed for this long after an answer.
+pub(crate) const SAMPLE_LIFETIME: Duration = Duration::from_millis(1500);
+/// A link's distance is its least round trip in this period and the last. It is longer than most surges.
+pub(crate) const DISTANCE_PERIOD: Duration = Duration::from_secs(15);
+/// A period is this many times as long while the lateness is thought to be a queue.
+pub(crate) const QUEUEING_PERIODS: u32 = 4;
+/// The measure is at most this many times what the peers find.
+pub(crate) const MAX_EXCESS_OVER_PEERS: u16 = 4;
+/// The queueing is at most this many times the deviation of the round trips.
+pub(crate) const QUEUE_PER_DEVIATION: f32 = 16.0;
+/// No link counts for more than this in a mean, so that a few slow nodes cannot raise it far.
+pub(crate) const MAX_QUEUE_MS: f32 = 250.0;
+/// A node whose links are later than this is taken to be behind a full one.
+pub(crate) const FULL_LINK_MS: u16 = 40;
+/// The timeouts allow for this much lateness already.
+pub(crate) const USUAL_LATENESS_MS: u16 = 10;
+/// Beyond that they grow by this multiple, since the slowest replies are far later than the median. But a
+/// dead leader must still be replaced in time for its intents to be settled, so there is a limit.
+pub(crate) const GRACE: (u32, Duration) = (8, Duration::from_secs(1));
+/// The grace falls to nothing over this time, since queues drain and fill again under overload.
+pub(crate) const GRACE_MEMORY: Duration = Duration::from_secs(3);
+/// The workers are not woken to hear of a shorter queue, unless there was a longer one within that time.
+pub(crate) const NOTABLE_QUEUE_MS: u16 = 2;
+pub(crate) const LATENESS_MEMORY: Duration = Duration::from_secs(10);

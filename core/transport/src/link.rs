@@ -3,18 +3,21 @@
 use std::{mem, time::Duration};
 
 use tallyport_model::{
-    Instant,
+    Instant, NodeId,
     codec::Malformed,
     frame::{Frame, FramePool},
 };
 
 use crate::{
-    echo::Echo,
+    budget::{Budget, Reassembly},
+    echo::{Echo, Pace},
+    lateness::Sample,
     limits::{
-        IDLE, MAX_FRAME_BYTES, NEVER, NEWS_GAP, PACKET_BYTES, PADDING_BYTES, REDIAL_GAP, SILENCE,
+        BROKEN_AFTER, CROSSED_DIALS, IDLE, NEVER, NEWS_GAP, PACKET_BYTES, PADDING_BYTES,
+        REDIAL_GAP, SAMPLE_LIFETIME, SILENCE,
     },
     news::News,
-    packet::{Head, Item, Parcel, Trail},
+    packet::{Condition, Head, Item, Parcel, Trail},
     queue::Queue,
     round_trip::RoundTrip,
 };
@@ -22,12 +25,23 @@ use crate::{
 /// What a queued byte is reckoned to delay a frame by, which is its time at a gigabit a second.
 const NANOS_PER_BYTE: u64 = 8;
 
+/// What packets have brought.
+#[derive(Default)]
+pub(crate) struct Arrivals {
+    pub parcels: Vec<Parcel>,
+    /// The nodes whose reports were new.
+    pub reporters: Vec<NodeId>,
+    pub round_trips: u64,
+}
+
 struct Connection {
     echo: Echo,
     /// How much of the news it has been told, and from when more is worth a packet.
     told: (u64, Instant),
-    /// What has come of a large frame.
-    pieces: Vec<u8>,
+    pieces: Reassembly,
+    /// Until then it does not give way to a connection that the higher ID has made.
+    is_preferred_until: Instant,
+    peer_condition: Condition,
     peer_keeps: bool,
     peer_bridges: bool,
 }
@@ -49,6 +63,15 @@ pub(crate) struct Link {
     /// Until when a frame of this node's would like it to be dialled.
     pub wanted_until: Instant,
     pub queue: Queue,
+    /// Its peer has refused a dial since the last connection.
+    pub is_refused: bool,
+    /// When its peer was first heard through another node since it last answered, and through which.
+    pub heard_around: Option<(Instant, NodeId)>,
+    /// The workers have been told that it is broken.
+    pub is_broken: bool,
+    /// It was in doubt at the last chores.
+    pub was_doubted: bool,
+    doubted_at: Instant,
     /// A fixed link is trusted until it fails. Any other, and one that has failed, must be answered first.
     is_trusted: bool,
     state: State,
@@ -65,6 +88,11 @@ impl Link {
             announced_until: None,
             wanted_until: Instant(0),
             queue: Queue::default(),
+            is_refused: false,
+            heard_around: None,
+            is_broken: false,
+            was_doubted: false,
+            doubted_at: NEVER,
             is_trusted: is_fixed,
             state: State::Closed,
             redial: (now, REDIAL_GAP.0),
@@ -107,33 +135,86 @@ impl Link {
         self.connection().map(|it| it.echo.round_trip.usual())
     }
 
+    /// What it adds to the node's measure of lateness, if it has lately been timed.
+    pub fn sample(&self, now: Instant) -> Option<Sample> {
+        let Connection { echo, peer_condition, .. } = self.connection()?;
+        let (lateness, deviation) = echo.round_trip.lateness();
+        (echo.round_trip.is_timed() && now - echo.answered_at() < SAMPLE_LIFETIME).then(|| Sample {
+            lateness: lateness.as_millis().try_into().unwrap_or(u16::MAX),
+            deviation: deviation.as_secs_f32() * 1000.0,
+            reported: peer_condition.lateness_ms,
+        })
+    }
+
+    pub fn end_period(&mut self) {
+        if let State::Open(connection) = &mut self.state {
+            connection.echo.round_trip.end_period();
+        }
+    }
+
+    pub fn is_peer_weak(&self) -> bool {
+        self.connection().is_some_and(|it| it.peer_condition.is_weak)
+    }
+
+    /// Whether it is dead or in doubt. Going round it adds to the load, so a late cluster is slow to doubt.
+    #[inline]
+    pub fn is_failing(&self, pace: &Pace, now: Instant) -> bool {
+        !self.is_trusted || now > self.doubted_at && now - self.doubted_at > 2 * pace.grace
+    }
+
+    /// The node through which its peer is heard, once that has gone on for long enough to call it broken.
+    pub fn lasting_relay(&self, pace: &Pace, now: Instant) -> Option<NodeId> {
+        let (since, relay) = self.heard_around?;
+        let has_failed =
+            !self.is_trusted || now - self.doubted_at > BROKEN_AFTER.0 + 2 * pace.grace;
+        (has_failed && now - since >= BROKEN_AFTER.1).then_some(relay)
+    }
+
     /// Begins to dial, if it is closed and has waited long enough.
     pub fn dial(&mut self, now: Instant) -> bool {
         let is_due = self.is_closed() && now >= self.redial.0;
         if is_due {
             self.state = State::Dialling { since: now };
+            self.doubted_at = now + RoundTrip::UNKNOWN.doubted_after();
             self.redial = (now + self.redial.1, (self.redial.1 * 2).min(REDIAL_GAP.1));
         }
         is_due
     }
 
-    pub fn open(&mut self, wins_ties: bool) {
+    /// Takes a new connection, unless it has just taken a preferred one and this is not.
+    pub fn open(
+        &mut self,
+        wins_ties: bool,
+        is_preferred: bool,
+        pieces: &Budget,
+        now: Instant,
+    ) -> bool {
+        // mutant: grid_crossed_dials
+        if !is_preferred && self.connection().is_some_and(|it| now < it.is_preferred_until) {
+            return false;
+        }
         self.queue.rewind();
+        (self.is_refused, self.doubted_at) = (false, NEVER);
         self.state = State::Open(Connection {
             echo: Echo::new(wins_ties),
             told: (0, Instant(0)),
-            pieces: Vec::new(),
+            pieces: Reassembly::new(pieces),
+            is_preferred_until: if is_preferred { now + CROSSED_DIALS } else { now },
+            peer_condition: Condition::default(),
             peer_keeps: false,
             peer_bridges: false,
         });
+        true
     }
 
-    pub fn has_timed_out(&self, now: Instant) -> bool {
-        match &self.state {
-            State::Closed => false,
-            State::Dialling { since } => now - *since > RoundTrip::UNKNOWN.dead_after(),
-            State::Open(it) => it.echo.silence(now) > it.echo.round_trip.dead_after(),
-        }
+    /// In a late cluster, a new connection would only add to the load.
+    pub fn has_timed_out(&self, pace: &Pace, now: Instant) -> bool {
+        let (silence, round_trip) = match &self.state {
+            State::Closed => return false,
+            State::Dialling { since } => (now - *since, &RoundTrip::UNKNOWN),
+            State::Open(it) => (it.echo.silence(now), &it.echo.round_trip),
+        };
+        silence > round_trip.dead_after() + 2 * pace.grace
     }
 
     /// Marks it as dead, and gives up the frames that it had yet to write.
@@ -157,18 +238,18 @@ impl Link {
     }
 
     /// How long a frame would wait here to be written.
-    pub fn wait(&self, least_gap: Duration, now: Instant) -> Duration {
-        let next = self.connection().map(|it| it.echo.next_write(self.queue.has_raft(), least_gap));
+    pub fn wait(&self, pace: &Pace, now: Instant) -> Duration {
+        let next = self.connection().map(|it| it.echo.next_write(self.queue.has_raft(), pace));
         next.unwrap_or(now) - now + Duration::from_nanos(self.queue.bytes() as u64 * NANOS_PER_BYTE)
     }
 
     /// When it should next be written.
-    pub fn due(&self, news: &News, least_gap: Duration) -> Instant {
+    pub fn due(&self, news: &News, pace: &Pace) -> Instant {
         let Some(Connection { echo, told, .. }) = self.connection() else { return NEVER };
         let frames = match self.queue.writable(echo.in_flight(), echo.round_trip.window()) {
             0 => NEVER,
             PACKET_BYTES.. => Instant(0),
-            _ => self.queue.ready_at().max(echo.next_write(self.queue.has_raft(), least_gap)),
+            _ => self.queue.ready_at().max(echo.next_write(self.queue.has_raft(), pace)),
         };
         let news = if told.0 < news.latest() { told.1 } else { NEVER };
         frames.min(news).min(echo.answer_due()).min(echo.probe_due())
@@ -178,8 +259,8 @@ impl Link {
     pub fn write(
         &mut self,
         packet: &mut Vec<u8>,
-        news: &News,
-        pool: &mut FramePool,
+        (news, pool): (&News, &mut FramePool),
+        condition: Condition,
         now: Instant,
     ) -> bool {
         let (is_kept, is_bridge) = (self.is_kept(), self.is_bridge);
@@ -195,21 +276,30 @@ impl Link {
             *told = (news.tell(told.0, packet), now + NEWS_GAP);
         }
         if self.queue.bytes() > 0 {
-            self.queue.fill(packet, (echo.in_flight(), echo.round_trip.window()), pool);
             self.used_at = now;
         }
+        self.queue.fill(packet, (echo.in_flight(), echo.round_trip.window()), pool);
         let asks = Head::has_items(packet) || echo.probe_due() <= now;
-        let (read, held) = echo.write(asks, packet.len(), now);
-        Head { asks, is_kept, is_bridge, read, held }.write(packet);
+        let answer = echo.write(asks, packet.len(), now);
+        Head { asks, is_kept, is_bridge, condition, answer }.write(packet);
+        if self.doubted_at == NEVER {
+            self.doubted_at = echo.doubted_at();
+        }
         asks
     }
 
-    /// Reads a packet, and adds its frames to `arrived`.
+    pub fn read_part(&mut self, now: Instant) {
+        if let State::Open(connection) = &mut self.state {
+            connection.echo.hear_part(now);
+        }
+    }
+
+    /// Reads a packet, and adds what it brings to `arrivals`.
     pub fn read(
         &mut self,
         mut packet: &[u8],
         (news, pool): (&mut News, &mut FramePool),
-        arrived: &mut Vec<Parcel>,
+        arrivals: &mut Arrivals,
         now: Instant,
     ) -> Result<(), Malformed> {
         let State::Open(connection) = &mut self.state else {
@@ -218,28 +308,34 @@ impl Link {
         let (size, head) = (packet.len(), Head::take(&mut packet)?);
         if connection.echo.hear(head, size, now)? {
             (self.is_trusted, self.redial.1) = (true, REDIAL_GAP.0);
+            self.heard_around = None;
+            arrivals.round_trips += 1;
         }
+        (self.doubted_at, connection.peer_condition) =
+            (connection.echo.doubted_at(), head.condition);
         (connection.peer_keeps, connection.peer_bridges) = (head.is_kept, head.is_bridge);
         while !packet.is_empty() {
             let (item, mut body) = Item::take(&mut packet)?;
-            let (trail, mut bytes) = match item {
-                Item::Padding => continue,
+            match item {
+                Item::Frame => {
+                    let (trail, mut bytes) = (Trail::take(&mut body)?, pool.take());
+                    bytes.extend_from_slice(body);
+                    arrivals.parcels.push(Parcel { frame: Frame::from_bytes(bytes)?, trail });
+                }
+                Item::Piece => connection.pieces.push(body),
+                Item::LastPiece => {
+                    let trail = Trail::take(&mut body)?;
+                    connection.pieces.push(body);
+                    let frame = connection.pieces.finish().map(Frame::from_bytes).transpose()?;
+                    arrivals.parcels.extend(frame.map(|frame| Parcel { frame, trail }));
+                }
+                Item::Abandon => drop(connection.pieces.finish()),
                 Item::Report => {
-                    news.learn(body)?;
+                    arrivals.reporters.extend(news.learn(body)?);
                     continue;
                 }
-                Item::Piece if connection.pieces.len() + body.len() > MAX_FRAME_BYTES => {
-                    return Err(Malformed::new("a frame has no end"));
-                }
-                Item::Piece => {
-                    connection.pieces.extend_from_slice(body);
-                    continue;
-                }
-                Item::LastPiece => (Trail::take(&mut body)?, mem::take(&mut connection.pieces)),
-                Item::Frame => (Trail::take(&mut body)?, pool.take()),
-            };
-            bytes.extend_from_slice(body);
-            arrived.push(Parcel { frame: Frame::from_bytes(bytes)?, trail });
+                Item::Padding => continue,
+            }
             self.used_at = now;
         }
         Ok(())

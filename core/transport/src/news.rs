@@ -1,7 +1,8 @@
-//! The flood, by which every node learns where the links differ from the layout.
+//! The flood, by which every node learns where the links differ from the layout, and which run of each
+//! node it hears.
 //!
 //! ```text
-//! report   node: u64 | version: u64 | dead links: u16 | their peers | the peers of extra links
+//! report   node: u64 | version: u64 | run: u64 | dead links: u16 | their peers | the peers of extra links
 //! ```
 //!
 //! Each node keeps the latest report of every other, and passes on those that are new to it. A new
@@ -23,6 +24,7 @@ type Peer = [u8; size_of::<NodeId>()];
 pub(crate) struct Report<'a> {
     /// Two runs of a node may use one version. Their lists then decide, so that all nodes agree.
     version: u64,
+    run: u64,
     dead: &'a [Peer],
     extra: &'a [Peer],
 }
@@ -31,11 +33,12 @@ impl Report<'_> {
     fn parse(mut bytes: &[u8]) -> Result<(NodeId, Report<'_>), Malformed> {
         let node = NodeId(u64::from_le_bytes(take(&mut bytes)?));
         let version = u64::from_le_bytes(take(&mut bytes)?);
+        let run = u64::from_le_bytes(take(&mut bytes)?);
         let count = u16::from_le_bytes(take(&mut bytes)?);
         let (peers, rest) = bytes.as_chunks();
         match peers.split_at_checked(count.into()) {
             Some((dead, extra)) if rest.is_empty() && peers.len() <= 2 * MAX_REPORTED_LINKS => {
-                Ok((node, Report { version, dead, extra }))
+                Ok((node, Report { version, run, dead, extra }))
             }
             _ => Err(Malformed::new("a report of links has the wrong length")),
         }
@@ -73,7 +76,12 @@ impl News {
         self.reports.get(&node).map(|(bytes, _)| parse(bytes)).unwrap_or_default()
     }
 
-    pub fn learn(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
+    pub fn runs(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.order.values().map(|&node| (node, self.of(node).run))
+    }
+
+    /// Returns the report's node, if the report is new.
+    pub fn learn(&mut self, bytes: &[u8]) -> Result<Option<NodeId>, Malformed> {
         let (node, report) = Report::parse(bytes)?;
         let has_room = self.reports.len() < MAX_REPORTERS || self.reports.contains_key(&node);
         if report > self.of(node) && has_room {
@@ -82,14 +90,15 @@ impl News {
             if let Some((_, earlier)) = self.reports.insert(node, (bytes.into(), self.latest)) {
                 self.order.remove(&earlier);
             }
+            return Ok(Some(node));
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Makes a new report for this node, if its last says something else and `may_report` agrees.
     pub fn report(
         &mut self,
-        node: NodeId,
+        (node, run): (NodeId, u64),
         [dead, extra]: [Vec<NodeId>; 2],
         may_report: impl FnOnce() -> bool,
     ) {
@@ -97,8 +106,11 @@ impl News {
             Vec::from_iter(peers.iter().take(MAX_REPORTED_LINKS).map(|it| it.0.to_le_bytes()))
         };
         let (dead, extra, last) = (encode(dead), encode(extra), self.of(node));
-        if (last.dead != dead || last.extra != extra) && may_report() {
-            let head = [node.0, last.version.saturating_add(1)].map(u64::to_le_bytes);
+        // mutant: grid_floods_runs
+        if (last.run != run || last.dead != dead || last.extra != extra) && may_report() {
+            // So a later run's first report outbids all of an earlier one's.
+            let version = last.version.saturating_add(1).max(run << 32);
+            let head = [node.0, version, run].map(u64::to_le_bytes);
             let count = (dead.len() as u16).to_le_bytes();
             let parts = [head.as_flattened(), &count, dead.as_flattened(), extra.as_flattened()];
             self.learn(&parts.concat()).expect("a node's own report is sound");

@@ -1,7 +1,7 @@
 //! What one write of a link holds.
 //!
 //! ```text
-//! packet   flags: u8 | packets read: u32 | microseconds since the last was read: u32 | items
+//! packet   flags: u8 | packets read: u32 | microseconds since the last was read: u32 | lateness: u16 | items
 //! item     kind: u8 | length: u32 | body
 //! frame    relays: u8 | their IDs | the frame, or the last piece of a large one
 //! ```
@@ -15,7 +15,15 @@ use tallyport_model::{NodeId, codec::Malformed, frame::Frame};
 
 use crate::limits::MAX_HOPS;
 
-const HEAD_BYTES: usize = 9;
+const HEAD_BYTES: usize = 11;
+
+/// What a node says of itself in every packet.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Condition {
+    pub is_weak: bool,
+    /// The median lateness of its links.
+    pub lateness_ms: u16,
+}
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Head {
@@ -25,10 +33,18 @@ pub(crate) struct Head {
     pub is_kept: bool,
     /// Its sender needs the link to reach a majority.
     pub is_bridge: bool,
+    pub condition: Condition,
+    pub answer: Answer,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Answer {
     /// How many of the receiver's packets its sender has read. The count wraps.
     pub read: u32,
     /// How long ago it read the last of them.
     pub held: Duration,
+    /// More of the next one has come since the last answer.
+    pub is_reading: bool,
 }
 
 impl Head {
@@ -43,21 +59,26 @@ impl Head {
     }
 
     pub fn write(self, packet: &mut [u8]) {
-        let held = u32::try_from(self.held.as_micros()).unwrap_or(u32::MAX);
-        packet[0] =
-            u8::from(self.asks) | u8::from(self.is_kept) << 1 | u8::from(self.is_bridge) << 2;
-        packet[1..5].copy_from_slice(&self.read.to_le_bytes());
-        packet[5..HEAD_BYTES].copy_from_slice(&held.to_le_bytes());
+        let Head { asks, is_kept, is_bridge, condition, answer } = self;
+        let flags = [asks, is_kept, is_bridge, condition.is_weak, answer.is_reading];
+        let held = u32::try_from(answer.held.as_micros()).unwrap_or(u32::MAX);
+        packet[0] = flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag));
+        packet[1..5].copy_from_slice(&answer.read.to_le_bytes());
+        packet[5..9].copy_from_slice(&held.to_le_bytes());
+        packet[9..HEAD_BYTES].copy_from_slice(&condition.lateness_ms.to_le_bytes());
     }
 
     pub fn take(bytes: &mut &[u8]) -> Result<Head, Malformed> {
         let [flags] = take(bytes)?;
         let (read, held) = (u32::from_le_bytes(take(bytes)?), u32::from_le_bytes(take(bytes)?));
-        let [asks, is_kept, is_bridge] = [1, 2, 4].map(|bit| flags & bit != 0);
-        if flags >= 8 || !asks && !bytes.is_empty() {
+        let lateness_ms = u16::from_le_bytes(take(bytes)?);
+        let [asks, is_kept, is_bridge, is_weak, is_reading] =
+            [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
+        if flags >= 32 || !asks && !bytes.is_empty() {
             return Err(Malformed::new("a packet's flags make no sense"));
         }
-        Ok(Head { asks, is_kept, is_bridge, read, held: Duration::from_micros(held.into()) })
+        let answer = Answer { read, held: Duration::from_micros(held.into()), is_reading };
+        Ok(Head { asks, is_kept, is_bridge, condition: Condition { is_weak, lateness_ms }, answer })
     }
 }
 
@@ -68,16 +89,20 @@ pub(crate) enum Item {
     LastPiece,
     Report,
     Padding,
+    /// The pieces so far are of a frame that has been given up.
+    Abandon,
 }
 
 impl Item {
-    const ALL: [Item; 5] = [Item::Frame, Item::Piece, Item::LastPiece, Item::Report, Item::Padding];
+    const ALL: [Item; 6] =
+        [Item::Frame, Item::Piece, Item::LastPiece, Item::Report, Item::Padding, Item::Abandon];
 
     /// Appends an item, whose body is the trail, if it has one, and then `rest`.
+    #[inline]
     pub fn write(self, trail: Option<&Trail>, rest: &[u8], packet: &mut Vec<u8>) {
         let length = trail.map_or(0, |it| 1 + size_of_val(it.relays())) + rest.len();
-        packet.push(self as u8);
-        packet.extend_from_slice(&(length as u32).to_le_bytes());
+        let [a, b, c, d] = (length as u32).to_le_bytes();
+        packet.extend_from_slice(&[self as u8, a, b, c, d]);
         if let Some(trail) = trail {
             packet.push(trail.count);
             packet.extend(trail.relays().iter().flat_map(|relay| relay.0.to_le_bytes()));

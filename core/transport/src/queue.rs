@@ -7,111 +7,171 @@
 //! will just try again, and a full one refuses all. Nothing that has been taken is dropped to make
 //! room, and a full queue never stops a node from reading. A large frame is also refused while a
 //! copy of it waits.
+//!
+//! A huge page of history is refused if the node's links hold too many, since consumers on any number of
+//! nodes may ask for one over and over. So that a slow link cannot keep the others' room, it gives up a page
+//! that has come too late, even if it has written part of it. A page of a backup is treated as a huge one.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem};
 
 use tallyport_model::{
-    Instant,
+    Instant, coverage,
     frame::FramePool,
     records::Record,
     transport::{Handling, QueueLimits},
 };
 
 use crate::{
-    limits::{LONGEST_RIDE_WAIT, PACKET_BYTES, SMALL_ALLOWANCE_BYTES},
+    budget::Reservation,
+    limits::{
+        HUGE_PAGE_BYTES, LONGEST_RIDE_WAIT, PACKET_BYTES, PAGE_LIFETIME, SMALL_ALLOWANCE_BYTES,
+        Settings,
+    },
     packet::{Item, Parcel},
 };
 
+/// Frames that are written whole.
 #[derive(Default)]
 struct Lane {
-    /// Each with its fingerprint, if it is large.
-    parcels: VecDeque<(Parcel, Option<u64>)>,
+    parcels: VecDeque<Parcel>,
     bytes: usize,
 }
 
 impl Lane {
     /// Says whether all of the frame was taken.
+    #[inline]
     fn push(&mut self, Parcel { frame, trail }: Parcel, limits: &QueueLimits) -> bool {
         let size = frame.size();
-        let fingerprint = (size > limits.large_message).then(|| frame.fingerprint());
-        if fingerprint.is_some() && self.parcels.iter().any(|it| it.1 == fingerprint) {
-            return false;
-        }
         // mutant: grid_queue_is_bounded
         let Some(frame) = limits.admit(frame, self.bytes) else { return false };
         let taken = frame.size();
         self.bytes += taken;
-        self.parcels.push_back((Parcel { frame, trail }, fingerprint));
+        self.parcels.push_back(Parcel { frame, trail });
         taken == size
     }
 
-    fn pop(&mut self) -> Option<Parcel> {
-        let (parcel, _) = self.parcels.pop_front()?;
-        self.bytes -= parcel.frame.size();
-        Some(parcel)
-    }
-
-    /// Moves whole frames to `packet` until it has `end` bytes.
+    /// Moves frames to `packet` until it has `end` bytes.
+    #[inline]
     fn fill(&mut self, packet: &mut Vec<u8>, end: usize, pool: &mut FramePool) {
         while packet.len() < end
-            && let Some(Parcel { frame, trail }) = self.pop()
+            && let Some(Parcel { frame, trail }) = self.parcels.pop_front()
         {
+            self.bytes -= frame.size();
             Item::Frame.write(Some(&trail), frame.as_bytes(), packet);
             pool.put(frame);
         }
     }
 }
 
+/// A large frame, or small appends that must stay behind one.
+struct Large {
+    parcel: Parcel,
+    fingerprint: u64,
+    /// For a page, when it was queued, and its part of the node's budget.
+    page: Option<(Instant, Reservation)>,
+}
+
 #[derive(Default)]
 pub(crate) struct Queue {
     control: Lane,
     small: Lane,
-    large: Lane,
-    /// How much of the first large frame has been written.
+    large: VecDeque<Large>,
+    /// The bytes of the large frames that have yet to be written, and those of the first that have been.
+    large_bytes: usize,
     written: usize,
+    /// The bytes of the small frames that have passed the next piece.
+    passed: usize,
+    /// The peer has pieces of a frame that has been given up.
+    has_abandoned: bool,
+    /// The link has lately been too slow for a huge page, and takes none until then.
+    refuses_pages_until: Instant,
     /// From when a frame here is worth a packet.
     ready_at: Option<Instant>,
     has_raft: bool,
+    has_sent_bulk: bool,
 }
 
 impl Queue {
     /// Says whether all of the frame was taken.
-    pub fn push(&mut self, parcel: Parcel, limits: &QueueLimits, now: Instant) -> bool {
+    #[inline]
+    pub fn push(&mut self, parcel: Parcel, settings: &Settings, now: Instant) -> bool {
         let handling = parcel.frame.handling();
         let is_urgent = handling.intersects(Handling::URGENT | Handling::CONTROL);
         let ready_at = if is_urgent { now } else { now + LONGEST_RIDE_WAIT };
         self.ready_at = Some(self.ready_at.map_or(ready_at, |it| it.min(ready_at)));
         self.has_raft |= handling.intersects(Handling::RAFT | Handling::CONTROL);
         let appends = handling.contains(Handling::APPEND);
-        if parcel.frame.size() > limits.large_message {
-            return self.large.push(parcel, limits);
+        if parcel.frame.size() > settings.queues.large_message {
+            return self.push_large(parcel, settings, now);
         }
         // mutant: grid_appends_keep_order
-        if appends && self.large.bytes > 0 {
-            return self.push_behind_appends(parcel, limits);
+        if appends && self.has_large() {
+            return self.push_behind_appends(parcel, settings, now);
         }
         let is_control = handling.contains(Handling::CONTROL) && !appends;
-        if is_control { &mut self.control } else { &mut self.small }.push(parcel, limits)
+        if is_control { &mut self.control } else { &mut self.small }.push(parcel, &settings.queues)
+    }
+
+    #[cold]
+    fn push_large(&mut self, parcel: Parcel, settings: &Settings, now: Instant) -> bool {
+        let (handling, size) = (parcel.frame.handling(), parcel.frame.size());
+        if !settings.queues.admits(handling, self.large_bytes) {
+            return false;
+        }
+        let fingerprint = parcel.frame.fingerprint();
+        if self.large.iter().any(|it| it.fingerprint == fingerprint) {
+            coverage::reached("links: a resend finds the original still queued");
+            return false;
+        }
+        let mut page = None;
+        if handling.intersects(Handling::HISTORY_PAGE | Handling::EXPORTED_PAGE) {
+            let needs_room = size > HUGE_PAGE_BYTES || handling.contains(Handling::EXPORTED_PAGE);
+            let room = settings.page_budget.reserve(if needs_room { size } else { 0 });
+            let Some(room) = room.filter(|_| !needs_room || now >= self.refuses_pages_until) else {
+                return false;
+            };
+            page = Some((now, room));
+        }
+        self.large_bytes += size;
+        self.large.push_back(Large { parcel, fingerprint, page });
+        true
     }
 
     /// Divides a small frame, so that only the appends that must wait for a large one do.
     #[cold]
-    fn push_behind_appends(&mut self, parcel: Parcel, limits: &QueueLimits) -> bool {
-        let waiting = self.large.parcels.iter().flat_map(|it| it.0.frame.records());
+    fn push_behind_appends(&mut self, parcel: Parcel, settings: &Settings, now: Instant) -> bool {
+        let waiting = self.large.iter().flat_map(|it| it.parcel.frame.records());
         let groups = Vec::from_iter(waiting.filter_map(|record| record.append_stream()));
         let waits = |record: Record| record.append_stream().is_some_and(|it| groups.contains(&it));
         let Parcel { frame, trail } = parcel;
-        let mut is_whole = true;
-        for (lane, is_late) in [(&mut self.small, false), (&mut self.large, true)] {
-            if let Some(frame) = frame.select(|record| waits(record) == is_late) {
-                is_whole &= lane.push(Parcel { frame, trail }, limits);
+        let part =
+            |is_late| Some(Parcel { frame: frame.select(|it| waits(it) == is_late)?, trail });
+        let is_whole = part(false).is_none_or(|it| self.small.push(it, &settings.queues));
+        part(true).is_none_or(|it| self.push_large(it, settings, now)) && is_whole
+    }
+
+    /// Drops every page if one has outlived its request, and leaves their room to other links for as
+    /// long again.
+    pub fn abandon_late_pages(&mut self, now: Instant) {
+        let is_late =
+            |it: &Large| it.page.as_ref().is_some_and(|page| now - page.0 > PAGE_LIFETIME);
+        // mutant: grid_abandons_late_pages
+        if self.large.iter().any(is_late) {
+            self.refuses_pages_until = now + PAGE_LIFETIME;
+            if self.large[0].page.is_some() {
+                self.has_abandoned |= mem::take(&mut self.written) > 0;
             }
+            self.large.retain(|it| it.page.is_none());
+            self.count_large_bytes();
         }
-        is_whole
     }
 
     pub fn bytes(&self) -> usize {
-        self.control.bytes + self.small.bytes + self.large.bytes - self.written
+        self.control.bytes + self.small.bytes + self.large_bytes
+    }
+
+    pub fn has_large(&self) -> bool {
+        self.large_bytes > 0
     }
 
     pub fn ready_at(&self) -> Instant {
@@ -122,10 +182,14 @@ impl Queue {
         self.has_raft
     }
 
+    pub fn take_sent_bulk(&mut self) -> bool {
+        mem::take(&mut self.has_sent_bulk)
+    }
+
     /// How many bytes a link may write that has so many unanswered, and such a window.
     pub fn writable(&self, in_flight: usize, window: usize) -> usize {
-        let [small, large] = admitted(in_flight, window).map(usize::from);
-        self.control.bytes + small * self.small.bytes + large * (self.large.bytes - self.written)
+        let [small, large] = self.admitted(in_flight, window).map(usize::from);
+        self.control.bytes + small * self.small.bytes + large * self.large_bytes
     }
 
     /// Moves about a packet's worth of that to `packet`.
@@ -135,40 +199,73 @@ impl Queue {
         (in_flight, window): (usize, usize),
         pool: &mut FramePool,
     ) {
-        let ([small, large], end) = (admitted(in_flight, window), packet.len() + PACKET_BYTES);
+        if mem::take(&mut self.has_abandoned) {
+            Item::Abandon.write(None, &[], packet);
+        }
+        let ([small, large], end) = (self.admitted(in_flight, window), packet.len() + PACKET_BYTES);
         self.control.fill(packet, end, pool);
         if small {
+            let before = self.small.bytes;
             self.small.fill(packet, end, pool);
+            self.passed += usize::from(self.has_large()) * (before - self.small.bytes);
         }
-        while large
-            && packet.len() < end
-            && let Some((Parcel { frame, trail }, _)) = self.large.parcels.front()
+        if large && self.has_large() {
+            self.fill_pieces(packet, end);
+        }
+        self.has_raft &= self.control.bytes + self.small.bytes > 0;
+        if self.bytes() == 0 {
+            self.ready_at = None;
+        }
+    }
+
+    #[cold]
+    fn fill_pieces(&mut self, packet: &mut Vec<u8>, end: usize) {
+        while packet.len() < end
+            && let Some(Large { parcel: Parcel { frame, trail }, .. }) = self.large.front()
         {
             let (rest, room) = (&frame.as_bytes()[self.written..], end - packet.len());
+            self.has_sent_bulk |= frame.is_bulk();
+            self.large_bytes -= rest.len().min(room);
+            self.passed = self.passed.saturating_sub(room);
             if rest.len() > room {
                 Item::Piece.write(None, &rest[..room], packet);
                 self.written += room;
             } else {
                 Item::LastPiece.write(Some(trail), rest, packet);
                 self.written = 0;
-                self.large.pop();
+                self.large.pop_front();
             }
         }
-        self.has_raft &= self.control.bytes + self.small.bytes > 0;
-        self.ready_at.take_if(|_| self.control.bytes + self.small.bytes + self.large.bytes == 0);
     }
 
     /// A new connection has none of the pieces that the last was sent.
     pub fn rewind(&mut self) {
-        self.written = 0;
+        (self.written, self.has_abandoned) = (0, false);
+        self.count_large_bytes();
     }
 
-    pub fn into_parcels(self) -> impl Iterator<Item = Parcel> {
-        [self.control, self.small, self.large].into_iter().flat_map(|it| it.parcels).map(|it| it.0)
+    /// Takes out the frames that are written whole.
+    pub fn take_small(&mut self) -> impl Iterator<Item = Parcel> + use<> {
+        [&mut self.control, &mut self.small].map(mem::take).into_iter().flat_map(|it| it.parcels)
     }
-}
 
-/// Whether small frames may be written, and whether large ones may.
-fn admitted(in_flight: usize, window: usize) -> [bool; 2] {
-    [in_flight < window + SMALL_ALLOWANCE_BYTES, in_flight < window]
+    pub fn into_parcels(mut self) -> impl Iterator<Item = Parcel> {
+        self.take_small().chain(self.large.into_iter().map(|it| it.parcel))
+    }
+
+    fn count_large_bytes(&mut self) {
+        let whole: usize = self.large.iter().map(|it| it.parcel.frame.size()).sum();
+        self.large_bytes = whole - self.written;
+    }
+
+    /// Whether small frames may be written, and whether large ones may. Once a packet's worth of small
+    /// ones has passed a piece, it takes their turn, so that neither kind can starve the other.
+    fn admitted(&self, in_flight: usize, window: usize) -> [bool; 2] {
+        let has_room = in_flight < window + SMALL_ALLOWANCE_BYTES;
+        // mutant: grid_large_frames_get_turns
+        if self.passed >= PACKET_BYTES && self.has_large() {
+            return [false, has_room];
+        }
+        [has_room, in_flight < window]
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::limits::{
-    FIRST_ROUND_TRIP, LONGEST_GAP, LONGEST_RIDE_WAIT, SILENCE, WINDOW_BYTES, WINDOW_DELAY,
+    DOUBT, FIRST_ROUND_TRIP, LONGEST_GAP, LONGEST_RIDE_WAIT, SILENCE, WINDOW_BYTES, WINDOW_DELAY,
 };
 
 /// It includes the time that a packet waits to be read, and not the time that its answer is held.
@@ -12,7 +12,8 @@ use crate::limits::{
 pub(crate) struct RoundTrip {
     usual: Duration,
     deviation: Duration,
-    least: Option<Duration>,
+    /// The least of the last period and of this one. Both are the greatest duration until it is timed.
+    least: [Duration; 2],
     window: usize,
 }
 
@@ -20,19 +21,18 @@ impl RoundTrip {
     pub const UNKNOWN: RoundTrip = RoundTrip {
         usual: FIRST_ROUND_TRIP,
         deviation: Duration::ZERO,
-        least: None,
+        least: [Duration::MAX; 2],
         window: WINDOW_BYTES.0,
     };
 
     /// Takes the time of an answer to so many bytes, out of so many that were unanswered.
     pub fn learn(&mut self, sample: Duration, answered: usize, in_flight: usize) {
-        let usual = if self.least.is_some() { self.usual } else { sample };
+        let usual = if self.is_timed() { self.usual } else { sample };
         self.deviation = (self.deviation * 3 + usual.abs_diff(sample)) / 4;
         self.usual = (usual * 3 + sample) / 4;
-        let least = self.least.map_or(sample, |least| least.min(sample));
-        self.least = Some(least);
+        self.least[1] = self.least[1].min(sample);
         // mutant: grid_window_shrinks
-        if sample > least + WINDOW_DELAY {
+        if sample > self.distance() + WINDOW_DELAY {
             self.window = self.window.saturating_sub(answered / 2).max(WINDOW_BYTES.0);
         } else if 2 * in_flight >= self.window {
             self.window = (self.window + answered).min(WINDOW_BYTES.1);
@@ -43,15 +43,30 @@ impl RoundTrip {
         self.usual
     }
 
+    pub fn is_timed(&self) -> bool {
+        self.distance() < Duration::MAX
+    }
+
+    /// By how much it exceeds the distance, and how much it changes.
+    pub fn lateness(&self) -> (Duration, Duration) {
+        (self.usual.saturating_sub(self.distance()), self.deviation)
+    }
+
+    pub fn end_period(&mut self) {
+        if self.least[1] < Duration::MAX {
+            self.least = [self.least[1], Duration::MAX];
+        }
+    }
+
     /// How many bytes may be unanswered before a large frame waits. What has been written cannot be
     /// overtaken, so this is what keeps a slow link quick for small frames.
     pub fn window(&self) -> usize {
         self.window
     }
 
-    /// How long a write waits for the answer to the last.
-    pub fn longest_gap(&self) -> Duration {
-        (self.usual * 2).min(LONGEST_GAP)
+    /// How long a write waits for the answer to the last, on a node whose links meet such queues.
+    pub fn longest_gap(&self, queueing: Duration) -> Duration {
+        (self.usual * 2).min(LONGEST_GAP + queueing)
     }
 
     /// After this long without an answer, the peer is passed over as a relay.
@@ -59,9 +74,18 @@ impl RoundTrip {
         self.timeout() + LONGEST_RIDE_WAIT
     }
 
+    /// After this long without an answer, frames go round the link.
+    pub fn doubted_after(&self) -> Duration {
+        DOUBT + self.timeout()
+    }
+
     /// After this long without an answer, the link is dead.
     pub fn dead_after(&self) -> Duration {
         SILENCE.0 + self.timeout().min(SILENCE.1)
+    }
+
+    fn distance(&self) -> Duration {
+        self.least[0].min(self.least[1])
     }
 
     fn timeout(&self) -> Duration {

@@ -42,6 +42,7 @@ pub(crate) struct Search<'a> {
     pub from: NodeId,
     /// The peers of its working links. If there are over 64, the rest relay nothing.
     pub peers: Vec<NodeId>,
+    /// These relay nothing, and are reached only through others.
     pub avoided: &'a [NodeId],
     pub uses_extra_links: bool,
 }
@@ -58,7 +59,7 @@ impl Search<'_> {
     pub fn run(self) -> Routes {
         let Search { layout, news, from, mut peers, avoided, uses_extra_links } = self;
         let (mut members, mut strangers) = (vec![Way::NONE; layout.len()], HashMap::default());
-        for vertex in avoided.iter().chain([&from]).filter_map(|&node| layout.vertex(node)) {
+        if let Some(vertex) = layout.vertex(from) {
             members[vertex as usize].hops = 0;
         }
         peers.retain(|peer| !avoided.contains(peer));
@@ -75,6 +76,9 @@ impl Search<'_> {
             && members[relay as usize].hops < MAX_HOPS
         {
             searched += 1;
+            if avoided.contains(&layout.node(relay)) {
+                continue;
+            }
             let (way, report) = (members[relay as usize], news.of(layout.node(relay)));
             let onward = Way { hops: way.hops + 1, ..way };
             let mut reach = |vertex: u32| {
@@ -124,6 +128,11 @@ impl Routes {
     /// The members that are too far away to count towards a majority.
     pub fn outsiders(&self) -> impl Iterator<Item = u32> {
         self.members.iter().zip(0..).filter(|(way, _)| way.hops > MAJORITY_HOPS).map(|it| it.1)
+    }
+
+    /// The members that no way reaches.
+    pub fn unreached(&self) -> impl Iterator<Item = u32> {
+        self.members.iter().zip(0..).filter(|(way, _)| way.hops > MAX_HOPS).map(|it| it.1)
     }
 
     pub fn has_majority(&self) -> bool {

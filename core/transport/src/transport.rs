@@ -3,59 +3,27 @@
 mod chores;
 mod forwarding;
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Instant, NodeId,
+    HashSet, Instant, NodeId,
     codec::Malformed,
     frame::{Frame, FramePool},
     transport::TokenBucket,
 };
 
 use crate::{
+    api::{Action, Counts, Dialler, LinkNews, Order},
+    echo::Pace,
+    lateness::LatenessMeter,
     layout::Layout,
     limits::{self, MAP_LAG, NEVER, PACED_LINKS, Settings},
-    link::Link,
+    link::{Arrivals, Link},
+    links::Links,
     news::News,
-    packet::{Parcel, Trail},
+    packet::{Condition, Parcel, Trail},
     routes::Routes,
 };
-
-/// What a [`Transport`] asks of its owner.
-#[derive(Debug)]
-pub enum Action<'a> {
-    /// Connect to this node and greet it, and then call [`Transport::link_up`] or [`Transport::link_down`].
-    Dial(NodeId),
-    /// End the connection to this node, or the attempt at one, and say no more of it.
-    Close(NodeId),
-    /// Send this packet whole, after the earlier ones. The transport bounds what is unanswered, so
-    /// the owner may buffer what its socket does not take.
-    Write(NodeId, &'a [u8]),
-    /// Hand this frame to the node's workers.
-    Deliver {
-        /// As its sender sealed it.
-        frame: Frame,
-        /// How many links it crossed.
-        hops: u8,
-    },
-}
-
-/// What a transport has done since it was made.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Counts {
-    /// The packets that it wrote.
-    pub packets: u64,
-    /// Those of them that were only answers.
-    pub bare_answers: u64,
-    /// The bytes of all of them.
-    pub bytes: u64,
-    /// The frames that it was sent for other nodes.
-    pub relayed: u64,
-    /// The frames that a queue refused, in whole or in part.
-    pub refused: u64,
-    /// The frames that it dropped for want of a way.
-    pub unroutable: u64,
-}
 
 struct KnownRoutes {
     shortest: Routes,
@@ -63,130 +31,148 @@ struct KnownRoutes {
     heeded: u64,
     /// Some peers that were late, and the ways that avoid them.
     round_late: Option<(Vec<NodeId>, Routes)>,
+    /// Whether the workers have been told of the members that they do not reach.
+    are_told: bool,
 }
 
 /// One node's end of the grid. After any other call, [`poll`](Transport::poll) it before sleeping.
 pub struct Transport {
     node: NodeId,
+    run: u64,
     settings: Settings,
     layout: Arc<Layout>,
-    links: BTreeMap<NodeId, Link>,
+    links: Links,
     news: News,
     /// They are found when they are next needed.
     routes: Option<KnownRoutes>,
-    least_gap: Duration,
+    /// The members that no way reached when the workers were last told.
+    unreached: HashSet<NodeId>,
+    is_weak: bool,
+    pace: Pace,
     usual_round_trip: Duration,
+    lateness: LatenessMeter,
     chores_at: Instant,
     reports: TokenBucket,
     bridge_dials: TokenBucket,
     searches: TokenBucket,
     random: fastrand::Rng,
     deliveries: Vec<(Frame, u8)>,
+    untold: Vec<LinkNews>,
     counts: Counts,
     pool: FramePool,
     /// Buffers that are kept between calls.
     packet: Vec<u8>,
-    arrived: Vec<Parcel>,
+    arrivals: Arrivals,
 }
 
 impl Transport {
-    /// The transport of `node`, which will dial its neighbours when it is first polled.
-    pub fn new(
-        node: NodeId,
-        layout: Arc<Layout>,
-        settings: Settings,
-        seed: u64,
-        now: Instant,
-    ) -> Transport {
-        let mut transport = Transport {
+    /// The transport of this run of `node`. It knows no member until it is [ordered](Transport::obey) to.
+    pub fn new(node: NodeId, run: u64, settings: Settings, seed: u64, now: Instant) -> Transport {
+        Transport {
             node,
+            run,
             settings,
-            layout: layout.clone(),
-            links: BTreeMap::new(),
+            layout: Arc::new(Layout::new([])),
+            links: Links::default(),
             news: News::default(),
             routes: None,
-            least_gap: Duration::ZERO,
+            unreached: HashSet::default(),
+            is_weak: false,
+            pace: Pace::default(),
             usual_round_trip: limits::FIRST_ROUND_TRIP,
+            lateness: LatenessMeter::default(),
             chores_at: now,
             reports: limits::REPORTS,
             bridge_dials: limits::BRIDGE_DIALS,
             searches: limits::SEARCHES,
             random: fastrand::Rng::with_seed(seed),
             deliveries: Vec::new(),
+            untold: Vec::new(),
             counts: Counts::default(),
             pool: FramePool::default(),
             packet: Vec::new(),
-            arrived: Vec::new(),
-        };
-        transport.set_layout(layout, now);
-        transport
+            arrivals: Arrivals::default(),
+        }
     }
 
-    /// Follows a change of members. For the sake of older maps, the node goes on using and reporting
-    /// its former links for a while, and reports its links to new members.
-    pub fn set_layout(&mut self, layout: Arc<Layout>, now: Instant) {
-        let old = mem::replace(&mut self.layout, layout);
-        let were_fixed = self.peers(|link| link.is_fixed);
-        self.links.values_mut().for_each(|link| link.is_fixed = false);
-        for peer in self.layout.neighbours(self.node) {
-            self.links.entry(peer).or_insert_with(|| Link::new(true, now)).is_fixed = true;
+    /// Takes an order from the node's workers.
+    pub fn obey(&mut self, order: Order, now: Instant) {
+        match order {
+            Order::Layout(layout) => self.set_layout(layout, now),
+            Order::Weak(is_weak) => self.is_weak = is_weak,
         }
-        for (&peer, link) in &mut self.links {
-            if !self.layout.contains(peer) {
-                link.announced_until = Some(NEVER);
-            } else if !old.contains(peer) || !link.is_fixed && were_fixed.contains(&peer) {
-                // mutant: grid_announces_newcomers
-                link.announced_until = Some(now + MAP_LAG);
-            }
-        }
-        self.news.forget(|node| old.contains(node) && !self.layout.contains(node));
-        let paced = self.layout.neighbours(self.node).count().min(PACED_LINKS);
-        self.least_gap = self.settings.gap_per_link * paced as u32;
-        (self.routes, self.chores_at) = (None, now);
     }
 
     /// Takes a frame from one of the node's workers.
+    #[inline]
     pub fn send(&mut self, frame: Frame, now: Instant) {
-        self.forward(Parcel { frame, trail: Trail::EMPTY }, now);
+        self.dispatch(Parcel { frame, trail: Trail::EMPTY }, now);
     }
 
     /// Takes a packet from `peer`. After an error the link is down, and the owner must close it.
     pub fn receive(&mut self, peer: NodeId, packet: &[u8], now: Instant) -> Result<(), Malformed> {
-        let Some(link) = self.links.get_mut(&peer) else {
+        let Some(link) = self.links.get_mut(peer) else {
             return Err(Malformed::new("a packet came from a node that has no link"));
         };
-        let (was_route, mut arrived) = (link.is_route(), mem::take(&mut self.arrived));
-        let result = link.read(packet, (&mut self.news, &mut self.pool), &mut arrived, now);
+        let (was_route, mut arrivals) = (link.is_route(), mem::take(&mut self.arrivals));
+        let result = link.read(packet, (&mut self.news, &mut self.pool), &mut arrivals, now);
         if link.is_route() != was_route {
             (self.routes, self.chores_at) = (None, now);
         }
+        self.lateness.measure.queueing.samples += mem::take(&mut arrivals.round_trips);
+        for reporter in arrivals.reporters.drain(..) {
+            self.links.touch_all();
+            self.note_sign_of_life(reporter, peer, now);
+        }
         if result.is_err() {
-            arrived.clear();
+            arrivals.parcels.clear();
             self.link_down(peer, now);
         }
-        arrived.drain(..).for_each(|parcel| self.accept(parcel, now));
-        self.arrived = arrived;
+        arrivals.parcels.drain(..).for_each(|parcel| self.accept(parcel, peer, now));
+        self.arrivals = arrivals;
         result
     }
 
-    /// A connection to `peer` has been greeted, whichever end dialled. It replaces any earlier one.
-    /// If both ends dial at once, their owners must keep the same connection.
-    pub fn link_up(&mut self, peer: NodeId, now: Instant) {
-        if peer != self.node {
-            let wins_ties = self.node < peer;
-            self.link(peer, now).open(wins_ties);
-            self.routes = None;
+    /// Bytes have come from `peer` that leave a packet unfinished. It is told so, or it could take a
+    /// very slow link for dead.
+    pub fn receive_part(&mut self, peer: NodeId, now: Instant) {
+        if let Some(link) = self.links.get_mut(peer) {
+            link.read_part(now);
         }
+    }
+
+    /// Takes the frames that have come for this node, each with the number of links that it crossed.
+    pub fn deliveries(&mut self) -> Drain<'_, (Frame, u8)> {
+        self.deliveries.drain(..)
+    }
+
+    /// A connection to `peer` has been greeted. Says whether it is now the link's, in place of any earlier
+    /// one. When both ends dial at once, both keep the connection that the lower ID made.
+    #[must_use]
+    pub fn link_up(&mut self, peer: NodeId, dialler: Dialler, now: Instant) -> bool {
+        let is_lower = self.node < peer;
+        let (is_preferred, pieces) =
+            ((dialler == Dialler::Here) == is_lower, self.settings.piece_budget.clone());
+        self.routes = None;
+        peer != self.node && self.link(peer, now).open(is_lower, is_preferred, &pieces, now)
     }
 
     /// The connection to `peer` has ended, or could not be made.
     pub fn link_down(&mut self, peer: NodeId, now: Instant) {
-        let Some(link) = self.links.get_mut(&peer) else { return };
+        let Some(link) = self.links.get_mut(peer) else { return };
         if link.is_route() {
             (self.routes, self.chores_at) = (None, now);
         }
         // mutant: grid_reroutes_queue
         link.fail().into_parcels().for_each(|parcel| self.forward(parcel, now));
+    }
+
+    /// The machine of `peer` has refused a dial.
+    pub fn link_refused(&mut self, peer: NodeId, now: Instant) {
+        if self.links.get_mut(peer).is_some_and(|link| !mem::replace(&mut link.is_refused, true)) {
+            self.untold.push(LinkNews::Exited(peer));
+        }
+        self.link_down(peer, now);
     }
 
     /// Does all that is due, and says when more will be. Read the sockets first, or an answer that
@@ -195,21 +181,23 @@ impl Transport {
         if now >= self.chores_at {
             self.do_chores(now, &mut act);
         }
-        self.deliveries.drain(..).for_each(|(frame, hops)| act(Action::Deliver { frame, hops }));
-        let mut next = self.chores_at;
-        for (&peer, link) in &mut self.links {
-            let mut due = link.due(&self.news, self.least_gap);
-            while due <= now {
-                let asks = link.write(&mut self.packet, &self.news, &mut self.pool, now);
-                self.counts.packets += 1;
-                self.counts.bare_answers += u64::from(!asks);
-                self.counts.bytes += self.packet.len() as u64;
-                act(Action::Write(peer, &self.packet));
-                due = link.due(&self.news, self.least_gap);
+        self.untold.drain(..).for_each(|news| act(Action::Tell(news)));
+        let condition = Condition { is_weak: self.is_weak, lateness_ms: self.lateness.own_ms };
+        let Transport { links, news, pace, packet, pool, counts, .. } = self;
+        let next = links.serve_due(now, |peer, link| {
+            loop {
+                let due = link.due(news, pace);
+                if due > now {
+                    return due;
+                }
+                let asks = link.write(packet, (news, pool), condition, now);
+                counts.packets += 1;
+                counts.bare_answers += u64::from(!asks);
+                counts.bytes += packet.len() as u64;
+                act(Action::Write(peer, packet));
             }
-            next = next.min(due);
-        }
-        next
+        });
+        next.min(self.chores_at)
     }
 
     /// Whether any way to `node` is thought to work. None is once all its neighbours have found it
@@ -217,22 +205,23 @@ impl Transport {
     pub fn reaches(&mut self, node: NodeId) -> bool {
         self.find_routes();
         self.routes.as_ref().is_some_and(|it| it.shortest.reaches(&self.layout, node))
-            || self.links.get(&node).is_some_and(Link::is_route)
+            || self.links.get(node).is_some_and(Link::is_route)
     }
 
     /// The neighbours whose links do not work.
     pub fn dead_links(&self) -> impl Iterator<Item = NodeId> {
-        self.links.iter().filter(|(_, link)| link.is_fixed && !link.is_trusted()).map(|it| *it.0)
+        self.links.iter().filter(|(_, link)| link.is_fixed && !link.is_trusted()).map(|it| it.0)
     }
 
-    /// The median of the links' round trips.
-    pub fn usual_round_trip(&self) -> Duration {
-        self.usual_round_trip
+    /// The latest run of each node that has been heard of. Only a neighbour reads a node's greeting, but
+    /// its run is flooded ahead of its frames.
+    pub fn runs(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.news.runs().filter(|it| it.0 != self.node)
     }
 
     /// The bytes of the frames that wait for links.
     pub fn backlog(&self) -> usize {
-        self.links.values().map(|link| link.queue.bytes()).sum()
+        self.links.iter().map(|(_, link)| link.queue.bytes()).sum()
     }
 
     /// What it has done so far.
@@ -245,16 +234,51 @@ impl Transport {
         &mut self.pool
     }
 
-    fn peers(&self, is_wanted: impl Fn(&Link) -> bool) -> Vec<NodeId> {
-        self.links.iter().filter(|(_, link)| is_wanted(link)).map(|it| *it.0).collect()
+    /// Follows a change of members. For the sake of older maps, the node goes on using and reporting
+    /// its former links for a while, and reports its links to new members.
+    fn set_layout(&mut self, layout: Arc<Layout>, now: Instant) {
+        let old = mem::replace(&mut self.layout, layout);
+        let neighbours = Vec::from_iter(self.layout.neighbours(self.node));
+        for &peer in &neighbours {
+            self.links.get_or_insert(peer, || Link::new(true, now));
+        }
+        for (peer, link) in self.links.iter_mut() {
+            let was_fixed = mem::replace(&mut link.is_fixed, neighbours.contains(&peer));
+            let is_new = old.contains(self.node) && !old.contains(peer);
+            if !self.layout.contains(peer) || !self.layout.contains(self.node) {
+                link.announced_until = Some(NEVER);
+            } else if is_new || was_fixed && !link.is_fixed || link.announced_until == Some(NEVER) {
+                // mutant: grid_announces_newcomers
+                link.announced_until = Some(now + MAP_LAG);
+            }
+        }
+        self.news.forget(|node| old.contains(node) && !self.layout.contains(node));
+        self.pace.least_gap = self.settings.gap_per_link * neighbours.len().min(PACED_LINKS) as u32;
+        (self.routes, self.chores_at) = (None, now);
+    }
+
+    /// Whether the layout lacks this node or `peer`, and so gives no way between them.
+    fn is_off_grid(&self, peer: NodeId) -> bool {
+        !self.layout.contains(peer) || !self.layout.contains(self.node)
     }
 
     /// The link to `peer`, which is made if need be.
     fn link(&mut self, peer: NodeId, now: Instant) -> &mut Link {
-        self.links.entry(peer).or_insert_with(|| {
+        let announced_until = self.is_off_grid(peer).then_some(NEVER);
+        self.links.get_or_insert(peer, || {
             let mut link = Link::new(false, now);
-            link.announced_until = (!self.layout.contains(peer)).then_some(NEVER);
+            link.announced_until = announced_until;
             link
         })
+    }
+
+    /// Something that `node` has lately said has come from `relay`.
+    #[inline]
+    fn note_sign_of_life(&mut self, node: NodeId, relay: NodeId, now: Instant) {
+        if let Some(place) = self.links.place(node).filter(|_| node != relay)
+            && self.links.at(place).is_failing(&self.pace, now)
+        {
+            self.links.at_mut(place).heard_around.get_or_insert((now, relay));
+        }
     }
 }

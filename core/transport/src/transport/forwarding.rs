@@ -1,10 +1,12 @@
 //! Choosing a frame's next hop.
 
-use tallyport_model::{Instant, NodeId, transport::Handling};
+use std::time::Duration;
+
+use tallyport_model::{Instant, NodeId, coverage, transport::Handling};
 
 use super::{KnownRoutes, Transport};
 use crate::{
-    limits::{IDLE, LONGEST_GAP, MAX_HOPS},
+    limits::{DOUBTING_HOPS, IDLE, LONGEST_GAP, MAX_HOPS},
     link::Link,
     packet::Parcel,
     routes::{Routes, Search},
@@ -15,66 +17,121 @@ const DIRECT: Handling =
     Handling::RAFT.union(Handling::EXPORTED_PAGE).union(Handling::HISTORY_PAGE);
 
 impl Transport {
-    /// Takes a frame from a link.
-    pub(super) fn accept(&mut self, Parcel { frame, trail }: Parcel, now: Instant) {
-        if frame.route().to.node == self.node {
+    /// Takes a frame from the link to `peer`.
+    #[inline]
+    pub(super) fn accept(&mut self, Parcel { frame, trail }: Parcel, peer: NodeId, now: Instant) {
+        let route = frame.route();
+        if route.to.node == self.node {
+            if route.from.node != peer {
+                self.note_sign_of_life(route.from.node, peer, now);
+            }
             return self.deliveries.push((frame, trail.hop()));
         }
-        self.counts.relayed += 1;
+        self.counts.relayed += frame.record_count() as u64;
         match trail.through(self.node) {
             Some(trail) => self.forward(Parcel { frame, trail }, now),
             None => self.counts.unroutable += 1,
         }
     }
 
-    pub(super) fn forward(&mut self, parcel: Parcel, now: Instant) {
-        if parcel.frame.route().to.node == self.node {
+    /// Takes a frame from a worker. If the grid has no way for it and never will, it waits for a dial.
+    #[inline]
+    pub(super) fn dispatch(&mut self, parcel: Parcel, now: Instant) {
+        let to = parcel.frame.route().to.node;
+        if to == self.node {
             return self.deliveries.push((parcel.frame, 0));
         }
-        match self.next_hop(&parcel, now).and_then(|peer| self.links.get_mut(&peer)) {
-            Some(link) => {
-                let is_whole = link.queue.push(parcel, &self.settings.queues, now);
+        let place = self.next_link(&parcel, now).or_else(|| {
+            // mutant: grid_dials_non_members
+            self.is_off_grid(to).then(|| self.want(to, now))
+        });
+        self.enqueue(place, parcel, now);
+    }
+
+    #[inline]
+    pub(super) fn forward(&mut self, parcel: Parcel, now: Instant) {
+        let place = self.next_link(&parcel, now);
+        self.enqueue(place, parcel, now);
+    }
+
+    #[inline]
+    fn enqueue(&mut self, place: Option<usize>, parcel: Parcel, now: Instant) {
+        match place {
+            Some(place) => {
+                let is_whole = self.links.at_mut(place).queue.push(parcel, &self.settings, now);
                 self.counts.refused += u64::from(!is_whole);
             }
             None => self.counts.unroutable += 1,
         }
     }
 
-    fn next_hop(&mut self, parcel: &Parcel, now: Instant) -> Option<NodeId> {
-        let (Parcel { frame, trail }, route) = (parcel, parcel.frame.route());
-        let (origin, to) = (route.from.node, route.to.node);
-        if self.links.get(&to).is_some_and(|link| link.is_route()) {
-            return Some(to);
+    /// Has the link to `peer` dialled and kept for a while, and returns its place.
+    fn want(&mut self, peer: NodeId, now: Instant) -> usize {
+        if self.links.get(peer).is_none() {
+            self.chores_at = now;
         }
+        self.link(peer, now).wanted_until = now + IDLE;
+        self.links.place(peer).expect("it has just been made")
+    }
+
+    #[inline]
+    fn next_link(&mut self, parcel: &Parcel, now: Instant) -> Option<usize> {
+        let (frame, route) = (&parcel.frame, parcel.frame.route());
+        let mut direct = self.links.place(route.to.node);
+        let mut is_usable = direct.is_some_and(|it| self.links.at(it).is_route());
+        let needs_direct = || frame.handling().intersects(DIRECT) || frame.is_bulk();
         // mutant: grid_raft_is_direct
-        if origin == self.node && (frame.handling().intersects(DIRECT) || frame.is_bulk()) {
-            if !self.links.contains_key(&to) {
-                self.chores_at = now;
-            }
-            let link = self.link(to, now);
-            link.wanted_until = now + IDLE;
-            if link.is_trusted() {
-                return Some(to);
-            }
+        if !is_usable && route.from.node == self.node && needs_direct() {
+            let place = self.want(route.to.node, now);
+            (direct, is_usable) = (Some(place), self.links.at(place).is_trusted());
         }
+        let relay = match direct.map(|it| self.links.at(it)) {
+            Some(link) if is_usable => {
+                // mutant: grid_goes_round_doubted_links
+                if link.is_failing(&self.pace, now) && self.may_go_round(link, parcel) {
+                    coverage::reached("links: a frame goes round a link that is in doubt");
+                    self.find_routes();
+                    self.sidestep(parcel, now)
+                } else {
+                    return direct;
+                }
+            }
+            // With no other way, a link that has yet to prove itself will do.
+            link => {
+                direct = direct.filter(|_| link.is_some_and(|link| !link.is_closed()));
+                self.next_relay(parcel, now)
+            }
+        };
+        relay.and_then(|peer| self.links.place(peer)).or(direct)
+    }
+
+    /// The peer may only be paused, so a frame does not try many relays, and a large one tries none.
+    #[cold]
+    fn may_go_round(&self, link: &Link, Parcel { frame, trail }: &Parcel) -> bool {
+        let must_follow = frame.handling().contains(Handling::APPEND) && link.queue.has_large();
+        let is_large = frame.size() > self.settings.queues.large_message;
+        trail.hop() < DOUBTING_HOPS && !is_large && !must_follow
+    }
+
+    fn next_relay(&mut self, parcel: &Parcel, now: Instant) -> Option<NodeId> {
         self.find_routes();
-        let routes = &self.routes.as_ref()?.shortest;
+        let (routes, to) = (&self.routes.as_ref()?.shortest, parcel.frame.route().to.node);
         match self.best_relay(routes, parcel, now) {
             // mutant: grid_sidesteps
-            Some(peer) if self.is_late(&self.links[&peer], now) => {
+            Some(peer) if self.is_late(&self.links[peer], now) => {
                 self.sidestep(parcel, now).or(Some(peer))
             }
-            None if !trail.relays().is_empty() && routes.reaches(&self.layout, to) => {
+            None if !parcel.trail.relays().is_empty() && routes.reaches(&self.layout, to) => {
                 self.detour(parcel, now)
             }
             best => best,
         }
     }
 
-    /// A longer way, for a frame whose shortest ways all begin with late relays.
+    /// A longer way, for a frame whose shortest ways all begin with late links.
     #[cold]
     fn sidestep(&mut self, parcel: &Parcel, now: Instant) -> Option<NodeId> {
-        let late = self.peers(|link| link.is_route() && self.is_late(link, now));
+        let late = self.links.peers(|link| link.is_route() && self.is_late(link, now));
         let is_known = self.routes.as_ref()?.round_late.as_ref().is_some_and(|it| it.0 == late);
         if !is_known && self.searches.try_take(now) {
             let routes = Search { avoided: &late, ..self.search() }.run();
@@ -98,30 +155,45 @@ impl Transport {
     /// Whether it is so far behind that a further hop would be quicker.
     fn is_late(&self, link: &Link, now: Instant) -> bool {
         link.lateness(self.usual_round_trip, now) > self.usual_round_trip * 2 + LONGEST_GAP
+            || link.is_failing(&self.pace, now)
     }
 
     fn best_relay(&self, routes: &Routes, parcel: &Parcel, now: Instant) -> Option<NodeId> {
         let (route, trail) = (parcel.frame.route(), &parcel.trail);
-        routes
+        let mut relays = routes
             .first_hops(&self.layout, route.to.node, MAX_HOPS + 1 - trail.hop())
             // mutant: grid_never_returns
             .filter(|peer| *peer != route.from.node && !trail.relays().contains(peer))
-            .min_by_key(|peer| {
-                let link = &self.links[peer];
-                link.lateness(self.usual_round_trip, now) + link.wait(self.least_gap, now)
-            })
+            .peekable();
+        let first = relays.next()?;
+        if relays.peek().is_none() {
+            return Some(first);
+        }
+        // Appends keep to one way while it works, since they must keep their order.
+        let keeps_order = parcel.frame.handling().contains(Handling::APPEND);
+        [first].into_iter().chain(relays).min_by_key(|&peer| {
+            let link = &self.links[peer];
+            let delay = match keeps_order {
+                true => Duration::ZERO,
+                false => link.lateness(self.usual_round_trip, now) + link.wait(&self.pace, now),
+            };
+            let is_late = (keeps_order || delay > LONGEST_GAP) && self.is_late(link, now);
+            // mutant: grid_spares_weak_relays
+            (is_late, link.is_peer_weak(), delay, peer.0 ^ route.to.node.0)
+        })
     }
 
     /// Whatever changes which links are routes also clears the routes, so they name only links that exist.
+    #[inline]
     pub(super) fn find_routes(&mut self) {
         if self.routes.is_none() {
             let (shortest, heeded) = (self.search().run(), self.news.latest());
-            self.routes = Some(KnownRoutes { shortest, heeded, round_late: None });
+            self.routes = Some(KnownRoutes { shortest, heeded, round_late: None, are_told: false });
         }
     }
 
     pub(super) fn search(&self) -> Search<'_> {
-        let peers = self.peers(Link::is_route);
+        let peers = self.links.peers(Link::is_route);
         let (layout, news) = (&*self.layout, &self.news);
         Search { layout, news, from: self.node, peers, avoided: &[], uses_extra_links: true }
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyport_model::{NodeId, transport::Handling};
-use tallyport_transport::{Layout, Member, Settings};
+use tallyport_transport::{Layout, Member, Order, Settings};
 
 use crate::{
     network::{Network, ONE_WAY, id, members, ms, zone},
@@ -105,7 +105,7 @@ fn nodes_whose_maps_differ_reach_each_other() {
             // In the last case, the newcomers' neighbours all know of them, and some others do not.
             let is_neighbour = new.neighbours(id(node)).any(|peer| peer >= id(135));
             if network.random.u8(..100) < informed_percent || seed == 4 && is_neighbour {
-                network.nodes[node].transport.set_layout(new.clone(), network.now);
+                network.nodes[node].transport.obey(Order::Layout(new.clone()), network.now);
                 network.wake(node, network.now);
             }
         }
@@ -120,7 +120,7 @@ fn a_mesh_that_grows_into_a_grid_closes_its_spare_links_under_load() {
     let mut network = cluster(45);
     network.layout = Arc::new(Layout::new(members(54)));
     for node in 0..45 {
-        network.nodes[node].transport.set_layout(network.layout.clone(), network.now);
+        network.nodes[node].transport.obey(Order::Layout(network.layout.clone()), network.now);
         network.wake(node, network.now);
     }
     (45..54).for_each(|node| network.start(node, network.layout.clone()));

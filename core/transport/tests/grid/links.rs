@@ -6,7 +6,7 @@ use tallyport_model::{
     Instant,
     transport::{Handling, QueueLimits},
 };
-use tallyport_transport::{Action, Layout, Settings, Transport};
+use tallyport_transport::{Action, Dialler, Layout, Order, Settings, Transport};
 
 use crate::{
     network::{Health, Network, ONE_WAY, frame, id, members, ms},
@@ -148,7 +148,7 @@ fn a_full_queue_refuses_new_work_first_and_still_takes_heartbeats() {
 
 #[test]
 fn a_frozen_peer_is_written_only_a_window() {
-    let mut network = cluster(3);
+    let mut network = cluster(2);
     network.nodes[1].health = Health::Silent;
     for ticket in 0..1000 {
         network.send(frame((0, 1), (Handling::NOTICE, 0), 2000, ticket));
@@ -163,8 +163,9 @@ fn no_damage_to_a_packet_causes_a_panic_and_a_refused_one_ends_its_link() {
     let queues = QueueLimits { large_message: 150, ..QueueLimits::SERVER };
     let connected = |node, peers: [usize; 2]| {
         let settings = Settings { queues, ..Settings::default() };
-        let mut transport = Transport::new(id(node), layout.clone(), settings, 0, now);
-        peers.into_iter().for_each(|peer| transport.link_up(id(peer), now));
+        let mut transport = Transport::new(id(node), 0, settings, 0, now);
+        transport.obey(Order::Layout(layout.clone()), now);
+        peers.into_iter().for_each(|peer| assert!(transport.link_up(id(peer), Dialler::Here, now)));
         transport
     };
     // It has a report, a frame to deliver, one to relay, and the last piece of a large one.
@@ -179,10 +180,10 @@ fn no_damage_to_a_packet_causes_a_panic_and_a_refused_one_ends_its_link() {
         }
     });
     let delivered = |packet: &[u8]| {
-        let (mut receiver, mut delivered) = (connected(1, [0, 2]), 0);
+        let mut receiver = connected(1, [0, 2]);
         let result = receiver.receive(id(0), packet, now);
-        receiver
-            .poll(now, |action| delivered += u8::from(matches!(action, Action::Deliver { .. })));
+        receiver.poll(now, |_| {});
+        let delivered = receiver.deliveries().count();
         assert_eq!(result.is_err(), receiver.dead_links().any(|it| it == id(0)));
         assert!(result.is_ok() || delivered == 0 && receiver.receive(id(0), &whole, now).is_err());
         result.ok().map(|()| delivered)

@@ -2,6 +2,8 @@
 
 mod faults;
 mod layouts;
+mod limits;
 mod links;
 mod network;
+mod news;
 mod traffic;

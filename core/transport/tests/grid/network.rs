@@ -9,7 +9,9 @@ use tallyport_model::{
     records::Encode,
     transport::Handling,
 };
-use tallyport_transport::{Action, Counts, Layout, Member, Settings, Transport};
+use tallyport_transport::{
+    Action, Counts, Dialler, Layout, LinkNews, Member, Order, Settings, Transport,
+};
 
 /// Everything happens at a multiple of this many nanoseconds.
 const STEP: u64 = 100_000;
@@ -86,6 +88,7 @@ pub enum Health {
 pub struct Node {
     pub transport: Transport,
     pub health: Health,
+    pub told: Vec<LinkNews>,
     /// How long a packet waits for it to read.
     pub lateness: Duration,
     ends: HashMap<usize, End>,
@@ -127,6 +130,8 @@ pub struct Network {
     pub deliveries: Vec<Delivery>,
     /// Who has dialled whom.
     pub dials: Vec<(usize, usize)>,
+    /// The run of the next node that starts.
+    pub run: u64,
     settings: Settings,
     events: BTreeMap<u64, Vec<(usize, Event)>>,
     connections: u64,
@@ -144,6 +149,7 @@ impl Network {
             nanos_per_byte: 0,
             deliveries: Vec::new(),
             dials: Vec::new(),
+            run: 0,
             settings,
             events: BTreeMap::new(),
             connections: 0,
@@ -159,11 +165,12 @@ impl Network {
         let mut fresh = |node, health| Node {
             transport: Transport::new(
                 id(node),
-                layout.clone(),
-                self.settings,
+                self.run,
+                self.settings.clone(),
                 self.random.u64(..),
                 self.now,
             ),
+            told: Vec::new(),
             health,
             lateness: Duration::ZERO,
             ends: HashMap::default(),
@@ -172,6 +179,7 @@ impl Network {
         };
         self.nodes.extend((self.nodes.len()..=node).map(|it| fresh(it, Health::Silent)));
         self.nodes[node] = fresh(node, Health::Well);
+        self.nodes[node].transport.obey(Order::Layout(layout), self.now);
         self.wake(node, self.now);
     }
 
@@ -256,15 +264,18 @@ impl Network {
         let is_cut = [(node, peer), (peer, node)].iter().any(|it| !self.passes(*it, 0));
         if health == Health::Killed && !is_cut {
             self.nodes[node].dialling.remove(&peer);
-            self.nodes[node].transport.link_down(id(peer), now);
+            self.nodes[node].transport.link_refused(id(peer), now);
         } else if health == Health::Well && !is_cut {
             self.connections += 1;
             let connection = self.connections;
-            for (one, other) in [(node, peer), (peer, node)] {
+            let ends = [(node, peer, Dialler::Here), (peer, node, Dialler::Peer)];
+            for (one, other, dialler) in ends {
+                if !self.nodes[one].transport.link_up(id(other), dialler, now) {
+                    continue;
+                }
                 let end = End { connection, is_stalled: false, sent_at: now, arrives_at: now };
                 self.nodes[one].dialling.remove(&other);
                 self.nodes[one].ends.insert(other, end);
-                self.nodes[one].transport.link_up(id(other), now);
             }
             self.wake(peer, now);
         }
@@ -272,14 +283,16 @@ impl Network {
 
     fn poll(&mut self, node: usize) {
         let (now, mut writes, mut dials, mut closes) = (self.now, vec![], vec![], vec![]);
-        let next = self.nodes[node].transport.poll(now, |action| match action {
+        let Node { transport, told, .. } = &mut self.nodes[node];
+        for (frame, hops) in transport.deliveries() {
+            assert_eq!(frame.route().to.node, id(node));
+            self.deliveries.push(Delivery { frame, hops, at: now });
+        }
+        let next = transport.poll(now, |action| match action {
             Action::Dial(peer) => dials.push(peer.0 as usize),
             Action::Close(peer) => closes.push(peer.0 as usize),
             Action::Write(peer, bytes) => writes.push((peer.0 as usize, bytes.to_vec())),
-            Action::Deliver { frame, hops } => {
-                assert_eq!(frame.route().to.node, id(node));
-                self.deliveries.push(Delivery { frame, hops, at: now });
-            }
+            Action::Tell(news) => told.push(news),
         });
         closes.into_iter().for_each(|peer| self.close(node, peer));
         for peer in dials {
