@@ -9,7 +9,7 @@
 
 ## How it was measured
 
-Callgrind ran release builds of [the core's benchmark](../../core/connections/examples/trades.rs), without the compiler's profile, as `trades 6000 500`. That is three nodes of one worker, 18 shards and 5,994 timed trades.
+Callgrind ran release builds of [the core's benchmark](../../core/connections/examples/trades/main.rs), without the compiler's profile, as `trades 6000 500`. That is three nodes of one worker, 18 shards and 5,994 timed trades.
 It had `--instr-atstart=no`, and a client request that was added just before `timed` began the count. So unlike the earlier figure of 365,000, these leave out loading and the making of commands.
 The benchmark is deterministic, and each build was counted once.
 

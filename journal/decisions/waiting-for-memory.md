@@ -17,7 +17,7 @@ The runs were on 2027-01-08, on eight cores of an AMD EPYC virtual machine whose
 
 - **A change by itself** had a temporary switch, which every node flipped each 200 ms under a steady closed-loop `peak --async`. A figure is one run's median ratio between neighbouring slices.
   These builds had thin LTO and kept their data on tmpfs. Unless said otherwise, there were two nodes of two workers. The switches were not committed.
-- **Instructions** were counted by Cachegrind, on [a harness](../../core/connections/examples/trades.rs) that loads 6,000 players and makes 90,000 trades. A trade takes about 365,000. The harness's native times varied from 39 to 135 µs, and were of no use.
+- **Instructions** were counted by Cachegrind, on [a harness](../../core/connections/examples/trades/main.rs) that loads 6,000 players and makes 90,000 trades. A trade takes about 365,000. The harness's native times varied from 39 to 135 µs, and were of no use.
 
 ## What each change gained
 
