@@ -133,6 +133,8 @@ Each build ran three times in turn on a quiet 32-core AMD EPYC, with thin link-t
 | the same with plain connections | 443, 375, 410 | 350, 303, 311 | 47 to 54 |
 | 12 nodes at 500 a second each | 1,677, 1,737, 1,716 | 1,287, 1,122, 1,072 | |
 
+The same three nodes with 480 shards took 211 to 266 µs a trade (278 to 384 at `b6749427`), against 114 to 123 with the default number (153 to 212). Twelve nodes of one core took 164 to 194 (220 to 256). So the cost follows the number of shards and peers.
+
 What each part gained by itself is in the entries on [steps](flat-steps.md), [frames](frames.md), the [shard](shard-data-path.md), the [coordinator](coordinator-data-path.md), [storage](sealed-chunks.md) and [light loads](light-load.md).
 
 ### Forty machines of 8 cores, with 20 million players
@@ -172,3 +174,13 @@ These were other machines than in the first tables, with half the players, and t
 | checking 20 million | 53 s | 53 s | 53 s | Every coin and item was right, with `--recorded-listings` and one ID in 20. The servers used 1.8 cores each, so they were not the limit. At that rate 40 million would take 106 s [E]. |
 
 So a limit of 2 GiB on the log that is kept for a slow follower did not stop the disks from filling. A node's own log has no bound yet, and a full disk still starts moves that fill others.
+
+## Why forty machines gained nothing
+
+### The questions
+
+These were written before any machine was borrowed. One machine shows neither the cost of these machines' kernel and tunnel, nor disks that fill on weak hosts.
+
+1. What do the workers do for 365 µs a trade on 40 machines, by a profile? How much is the kernel's, and how much goes with the number of workers?
+2. What do the prototypes need on the same machines?
+3. What makes a node's log grow to 7 GB while 40 million players are loaded?
