@@ -73,7 +73,8 @@ impl Cluster {
                     "no answer for a minute{}; see what `tallyport status` says",
                     pool.last_error().map(|it| format!(" but \"{it}\"")).unwrap_or_default()
                 );
-                pool.take_refusal_latencies().for_each(drop);
+                let now = Instant::now();
+                pool.take_refusal_latencies().for_each(|took| window.note_setback(now - took, now));
                 bar.inc(heard);
             }
             Ok(())

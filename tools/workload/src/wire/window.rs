@@ -31,16 +31,25 @@ impl Window {
     }
 
     pub fn note_answer(&mut self, sent_at: Instant, was_resent: bool, now: Instant) {
-        if self.decreased_at.is_some_and(|decreased_at| sent_at < decreased_at) {
-            return;
-        }
         if was_resent || now - sent_at > LATENCY_TARGET {
-            self.size = SIZE_MIN.max(self.size * DECREASE);
-            self.decreased_at = Some(now);
-        } else {
+            self.note_setback(sent_at, now);
+        } else if self.is_current(sent_at) {
             let growth = if self.decreased_at.is_some() { GROWTH } else { SLOW_START_GROWTH };
             self.size = self.size_max.min(self.size + growth);
         }
+    }
+
+    /// A refusal counts when it comes. If only final answers did, the prompt hosts would keep the
+    /// window open while all that it lets in piled up at a slow one.
+    pub fn note_setback(&mut self, sent_at: Instant, now: Instant) {
+        if self.is_current(sent_at) {
+            self.size = SIZE_MIN.max(self.size * DECREASE);
+            self.decreased_at = Some(now);
+        }
+    }
+
+    fn is_current(&self, sent_at: Instant) -> bool {
+        self.decreased_at.is_none_or(|decreased_at| sent_at >= decreased_at)
     }
 }
 
@@ -63,5 +72,19 @@ mod tests {
     fn the_window_fills_a_long_link_and_does_not_swamp_a_slow_server() {
         assert_eq!(settled_size(Duration::from_micros(5)), 10_000);
         assert!((25..=45).contains(&settled_size(Duration::from_millis(10))));
+    }
+
+    #[test]
+    fn one_host_that_keeps_refusing_closes_the_window_though_the_others_are_prompt() {
+        let (mut window, mut now) = (Window::new(10_000), Instant::now());
+        for round in 0..60 {
+            let sent_at = now;
+            now += Duration::from_millis(20);
+            (0..window.size()).for_each(|_| window.note_answer(sent_at, false, now));
+            if round >= 20 {
+                window.note_setback(sent_at, now);
+            }
+        }
+        assert_eq!(window.size(), 4);
     }
 }
