@@ -1,6 +1,6 @@
 """usage: trade_split.py CALLGRIND_FILE TRADES [PART]
 
-Divides the instructions and instruction-cache misses of a profile of `trades` among the core's parts.
+Divides the instructions and the cache misses of a profile of `trades` among the core's parts.
 With PART, or `all`, it lists that part's functions too, each with the library code that it calls.
 
 Code belongs to the part that holds its source file. Code from a library or from `model` is charged to
@@ -20,6 +20,8 @@ PARTS = {
     "Raft and replica": r"core/(replication/|node/src/replica)",
     "frames and turn": r"core/(node|placement|transport)/",
 }
+# Each column adds up these of Callgrind's events.
+COLUMNS = {"instructions": [1], "code": [4], "L1 data": [5, 6], "L2 data": [8, 9]}
 # The passes over the call graph, which bound the depth of library code that is traced to its caller.
 PASSES = 12
 
@@ -31,7 +33,7 @@ class Profile:
     """Each owner's own costs, and the costs of the calls that it makes."""
 
     def __init__(self, path: str) -> None:
-        self.costs: defaultdict[Owner, list[float]] = defaultdict(lambda: [0.0, 0.0])
+        self.costs: defaultdict[Owner, list[float]] = defaultdict(lambda: [0.0] * len(COLUMNS))
         self.callers: defaultdict[str, Counter[Owner]] = defaultdict(Counter)
         files: dict[str, str] = {}
         functions: dict[str, str] = {}
@@ -54,13 +56,13 @@ class Profile:
                 elif line.startswith("calls="):
                     is_call = True
                 elif line[0] in "+-*0123456789":
-                    counts = [*line.split(), "0", "0", "0", "0"]
+                    counts = line.split() + ["0"] * 9
                     owner = (inlined or home, function)
                     if is_call:
                         self.callers[callee][owner] += int(counts[1])
                     else:
-                        self.costs[owner][0] += int(counts[1])
-                        self.costs[owner][1] += int(counts[4])
+                        for nth, events in enumerate(COLUMNS.values()):
+                            self.costs[owner][nth] += sum(int(counts[it]) for it in events)
                     is_call = False
 
     def charge_callers(self) -> None:
@@ -70,10 +72,10 @@ class Profile:
                 callers = self.callers[function]
                 del callers["", function]
                 if not part and (whole := callers.total()):
-                    instructions, misses = self.costs.pop((part, function))
+                    costs = self.costs.pop((part, function))
                     for caller, spent in callers.items():
-                        self.costs[caller][0] += instructions * spent / whole
-                        self.costs[caller][1] += misses * spent / whole
+                        for nth, cost in enumerate(costs):
+                            self.costs[caller][nth] += cost * spent / whole
 
 
 def part_of(file: str) -> str:
@@ -86,10 +88,12 @@ def main() -> None:
     profile.charge_callers()
 
     def show(name: str, costs: list[list[float]]) -> None:
-        instructions, misses = (sum(cost[nth] for cost in costs) / trades for nth in (0, 1))
-        if instructions >= 50:
-            print(f"{instructions:9,.0f} {misses:6,.0f}  {name}")
+        totals = [sum(cost[nth] for cost in costs) / trades for nth in range(len(COLUMNS))]
+        if totals[0] >= 50 or totals[-1] >= 1:
+            print(*(f"{total:12,.0f}" for total in totals), "", name)
 
+    print(*(f"{column:>12}" for column in COLUMNS), " (misses in each cache)")
+    show("all", list(profile.costs.values()))
     for part in [*PARTS, ""]:
         owned = {name: cost for (its, name), cost in profile.costs.items() if its == part}
         show(part or "untraced", list(owned.values()))

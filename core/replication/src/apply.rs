@@ -105,11 +105,13 @@ impl Applier {
         self.unstored_bytes + self.fetching.map_or(0, |_| FETCH_CHARGE)
     }
 
+    #[inline]
     pub fn longest_wait(&self, age: Instant) -> Duration {
         self.pending.front().map_or(Duration::ZERO, |oldest| age - oldest.asked)
     }
 
     /// Whether the next entry to apply is committed, and only on disk.
+    #[inline]
     pub fn is_replaying(&self, ctx: &Context) -> bool {
         let on_disk = ctx.committed().min(ctx.log().tail_start() - 1);
         self.applied.is_some_and(|applied| applied.index < on_disk)
@@ -127,26 +129,30 @@ impl Applier {
 
     fn next_to_apply(&self, ctx: &Context, backlog_limit: usize) -> Option<u64> {
         let next = self.applied?.index + 1;
-        let ready = next <= ctx.committed().min(ctx.raft.raft_log.persisted);
+        let ready = next <= ctx.committed().min(ctx.raft.log.persisted);
         (ready && self.unstored_bytes < backlog_limit).then_some(next)
     }
 
     /// Applies one entry, if one is ready and in memory. Returns its index, and also its body if it
     /// is a change of membership, which the caller must carry out.
+    #[inline]
     pub fn apply_next(
         &mut self,
         ctx: &Context,
         backlog_limit: usize,
     ) -> Option<(u64, Option<Bytes>)> {
         let index = self.next_to_apply(ctx, backlog_limit)?;
-        let Entry { position, kind, body } = ctx.log().entry(index)?.clone();
+        let &Entry { position, kind, ref body } = ctx.log().entry(index)?;
         self.applied = Some(position);
-        self.unapplied_bytes = match index < ctx.log().last_index {
+        self.unapplied_bytes = match index < ctx.log().submitted {
             true => self.unapplied_bytes.saturating_sub(body.len()),
             false => 0,
         };
-        let next =
-            self.next.get_or_insert(Gathered { bodies: Vec::new(), bytes: 0, since: ctx.age });
+        let next = self.next.get_or_insert_with(|| Gathered {
+            bodies: Vec::new(),
+            bytes: 0,
+            since: ctx.age,
+        });
         match kind {
             EntryKind::Rows if body.is_empty() => {}
             EntryKind::Rows => {
@@ -156,14 +162,15 @@ impl Applier {
                 if let Some(warm_up) = &mut self.warm_up {
                     warm_up.push((index, body.clone()));
                 }
-                next.bodies.push(body);
+                next.bodies.push(body.clone());
             }
-            EntryKind::Membership => return Some((index, Some(body))),
+            EntryKind::Membership => return Some((index, Some(body.clone()))),
         }
         Some((index, None))
     }
 
     /// Whether what has been gathered is large enough or old enough for a checkpoint.
+    #[inline]
     pub fn is_checkpoint_due(&self, ctx: &Context, backlog_limit: usize) -> bool {
         self.next.as_ref().is_some_and(|next| {
             let is_old = ctx.age - next.since >= ctx.tuning.checkpoint_interval;
@@ -172,6 +179,7 @@ impl Applier {
     }
 
     /// Sends the engine all that has been applied.
+    #[inline(never)]
     pub fn checkpoint(&mut self, ctx: &mut Context) {
         let (Some(next), Some(position)) = (self.next.take(), self.applied) else { return };
         self.pending.push_back(Checkpoint {

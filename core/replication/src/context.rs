@@ -1,4 +1,4 @@
-//! The state that every part of a replica may use: raft-rs, the clock and the outgoing effects.
+//! The state that every part of a replica may use: Raft, the clock and the outgoing effects.
 //!
 //! A part, such as recovery or leader transfer, keeps its own state private and is lent a
 //! [`Context`]. The context gives no access to any other part. Only [`Group`](crate::Group) sends
@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use raft::{Progress, Raft};
 use tallyport_model::{
     GroupId, Instant, ReplicaId,
     disk::{DiskOp, DiskRequest, Membership, Position},
@@ -18,6 +17,7 @@ use crate::{
     api::{Effect, Tuning},
     log::Log,
     quorum,
+    raft::{Progress, Raft},
 };
 
 pub(crate) struct Context {
@@ -28,28 +28,29 @@ pub(crate) struct Context {
     pub effects: Vec<Effect>,
     /// Time as counted in ticks, so that a pause of this process times nothing out.
     pub age: Instant,
-    pub raft: Raft<Log>,
+    pub raft: Raft,
     /// The membership as of the last applied entry, or of the snapshot for which the rows were given up.
     pub membership: Membership,
 }
 
 impl Context {
     pub fn log(&self) -> &Log {
-        self.raft.store()
+        &self.raft.log
     }
 
     pub fn committed(&self) -> u64 {
-        self.raft.raft_log.committed
+        self.raft.log.committed
     }
 
     /// The index of the last entry, whether or not that entry is durable.
     pub fn last_index(&self) -> u64 {
-        self.raft.raft_log.last_index()
+        self.raft.log.last_index
     }
 
     /// The position of an entry, durable or not. Its term is zero if the log does not know it.
+    #[inline]
     pub fn position(&self, index: u64) -> Position {
-        Position { term: self.raft.raft_log.term(index).unwrap_or(0), index }
+        self.raft.log.position_or_blank(index)
     }
 
     pub fn last(&self) -> Position {
@@ -62,12 +63,13 @@ impl Context {
     }
 
     pub fn leader(&self) -> Option<ReplicaId> {
-        (self.raft.leader_id != raft::INVALID_ID).then_some(ReplicaId(self.raft.leader_id))
+        self.raft.leader
     }
 
-    /// What raft-rs knows of a follower's log.
+    /// What a leader knows of a follower's log.
+    #[inline]
     pub fn progress(&self, follower: ReplicaId) -> Option<&Progress> {
-        self.raft.prs().get(follower.0)
+        self.raft.progress(follower)
     }
 
     /// Every member except this replica.
@@ -75,16 +77,16 @@ impl Context {
         quorum::others(&self.membership, self.replica)
     }
 
-    /// The voters and the outgoing ones, as raft-rs has them. Unlike `membership`, these take no
+    /// The voters and the outgoing ones, as the log has them. Unlike `membership`, these take no
     /// account of a snapshot until it is installed, and the log has caught up with it. A replica that
     /// started without rows has none until then.
     pub fn logged_voters(&self) -> [Vec<ReplicaId>; 2] {
-        let state = self.raft.prs().conf().to_conf_state();
-        [state.voters, state.voters_outgoing]
-            .map(|ids| quorum::sorted(ids.into_iter().map(ReplicaId)))
+        let members = self.raft.members();
+        [members.voters.clone(), members.outgoing.clone()]
     }
 
     /// Whether this replica and those that `agree` are a quorum.
+    #[inline]
     pub fn is_quorum_with(&self, agree: impl Fn(ReplicaId) -> bool) -> bool {
         quorum::is_quorum(&self.membership, |id| id == self.replica || agree(id))
     }
@@ -97,15 +99,17 @@ impl Context {
         self.tuning.tick * self.tuning.election_ticks.start as u32
     }
 
-    /// Makes raft-rs a follower in `term`, with no known leader.
+    /// Makes this replica a follower in `term`, with no known leader.
     pub fn become_follower(&mut self, term: u64) {
-        self.raft.become_follower(term, raft::INVALID_ID);
+        self.raft.become_follower(term, None);
     }
 
+    #[inline]
     pub fn post(&mut self, message: Message) {
         self.effects.push(Effect::Send { to: message.to.node(), message });
     }
 
+    #[inline]
     pub fn ask_disk(&mut self, work: DiskOp) {
         let request = DiskRequest::Replica { group: self.group, replica: self.replica, work };
         self.effects.push(Effect::Disk(request));

@@ -68,16 +68,29 @@ impl DiskSpace {
 }
 
 /// Whether a quorum cannot do without a follower whose disk is full.
+#[inline]
 pub(crate) fn needs_full_follower(ctx: &Context, leadership: &Leadership) -> bool {
     needs_follower(ctx, leadership, |peer| peer.health == Health::Full)
 }
 
 /// Whether a quorum cannot do without a full follower that has not said that its reserve is spare.
+#[inline]
 pub(crate) fn needs_short_follower(ctx: &Context, leadership: &Leadership) -> bool {
     needs_follower(ctx, leadership, |peer| peer.health == Health::Full && !peer.has_spare_reserve)
 }
 
+#[inline]
 fn needs_follower(ctx: &Context, leadership: &Leadership, is_full: impl Fn(&Peer) -> bool) -> bool {
+    leadership.peers.iter().any(|peer| is_full(peer) && peer.is_responsive)
+        && !is_quorum_without(ctx, leadership, is_full)
+}
+
+#[cold]
+fn is_quorum_without(
+    ctx: &Context,
+    leadership: &Leadership,
+    is_full: impl Fn(&Peer) -> bool,
+) -> bool {
     // One without rows answers, but takes no entries.
     let is_useless = |peer: &Peer| {
         is_full(peer)
@@ -85,8 +98,7 @@ fn needs_follower(ctx: &Context, leadership: &Leadership, is_full: impl Fn(&Peer
             || peer.health == Health::Empty
             || ctx.age - peer.heard_at > ctx.min_election_timeout()
     };
-    leadership.peers.iter().any(|peer| is_full(peer) && peer.is_responsive)
-        && !quorum::is_quorum(&ctx.membership, |id| !leadership.peer(id).is_some_and(is_useless))
+    quorum::is_quorum(&ctx.membership, |id| !leadership.peer(id).is_some_and(is_useless))
 }
 
 /// Whether the follower lags, and a quorum commits without it. A follower whose log has stopped

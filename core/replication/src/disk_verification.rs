@@ -48,7 +48,7 @@ const AWAIT_RECORD_FOR: u32 = 2;
 const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
-const VOTE_FOR_REBUILD: u64 = ReplicaRecord::VOTE_FOR_REBUILD.0;
+const VOTE_FOR_REBUILD: Option<ReplicaId> = Some(ReplicaRecord::VOTE_FOR_REBUILD);
 
 /// What is known of this replica's disk.
 pub(crate) enum DiskStatus {
@@ -436,8 +436,8 @@ impl Recovery {
             ctx.become_follower(term);
         }
         // We may have voted in this term and forgotten. A vote for ourselves elects nobody.
-        if ctx.raft.vote == raft::INVALID_ID && term > 0 || ctx.raft.vote == VOTE_FOR_REBUILD {
-            ctx.raft.vote = ctx.replica.0;
+        if ctx.raft.vote.is_none() && term > 0 || ctx.raft.vote == VOTE_FOR_REBUILD {
+            ctx.raft.vote = Some(ctx.replica);
         }
         ctx.raft.election_elapsed = 0;
     }

@@ -20,6 +20,7 @@ pub(crate) struct CommitSource {
 }
 
 impl CommitSource {
+    #[inline]
     pub fn note(&mut self, term: u64, body: &Body) {
         let senders_term = match *body {
             Body::RequestVote { pre_vote, .. } => term - u64::from(pre_vote),
@@ -36,6 +37,7 @@ impl CommitSource {
 }
 
 /// Whether a message from the leader of `term` shows a log that lacks one of our committed entries.
+#[inline]
 pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
     let contradicts = |position| is_contradicted_by(ctx, term, position);
     match body {
@@ -50,6 +52,7 @@ pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
 
 /// Whether we have committed another entry in place of one of that leader's entries. Its term is
 /// zero if the leader has forgotten it.
+#[inline]
 pub(crate) fn is_contradicted_by(ctx: &Context, term: u64, theirs: Position) -> bool {
     // mutant: diverged_stops
     if theirs.index > ctx.committed() || theirs.term == 0 || term < ctx.raft.term {

@@ -1,14 +1,12 @@
 //! The election timer, which decides when a follower or a candidate campaigns.
 //!
-//! raft-rs runs the election itself, with pre-votes. The timer is ours because that of raft-rs
-//! cannot be seeded. Unlike the textbook's, it retries quickly while there is known to be no leader,
+//! Unlike the textbook's, it retries quickly while there is known to be no leader,
 //! and it fires early when the leader's process is known to have ended. The followers of a silent leader
 //! campaign in the order that placement gave them, and not at random. Safety never depends on it.
 
-use raft::StateRole;
 use tallyport_model::ReplicaId;
 
-use crate::{api::Tuning, context::Context};
+use crate::{api::Tuning, context::Context, raft::Role};
 
 /// Undecided elections that are retried quickly, before settling to the usual pace, which a slow
 /// disk or network may need. A pre-vote disturbs nobody, and so uses up none.
@@ -60,7 +58,7 @@ impl ElectionTimer {
 
     /// Whether the invited candidate that has this replica's vote may be about to win.
     pub fn awaits_transferee(&self, ctx: &Context) -> bool {
-        let has_lost = ctx.raft.vote == ctx.replica.0 && ctx.raft.state != StateRole::Candidate;
+        let has_lost = ctx.raft.vote == Some(ctx.replica) && ctx.raft.role != Role::Candidate;
         self.invited_in == Some(ctx.raft.term)
             && ctx.raft.election_elapsed < ctx.tuning.election_ticks.start
             && !has_lost
@@ -85,15 +83,17 @@ impl ElectionTimer {
     }
 
     /// The silence after which it is this follower's turn to campaign.
+    #[cold]
     fn timeout_in_turn(&self, ctx: &Context) -> usize {
         let place =
             |id| (self.succession.iter().position(|&it| it == id).unwrap_or(usize::MAX), id);
         let followers = ctx.membership.voters.iter().filter(|&&it| Some(it) != ctx.leader());
         let earlier = followers.filter(|&&it| place(it) < place(ctx.replica)).count();
-        // From the shortest timeout on, raft-rs grants votes although it has a leader.
+        // From the shortest timeout on, a replica grants votes although it has a leader.
         ctx.tuning.election_ticks.start + TICKS_BEFORE_CAMPAIGN + earlier * TICKS_BETWEEN_CAMPAIGNS
     }
 
+    #[inline]
     pub fn is_due(&self, ctx: &Context, is_slow: bool) -> bool {
         let has_lapsed = ctx.raft.election_elapsed >= ctx.tuning.election_ticks.start;
         let timeout = match ctx.leader() {
@@ -108,10 +108,10 @@ impl ElectionTimer {
     }
 
     /// Starts the timer again, as a campaign begins.
+    #[cold]
     pub fn restart(&mut self, ctx: &mut Context) {
         (self.at_once, self.invited_in) = (false, None);
-        self.quick_retries -=
-            u8::from(self.is_quick(ctx) && ctx.raft.state == StateRole::Candidate);
+        self.quick_retries -= u8::from(self.is_quick(ctx) && ctx.raft.role == Role::Candidate);
         self.timeout = ctx.rng.usize(ctx.tuning.election_ticks.clone());
         self.retry_timeout = ctx.rng.usize(ctx.tuning.retry_ticks.clone());
         ctx.raft.election_elapsed = 0;

@@ -13,7 +13,6 @@ mod verifying_disk;
 
 use std::{time::Duration, vec::Drain};
 
-use raft::{Progress, StateRole};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
@@ -37,6 +36,7 @@ use crate::{
     membership::MembershipTarget,
     memory::MemoryLimit,
     quorum,
+    raft::{Progress, Role},
     slow_nodes::SlowNodes,
     snapshot::receiver::SnapshotReceiver,
     write::{LogWriter, WriteId},
@@ -86,16 +86,25 @@ pub struct Group {
 
 impl Group {
     /// Takes the result of disk work. A result for an earlier replica of this group is ignored.
+    #[inline]
     pub fn disk_done(&mut self, replica: ReplicaId, done: DiskCompletion) {
-        if replica != self.ctx.replica {
-            return;
-        }
-        self.wants_turn = true;
-        match done {
-            DiskCompletion::Appended { write, .. } => {
-                self.writer.on_durable(&mut self.ctx, WriteId(write));
-                self.observe_raft();
+        if replica == self.ctx.replica {
+            self.wants_turn = true;
+            match done {
+                DiskCompletion::Appended { write, .. } => self.on_appended(WriteId(write)),
+                done => self.on_engine_or_read(done),
             }
+        }
+    }
+
+    fn on_appended(&mut self, write: WriteId) {
+        self.writer.on_durable(&mut self.ctx, write);
+        self.observe_raft();
+    }
+
+    #[inline(never)]
+    fn on_engine_or_read(&mut self, done: DiskCompletion) {
+        match done {
             DiskCompletion::Fetched { fetch, entries } => self.on_fetched(fetch, entries),
             DiskCompletion::Stored { index } => self.on_stored(index),
             DiskCompletion::Flushed { index } => self.applier.on_flushed(index),
@@ -113,15 +122,19 @@ impl Group {
                 self.fetch_chunk_if_due();
             }
             DiskCompletion::Installed { index } => self.on_snapshot_installed(index),
-            DiskCompletion::Loaded { .. } => {}
+            DiskCompletion::Appended { .. } | DiskCompletion::Loaded { .. } => {}
         }
     }
 
     /// Does all that the inputs since the last turn call for, and whatever has fallen due.
+    #[inline]
     pub fn turn(&mut self, now: Instant) {
-        if now < self.deadline() || self.disk_status.is_stopped() {
-            return;
+        if now >= self.deadline() && !self.disk_status.is_stopped() {
+            self.take_turn(now);
         }
+    }
+
+    fn take_turn(&mut self, now: Instant) {
         self.tick_if_due(now);
         self.campaign_if_due();
         self.widen_read_index_if_due(now);
@@ -135,6 +148,7 @@ impl Group {
     }
 
     /// When the next turn is due. It is already past while inputs await one.
+    #[inline]
     pub fn deadline(&self) -> Instant {
         match self.leadership.as_ref().and_then(|leadership| leadership.read_index.deadline()) {
             _ if self.disk_status.is_stopped() => Instant(u64::MAX),
@@ -152,9 +166,9 @@ impl Group {
     /// together once in each heartbeat interval, which spares the thread two wake-ups in three.
     fn is_idle(&self) -> bool {
         let ctx = &self.ctx;
-        ctx.age - self.log_end.1 >= IDLE_AFTER
+        ctx.last_index() == self.log_end.0
             && ctx.committed() == self.log_end.0
-            && ctx.last_index() == self.log_end.0
+            && ctx.age - self.log_end.1 >= IDLE_AFTER
             && ctx.leader().is_some()
             && matches!(self.disk_status, DiskStatus::Verified)
             && self.transfer.transferee().is_none()
@@ -166,10 +180,15 @@ impl Group {
 
     /// Runs the ticks that an idle group has put off. Those that a pause made it miss are skipped,
     /// so that a pause does not end in an election.
+    #[inline]
     fn tick_if_due(&mut self, now: Instant) {
-        if now < self.next_tick {
-            return;
+        if now >= self.next_tick {
+            self.run_ticks(now);
         }
+    }
+
+    #[cold]
+    fn run_ticks(&mut self, now: Instant) {
         let tuning = &self.ctx.tuning;
         let missed = ((now - self.next_tick).as_nanos() / tuning.tick.as_nanos()) as usize;
         let deferred = if self.was_idle { missed.min(tuning.heartbeat_ticks - 1) } else { 0 };
@@ -206,26 +225,36 @@ impl Group {
     }
 
     /// Takes the effects so far, which the owner must carry out in order.
+    #[inline]
     pub fn effects(&mut self) -> Drain<'_, Effect> {
         self.ctx.effects.drain(..)
     }
 
+    /// Whether there are effects to take.
+    #[inline]
+    pub fn has_effects(&self) -> bool {
+        !self.ctx.effects.is_empty()
+    }
+
     /// This replica's own ID.
+    #[inline]
     pub fn replica(&self) -> ReplicaId {
         self.ctx.replica
     }
 
     /// Whether this replica has a vote, as far as it knows.
     pub fn is_voter(&self) -> bool {
-        quorum::voters(&self.ctx.membership).any(|voter| voter == self.ctx.replica)
+        quorum::is_voter(&self.ctx.membership, self.ctx.replica)
     }
 
     /// The leader of the current term, if this replica knows of one. It may have been deposed since.
+    #[inline]
     pub fn leader(&self) -> Option<ReplicaId> {
         self.ctx.leader()
     }
 
     /// The index of the last entry that this replica knows to be committed.
+    #[inline]
     pub fn committed(&self) -> u64 {
         self.ctx.committed()
     }
@@ -237,12 +266,14 @@ impl Group {
 
     /// Whether new data should be refused for want of space: here, or on a follower that a majority
     /// cannot do without.
+    #[inline]
     pub fn is_full(&self) -> bool {
         let needs_full_follower =
             |leadership| disk_space::needs_full_follower(&self.ctx, leadership);
         self.disk_space.is_full || self.leadership.as_ref().is_some_and(needs_full_follower)
     }
 
+    #[cold]
     fn can_leave_behind(&self, follower: ReplicaId) -> bool {
         let can = |leadership| disk_space::can_leave_behind(&self.ctx, leadership, follower);
         self.leadership.as_ref().is_some_and(can)
@@ -308,7 +339,7 @@ impl Group {
     /// Checks that the parts agree with each other. It is too slow for a server.
     pub fn verify(&self) -> Consistency {
         let leads = self.leadership.is_some();
-        verify!(leads == (self.ctx.raft.state == StateRole::Leader), "raft-rs has another role");
+        verify!(leads == (self.ctx.raft.role == Role::Leader), "Raft has another role");
         verify!(!(leads && self.disk_status.is_silent()), "it leads on an unverified disk");
         verify!(leads || self.transfer.transferee().is_none(), "a follower has a transferee");
         verify!(
@@ -333,7 +364,13 @@ impl Group {
     }
 
     fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {
-        let health = match self.health() {
+        self.message_in(self.health(), to, term, body)
+    }
+
+    /// The same, for a caller that already knows this replica's health.
+    #[inline]
+    fn message_in(&self, health: Health, to: ReplicaId, term: u64, body: Body) -> Message {
+        let health = match health {
             // mutant: reserve_only_if_needed
             Health::Full if self.can_leave_behind(to) => Health::Busy,
             Health::Full if self.leadership.is_none() => self.disk_space.health_if_full(),

@@ -71,6 +71,7 @@ impl Incarnations {
         }
     }
 
+    #[inline]
     pub fn known(&self, replica: ReplicaId) -> u64 {
         self.highest.0.get(&replica).copied().unwrap_or(0)
     }
@@ -81,15 +82,25 @@ impl Incarnations {
     }
 
     /// The numbers that go with a message.
+    #[inline]
     pub fn to_send_with(
         &self,
         ctx: &Context,
         receiver: ReplicaId,
         body: &Body,
     ) -> Option<Box<KnownIncarnations>> {
+        if self.highest.0.is_empty() { None } else { self.numbers_for(ctx, receiver, body) }
+    }
+
+    #[inline(never)]
+    fn numbers_for(
+        &self,
+        ctx: &Context,
+        receiver: ReplicaId,
+        body: &Body,
+    ) -> Option<Box<KnownIncarnations>> {
+        // mutant: incarnation_newcomer
         let is_needed = match body {
-            // mutant: incarnation_newcomer
-            _ if self.highest.0.is_empty() => false,
             Body::Append { entries, .. } => {
                 entries.iter().any(|entry| entry.kind == EntryKind::Membership)
             }
@@ -115,7 +126,6 @@ impl Incarnations {
         // These have a commit index, which may tell a voter that was no witness that a joint change has ended.
         // mutant: commit_without_numbers
         let is_commit_only = !is_needed
-            && !self.highest.0.is_empty()
             && matches!(
                 body,
                 Body::Append { .. }
@@ -167,6 +177,7 @@ impl Incarnations {
     }
 
     /// Forgets a grant once its number is in use, since the claim is then over.
+    #[inline]
     pub fn note_in_use(&mut self, replica: ReplicaId, number: u64) {
         if !self.granted_to.is_empty() && number == self.known(replica) {
             self.granted_to.remove(&replica);

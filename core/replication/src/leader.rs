@@ -11,13 +11,12 @@ mod read_index;
 
 use std::time::Duration;
 
-use raft::Progress;
 use tallyport_model::{
     Instant, ReplicaId, consistency::Consistency, disk::Membership, event::Event, verify,
 };
 
 use self::{peer::Peer, proposals::Proposals, read_index::ReadIndex};
-use crate::{api::Effect, context::Context};
+use crate::{api::Effect, context::Context, raft::Progress};
 
 /// After this many heartbeats without a commit, the group counts as stalled.
 const STALLED_HEARTBEATS: u32 = 3;
@@ -44,7 +43,7 @@ pub(crate) struct Leadership {
 }
 
 impl Leadership {
-    /// Begins the term that raft-rs has just won.
+    /// Begins the term that has just been won.
     pub fn begin(ctx: &mut Context) -> Leadership {
         let term = ctx.raft.term;
         ctx.log_event(Event::Elected { group: ctx.group, term });
@@ -104,7 +103,7 @@ impl Leadership {
     pub fn log_lag(&mut self, ctx: &Context) -> Duration {
         let furthest = self.followers(ctx).map(|(_, progress)| progress.matched).max();
         let mut samples = self.outrun.into_iter().chain(furthest.map(|index| (index, ctx.age)));
-        self.outrun = samples.find(|&(index, _)| index > ctx.raft.raft_log.persisted);
+        self.outrun = samples.find(|&(index, _)| index > ctx.raft.log.persisted);
         self.outrun.map_or(Duration::ZERO, |(_, since)| ctx.age - since)
     }
 
@@ -116,7 +115,7 @@ impl Leadership {
         self.peers.iter_mut().find(|peer| peer.id == id)
     }
 
-    /// Each peer, with what raft-rs knows of its log.
+    /// Each peer, with what is known of its log.
     pub fn followers<'a>(
         &'a self,
         ctx: &'a Context,
@@ -132,8 +131,6 @@ impl Leadership {
         }
         for id in members {
             if self.peer(id).is_none() {
-                // raft-rs keeps a window that an earlier leadership had narrowed.
-                ctx.raft.adjust_max_inflight_msgs(id.0, ctx.tuning.appends_in_flight);
                 self.peers.push(Peer::new(id, ctx.age));
             }
         }

@@ -1,6 +1,6 @@
 //! Leader transfer: when a leader gives up its leadership, and to which follower.
 //!
-//! raft-rs carries out the transfer, with `TimeoutNow`. This module picks the transferee, which must
+//! Raft carries out the transfer, with `TimeoutNow`. This module picks the transferee, which must
 //! be caught up and report itself fit. Unlike in the textbook, the transferee is named some time
 //! before the transfer starts, so that it can [warm up](crate::warm_up) while the leader still serves.
 
@@ -124,7 +124,7 @@ impl LeaderTransfer {
     pub fn is_deposed_in_vain(&self, ctx: &Context, term: u64) -> bool {
         self.abandoned_at.is_some_and(|index| index < ctx.last_index())
             && ctx.raft.term > term
-            && ctx.raft.vote == raft::INVALID_ID
+            && ctx.raft.vote.is_none()
             && ctx.leader().is_none()
     }
 
@@ -145,9 +145,9 @@ impl LeaderTransfer {
     ) -> bool {
         // Proposals wait during a transfer, so a transfer that is not working must not go on.
         let since_attempt = self.last_attempt.map_or(Duration::MAX, |(_, at)| ctx.age - at);
-        if ctx.raft.lead_transferee.is_some() && since_attempt > 2 * ctx.heartbeat_interval() {
+        if ctx.raft.transferee.is_some() && since_attempt > 2 * ctx.heartbeat_interval() {
             coverage::reached("replication: leader transfer given up");
-            ctx.raft.abort_leader_transfer();
+            ctx.raft.transferee = None;
             self.abandoned_at = Some(ctx.last_index());
         } else if since_attempt > ctx.tuning.decline_timeout.max(ctx.min_election_timeout()) {
             self.abandoned_at = None;
@@ -166,7 +166,7 @@ impl LeaderTransfer {
         is_due && (was_due || timeout.is_none())
     }
 
-    /// Records an attempt, and returns the transferee that raft-rs must be told of.
+    /// Records an attempt, and returns the transferee that Raft must be told of.
     pub fn start(&mut self, ctx: &mut Context, node: NodeConditions) -> Option<ReplicaId> {
         let (transferee, _) = self.chosen.take()?;
         coverage::reached("replication: lead handed over");
@@ -217,7 +217,7 @@ impl LeaderTransfer {
     ) -> Option<ReplicaId> {
         // Half the time or more goes to serving, whatever the transferees do.
         if since_attempt <= 5 * ctx.heartbeat_interval()
-            || ctx.raft.has_pending_conf() && !self.declines_to_lead(ctx)
+            || ctx.raft.has_pending_change() && !self.declines_to_lead(ctx)
         {
             return None;
         }
@@ -294,16 +294,5 @@ impl LeaderTransfer {
         let turn = settle * (u32::from(ctx.group.0) % RETURN_TURNS) / TURNS_PER_SETTLE;
         ctx.age - preferred.unfit_at >= settle + turn
             && since_attempt >= settle * (1 << self.attempts)
-    }
-}
-
-/// Sends `TimeoutNow` again. A transferee ignores it while it is still writing or applying entries,
-/// and every proposal waits until the transferee does campaign.
-pub(crate) fn repeat_timeout_now(ctx: &mut Context) {
-    let has_everything = |&id: &u64| {
-        ctx.progress(ReplicaId(id)).is_some_and(|peer| peer.matched == ctx.last_index())
-    };
-    if let Some(transferee) = ctx.raft.lead_transferee.filter(has_everything) {
-        ctx.raft.send_timeout_now(transferee);
     }
 }

@@ -1,9 +1,8 @@
-//! The log as raft-rs sees it. Every entry's term is known at once; its body is in a bounded tail,
+//! A replica's log. Every entry's term is known at once; its body is in a bounded tail,
 //! or is read back from the disk a page at a time.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem};
 
-use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use tallyport_model::{
     consistency::Consistency,
     disk::{Entry, EntryKind, Position},
@@ -12,22 +11,38 @@ use tallyport_model::{
 
 /// Where a new group's log starts. It is past a blank replica's, so those always take a snapshot.
 pub(crate) const ORIGIN: Position = Position { term: 1, index: 1 };
+/// About what an entry takes in an append, besides its body.
+const SENT_BYTES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Log {
     /// The position before the first entry, and then where each later term begins.
     terms: Vec<Position>,
+    /// The last entry, the last that has been given to the disk, and the last that is durable.
     pub last_index: u64,
+    pub submitted: u64,
+    pub persisted: u64,
+    pub committed: u64,
+    pub applied: u64,
     /// The newest entries, ending at `last_index`.
     tail: VecDeque<Entry>,
     tail_bytes: usize,
+    /// What has been appended since the disk was last given anything.
+    fresh: Fresh,
     /// Older entries, held only while their arrival is being handled.
     pub page: Vec<Entry>,
-    /// Read once, when raft-rs starts.
-    pub initial: RaftState,
+}
+
+/// A summary of the entries that have yet to be given to the disk.
+#[derive(Default)]
+pub(crate) struct Fresh {
+    pub weight: usize,
+    /// They change the log's terms or the membership, so the replica's record must be written with them.
+    pub needs_record: bool,
 }
 
 /// The memory that an entry takes.
+#[inline]
 pub(crate) fn weight(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.body.len()
 }
@@ -38,13 +53,21 @@ impl Log {
         if terms.is_empty() {
             terms.push(Position::default());
         }
-        let last_index = last_index.unwrap_or(0).max(terms[0].index);
+        let start = terms[0].index;
+        let last_index = last_index.unwrap_or(0).max(start);
         terms.retain(|run| run.index <= last_index);
-        Log { terms, last_index, ..Log::default() }
+        let (submitted, persisted, committed, applied) = (last_index, last_index, start, start);
+        Log { terms, last_index, submitted, persisted, committed, applied, ..Log::default() }
     }
 
     pub fn starting_after(start: Position) -> Log {
         Log::new(vec![start], None)
+    }
+
+    /// Goes on from rows that are at the index `applied`, and from a commit index that was known before.
+    pub fn resume(&mut self, applied: u64, commit: u64) {
+        (self.applied, self.committed) = (applied, commit.clamp(applied, self.last_index));
+        self.persisted = self.persisted.max(applied);
     }
 
     pub fn terms(&self) -> &[Position] {
@@ -52,24 +75,62 @@ impl Log {
     }
 
     /// The position just before the first entry.
+    #[inline]
     pub fn start(&self) -> Position {
         self.terms[0]
     }
 
+    #[inline]
     pub fn position(&self, index: u64) -> Option<Position> {
-        let run = self.terms.iter().rfind(|run| run.index <= index)?;
-        (index <= self.last_index).then_some(Position { term: run.term, index })
+        if index > self.last_index {
+            return None;
+        }
+        self.terms.iter().rfind(|run| run.index <= index).map(|run| Position { index, ..*run })
     }
 
+    /// The same, with a term of zero if the log does not know it.
+    #[inline]
+    pub fn position_or_blank(&self, index: u64) -> Position {
+        self.position(index).unwrap_or(Position { term: 0, index })
+    }
+
+    #[inline]
+    pub fn holds(&self, entry: Position) -> bool {
+        self.position(entry.index) == Some(entry)
+    }
+
+    pub fn last(&self) -> Position {
+        self.position_or_blank(self.last_index)
+    }
+
+    pub fn last_committed(&self) -> Position {
+        self.position_or_blank(self.committed)
+    }
+
+    /// The last entry whose index and term are both no higher than those of `bound`. A log that has
+    /// `bound` can meet this one no later.
+    pub fn last_within(&self, bound: Position) -> Position {
+        let later_term = self.terms.iter().find(|run| run.term > bound.term);
+        self.position_or_blank(later_term.map_or(bound.index, |run| bound.index.min(run.index - 1)))
+    }
+
+    #[inline]
     pub fn tail_bytes(&self) -> usize {
         self.tail_bytes
     }
 
+    #[inline]
+    pub fn fresh_bytes(&self) -> usize {
+        self.fresh.weight
+    }
+
     /// The first index whose body is in memory.
+    #[inline]
     pub fn tail_start(&self) -> u64 {
         self.last_index + 1 - self.tail.len() as u64
     }
 
+    #[inline]
     pub fn entry(&self, index: u64) -> Option<&Entry> {
         match index.checked_sub(self.tail_start()) {
             Some(offset) => self.tail.get(offset as usize),
@@ -77,29 +138,104 @@ impl Log {
         }
     }
 
-    /// Replaces every entry from this one's index on. Returns whether [`Log::terms`] changed.
-    pub fn append(&mut self, entry: Entry) -> bool {
-        let position = entry.position;
-        assert!((self.start().index + 1..=self.last_index + 1).contains(&position.index));
-        let overwrites = position.index <= self.last_index;
-        if overwrites {
-            self.terms.retain(|run| run.index < position.index);
-            while let Some(old) = self.tail.pop_back_if(|old| old.position.index >= position.index)
-            {
-                self.tail_bytes -= weight(&old);
+    /// The entries from `first` on, as far as they are in memory and fit in `max_bytes`. The first always fits.
+    #[inline]
+    pub fn entries_from(&self, first: u64, max_bytes: usize) -> Vec<Entry> {
+        let Some(entry) = self.entry(first) else { return Vec::new() };
+        let (mut entries, mut bytes) = (vec![entry.clone()], SENT_BYTES + entry.body.len());
+        for entry in (first + 1..=self.last_index).map_while(|index| self.entry(index)) {
+            bytes += SENT_BYTES + entry.body.len();
+            if bytes > max_bytes {
+                break;
             }
+            entries.push(entry.clone());
         }
-        let opens_term = self.terms.last().is_some_and(|run| run.term != position.term);
-        if opens_term {
+        entries
+    }
+
+    /// Whether a committed entry after this one changes the membership. One that is not in memory may.
+    pub fn may_change_members_after(&self, index: u64) -> bool {
+        let is_rows = |index| self.entry(index).is_some_and(|it| it.kind == EntryKind::Rows);
+        !(index + 1..=self.committed).all(is_rows)
+    }
+
+    /// Replaces every entry from this one's index on.
+    #[inline]
+    pub fn append(&mut self, entry: Entry) {
+        let position = entry.position;
+        if position.index != self.last_index + 1 {
+            self.cut_from(position.index);
+        }
+        if self.terms.last().is_some_and(|run| run.term != position.term) {
             self.terms.push(position);
+            self.fresh.needs_record = true;
         }
-        self.last_index = position.index;
+        // A change of membership proves the one before it committed. Saving the commit index
+        // with it keeps a restart from taking us back by two changes, whose quorums may not meet.
+        self.fresh.needs_record |= entry.kind == EntryKind::Membership;
+        self.fresh.weight += weight(&entry);
         self.tail_bytes += weight(&entry);
+        self.last_index = position.index;
         self.tail.push_back(entry);
-        overwrites || opens_term
+    }
+
+    #[cold]
+    fn cut_from(&mut self, index: u64) {
+        assert!(self.committed < index && index <= self.last_index, "entry {index} is misplaced");
+        self.terms.retain(|run| run.index < index);
+        while let Some(old) = self.tail.pop_back_if(|old| old.position.index >= index) {
+            self.tail_bytes -= weight(&old);
+        }
+        self.submitted = self.submitted.min(index - 1);
+        // mutant: replaced_is_not_durable
+        self.persisted = self.persisted.min(index - 1);
+        self.fresh.needs_record = true;
+    }
+
+    /// Whether there are entries that have yet to be given to the disk.
+    #[inline]
+    pub fn has_fresh(&self) -> bool {
+        self.submitted < self.last_index
+    }
+
+    /// Those entries, which now count as given.
+    #[inline]
+    pub fn submit(&mut self) -> (Vec<Entry>, Fresh) {
+        let count = self.last_index - mem::replace(&mut self.submitted, self.last_index);
+        let first = self.tail.len() - count as usize;
+        let entries = (first..self.tail.len()).map(|nth| self.tail[nth].clone()).collect();
+        (entries, mem::take(&mut self.fresh))
+    }
+
+    /// Takes the end of a write that is durable, and says whether that is news.
+    #[inline]
+    pub fn note_persisted(&mut self, last: Position) -> bool {
+        let is_news =
+            self.persisted < last.index && last.index <= self.submitted && self.holds(last);
+        if is_news {
+            self.persisted = last.index;
+        }
+        is_news
+    }
+
+    #[inline]
+    pub fn commit_to(&mut self, index: u64) {
+        assert!(index <= self.last_index, "entry {index} is committed but missing");
+        self.committed = self.committed.max(index);
+    }
+
+    /// Commits through this entry if the log has it, and says whether that is news.
+    #[inline]
+    pub fn commit_if_held(&mut self, entry: Position) -> bool {
+        let is_news = entry.index > self.committed && self.holds(entry);
+        if is_news {
+            self.committed = entry.index;
+        }
+        is_news
     }
 
     /// Lets go of the bodies through `unneeded`, and of more through `written` to fit `max_bytes`.
+    #[inline]
     pub fn shorten_tail(&mut self, unneeded: u64, written: u64, max_bytes: usize) {
         loop {
             let through = if self.tail_bytes > max_bytes { written } else { unneeded.min(written) };
@@ -129,74 +265,12 @@ impl Log {
             "the log's terms are out of order: {:?}",
             self.terms
         );
+        verify!(
+            [self.applied, self.persisted, self.submitted, self.last_index].is_sorted()
+                && [self.applied, self.committed, self.last_index].is_sorted()
+                && self.tail_start() <= self.submitted + 1,
+            "the log's marks are out of order"
+        );
         Ok(())
-    }
-}
-
-pub(crate) fn to_raft(entry: Entry) -> eraftpb::Entry {
-    let entry_type = match entry.kind {
-        EntryKind::Rows => eraftpb::EntryType::EntryNormal,
-        EntryKind::Membership => eraftpb::EntryType::EntryConfChangeV2,
-    };
-    let Position { term, index } = entry.position;
-    eraftpb::Entry { entry_type, term, index, data: entry.body, ..Default::default() }
-}
-
-pub(crate) fn from_raft(entry: eraftpb::Entry) -> Entry {
-    let kind = match entry.entry_type {
-        eraftpb::EntryType::EntryNormal => EntryKind::Rows,
-        _ => EntryKind::Membership,
-    };
-    Entry { position: Position { term: entry.term, index: entry.index }, kind, body: entry.data }
-}
-
-impl raft::Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(self.initial.clone())
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        context: GetEntriesContext,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if !context.can_async() && low < self.tail_start() {
-            // raft-rs is looking for an unapplied change of membership before it campaigns, and
-            // cannot wait. Until these entries have been read back, we must suppose there is one.
-            let entry_type = eraftpb::EntryType::EntryConfChangeV2;
-            return Ok(vec![eraftpb::Entry { entry_type, ..Default::default() }]);
-        }
-        let mut room = max_size.into().unwrap_or(u64::MAX);
-        let mut entries = Vec::new();
-        for entry in (low..high).map_while(|index| self.entry(index)) {
-            entries.push(to_raft(entry.clone()));
-            room = room.saturating_sub(entry.body.len() as u64);
-            if room == 0 {
-                break;
-            }
-        }
-        if entries.is_empty() {
-            return Err(StorageError::LogTemporarilyUnavailable.into());
-        }
-        Ok(entries)
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        Ok(self.position(index).ok_or(StorageError::Compacted)?.term)
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.start().index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last_index)
-    }
-
-    /// Snapshots are far too large for a message, and travel outside raft-rs.
-    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }

@@ -6,12 +6,12 @@
 //!
 //! None of this bears on safety, and a disk that is short of space overrides it.
 
-use raft::Progress;
 use tallyport_model::{disk::LogPressure, replication::Body};
 
 use crate::{
     context::Context,
     leader::{Leadership, peer::Peer},
+    raft::Progress,
 };
 
 #[derive(Default)]
@@ -41,6 +41,7 @@ impl LogRetention {
     }
 
     /// Takes a leader's word from a message of this term or a later one.
+    #[inline]
     pub fn note_message(&mut self, ctx: &Context, term: u64, body: &Body) {
         if let Body::Append { needed_after, .. } | Body::Heartbeat { needed_after, .. } = *body
             && term >= ctx.raft.term
@@ -74,7 +75,7 @@ fn needed_for_catch_up(ctx: &Context, leadership: &Leadership, pressure: LogPres
         Some(index) => index,
         // A new leader has yet to learn where this follower's log ends, so it may need any entry.
         // mutant: new_leader_retains_log
-        None if log.matched == 0 && log.next_idx > start => start,
+        None if log.matched == 0 && log.next_index > start => start,
         None => log.matched,
     };
     let followers = leadership.followers(ctx);

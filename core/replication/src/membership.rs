@@ -12,14 +12,11 @@
 //! Each step follows from the committed membership and the target alone, so any leader can carry on
 //! where another stopped. No step is taken that would leave the group short of live voters.
 
-use raft::{
-    StateRole,
-    eraftpb::{self, ConfChangeTransition, ConfChangeType, ConfChangeV2},
-};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyport_model::{ReplicaId, codec, coverage, disk::Membership, replication::Health};
 
-use crate::{context::Context, leader::Leadership, quorum};
+use crate::{context::Context, leader::Leadership, quorum, raft::Role};
 
 /// The body of a membership entry.
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,7 +46,7 @@ impl ConfChange {
             Ok(step) => return vec![step],
             Err(_) => return Vec::new(),
         };
-        // raft-rs knows only ordinary steps, but does not mind taking several with no commit between.
+        // Several ordinary steps may be taken with no commit between.
         let demote = ctx.membership.voters.iter().copied().filter(|&id| id != survivor).collect();
         let swap = ConfChange::EnterJoint { promote: vec![survivor], demote };
         let mut steps = vec![ConfChange::LeaveJoint, swap, ConfChange::LeaveJoint];
@@ -57,23 +54,18 @@ impl ConfChange {
         steps
     }
 
-    /// Changes the membership, here and in raft-rs. Returns whether raft-rs accepted the step.
+    /// Changes the membership. Returns whether the step made sense.
     pub fn apply(&self, ctx: &mut Context) -> bool {
         if let ConfChange::AdoptTarget(generation) = *self {
             ctx.membership.generation = generation;
             return true;
         }
-        let Ok(state) = ctx.raft.apply_conf_change(&self.to_raft()) else { return false };
+        let Some(members) = self.applied_to(ctx.raft.members()) else { return false };
         coverage::reached("replication: membership changed");
-        let replicas = |ids: Vec<u64>| quorum::sorted(ids.into_iter().map(ReplicaId));
-        ctx.membership = Membership {
-            voters: replicas(state.voters),
-            outgoing: replicas(state.voters_outgoing),
-            learners: replicas(state.learners),
-            generation: ctx.membership.generation,
-        };
-        if !ctx.raft.promotable() && ctx.raft.state != StateRole::Follower {
-            // It inherited its own removal from an earlier leader. raft-rs would carry on and panic.
+        ctx.membership = Membership { generation: ctx.membership.generation, ..members.clone() };
+        ctx.raft.set_members(members);
+        if !ctx.raft.is_voter() && ctx.raft.role != Role::Follower {
+            // It inherited its own removal from an earlier leader.
             coverage::reached("replication: removed while leading or campaigning");
             ctx.become_follower(ctx.raft.term);
         }
@@ -84,36 +76,41 @@ impl ConfChange {
         matches!(self, ConfChange::EnterJoint { demote, .. } if demote.contains(&replica))
     }
 
-    pub fn to_entry(&self) -> eraftpb::Entry {
-        let entry_type = eraftpb::EntryType::EntryConfChangeV2;
-        eraftpb::Entry { entry_type, data: codec::encode(self).into(), ..Default::default() }
+    pub fn to_body(&self) -> Bytes {
+        codec::encode(self).into()
     }
 
-    fn to_raft(&self) -> ConfChangeV2 {
-        let change = |change_type, id: &ReplicaId| eraftpb::ConfChangeSingle {
-            change_type,
-            node_id: id.0,
-            ..Default::default()
+    /// The members after this step, unless it cannot follow these. A demoted voter is an outgoing one
+    /// for as long as the change is joint, and then a learner.
+    fn applied_to(&self, before: &Membership) -> Option<Membership> {
+        let Membership { voters, outgoing, learners, .. } = before;
+        let with = |these: &[ReplicaId], more: &[ReplicaId], less: &[ReplicaId]| {
+            let all = these.iter().chain(more).copied();
+            quorum::sorted(all.filter(|id| !less.contains(id) && *id != ReplicaId(0)))
         };
-        let mut whole = ConfChangeV2::default();
-        match self {
+        let (voters, outgoing, learners) = match *self {
+            ConfChange::LeaveJoint if outgoing.is_empty() => return None,
+            ConfChange::LeaveJoint => {
+                (voters.clone(), Vec::new(), with(learners, outgoing, voters))
+            }
+            _ if !outgoing.is_empty() || voters.is_empty() => return None,
             ConfChange::AddLearner(id) => {
-                whole.changes.push(change(ConfChangeType::AddLearnerNode, id))
+                (with(voters, &[], &[id]), Vec::new(), with(learners, &[id], &[]))
             }
             ConfChange::RemoveLearner(id) => {
-                whole.changes.push(change(ConfChangeType::RemoveNode, id))
+                (with(voters, &[], &[id]), Vec::new(), with(learners, &[], &[id]))
             }
-            ConfChange::EnterJoint { promote, demote } => {
-                let promote = promote.iter().map(|id| change(ConfChangeType::AddNode, id));
-                let demote = demote.iter().map(|id| change(ConfChangeType::AddLearnerNode, id));
-                whole.changes = promote.chain(demote).collect();
-                whole.transition = ConfChangeTransition::Explicit;
+            ConfChange::EnterJoint { ref promote, ref demote } => {
+                let new = with(voters, promote, demote);
+                let learners = with(learners, demote, &[&new[..], voters].concat());
+                // mutant: change_is_joint
+                (new, voters.clone(), learners)
             }
-            ConfChange::LeaveJoint => {}
-            ConfChange::Reset(_) => unreachable!("a reset is applied as several ordinary steps"),
-            ConfChange::AdoptTarget(_) => unreachable!("raft-rs knows nothing of targets"),
-        }
-        whole
+            ConfChange::Reset(_) | ConfChange::AdoptTarget(_) => {
+                unreachable!("{self:?} is no ordinary step")
+            }
+        };
+        (!voters.is_empty()).then_some(Membership { voters, outgoing, learners, ..*before })
     }
 }
 
@@ -147,9 +144,7 @@ impl MembershipTarget {
     /// The step that the leader should log now, if any.
     pub fn next_step(&self, ctx: &Context, leadership: &Leadership) -> Option<ConfChange> {
         // Until the leader is ready, the owner cannot tell whether its target is out of date.
-        if !leadership.is_ready()
-            || ctx.raft.has_pending_conf()
-            || ctx.raft.lead_transferee.is_some()
+        if !leadership.is_ready() || ctx.raft.has_pending_change() || ctx.raft.transferee.is_some()
         {
             return None;
         }
@@ -190,14 +185,44 @@ impl MembershipTarget {
         let is_ready =
             |id| id == ctx.replica || leadership.peer(id).is_some_and(|peer| peer.caught_up);
         // One whose disk hangs looks caught up until it has had something to log, such as the last step.
-        let has_last_step = |id| {
-            ctx.progress(id).is_some_and(|progress| progress.matched >= ctx.raft.pending_conf_index)
-        };
+        let has_last_step = |id| ctx.raft.matched(id) >= ctx.raft.last_change;
         // Nobody can vouch for an only voter, so a new one must have evidence on its disk, and so be fit.
         let is_fit = |id| leadership.peer(id).is_some_and(|peer| peer.health == Health::Fit);
         let is_safe = promote.iter().all(|&id| is_ready(id) && (target.len() > 1 || is_fit(id)))
             && quorum::is_majority(target, |id| is_ready(id) && has_last_step(id));
         (target != voters && !target.is_empty() && is_safe && !self.defers_promotion)
             .then(|| ConfChange::EnterJoint { promote, demote: missing(voters, target) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn members([voters, outgoing, learners]: [&[u64]; 3]) -> Membership {
+        let ids = |ids: &[u64]| ids.iter().copied().map(ReplicaId).collect();
+        Membership {
+            voters: ids(voters),
+            outgoing: ids(outgoing),
+            learners: ids(learners),
+            generation: 0,
+        }
+    }
+
+    #[test]
+    fn a_demoted_voter_is_outgoing_during_a_change_and_then_a_learner() {
+        let swap =
+            ConfChange::EnterJoint { promote: vec![ReplicaId(4)], demote: vec![ReplicaId(1)] };
+        let joint = swap.applied_to(&members([&[1, 2, 3], &[], &[4, 5]])).unwrap();
+        assert_eq!(joint, members([&[2, 3, 4], &[1, 2, 3], &[5]]));
+        assert_eq!(swap.applied_to(&joint), None);
+        assert_eq!(ConfChange::RemoveLearner(ReplicaId(5)).applied_to(&joint), None);
+        let after = ConfChange::LeaveJoint.applied_to(&joint).unwrap();
+        assert_eq!(after, members([&[2, 3, 4], &[], &[1, 5]]));
+        assert_eq!(ConfChange::LeaveJoint.applied_to(&after), None);
+        assert_eq!(
+            ConfChange::RemoveLearner(ReplicaId(1)).applied_to(&members([&[1], &[], &[]])),
+            None
+        );
     }
 }

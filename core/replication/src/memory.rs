@@ -38,16 +38,18 @@ impl MemoryLimit {
 
     /// Whether the backlog is within its bound. Entries that wait in the log count too, or a slow
     /// engine would fall behind without limit and fill the disk.
+    #[inline]
     pub fn is_keeping_up(&self, ctx: &Context, writer: &LogWriter, applier: &Applier) -> bool {
-        let unwritten = ctx.raft.raft_log.unstable.entries_size + writer.unwritten_bytes();
+        let unwritten = ctx.log().fresh_bytes() + writer.unwritten_bytes();
         unwritten + applier.unstored_bytes() < self.backlog_limit(ctx)
             && !(applier.unapplied_bytes() > ctx.tuning.backlog_bytes && applier.is_replaying(ctx))
     }
 
     /// Keeps in memory only the entries that are yet to be applied, or come after `replicated`.
+    #[inline]
     pub fn shorten_tail(&self, ctx: &mut Context, applier: &Applier, replicated: u64) {
         let applied = applier.applied().map_or(u64::MAX, |applied| applied.index);
-        let written = ctx.raft.raft_log.persisted;
+        let written = ctx.raft.log.persisted;
         let (optional, max_bytes) = match self.share {
             Some(share) => (written, ctx.tuning.tail_bytes.min(share / 2)),
             None if applier.is_replaying(ctx) || !ctx.tuning.keeps_unapplied => {
@@ -55,6 +57,6 @@ impl MemoryLimit {
             }
             None => (written.min(applied), ctx.tuning.tail_bytes),
         };
-        ctx.raft.mut_store().shorten_tail(applied.min(replicated), optional, max_bytes);
+        ctx.raft.log.shorten_tail(applied.min(replicated), optional, max_bytes);
     }
 }

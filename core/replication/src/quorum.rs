@@ -1,17 +1,18 @@
 //! Quorum arithmetic over a [`Membership`], which may be a joint configuration.
 
-use raft::eraftpb::ConfState;
 use tallyport_model::{ReplicaId, disk::Membership};
 
 /// Far more than any group needs; it only bounds what a peer can claim.
 const MAX_MEMBERS: usize = 64;
 
 /// Whether those who `agree` are a majority of the voters, and of the outgoing ones if any.
+#[inline]
 pub(crate) fn is_quorum(membership: &Membership, agree: impl Fn(ReplicaId) -> bool) -> bool {
     is_majority(&membership.voters, &agree)
         && (membership.outgoing.is_empty() || is_majority(&membership.outgoing, &agree))
 }
 
+#[inline]
 pub(crate) fn is_majority(voters: &[ReplicaId], agree: impl Fn(ReplicaId) -> bool) -> bool {
     2 * voters.iter().filter(|&&id| agree(id)).count() > voters.len()
 }
@@ -20,6 +21,10 @@ pub(crate) fn is_majority(voters: &[ReplicaId], agree: impl Fn(ReplicaId) -> boo
 pub(crate) fn voters(membership: &Membership) -> impl Iterator<Item = ReplicaId> {
     let leaving = membership.outgoing.iter().filter(|id| !membership.voters.contains(id));
     membership.voters.iter().chain(leaving).copied()
+}
+
+pub(crate) fn is_voter(membership: &Membership, id: ReplicaId) -> bool {
+    membership.voters.contains(&id) || membership.outgoing.contains(&id)
 }
 
 /// Every member but `own`, once.
@@ -35,18 +40,6 @@ pub(crate) fn is_well_formed(membership: &Membership) -> bool {
     !voters.is_empty()
         && [voters, outgoing, learners].iter().all(is_list)
         && !learners.iter().any(|id| voters.contains(id) || outgoing.contains(id))
-}
-
-pub(crate) fn to_raft(membership: &Membership) -> ConfState {
-    let ids = |replicas: &[ReplicaId]| replicas.iter().map(|id| id.0).collect();
-    let demoted = membership.outgoing.iter().filter(|id| !membership.voters.contains(id));
-    ConfState {
-        learners_next: demoted.map(|id| id.0).collect(),
-        voters: ids(&membership.voters),
-        voters_outgoing: ids(&membership.outgoing),
-        learners: ids(&membership.learners),
-        ..ConfState::default()
-    }
 }
 
 pub(crate) fn sorted(replicas: impl IntoIterator<Item = ReplicaId>) -> Vec<ReplicaId> {

@@ -31,20 +31,25 @@ impl SlowNodes {
     }
 
     /// Whether `replica` is on a slow node.
+    #[inline]
     pub fn hosts(&self, replica: ReplicaId) -> bool {
-        self.nodes.contains(&replica.node())
+        !self.nodes.is_empty() && self.nodes.contains(&replica.node())
     }
 
     /// Whether this replica follows a leader that is on a slow node.
+    #[inline]
     pub fn hosts_leader(&self, ctx: &Context) -> bool {
         ctx.leader().is_some_and(|leader| leader != ctx.replica && self.hosts(leader))
     }
 
     /// Whether to campaign now against a leader that is slow but alive.
+    #[inline]
     pub fn is_time_to_depose(&mut self, ctx: &mut Context) -> bool {
-        if !self.hosts_leader(ctx) || self.hosts(ctx.replica) {
-            return false;
-        }
+        self.hosts_leader(ctx) && !self.hosts(ctx.replica) && self.has_waited(ctx)
+    }
+
+    #[cold]
+    fn has_waited(&mut self, ctx: &mut Context) -> bool {
         let term = ctx.raft.term;
         let pending = self.depose_at.filter(|&(of, _)| of == term);
         if pending.is_some_and(|(_, due)| ctx.age < due) {

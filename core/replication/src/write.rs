@@ -9,12 +9,12 @@ use std::{collections::VecDeque, mem, time::Duration};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{Append, Discard, DiskOp, DiskVerification, EntryKind, Position, ReplicaRecord},
-    replication::{Body, Message},
+    disk::{Append, Discard, DiskOp, DiskVerification, Position, ReplicaRecord, Site},
+    replication::{Body, KnownIncarnations, Message},
     verify,
 };
 
-use crate::{context::Context, log};
+use crate::context::Context;
 
 /// Messages that may wait for the disk. Beyond this new ones are lost, as a network might lose them.
 const MAX_HELD: usize = 256;
@@ -30,13 +30,15 @@ pub(crate) struct LogWriter {
     pending: VecDeque<Write>,
     unwritten_bytes: usize,
     /// The term and vote last written.
-    ballot: (u64, u64),
+    ballot: (u64, Option<ReplicaId>),
     /// The write that carried that term and vote.
     ballot_write: WriteId,
     /// The replica's [`DiskVerification`] has changed, so the next write must carry its record.
     is_record_stale: bool,
-    /// The last write that carried the record.
+    /// The last write that had to carry the record.
     record_write: WriteId,
+    /// What the record last said.
+    standing: Option<Standing>,
     /// The write that carries, or will carry, the latest incarnation number that was heard of.
     numbers_write: WriteId,
     /// No message at all leaves before this write is durable.
@@ -46,6 +48,16 @@ pub(crate) struct LogWriter {
     initial_voters: Vec<ReplicaId>,
     /// Messages, each with the write that it waits for.
     held: VecDeque<(WriteId, Message)>,
+}
+
+/// The small fields of a replica's [`DiskVerification`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Standing {
+    pub evidence: Option<u64>,
+    pub incarnation: u64,
+    pub is_diverged: bool,
+    pub is_rolled_back: bool,
+    pub site: Option<Site>,
 }
 
 struct Write {
@@ -58,7 +70,7 @@ struct Write {
 impl LogWriter {
     pub fn new(record: &ReplicaRecord) -> LogWriter {
         LogWriter {
-            ballot: (record.term, record.vote.map_or(raft::INVALID_ID, |vote| vote.0)),
+            ballot: (record.term, record.vote),
             commit: record.commit,
             initial_voters: record.initial_voters.clone(),
             ..LogWriter::default()
@@ -74,7 +86,7 @@ impl LogWriter {
     }
 
     pub fn is_all_written(&self, ctx: &Context) -> bool {
-        self.pending.is_empty() && ctx.raft.raft_log.unstable_entries().is_empty()
+        self.pending.is_empty() && !ctx.log().has_fresh()
     }
 
     /// Makes the next write carry the replica's record, because its [`DiskVerification`] has changed.
@@ -88,6 +100,7 @@ impl LogWriter {
         self.numbers_write = WriteId(self.latest.0 + 1);
     }
 
+    #[inline]
     pub fn are_numbers_durable(&self) -> bool {
         self.numbers_write < self.pending.front().map_or(WriteId(self.latest.0 + 1), |it| it.id)
     }
@@ -107,7 +120,8 @@ impl LogWriter {
         self.record_write
     }
 
-    /// The write that must be durable before this message of raft-rs may leave.
+    /// The write that must be durable before this message of Raft's may leave.
+    #[inline]
     pub fn prerequisite(&self, body: &Body) -> WriteId {
         match body {
             Body::Append { .. } | Body::TimeoutNow => self.ballot_write,
@@ -124,6 +138,7 @@ impl LogWriter {
     }
 
     /// Sends `message` as soon as `write` is durable.
+    #[inline]
     pub fn post_after(&mut self, ctx: &mut Context, write: WriteId, message: Message) {
         let write = write.max(self.barrier);
         if self.pending.front().is_none_or(|oldest| write < oldest.id) {
@@ -133,38 +148,29 @@ impl LogWriter {
         }
     }
 
-    /// Asks for one write of all that has changed, if anything has. Returns the bytes of the new
-    /// entries' bodies.
+    /// Whether anything has changed that must be written.
+    #[inline]
+    pub fn is_write_due(&self, ctx: &Context) -> bool {
+        ctx.log().has_fresh()
+            || self.is_record_stale
+            || self.ballot != (ctx.raft.term, ctx.raft.vote)
+    }
+
+    /// Asks for one write of all that has changed. Returns the bytes of the new entries' bodies.
     pub fn write(
         &mut self,
         ctx: &mut Context,
         discard: Discard,
-        verification: impl FnOnce() -> DiskVerification,
+        standing: Standing,
+        known: &KnownIncarnations,
     ) -> usize {
+        let (entries, fresh) = ctx.raft.log.submit();
         let ballot = (ctx.raft.term, ctx.raft.vote);
         let is_new_ballot = ballot != self.ballot;
-        let entries: Vec<_> =
-            ctx.raft.raft_log.unstable_entries().iter().cloned().map(log::from_raft).collect();
-        let mut needs_record =
-            mem::take(&mut self.is_record_stale) || is_new_ballot || discard != Discard::Nothing;
-        if entries.is_empty() && !needs_record {
-            return 0;
-        }
-
-        // Move the new entries from raft-rs's unstable buffer into the log's tail.
-        let raft_log = &mut ctx.raft.raft_log;
-        let mut body_bytes = 0;
-        for entry in &entries {
-            body_bytes += entry.body.len();
-            needs_record |= raft_log.store.append(entry.clone());
-            // A change of membership proves the one before it committed. Saving the commit index
-            // with it keeps a restart from taking us back by two changes, whose quorums may not meet.
-            needs_record |= entry.kind == EntryKind::Membership;
-        }
-        let last = entries.last().map(|entry| entry.position);
-        if let Some(last) = last {
-            raft_log.stable_entries(last.index, last.term);
-        }
+        let needs_record = mem::take(&mut self.is_record_stale)
+            | is_new_ballot
+            | fresh.needs_record
+            | (discard != Discard::Nothing);
 
         // Remember what this write carries, for the messages that must wait for it.
         self.latest.0 += 1;
@@ -175,36 +181,57 @@ impl LogWriter {
         if needs_record {
             self.record_write = self.latest;
         }
-        let bytes = entries.iter().map(log::weight).sum();
+        let body_bytes = entries.iter().map(|entry| entry.body.len()).sum();
+        let (last, bytes) = (entries.last().map(|entry| entry.position), fresh.weight);
         self.unwritten_bytes += bytes;
         self.pending.push_back(Write { id: self.latest, last, bytes, asked: ctx.age });
 
-        // No message waits for the commit index, so it need not count as a write of the record.
-        let has_new_commit = mem::replace(&mut self.commit, ctx.committed()) < ctx.committed();
-        let record = (needs_record || has_new_commit).then(|| self.record(ctx, verification()));
-        ctx.ask_disk(DiskOp::Append(Append { write: self.latest.0, discard, record, entries }));
+        // No message waits for the commit index, or for a change that has not made the record stale.
+        self.commit = ctx.committed();
+        let is_changed = self.standing.replace(standing) != Some(standing);
+        let record = (needs_record || is_changed).then(|| self.record(ctx, standing, known));
+        let (write, commit) = (self.latest.0, self.commit);
+        ctx.ask_disk(DiskOp::Append(Append { write, discard, record, commit, entries }));
         body_bytes
     }
 
-    fn record(&self, ctx: &Context, verification: DiskVerification) -> ReplicaRecord {
+    #[cold]
+    fn record(
+        &self,
+        ctx: &Context,
+        standing: Standing,
+        known: &KnownIncarnations,
+    ) -> Box<ReplicaRecord> {
+        let Standing { evidence, incarnation, is_diverged, is_rolled_back, site } = standing;
         let has_origin = ctx.log().start().index <= 1;
-        ReplicaRecord {
+        Box::new(ReplicaRecord {
             replica: ctx.replica,
             term: ctx.raft.term,
-            vote: (ctx.raft.vote != raft::INVALID_ID).then_some(ReplicaId(ctx.raft.vote)),
+            vote: ctx.raft.vote,
             commit: ctx.committed(),
             terms: ctx.log().terms().to_vec(),
             initial_voters: if has_origin { self.initial_voters.clone() } else { Vec::new() },
-            verification,
-        }
+            verification: DiskVerification {
+                evidence,
+                incarnation,
+                // mutant: incarnation_recorded
+                known: known.clone(),
+                is_diverged,
+                is_rolled_back,
+                unused: Vec::new(),
+                site,
+                is_salvaged: false,
+            },
+        })
     }
 
-    /// Tells raft-rs that the writes through `write` are durable, and sends what waited for them.
+    /// Tells Raft that the writes through `write` are durable, and sends what waited for them.
+    #[inline]
     pub fn on_durable(&mut self, ctx: &mut Context, write: WriteId) {
         while let Some(done) = self.pending.pop_front_if(|oldest| oldest.id <= write) {
             self.unwritten_bytes -= done.bytes;
             if let Some(last) = done.last {
-                ctx.raft.on_persist_entries(last.index, last.term);
+                ctx.raft.on_persisted(last);
             }
         }
         while let Some((_, message)) = self.held.pop_front_if(|held| held.0 <= write) {

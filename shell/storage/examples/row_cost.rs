@@ -68,7 +68,13 @@ impl Bench {
             let position = Position { term: 1, index };
             let entries = vec![Entry { position, kind: EntryKind::Rows, body: body.clone() }];
             let record = Some(record.clone());
-            let append = Append { write: index, discard: Discard::Nothing, record, entries };
+            let append = Append {
+                write: index,
+                discard: Discard::Nothing,
+                record: record.map(Box::new),
+                commit: 0,
+                entries,
+            };
             self.disk
                 .submit((0..GROUPS).map(|group| request(group, DiskOp::Append(append.clone()))));
             self.wait(GROUPS);

@@ -48,7 +48,13 @@ fn store_a_large_value() -> Vec<DiskOp> {
     let mut body = Changes::default();
     body.push(Change::Put { row: ROW, value: &[3; 8192] });
     vec![
-        DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries: Vec::new() }),
+        DiskOp::Append(Append {
+            write: 1,
+            discard: Discard::Nothing,
+            record: record.map(Box::new),
+            commit: 0,
+            entries: Vec::new(),
+        }),
         DiskOp::Checkpoint {
             bodies: vec![body.take()],
             applied: Applied { replica, position, membership },

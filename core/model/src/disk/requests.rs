@@ -134,7 +134,9 @@ pub struct Append {
     /// The entries to remove first.
     pub discard: Discard,
     /// Replaces the record. A replica's first write has one, and so has any that discards.
-    pub record: Option<ReplicaRecord>,
+    pub record: Option<Box<ReplicaRecord>>,
+    /// Raises the record's [commit index](ReplicaRecord::commit) to this, if that is lower.
+    pub commit: u64,
     /// Consecutive. They replace every entry from the first one's index on. They leave no gap,
     /// though an empty log may start at any index.
     pub entries: Vec<Entry>,

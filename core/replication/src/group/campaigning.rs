@@ -1,15 +1,9 @@
 //! How a [`Group`] gains its leadership and gives it away: campaigns, leader transfers and warm-ups.
 
-use raft::{StateRole, eraftpb::MessageType};
 use tallyport_model::{Instant, NodeId, ReplicaId, coverage};
 
 use super::Group;
-use crate::{
-    api::Followed,
-    leader_transfer::{self, NodeConditions},
-    warm_up::WarmUp,
-    wire,
-};
+use crate::{api::Followed, leader_transfer::NodeConditions, raft::Role, warm_up::WarmUp};
 
 impl Group {
     /// The process on `node` seems to have ended. If it led, this replica does not wait out the
@@ -40,7 +34,7 @@ impl Group {
 
     /// A replica without rows could not serve, however good its log.
     pub(super) fn is_electable(&self) -> bool {
-        self.ctx.raft.promotable() && self.applier.has_rows()
+        self.ctx.raft.is_voter() && self.applier.has_rows()
     }
 
     pub(super) fn may_campaign(&self) -> bool {
@@ -51,7 +45,7 @@ impl Group {
 
     /// Whether this replica is asking for votes, or has won them.
     pub fn is_about_to_lead(&self) -> bool {
-        matches!(self.ctx.raft.state, StateRole::Candidate | StateRole::Leader)
+        matches!(self.ctx.raft.role, Role::Candidate | Role::Leader)
     }
 
     pub(super) fn tick_election(&mut self) {
@@ -67,25 +61,35 @@ impl Group {
         if self.leader().is_some() {
             self.election_timer.note_leader();
         }
-        match self.ctx.raft.state {
-            StateRole::Leader => {
-                // The leader steps down if no majority has answered for a whole timeout.
-                self.ctx.raft.tick();
+        match self.ctx.raft.role {
+            Role::Leader => {
+                self.ctx.raft.check_quorum();
                 self.observe_raft();
-                leader_transfer::repeat_timeout_now(&mut self.ctx);
+                // A transferee ignores an invitation while it is still writing or applying entries.
+                self.ctx.raft.invite_transferee();
             }
             // The candidate's requests for votes have not even left yet.
-            StateRole::Candidate if !self.writer.is_all_written(&self.ctx) => {}
+            Role::Candidate if !self.writer.is_all_written(&self.ctx) => {}
             _ => self.ctx.raft.election_elapsed += 1,
         }
     }
 
+    #[inline]
     pub(super) fn campaign_if_due(&mut self) {
-        let is_due = self.election_timer.is_due(&self.ctx, self.slow_nodes.hosts(self.ctx.replica))
-            || self.slow_nodes.is_time_to_depose(&mut self.ctx);
-        if is_due && self.leadership.is_none() && self.may_campaign() {
+        if self.leadership.is_none()
+            && (self.election_timer.is_due(&self.ctx, self.slow_nodes.hosts(self.ctx.replica))
+                || self.slow_nodes.is_time_to_depose(&mut self.ctx))
+        {
+            self.campaign();
+        }
+    }
+
+    #[cold]
+    fn campaign(&mut self) {
+        if self.may_campaign() {
             self.election_timer.restart(&mut self.ctx);
-            self.step(wire::addressed(MessageType::MsgHup, self.ctx.replica, 0));
+            self.ctx.raft.campaign(false);
+            self.observe_raft();
         }
     }
 
@@ -109,12 +113,14 @@ impl Group {
     }
 
     /// Puts off a transfer that only placement wants. A leader that resigns or is unwell still hands over.
+    #[inline]
     pub fn postpone_transfer(&mut self, is_postponed: bool) {
         self.transfer.postpone(is_postponed);
     }
 
     /// Says whether clients have snapshots pinned here. A transfer that is only for balance waits for
     /// them, for a limited time.
+    #[inline]
     pub fn note_pins(&mut self, has_pins: bool) {
         if self.transfer.note_pins(has_pins) {
             self.transfer_if_due();
@@ -140,6 +146,7 @@ impl Group {
     }
 
     /// The replica that will be given the leadership, when the owner says so or has taken too long.
+    #[inline]
     pub fn transferee(&self) -> Option<ReplicaId> {
         self.transfer.transferee()
     }
@@ -158,13 +165,14 @@ impl Group {
         };
         if let Some(transferee) = self.transfer.start(&mut self.ctx, node) {
             self.wants_turn = true;
-            self.step(wire::addressed(MessageType::MsgTransferLeader, transferee, 0));
+            self.ctx.raft.transfer_to(transferee);
         }
     }
 
     /// Whether a leader transfer has started. No proposal is taken meanwhile.
+    #[inline]
     pub fn is_transferring_leadership(&self) -> bool {
-        self.ctx.raft.lead_transferee.is_some()
+        self.ctx.raft.transferee.is_some()
     }
 
     /// Begins a warm-up, unless there are no rows. Once the effects so far have been carried out,

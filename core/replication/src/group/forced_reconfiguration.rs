@@ -5,10 +5,9 @@
 //! only voter, and declares its log committed up to there. Unlike etcd, it keeps the entries that
 //! it did not know to be committed, since a client may have been told that they were.
 
-use raft::eraftpb;
 use tallyport_model::{
     coverage,
-    disk::{Discard, Evidence, Position},
+    disk::{Discard, Entry, EntryKind, Evidence, Position},
     event::Event,
 };
 
@@ -26,7 +25,7 @@ impl Group {
         if self.disk_status.is_silent() && is_starting && !self.disk_status.is_stopped() {
             return None;
         }
-        let written = self.ctx.raft.raft_log.persisted;
+        let written = self.ctx.raft.log.persisted;
         let committed = self.committed().min(written);
         let in_flight = self.ctx.tuning.proposals_in_flight as u64 + EMPTY_ENTRIES;
         Some(LogState {
@@ -66,7 +65,7 @@ impl Group {
     /// The term, the entry and the commit index go to the disk in one write, and a replica that has
     /// reached the term does nothing. So the call may be repeated, across crashes too.
     pub fn force_sole_voter(&mut self, term: u64) {
-        self.force_after(term, self.ctx.raft.raft_log.last_index());
+        self.force_after(term, self.ctx.last_index());
     }
 
     /// Does the same, and in that write discards the log after `last`. The caller has proved that the next
@@ -98,13 +97,10 @@ impl Group {
 
         self.ctx.log_event(Event::Rebuilt { group: self.ctx.group, last_index });
         let index = last_index + 1;
-        let entry =
-            eraftpb::Entry { term, index, ..ConfChange::Reset(self.ctx.replica).to_entry() };
-        let raft_log = &mut self.ctx.raft.raft_log;
-        raft_log.append(&[entry]);
-        // What the disk has at this index may be the entry that has just been replaced.
-        raft_log.persisted = raft_log.persisted.min(last_index);
-        raft_log.commit_to(index);
+        let (position, body) =
+            (Position { term, index }, ConfChange::Reset(self.ctx.replica).to_body());
+        self.ctx.raft.log.append(Entry { position, kind: EntryKind::Membership, body });
+        self.ctx.raft.log.commit_to(index);
         self.write(Discard::Nothing);
         // Like a claim, the new incarnation is recorded before anyone hears of it.
         // mutant: unrecorded_rebuild

@@ -4,13 +4,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use raft::{
-    StateRole,
-    eraftpb::{self, MessageType},
-};
 use tallyport_model::{
     Instant, NodeId, ReplicaId, coverage,
-    disk::Position,
+    disk::{EntryKind, Position},
     protocol::LeaderAck,
     replication::{Body, Message},
 };
@@ -19,14 +15,24 @@ use super::Group;
 use crate::{
     leader::{Leadership, flow_control, peer::Peer},
     leader_transfer::NodeConditions,
-    wire,
+    raft::Role,
 };
 
 impl Group {
-    /// Follows raft-rs into and out of leadership, and passes on what it has committed.
+    /// Follows Raft into and out of leadership, and passes on what it has committed.
+    #[inline]
     pub(super) fn observe_raft(&mut self) {
-        let term = (self.ctx.raft.state == StateRole::Leader).then_some(self.ctx.raft.term);
-        if let Some(ended) = self.leadership.take_if(|leadership| Some(leadership.term()) != term) {
+        let term = (self.ctx.raft.role == Role::Leader).then_some(self.ctx.raft.term);
+        if self.leadership.as_ref().map(Leadership::term) != term {
+            self.change_leadership(term);
+        } else if let Some(leadership) = &mut self.leadership {
+            leadership.proposals.report_committed(&mut self.ctx);
+        }
+    }
+
+    #[cold]
+    fn change_leadership(&mut self, term: Option<u64>) {
+        if let Some(ended) = self.leadership.take() {
             if self.transfer.is_deposed_in_vain(&self.ctx, ended.term()) {
                 coverage::reached("replication: a transferee campaigns too late");
                 self.election_timer.campaign_at_once();
@@ -34,11 +40,7 @@ impl Group {
             self.transfer.cancel();
             ended.end(&mut self.ctx);
         }
-        match &mut self.leadership {
-            Some(leadership) => leadership.proposals.report_committed(&mut self.ctx),
-            None if term.is_some() => self.leadership = Some(Leadership::begin(&mut self.ctx)),
-            None => {}
-        }
+        self.leadership = term.map(|_| Leadership::begin(&mut self.ctx));
     }
 
     fn ready_leadership(&self) -> Option<&Leadership> {
@@ -50,15 +52,17 @@ impl Group {
     }
 
     /// Whether this replica leads, and has room for another proposal.
+    #[inline]
     pub fn can_propose(&self) -> bool {
         self.ready_leadership().is_some_and(|leadership| {
             leadership.proposals.in_flight() < self.ctx.tuning.proposals_in_flight as u64
-                && self.ctx.raft.lead_transferee.is_none()
+                && self.ctx.raft.transferee.is_none()
                 && self.is_keeping_up()
         })
     }
 
     /// How many of this leader's proposals are uncommitted.
+    #[inline]
     pub fn proposals_in_flight(&self) -> u64 {
         self.leadership.as_ref().map_or(0, |leadership| leadership.proposals.in_flight())
     }
@@ -69,7 +73,7 @@ impl Group {
     /// Unless [`can_propose`](Group::can_propose).
     pub fn propose(&mut self, changes: Bytes) {
         assert!(self.can_propose());
-        let index = self.append(eraftpb::Entry { data: changes, ..Default::default() });
+        let index = self.ctx.raft.propose(EntryKind::Rows, changes);
         self.leadership.as_mut().expect("only a leader can propose").proposals.push(index);
         self.flush();
     }
@@ -82,21 +86,16 @@ impl Group {
             let voters = leadership
                 .followers(ctx)
                 .filter(|(peer, _)| ctx.membership.voters.contains(&peer.id));
-            let logs = voters.map(|(_, progress)| (progress.matched, progress.next_idx));
-            logs.chain([(ctx.raft.raft_log.persisted, 0)]).map(move |(has, next)| {
+            let logs = voters.map(|(_, progress)| (progress.matched, progress.next_index));
+            logs.chain([(ctx.raft.log.persisted, 0)]).map(move |(has, next)| {
                 let sent = next.max(has + window).saturating_sub(leadership.first_index());
                 (leadership.proposals.count_through(has), sent)
             })
         })
     }
 
-    fn append(&mut self, entry: eraftpb::Entry) -> u64 {
-        assert!(self.ctx.raft.append_entry(&mut [entry]), "raft-rs is given no limit of its own");
-        self.ctx.raft.bcast_append();
-        self.ctx.last_index()
-    }
-
     /// Whether this replica leads, and has room for another ReadIndex round.
+    #[inline]
     pub fn can_confirm(&self) -> bool {
         self.ready_leadership().is_some_and(|leadership| {
             leadership.read_index.in_flight() < self.ctx.tuning.rounds_in_flight
@@ -104,6 +103,7 @@ impl Group {
     }
 
     /// How many of this leader's ReadIndex rounds are open.
+    #[inline]
     pub fn rounds_in_flight(&self) -> u64 {
         self.leadership.as_ref().map_or(0, |leadership| leadership.read_index.in_flight())
     }
@@ -126,6 +126,7 @@ impl Group {
         }
     }
 
+    #[inline]
     pub(super) fn widen_read_index_if_due(&mut self, now: Instant) {
         if let Some(Leadership { read_index, peers, .. }) = &mut self.leadership
             && read_index.widen_if_due(&self.ctx, now)
@@ -156,6 +157,7 @@ impl Group {
     }
 
     /// What this replica would answer to a ReadIndex round that began now.
+    #[inline]
     pub fn leader_ack(&self) -> Option<LeaderAck> {
         let ctx = &self.ctx;
         let ack = LeaderAck {
@@ -182,6 +184,7 @@ impl Group {
     }
 
     /// Notes that a follower hears us and that we hear it.
+    #[inline]
     pub(super) fn note_response(&mut self, message: &Message) {
         let is_response = matches!(
             message.body,
@@ -200,71 +203,41 @@ impl Group {
         }
     }
 
-    /// Takes a follower's acceptance of an append, or its rejection, which comes with a `hint`.
-    pub(super) fn on_append_response(
-        &mut self,
-        from: ReplicaId,
-        term: u64,
-        index: u64,
-        hint: Option<Position>,
-    ) {
-        if term <= self.ctx.raft.term && index > self.ctx.last_index() {
-            return;
-        }
-        let mut response = wire::addressed(MessageType::MsgAppendResponse, from, term);
-        response.index = index;
-        if let Some(hint) = hint {
-            (response.reject, response.log_term, response.reject_hint) =
-                (true, hint.term, hint.index);
-        }
+    /// Whether an answer is about an entry that this log could have sent.
+    #[inline]
+    fn could_have_sent(&self, term: u64, index: u64) -> bool {
+        term > self.ctx.raft.term || index <= self.ctx.last_index()
+    }
 
-        // The window opens first, so that raft-rs can fill it as it takes the response.
-        let is_current = self.leads_in(term);
-        if is_current && hint.is_none() {
-            self.release_window(from, index);
-        }
-        self.step(response);
-        if is_current && hint.is_none() {
-            flow_control::end_empty_probe(&mut self.ctx, from, index);
-        } else if is_current && flow_control::is_probing(&self.ctx, from) {
-            // After a rejection that raft-rs believed, nothing that was sent before it will be
-            // accepted.
-            self.release_window(from, u64::MAX);
-        }
-
-        // After a late rejection raft-rs 0.7 can probe below what it knows to match, for ever.
-        if self.ctx.raft.state == StateRole::Leader
-            && let Some(progress) = self.ctx.raft.mut_prs().get_mut(from.0)
-        {
-            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+    #[inline]
+    pub(super) fn on_accepted(&mut self, from: ReplicaId, term: u64, index: u64) {
+        if self.could_have_sent(term, index) {
+            // The window opens first, so that Raft can fill it as it takes the answer.
+            if self.leads_in(term) {
+                self.release_window(from, index);
+            }
+            self.ctx.raft.on_accepted(from, term, index);
+            self.observe_raft();
         }
     }
 
+    pub(super) fn on_rejected(&mut self, from: ReplicaId, term: u64, index: u64, hint: Position) {
+        if self.could_have_sent(term, index) {
+            self.ctx.raft.on_rejected(from, term, index, hint);
+            self.observe_raft();
+            // After a rejection that was believed, nothing that was sent before it will be accepted.
+            if self.leads_in(term) && flow_control::is_probing(&self.ctx, from) {
+                self.release_window(from, u64::MAX);
+            }
+        }
+    }
+
+    #[inline]
     fn release_window(&mut self, follower: ReplicaId, index: u64) {
         if let Some(peer) =
             self.leadership.as_mut().and_then(|leadership| leadership.peer_mut(follower))
         {
             peer.window.release(&mut self.ctx, follower, index);
-        }
-    }
-
-    /// Takes a heartbeat's response. Appends that are still on their way may be slow or lost, and
-    /// the answer to an empty append behind them tells which.
-    pub(super) fn on_heartbeat_response(&mut self, from: ReplicaId, term: u64) {
-        if self.leads_in(term)
-            && let Some(last_sent) = flow_control::intercept_heartbeat_response(&mut self.ctx, from)
-        {
-            let previous = self.ctx.position(last_sent);
-            // The term is unknown once the log is trimmed that far, and then a snapshot is offered.
-            if previous.term > 0 {
-                let (commit, needed_after) = (self.committed(), self.retention.needed_after());
-                self.send(
-                    from,
-                    Body::Append { previous, entries: Vec::new(), commit, needed_after },
-                );
-            }
-        } else {
-            self.step(wire::addressed(MessageType::MsgHeartbeatResponse, from, term));
         }
     }
 
@@ -318,6 +291,6 @@ impl Group {
         {
             return;
         }
-        self.ctx.raft.pending_conf_index = self.append(step.to_entry());
+        self.ctx.raft.last_change = self.ctx.raft.propose(EntryKind::Membership, step.to_body());
     }
 }

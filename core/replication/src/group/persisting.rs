@@ -2,10 +2,9 @@
 
 use std::mem;
 
-use raft::ProgressState;
 use tallyport_model::{
     ReplicaId, coverage,
-    disk::{Discard, DiskVerification, Entry, EntryKind},
+    disk::{Discard, Entry, EntryKind},
     replication::{Body, Health},
 };
 
@@ -15,17 +14,26 @@ use crate::{
     disk_verification::DiskStatus,
     leader::flow_control,
     membership::ConfChange,
-    wire,
+    raft::Unsent,
+    write::Standing,
 };
 
 impl Group {
-    /// Writes and sends whatever raft-rs has produced.
+    /// Writes and sends whatever Raft has produced.
+    #[inline]
     pub(super) fn flush(&mut self) {
         self.write(Discard::Nothing);
-        let mut messages = mem::take(&mut self.ctx.raft.msgs);
-        let needed_after = self.retention.needed_after();
-        let translate = |message| wire::from_raft(message, needed_after);
-        for (to, term, mut body) in messages.drain(..).filter_map(translate) {
+        if !self.ctx.raft.unsent.is_empty() {
+            self.send_unsent();
+        }
+    }
+
+    fn send_unsent(&mut self) {
+        let (mut messages, health) = (mem::take(&mut self.ctx.raft.unsent), self.health());
+        for Unsent { to, term, mut body } in messages.drain(..) {
+            if let Body::Append { needed_after, .. } = &mut body {
+                *needed_after = self.retention.needed_after();
+            }
             if let Body::Append { entries, .. } = &mut body
                 && let Some(large) = flow_control::screen_append(&self.ctx, to, entries)
                 && let Some(leadership) = &mut self.leadership
@@ -34,10 +42,10 @@ impl Group {
                 peer.window.occupy(&mut self.ctx, to, large);
             }
             let awaited = self.writer.prerequisite(&body);
-            let message = self.message(to, term, body);
+            let message = self.message_in(health, to, term, body);
             self.writer.post_after(&mut self.ctx, awaited, message);
         }
-        self.ctx.raft.msgs = messages;
+        self.ctx.raft.unsent = messages;
     }
 
     /// Sends something that depends on the replica's record, once that is durable.
@@ -48,32 +56,32 @@ impl Group {
     }
 
     /// Asks for one write of all that has changed, if anything has.
+    #[inline]
     pub(super) fn write(&mut self, discard: Discard) {
-        let verification = || DiskVerification {
+        if discard != Discard::Nothing || self.writer.is_write_due(&self.ctx) {
+            self.write_now(discard);
+        }
+    }
+
+    fn write_now(&mut self, discard: Discard) {
+        let standing = Standing {
             // mutant: evidence_unverified
             evidence: self.disk_status.is_current().then_some(self.evidence.id),
             incarnation: self.incarnations.own(),
-            // mutant: incarnation_recorded
-            known: self.incarnations.highest().clone(),
             is_diverged: matches!(self.disk_status, DiskStatus::Diverged),
             is_rolled_back: self.is_rolled_back,
-            unused: Vec::new(),
             site: self.site,
-            is_salvaged: false,
         };
-        let bytes = self.writer.write(&mut self.ctx, discard, verification);
+        let bytes =
+            self.writer.write(&mut self.ctx, discard, standing, self.incarnations.highest());
         self.applier.note_appended(bytes);
     }
 
+    #[inline]
     pub(super) fn apply(&mut self) {
-        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
-        while !self.must_record_numbers_first()
-            && let Some((index, change)) = self.applier.apply_next(&self.ctx, backlog_limit)
-        {
-            if let Some(body) = change {
-                self.change_membership(&body);
-            }
-            self.ctx.raft.commit_apply(index);
+        let log = self.ctx.log();
+        if log.applied < log.committed.min(log.persisted) {
+            self.apply_entries();
         }
         // An owner that has followed the log need not wait for the engine.
         if self.is_waiting_for_engine()
@@ -81,6 +89,18 @@ impl Group {
             && let Some(mut warm_up) = self.applier.warm_up.take_if(|warm_up| warm_up.is_followed())
         {
             leadership.become_ready(&mut self.ctx, Effect::ElectedAfterWarmUp(warm_up.take()));
+        }
+    }
+
+    fn apply_entries(&mut self) {
+        let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
+        while !self.must_record_numbers_first()
+            && let Some((index, change)) = self.applier.apply_next(&self.ctx, backlog_limit)
+        {
+            if let Some(body) = change {
+                self.change_membership(&body);
+            }
+            self.ctx.raft.log.applied = index;
         }
     }
 
@@ -93,6 +113,7 @@ impl Group {
             && next().is_some_and(|entry| entry.kind == EntryKind::Membership)
     }
 
+    #[cold]
     fn change_membership(&mut self, body: &[u8]) {
         for step in ConfChange::decode(&self.ctx, body) {
             if let Some(leadership) = &mut self.leadership {
@@ -110,12 +131,14 @@ impl Group {
     }
 
     /// Whether this is a new leader that has applied an entry of its own term, but does not yet serve.
+    #[inline]
     fn is_waiting_for_engine(&self) -> bool {
         let leadership = self.leadership.as_ref().filter(|leadership| !leadership.is_ready());
         let both = leadership.zip(self.applier.applied());
         both.is_some_and(|(leadership, applied)| applied.term == leadership.term())
     }
 
+    #[inline]
     pub(super) fn checkpoint_if_due(&mut self) {
         let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
         if self.applier.is_checkpoint_due(&self.ctx, backlog_limit) || self.is_waiting_for_engine()
@@ -152,14 +175,14 @@ impl Group {
     fn followers_awaiting_disk(&self) -> impl Iterator<Item = (ReplicaId, u64)> {
         let on_disk = self.ctx.log().start().index + 1..self.ctx.log().tail_start();
         self.followers().filter_map(move |(peer, progress)| {
-            let has_room = progress.state == ProgressState::Probe
-                || progress.ins.count() < self.ctx.tuning.catch_up_in_flight;
+            let has_room = progress.is_probing()
+                || progress.appends_in_flight() < self.ctx.tuning.catch_up_in_flight;
             let is_ready = peer.is_responsive
                 && peer.health != Health::Empty
                 && has_room
                 && !progress.is_paused();
-            (is_ready && on_disk.contains(&progress.next_idx))
-                .then_some((peer.id, progress.next_idx))
+            (is_ready && on_disk.contains(&progress.next_index))
+                .then_some((peer.id, progress.next_index))
         })
     }
 
@@ -168,12 +191,21 @@ impl Group {
         let in_memory = self.ctx.log().tail_start();
         !self.ctx.is_quorum_with(|id| {
             self.followers().any(|(peer, progress)| {
-                peer.id == id && peer.is_responsive && progress.next_idx >= in_memory
+                peer.id == id && peer.is_responsive && progress.next_index >= in_memory
             })
         })
     }
 
+    #[inline]
     pub(super) fn fetch_if_needed(&mut self) {
+        let log = self.ctx.log();
+        if (log.applied + 1).min(self.ctx.raft.least_next_index()) < log.tail_start() {
+            self.fetch();
+        }
+    }
+
+    #[cold]
+    fn fetch(&mut self) {
         let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
         // The follower that is least behind is the likeliest to be needed for a majority.
         let nearest = self.followers_awaiting_disk().map(|(_, first)| first).max();
@@ -204,13 +236,13 @@ impl Group {
 
     pub(super) fn on_fetched(&mut self, fetch: u64, entries: Vec<Entry>) {
         let Some(page) = self.applier.on_fetched(&self.ctx, fetch, entries) else { return };
-        self.ctx.raft.mut_store().page = page;
+        self.ctx.raft.log.page = page;
         self.apply();
         for (follower, _) in self.followers_awaiting_disk().collect::<Vec<_>>() {
             coverage::reached("replication: follower caught up from the disk");
-            self.ctx.raft.send_append(follower.0);
+            self.ctx.raft.send_append(follower);
         }
-        self.ctx.raft.mut_store().page = Vec::new();
+        self.ctx.raft.log.page = Vec::new();
     }
 
     /// Discards what the disk wants gone, as far as the engine has flushed and nobody needs it.
@@ -221,12 +253,13 @@ impl Group {
         let through = unneeded.min(self.applier.flushed()).min(applied.index);
         if through > self.ctx.log().start().index {
             coverage::reached("replication: log trimmed");
-            self.ctx.raft.mut_store().discard_through(through);
+            self.ctx.raft.log.discard_through(through);
             self.write(Discard::Through(through));
         }
     }
 
     /// Keeps in memory only what is yet to be applied, or sent to a responsive follower.
+    #[inline]
     pub(super) fn shorten_tail(&mut self) {
         let responsive = self.followers().filter(|(peer, _)| peer.is_responsive);
         let replicated = responsive.map(|(_, progress)| progress.matched).fold(u64::MAX, u64::min);
@@ -244,17 +277,19 @@ impl Group {
     }
 
     /// Gives this replica's even share while the worker's budget is spent, and otherwise `None`.
+    #[inline]
     pub fn constrain(&mut self, share: Option<usize>) {
         self.memory_limit.constrain(share);
     }
 
     /// The bytes of entries in memory, and of those being read back.
+    #[inline]
     pub fn memory(&self) -> usize {
-        let unstable = self.ctx.raft.raft_log.unstable.entries_size;
-        unstable + self.ctx.log().tail_bytes() + self.applier.memory()
+        self.ctx.log().tail_bytes() + self.applier.memory()
     }
 
     /// Whether the entries on their way to this replica's disk are within their bound.
+    #[inline]
     pub fn is_keeping_up(&self) -> bool {
         self.memory_limit.is_keeping_up(&self.ctx, &self.writer, &self.applier)
     }
@@ -262,6 +297,7 @@ impl Group {
     /// Whether the engine is slow, and this replica is nearing a limit that would hold it up: on its
     /// backlog, on a checkpoint's time, or on the memory that the owner says `is_short`. A shard with a
     /// hot key fills its backlog in a second, so a quarter of that is already near.
+    #[inline]
     pub fn engine_lags(&self, is_short: bool) -> bool {
         let (wait, tuning) = (self.applier.longest_wait(self.ctx.age), &self.ctx.tuning);
         wait >= tuning.checkpoint_interval
@@ -276,6 +312,7 @@ impl Group {
     }
 
     /// Whether the full disks that a commit needs have most of their reserves, if that is known.
+    #[inline]
     pub fn has_spare_reserve(&self) -> Option<bool> {
         let own = self.disk_space.is_full.then_some(self.disk_space.has_spare_reserve);
         match &self.leadership {

@@ -1,6 +1,5 @@
-//! How a [`Group`] screens each message from a peer, and routes it to raft-rs or to one of its parts.
+//! How a [`Group`] screens each message from a peer, and routes it to Raft or to one of its parts.
 
-use raft::eraftpb::{self, MessageType as Type};
 use tallyport_model::{
     NodeId, ReplicaId, coverage,
     disk::{Entry, Position},
@@ -8,11 +7,7 @@ use tallyport_model::{
 };
 
 use super::Group;
-use crate::{
-    disk_verification, divergence, log,
-    wire::{self, addressed},
-    write::WriteId,
-};
+use crate::{disk_verification, divergence, raft::Ballot, wire, write::WriteId};
 
 impl Group {
     /// Takes a message that came from the node `sender`.
@@ -35,6 +30,35 @@ impl Group {
         self.commit_source.note(term, &body);
         self.retention.note_message(&self.ctx, term, &body);
         match body {
+            // A leader may prove our disk wrong.
+            _ if divergence::is_contradicted(&self.ctx, term, &body) => {
+                if self.commit_source.binds(term) {
+                    self.diverge();
+                }
+            }
+            _ if self.disk_status.is_silent() => self.receive_other(from, term, health, body),
+
+            // What a healthy group exchanges for each entry and each round.
+            Body::Append { previous, entries, commit, .. }
+                if self.takes_entries(health, &entries) =>
+            {
+                self.step_append(from, term, previous, entries, commit);
+            }
+            Body::AppendAccepted { index } => self.on_accepted(from, term, index),
+            Body::ReadIndexRequest { round }
+                if term >= self.ctx.raft.term && !self.ctx.is_blank() =>
+            {
+                let response = self.message(from, term, Body::ReadIndexResponse { round });
+                self.writer.post_after(&mut self.ctx, WriteId::default(), response);
+            }
+            Body::ReadIndexResponse { round } => self.on_read_index_response(from, term, round),
+            _ => self.receive_other(from, term, health, body),
+        }
+    }
+
+    #[inline(never)]
+    fn receive_other(&mut self, from: ReplicaId, term: u64, health: Health, body: Body) {
+        match body {
             // Recovery goes on even while this replica is silent.
             Body::RecoveryRequest { nonce, claim } => self.on_recovery_request(from, nonce, claim),
             Body::RecoveryResponse { nonce, state } => {
@@ -44,13 +68,8 @@ impl Group {
             Body::Announce { nonce } => self.send_once_recorded(from, Body::Announced { nonce }),
             Body::Announced { nonce } => self.incarnations.note_announced(from, nonce),
 
-            // A leader may prove our disk wrong. A silent replica goes no further.
-            _ if divergence::is_contradicted(&self.ctx, term, &body) => {
-                if self.commit_source.binds(term) {
-                    self.diverge();
-                }
-            }
-            Body::Heartbeat { commit, .. }
+            // A leader may prove our disk old. A silent replica goes no further.
+Body::Heartbeat { commit, .. }
                 // mutant: old_heartbeat
                 if disk_verification::has_forgotten(&self.ctx, term, commit) =>
             {
@@ -58,77 +77,53 @@ impl Group {
             }
             _ if self.disk_status.is_silent() => self.note_witness(from),
 
-            // Log replication.
-            Body::Append { previous, entries, commit, .. }
-                if self.takes_entries(health, &entries) =>
-            {
-                self.step_append(from, term, previous, entries, commit);
-            }
-            Body::Append { .. } => self.decline_entries(from, term),
+            // Log replication, when all is not well or there is nothing to send.
+Body::Append { .. } => self.decline_entries(from, term),
             Body::Heartbeat { commit, .. } => {
                 let is_known = commit.term > 0 && self.ctx.position(commit.index) == commit;
                 self.step_heartbeat(from, term, if is_known { commit.index } else { 0 });
             }
-            Body::AppendAccepted { index } => self.on_append_response(from, term, index, None),
-            Body::AppendRejected { index, hint } => {
-                self.on_append_response(from, term, index, Some(hint))
+            Body::AppendRejected { index, hint } => self.on_rejected(from, term, index, hint),
+            Body::HeartbeatResponse => {
+                self.ctx.raft.on_heartbeat_response(from, term);
+                self.observe_raft();
             }
-            Body::HeartbeatResponse => self.on_heartbeat_response(from, term),
+            Body::AppendAccepted { .. } | Body::ReadIndexRequest { .. } | Body::ReadIndexResponse { .. } => {}
 
-            // Elections. A rival's new term would depose a transferee just as it wins.
+// Elections. A rival's new term would depose a transferee just as it wins.
             Body::RequestVote { pre_vote: true, .. }
                 if self.election_timer.awaits_transferee(&self.ctx) => {}
             Body::RequestVote { pre_vote, invited, last, commit }
                 if self.disk_status.may_support(&self.ctx, last) =>
             {
-                let kind = if pre_vote { Type::MsgRequestPreVote } else { Type::MsgRequestVote };
-                let mut request = addressed(kind, from, term);
-                (request.log_term, request.index) = (last.term, last.index);
-                (request.commit_term, request.commit) = (commit.term, commit.index);
-                // This makes raft-rs consider the request although its leader is alive.
                 // mutant: slow_leader_deposed
-                if invited || self.slow_nodes.hosts_leader(&self.ctx) {
-                    request.context = raft::CAMPAIGN_TRANSFER.into();
-                }
-                self.step(request);
-                if invited && (self.ctx.raft.term, self.ctx.raft.vote) == (term, from.0) {
-                    self.election_timer.await_transferee(&self.ctx);
+                let overrides_leader = invited || self.slow_nodes.hosts_leader(&self.ctx);
+                let ballot = Ballot { candidate: from, term, pre_vote, overrides_leader, last, commit };
+                self.ctx.raft.on_vote_request(ballot);
+                self.observe_raft();
+                if invited && (self.ctx.raft.term, self.ctx.raft.vote) == (term, Some(from)) {
+self.election_timer.await_transferee(&self.ctx);
                 }
             }
             Body::VoteResponse { pre_vote, granted, commit }
                 if self.may_count_vote(pre_vote, granted, term) =>
             {
-                let kind = match pre_vote {
-                    true => Type::MsgRequestPreVoteResponse,
-                    false => Type::MsgRequestVoteResponse,
-                };
                 // A pre-vote raises nobody's term, so a replica that refuses may stay behind ours for
-                // good, and raft-rs would ignore it. It may be the only one to know that a change of
+                // good, and would be ignored. It may be the only one to know that a change of
                 // voters has committed, and that its vote is no longer needed.
                 let term = if pre_vote { term.max(self.ctx.raft.term) } else { term };
-                let mut vote = addressed(kind, from, term);
-                vote.reject = !granted;
-                (vote.commit_term, vote.commit) = (commit.term, commit.index);
-                self.step(vote);
-            }
+                self.ctx.raft.on_vote_response((from, term), pre_vote, granted, commit);
+self.observe_raft();
+}
             Body::RequestVote { .. } | Body::VoteResponse { .. } => {}
             Body::TimeoutNow => {
                 self.apply();
                 if self.may_campaign() {
-                    self.step(addressed(Type::MsgTimeoutNow, from, term));
+                    self.ctx.raft.on_timeout_now(term);
+self.observe_raft();
                     self.election_timer.await_transferee(&self.ctx);
                 }
             }
-
-            // ReadIndex.
-            Body::ReadIndexRequest { round }
-                if term >= self.ctx.raft.term && !self.ctx.is_blank() =>
-            {
-                let response = self.message(from, term, Body::ReadIndexResponse { round });
-                self.writer.post_after(&mut self.ctx, WriteId::default(), response);
-            }
-            Body::ReadIndexRequest { .. } => {}
-            Body::ReadIndexResponse { round } => self.on_read_index_response(from, term, round),
 
             // Snapshots.
             Body::SnapshotOffer { applied, log_start, bytes } => {
@@ -145,6 +140,7 @@ impl Group {
         }
     }
 
+    #[inline]
     fn takes_entries(&self, leader: Health, entries: &[Entry]) -> bool {
         let bytes = entries.iter().map(|entry| entry.body.len()).sum();
         let has_room =
@@ -154,25 +150,19 @@ impl Group {
 
     fn decline_entries(&mut self, leader: ReplicaId, term: u64) {
         coverage::reached("replication: entries declined");
-        self.step_heartbeat(leader, term, 0);
         // An answer would draw the same entries again at once. The next heartbeat is soon enough.
-        self.ctx.raft.msgs.pop_if(|answer| answer.msg_type == Type::MsgHeartbeatResponse);
+        self.ctx.raft.hear_leader(leader, term);
+        self.observe_raft();
     }
 
     /// A winner's log must be durable, and a pre-vote counts only for the term that it was asked for.
     fn may_count_vote(&self, pre_vote: bool, granted: bool, term: u64) -> bool {
-        let raft_log = &self.ctx.raft.raft_log;
         !granted
-            || raft_log.persisted == raft_log.last_index()
+            || self.ctx.log().persisted == self.ctx.last_index()
                 && (!pre_vote || term == self.ctx.raft.term + 1)
     }
 
-    pub(super) fn step(&mut self, message: eraftpb::Message) {
-        // Only proposals can be refused, and they do not come this way.
-        let _ = self.ctx.raft.step(message);
-        self.observe_raft();
-    }
-
+    #[inline]
     pub(super) fn step_append(
         &mut self,
         leader: ReplicaId,
@@ -181,13 +171,12 @@ impl Group {
         entries: Vec<Entry>,
         commit: u64,
     ) {
-        let mut append = addressed(Type::MsgAppend, leader, term);
-        (append.log_term, append.index, append.commit) = (previous.term, previous.index, commit);
-        append.entries = entries.into_iter().map(log::to_raft).collect();
-        self.step(append);
+        self.ctx.raft.on_append(leader, term, previous, entries, commit);
+        self.observe_raft();
     }
 
     pub(super) fn step_heartbeat(&mut self, leader: ReplicaId, term: u64, commit: u64) {
-        self.step(eraftpb::Message { commit, ..addressed(Type::MsgHeartbeat, leader, term) });
+        self.ctx.raft.on_heartbeat(leader, term, commit);
+        self.observe_raft();
     }
 }

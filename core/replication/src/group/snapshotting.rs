@@ -14,7 +14,7 @@ use crate::{
     apply::Applier,
     leader::{Leadership, peer::Peer},
     log::{Log, ORIGIN},
-    wire::start_raft,
+    raft::Raft,
 };
 
 fn peer_mut(leadership: &mut Option<Leadership>, id: ReplicaId) -> Option<&mut Peer> {
@@ -28,9 +28,9 @@ impl Group {
         let log_start = self.ctx.log().start().index;
         let needs = self.followers().map(|(peer, progress)| {
             let needs_snapshot = peer.health == Health::Empty
-                || progress.next_idx <= log_start
+                || progress.next_index <= log_start
                 || peer.health == Health::Full && self.can_leave_behind(peer.id);
-            (peer.id, needs_snapshot, self.ctx.log().last_index.saturating_sub(progress.matched))
+            (peer.id, needs_snapshot, self.ctx.last_index().saturating_sub(progress.matched))
         });
         for (id, needs_snapshot, lag) in needs.collect::<Vec<_>>() {
             let Some(peer) = peer_mut(&mut self.leadership, id) else { continue };
@@ -89,16 +89,18 @@ impl Group {
 
     /// A new leader may need this very follower to commit anything, and so to have newer rows to
     /// offer. What the follower knows to be committed breaks the circle.
+    #[cold]
     pub(super) fn on_snapshot_outdated(&mut self, follower: ReplicaId, commit: Position) {
         let Some(peer) = peer_mut(&mut self.leadership, follower) else { return };
         coverage::reached("replication: snapshot outdated");
         if peer.snapshot.index().is_some_and(|index| index < commit.index) {
             peer.snapshot.close(&mut self.ctx);
         }
-        self.ctx.raft.raft_log.maybe_commit(commit.index, commit.term);
+        self.ctx.raft.log.commit_if_held(commit);
         self.observe_raft();
     }
 
+    #[cold]
     pub(super) fn on_snapshot_fetch(
         &mut self,
         follower: ReplicaId,
@@ -123,6 +125,7 @@ impl Group {
 
 /// The follower's side.
 impl Group {
+    #[cold]
     pub(super) fn on_snapshot_offer(
         &mut self,
         leader: ReplicaId,
@@ -188,25 +191,22 @@ impl Group {
         }
     }
 
-    /// The rows are durable, so the log that they replace can go. raft-rs starts afresh on them.
+    /// The rows are durable, so the log that they replace can go. Raft starts afresh on them.
     pub(super) fn on_snapshot_installed(&mut self, index: u64) {
         let Some(applied) = self.snapshot_receiver.on_installed(index) else { return };
         let Applied { position, membership, .. } = applied;
         coverage::reached("replication: snapshot installed");
         self.flush();
 
-        // Restart raft-rs with the same term and vote. The log stays if it carries on from the rows.
+        // Restart Raft with the same term and vote. The log stays if it carries on from the rows.
         let ctx = &mut self.ctx;
         let leader = ctx.leader();
-        let hard_state = ctx.raft.hard_state();
+        let (ballot, commit) = ((ctx.raft.term, ctx.raft.vote), ctx.committed());
         let keeps_log = ctx.position(index) == position;
-        let (log, written) = match keeps_log {
-            true => (mem::take(ctx.raft.mut_store()), ctx.raft.raft_log.persisted.max(index)),
-            false => (Log::starting_after(position), index),
-        };
-        ctx.raft =
-            start_raft(ctx.replica, log, hard_state, &membership, Some(position), &ctx.tuning);
-        ctx.raft.raft_log.persisted = written;
+        let mut log =
+            if keeps_log { mem::take(&mut ctx.raft.log) } else { Log::starting_after(position) };
+        log.resume(index, commit);
+        ctx.raft = Raft::new(ctx.replica, ballot, log, membership.clone(), &ctx.tuning);
         ctx.membership = membership;
         self.applier = Applier::new(Some(position));
         if !keeps_log {

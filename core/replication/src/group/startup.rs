@@ -1,6 +1,5 @@
 //! The ways in which a [`Group`] starts: as an initial voter, as a blank replica, or from its disk.
 
-use raft::eraftpb::HardState;
 use tallyport_model::{
     Instant, ReplicaId,
     disk::{
@@ -19,7 +18,7 @@ use crate::{
     incarnation::Incarnations,
     log::{Log, ORIGIN},
     quorum,
-    wire::start_raft,
+    raft::Raft,
     write::LogWriter,
 };
 
@@ -165,11 +164,9 @@ impl Group {
         }
 
         // A vote counts only in the term in which it was cast.
-        let mut hard_state = HardState { commit: record.commit, ..HardState::default() };
-        hard_state.term = record.term.max(applied.map_or(0, |rows| rows.term));
-        if hard_state.term == record.term {
-            hard_state.vote = record.vote.map_or(raft::INVALID_ID, |vote| vote.0);
-        }
+        let term = record.term.max(applied.map_or(0, |rows| rows.term));
+        let vote = record.vote.filter(|_| term == record.term);
+        log.resume(applied.unwrap_or(log.start()).index, record.commit);
 
         let mut rng = fastrand::Rng::with_seed(seed);
         let election_timer = ElectionTimer::new(&tuning, &mut rng);
@@ -177,7 +174,7 @@ impl Group {
         // Without rows, the membership may be a snapshot's, and nothing says which voters the log has reached.
         let logged = if applied.is_some() { &membership } else { &Membership::default() };
         // mutant: no_voters_without_rows
-        let raft = start_raft(replica, log, hard_state, logged, applied, &tuning);
+        let raft = Raft::new(replica, (term, vote), log, logged.clone(), &tuning);
         let age = Instant(0);
         let mut ctx =
             Context { group, replica, tuning, rng, effects: Vec::new(), age, raft, membership };

@@ -6,7 +6,7 @@ use tallyport_model::{
     disk::{Cut, Discard, Position},
     event::Event,
     placement::{DiskDoubt, Participation},
-    replication::{Body, Credibility, Health, Message, RecoveryState},
+    replication::{Body, Credibility, Health, KnownIncarnations, Message, RecoveryState},
 };
 
 use super::Group;
@@ -179,6 +179,7 @@ impl Group {
     }
 
     /// The membership on our disk may be out of date, so whoever speaks to us is asked too.
+    #[cold]
     pub(super) fn note_witness(&mut self, witness: ReplicaId) {
         if let Some(recovery) = self.disk_status.recovery_mut()
             && recovery.add_witness(&self.ctx, witness)
@@ -199,6 +200,7 @@ impl Group {
         }
     }
 
+    #[cold]
     pub(super) fn on_recovery_response(
         &mut self,
         witness: ReplicaId,
@@ -288,6 +290,7 @@ impl Group {
 
     /// Stops for good, because the disk has forgotten entries that it had accepted. That is recorded,
     /// since the next start may meet no leader that can prove it.
+    #[cold]
     pub(super) fn stop_as_old(&mut self) {
         coverage::reached("replication: old disk proved");
         self.step_down();
@@ -299,6 +302,7 @@ impl Group {
     }
 
     /// Stops for good, and records why, because a leader has contradicted a committed entry.
+    #[cold]
     pub(super) fn diverge(&mut self) {
         coverage::reached("replication: a committed entry is contradicted");
         self.step_down();
@@ -339,6 +343,7 @@ impl Group {
 
 /// The witness's side.
 impl Group {
+    #[cold]
     pub(super) fn on_recovery_request(&mut self, asker: ReplicaId, nonce: u64, claim: Option<u64>) {
         if claim.is_some_and(|claim| self.raise_incarnation(asker, claim)) {
             self.incarnations.grant(&self.ctx, asker, nonce);
@@ -386,41 +391,49 @@ impl Group {
     }
 
     /// Learns the numbers in a message, and returns whether the rest of it may be heeded.
+    #[inline]
     pub(super) fn check_incarnations(&mut self, message: &Message) -> bool {
         if let Some(known) = &message.known {
-            for (&replica, &number) in &known.0 {
-                if !self.raise_incarnation(replica, number) {
-                    continue;
-                }
-                if replica != self.ctx.replica {
-                    // mutant: outrun_claim
-                    self.adopt_grant(replica, &message.body);
-                    // mutant: superseded_witness
-                } else if number > self.incarnations.own() {
-                    self.note_superseded();
-                }
-            }
-            if self.incarnations.known(self.ctx.replica) > self.incarnations.own() {
-                // mutant: incarnation_fence
-                self.recover_again();
-            }
+            self.learn_incarnations(known, &message.body);
         }
+        let known = self.incarnations.known(message.from);
         // Replicas that have yet to claim a number must be able to ask each other.
         let is_recovery = matches!(
             message.body,
             Body::RecoveryRequest { .. } | Body::RecoveryResponse { .. } | Body::Superseded
         );
         // mutant: incarnation_fence/2
-        if !is_recovery && message.incarnation < self.incarnations.known(message.from) {
+        if !is_recovery && message.incarnation < known {
             coverage::reached("replication: an earlier incarnation is refused");
             self.send(message.from, Body::Superseded);
             return false;
         }
-        if self.raise_incarnation(message.from, message.incarnation) {
+        if message.incarnation > known && self.raise_incarnation(message.from, message.incarnation)
+        {
             self.incarnations.begin_announcing(&mut self.ctx);
         }
         self.incarnations.note_in_use(message.from, message.incarnation);
         true
+    }
+
+    #[inline(never)]
+    fn learn_incarnations(&mut self, known: &KnownIncarnations, body: &Body) {
+        for (&replica, &number) in &known.0 {
+            if !self.raise_incarnation(replica, number) {
+                continue;
+            }
+            if replica != self.ctx.replica {
+                // mutant: outrun_claim
+                self.adopt_grant(replica, body);
+                // mutant: superseded_witness
+            } else if number > self.incarnations.own() {
+                self.note_superseded();
+            }
+        }
+        if self.incarnations.known(self.ctx.replica) > self.incarnations.own() {
+            // mutant: incarnation_fence
+            self.recover_again();
+        }
     }
 
     /// Returns whether `number` is the highest yet heard of for `replica`.
@@ -442,7 +455,7 @@ impl Group {
     fn is_counting_on(&self, replica: ReplicaId) -> bool {
         let mut accepted = self.followers().filter(|(peer, _)| peer.id == replica);
         let is_ahead = accepted.any(|(_, progress)| progress.matched > self.committed());
-        let has_voted = self.ctx.raft.prs().votes().get(&replica.0) == Some(&true);
+        let has_voted = self.ctx.raft.has_vote_of(replica);
         // mutant: counted_vote
         // mutant: counted_acceptance
         (is_ahead || has_voted) && quorum::voters(&self.ctx.membership).any(|id| id == replica)

@@ -1,13 +1,12 @@
 //! Flow control for appends: how much a leader sends to a follower, and when it sends it again.
 //!
-//! raft-rs counts appends and not their bytes, and it answers a heartbeat's response by sending
-//! entries again. On a slow link, that repeats a large entry faster than the link can carry it. So
+//! Raft's own window counts appends, and this one counts the bytes of the large ones. On a slow link, sending
+//! entries again at each heartbeat would repeat a large one faster than the link can carry it. So
 //! here no timer ever sends a large entry twice. The leader sends an append without entries, which
 //! travels behind the others, and resends only if the follower rejects that.
 
 use std::collections::VecDeque;
 
-use raft::ProgressState;
 use tallyport_model::{ReplicaId, coverage, disk::Entry};
 
 use crate::context::Context;
@@ -30,6 +29,7 @@ impl AppendWindow {
     }
 
     /// Frees the room that the large appends through `index` had taken.
+    #[inline]
     pub fn release(&mut self, ctx: &mut Context, follower: ReplicaId, index: u64) {
         if !self.unaccepted.is_empty() {
             self.unaccepted.retain(|&(last, _)| last > index);
@@ -42,12 +42,15 @@ impl AppendWindow {
         // mutant: bytes_in_flight
         let is_full = bytes >= ctx.tuning.bytes_in_flight;
         let appends = if is_full { 1 } else { ctx.tuning.appends_in_flight };
-        ctx.raft.adjust_max_inflight_msgs(follower.0, appends);
+        if let Some(progress) = ctx.raft.progress_mut(follower) {
+            progress.window = appends;
+        }
     }
 }
 
-/// Examines an append that raft-rs wants sent, and empties it if it is a large probe. For any other
+/// Examines an append that is about to be sent, and empties it if it is a large probe. For any other
 /// large append, returns the last index and the bytes with which it must occupy the window.
+#[inline]
 pub(crate) fn screen_append(
     ctx: &Context,
     follower: ReplicaId,
@@ -66,29 +69,7 @@ pub(crate) fn screen_append(
     Some((entries.last()?.position.index, bytes))
 }
 
-/// Whether raft-rs is still looking for the place at which `follower`'s log matches ours.
+/// Whether the leader is still looking for the place at which `follower`'s log matches ours.
 pub(crate) fn is_probing(ctx: &Context, follower: ReplicaId) -> bool {
-    ctx.progress(follower).is_some_and(|progress| progress.state == ProgressState::Probe)
-}
-
-/// Starts to send entries if `follower` has accepted a probe that had none. raft-rs does so only
-/// when an acceptance covers new entries.
-pub(crate) fn end_empty_probe(ctx: &mut Context, follower: ReplicaId, index: u64) {
-    if let Some(progress) = ctx.raft.mut_prs().get_mut(follower.0)
-        && progress.state == ProgressState::Probe
-        && progress.matched == index
-    {
-        progress.become_replicate();
-        ctx.raft.send_append(follower.0);
-    }
-}
-
-/// Takes a heartbeat's response in place of raft-rs, if appends are on their way to `follower`.
-/// Returns the last index that was sent.
-pub(crate) fn intercept_heartbeat_response(ctx: &mut Context, follower: ReplicaId) -> Option<u64> {
-    let progress = ctx.raft.mut_prs().get_mut(follower.0).filter(|progress| {
-        progress.state == ProgressState::Replicate && progress.next_idx > progress.matched + 1
-    })?;
-    progress.recent_active = true;
-    Some(progress.next_idx - 1)
+    ctx.progress(follower).is_some_and(|progress| progress.is_probing())
 }

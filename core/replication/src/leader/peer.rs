@@ -1,4 +1,4 @@
-//! What a leader knows of another member, beyond the `Progress` that raft-rs keeps.
+//! What a leader knows of another member, beyond the [`Progress`](crate::raft::Progress) of its log.
 
 use tallyport_model::{Instant, ReplicaId, disk::LogPressure, replication::Health};
 

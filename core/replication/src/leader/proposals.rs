@@ -30,6 +30,7 @@ impl Proposals {
     }
 
     /// Tells the owner of the proposals that the commit index has passed.
+    #[inline]
     pub fn report_committed(&mut self, ctx: &mut Context) {
         let uncommitted = self.unstored.iter().rev().take_while(|&&index| index > ctx.committed());
         let committed = self.proposed - uncommitted.count() as u64;

@@ -160,13 +160,15 @@ impl Disk {
         None
     }
 
-    fn append(&mut self, Append { write, discard, record, entries }: Append) -> DiskCompletion {
+    fn append(&mut self, append: Append) -> DiskCompletion {
+        let Append { write, discard, record, commit, entries } = append;
         match discard {
             Discard::Nothing => {}
             Discard::Through(through) => self.entries.retain(|&index, _| index > through),
             Discard::Everything => self.entries.clear(),
         }
-        self.record = record.or(self.record.take());
+        self.record = record.map(|it| *it).or(self.record.take());
+        self.record.iter_mut().for_each(|record| record.commit = record.commit.max(commit));
         for entry in entries {
             let index = entry.position.index;
             self.entries.split_off(&index);

@@ -161,8 +161,11 @@ pub(crate) fn create(
     for replica in replicas {
         let (group, record, trimmed, entries) = replica?;
         let requester = Requester { group, replica: record.replica };
-        let append = |discard, record, entries| {
-            Job::Append(requester, Append { write: 0, discard, record, entries })
+        let append = |discard, record: Option<_>, entries| {
+            Job::Append(
+                requester,
+                Append { write: 0, discard, record: record.map(Box::new), commit: 0, entries },
+            )
         };
         let discard = if trimmed > 0 { Discard::Through(trimmed) } else { Discard::Nothing };
         write(append(discard, Some(record), Vec::new()))?;

@@ -236,7 +236,7 @@ impl Writer {
     fn stage_append(&mut self, group: GroupId, append: Append) -> Result<(), DiskError> {
         let owner = group.0.into();
         let header = self.headers.entry(group).or_insert_with(|| {
-            let record = append.record.clone().expect("a replica's first write has a record");
+            let record = *append.record.clone().expect("a replica's first write has a record");
             Header { record, entries: None, trimmed: 0 }
         });
         if let Some(record) = append.record {
@@ -244,8 +244,10 @@ impl Writer {
                 header.trimmed = 0;
             }
             self.must_mark_diverged |= record.verification.is_diverged;
-            header.record = record;
+            header.record = *record;
         }
+        // mutant: commit_index_saved
+        header.record.commit = header.record.commit.max(append.commit);
         match append.discard {
             Discard::Nothing => {}
             Discard::Through(through) => {

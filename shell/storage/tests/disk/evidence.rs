@@ -81,7 +81,16 @@ fn a_copy_has_moved_unless_it_is_exact_and_this_machine_has_verified_its_origina
         record.verification.evidence =
             (case != "unverified").then_some(harness.recovered.evidence.id);
         let (discard, record) = (Discard::Nothing, Some(record));
-        harness.ask(1, DiskOp::Append(Append { write: 1, discard, record, entries: vec![] }));
+        harness.ask(
+            1,
+            DiskOp::Append(Append {
+                write: 1,
+                discard,
+                record: record.map(Box::new),
+                commit: 0,
+                entries: vec![],
+            }),
+        );
         drop(harness);
         std::thread::sleep(Duration::from_millis(20));
         copy(original.path(), other.path()).unwrap();

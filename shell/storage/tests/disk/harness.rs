@@ -141,7 +141,8 @@ impl Harness {
 
     /// Returns the write's mark.
     pub fn append(&mut self, group: u16, discard: Discard, entries: Vec<Entry>) -> u64 {
-        let append = Append { write: 1, discard, record: Some(record(1)), entries };
+        let append =
+            Append { write: 1, discard, record: Some(record(1).into()), commit: 0, entries };
         let DiskCompletion::Appended { sync_seq, .. } = self.ask(group, DiskOp::Append(append))
         else {
             panic!()

@@ -122,9 +122,18 @@ fn review_beyond_a_cut(commit: u64, term: u64, has_writes: bool) -> (usize, bool
     let (dir, cluster) = (scratch(), ClusterId(7));
     let mut harness = Harness::open(dir.path());
     let terms = vec![Position { term: 1, index: 0 }];
-    let record = Some(ReplicaRecord { commit, terms, ..record(1) });
+    let record = Some(ReplicaRecord { commit: 0, terms, ..record(1) });
     let entries = (1..=5).map(|index| entry(1, index, 5)).collect();
-    harness.ask(1, DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
+    harness.ask(
+        1,
+        DiskOp::Append(Append {
+            write: 1,
+            discard: Discard::Nothing,
+            record: record.map(Box::new),
+            commit,
+            entries,
+        }),
+    );
     drop(harness);
     quarantine::set_aside(dir.path(), cluster).unwrap();
     let mut config = Config::new(dir.path(), 64 << 20, 1);

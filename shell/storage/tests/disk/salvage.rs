@@ -22,7 +22,13 @@ fn append(harness: &mut Harness, group: u16, entries: Vec<Entry>) {
     let record = Some(ReplicaRecord { terms, verification, commit: ENTRIES, ..record(1) });
     harness.ask(
         group,
-        DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries }),
+        DiskOp::Append(Append {
+            write: 1,
+            discard: Discard::Nothing,
+            record: record.map(Box::new),
+            commit: 0,
+            entries,
+        }),
     );
 }
 

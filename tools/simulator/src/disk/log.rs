@@ -31,7 +31,8 @@ pub struct Log {
 
 impl Log {
     pub fn append(&mut self, group: GroupId, append: Append) {
-        let Append { discard, record, entries, .. } = append;
+        let Append { discard, record, commit, entries, .. } = append;
+        let record = record.map(|it| *it);
         assert!(record.is_some() || discard == Discard::Nothing, "a discard came with no record");
         let log = self.replicas.entry(group).or_insert_with(|| ReplicaLog {
             record: record.clone().expect("a replica's first write has a record"),
@@ -45,6 +46,7 @@ impl Log {
         if let Some(record) = record {
             log.record = record;
         }
+        log.record.commit = log.record.commit.max(commit);
         for entry in entries {
             let index = entry.position.index;
             while log.entries.pop_back_if(|it| it.position.index >= index).is_some() {}
