@@ -1,7 +1,8 @@
 //! A new cluster's first shard map, and how many replicas each group should have.
 //!
 //! Nodes are divided into [cells](crate::cells). Each node first gives all the shards that it leads to the same
-//! few followers, which makes every worker's count even. The shards of a cell then exchange followers,
+//! few followers. That makes every worker's count even if the cell has as many nodes in each zone, and otherwise
+//! followers move as rebalancing would move them. The shards of a cell then exchange followers,
 //! until each node shares about as many with every peer. A shard's replicas share no machine, and then no
 //! zone, where that can be helped. Leaders are even over worker threads.
 
@@ -19,6 +20,7 @@ use crate::{
     Tuning,
     cells::{CellMember, cell_count, divide},
     failure_domain::FailureDomain,
+    place::{self, Place},
     sharing::{Sharing, is_worth_spreading},
     successors,
     worker_loads::WorkerLoads,
@@ -92,8 +94,13 @@ pub(crate) fn first_map(
     let leaders: Vec<_> = leaders(&nodes, shards, |node| node - cell_of(node).start).collect();
     let mut targets: Vec<_> = leaders.iter().map(|&leader| led_by[leader].clone()).collect();
     let of_shard: Vec<_> = leaders.iter().map(|&leader| cells[leader]).collect();
-    if is_worth_spreading(shards, nodes.len(), factor) {
+    let even_out = |targets: &mut [_]| even_out(targets, &nodes, &failure_domains, cell_of);
+    even_out(&mut targets);
+    while is_worth_spreading(shards, nodes.len(), factor) {
         exchange_followers(&mut targets, &of_shard, &nodes, &failure_domains);
+        if !even_out(&mut targets) {
+            break;
+        }
     }
     let mut groups: BTreeMap<_, _> =
         (0..shards).map(GroupId).zip(targets.into_iter().map(assign)).collect();
@@ -141,6 +148,46 @@ pub(crate) fn first_cells(nodes: Vec<Profile>, count: usize) -> Vec<(u16, Profil
     let mut nodes: Vec<_> = cells.into_iter().zip(nodes).collect();
     nodes.sort_by_key(|&(cell, _)| cell);
     nodes
+}
+
+/// Moves followers within their cells for as long as any has a better place, and says whether one had.
+fn even_out(
+    targets: &mut [Vec<ReplicaId>],
+    nodes: &[Profile],
+    failure_domains: &[FailureDomain],
+    cell_of: impl Fn(usize) -> Range<usize>,
+) -> bool {
+    let index: HashMap<_, _> = nodes.iter().enumerate().map(|(nth, node)| (node.id, nth)).collect();
+    let mut loads: Vec<_> = nodes.iter().map(|node| WorkerLoads::new(node.workers)).collect();
+    for (group, target) in (0..).map(GroupId).zip(&*targets) {
+        target.iter().for_each(|replica| loads[index[&replica.node()]].add(group));
+    }
+    let sum = |count: fn(&WorkerLoads) -> usize| loads.iter().map(count).sum();
+    let limit = place::replica_limit(sum(WorkerLoads::total), sum(WorkerLoads::workers));
+    let (mut has_moved, mut is_settled) = (false, false);
+    while !std::mem::replace(&mut is_settled, true) {
+        for (group, target) in (0..).map(GroupId).zip(&mut *targets) {
+            for follower in 1..target.len() {
+                let held: Vec<_> = target.iter().map(|it| index[&it.node()]).collect();
+                let (from, cell) = (held[follower], cell_of(held[0]));
+                let mates = held.iter().filter(|&&it| it != from);
+                let mates: Vec<_> = mates.map(|&it| failure_domains[it]).collect();
+                let place = |node: usize| {
+                    let level = place::level(&loads[node], group, u32::from(node != from));
+                    let overlaps = failure_domains[node].overlaps(&mates);
+                    Place::new(overlaps, !cell.contains(&node), level, limit)
+                };
+                let best = cell.clone().filter(|it| !held.contains(it)).min_by_key(|&it| place(it));
+                if let Some(to) = best.filter(|&to| place(to).is_better_than(place(from))) {
+                    loads[from].remove(group);
+                    loads[to].add(group);
+                    target[follower] = ReplicaId::new(nodes[to].id, 0);
+                    (has_moved, is_settled) = (true, false);
+                }
+            }
+        }
+    }
+    has_moved
 }
 
 /// Has shards exchange followers for as long as that evens out what each pair of nodes shares, or

@@ -34,6 +34,7 @@ mod heartbeater;
 mod layout;
 mod local_map_store;
 mod outbox;
+mod place;
 mod planner;
 mod quorum_recovery;
 mod settings;

@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     failure_domain::FailureDomain,
+    place,
     sharing::{Sharing, is_worth_spreading},
     worker_loads::WorkerLoads,
 };
@@ -63,7 +64,7 @@ pub(super) struct ClusterLoad<'a> {
     pub redirected: Vec<GroupId>,
     /// Those, and the groups whose leader has just changed or is about to.
     pub unsettled: HashSet<GroupId>,
-    /// A worker may hold this many replicas for the sake of its cell, which is just over the mean.
+    /// See [`place::replica_limit`].
     pub replica_limit: u32,
     pub sharing: Sharing,
     pub is_worth_spreading: bool,
@@ -123,7 +124,7 @@ impl<'a> ClusterLoad<'a> {
             homes,
             redirected: Vec::new(),
             unsettled: HashSet::default(),
-            replica_limit: (replicas / workers.max(1)) as u32 + 1,
+            replica_limit: place::replica_limit(replicas, workers),
             sharing: Sharing::default(),
             is_worth_spreading: is_worth_spreading(map.shards, active, map.replication_factor()),
         };

@@ -23,6 +23,7 @@ use super::{
 use crate::{
     Tuning,
     failure_domain::Overlaps,
+    place::{self, Place},
     worker_loads::{Level, WorkerLoads},
 };
 
@@ -138,26 +139,29 @@ fn best_move(
     let improvements = assignment.target.iter().filter_map(|&from| {
         let others = other_failure_domains(cluster_load, assignment, Some(from));
         let cost = |node_load: &NodeLoad, added| {
-            let level @ (worker, _) =
-                if group == GroupId::MAP { (0, 0) } else { node_load.replicas.with(group, added) };
-            let excess = worker.saturating_sub(cluster_load.replica_limit);
-            let is_stray = cells.is_stray(group, node_load.node);
-            (node_load.failure_domain.overlaps(&others), excess, is_stray, level)
+            Place::new(
+                node_load.failure_domain.overlaps(&others),
+                cells.is_stray(group, node_load.node),
+                place::level(&node_load.replicas, group, added),
+                cluster_load.replica_limit,
+            )
         };
         let sharing_cost = |node| cluster_load.sharing_cost(node, assignment, Some(from));
         let source = cluster_load.node_load(from.node());
-        let here @ (overlaps_removed, _, was_stray, source_level) = cost(source, 0);
+        let here = cost(source, 0);
+        let Place { overlaps: overlaps_removed, is_stray: was_stray, level: source_level, .. } =
+            here;
         // A leader may have been put where it is because of the load.
         let is_pinned = !cluster_load.homes.is_empty() && from == assignment.target[0];
         let is_better = |node_load: &&NodeLoad| {
-            let there @ (overlaps, _, is_stray, _) = cost(node_load, 1);
-            overlaps < overlaps_removed || there < here && !is_stray && !is_pinned
+            let there = cost(node_load, 1);
+            there.is_better_than(here) && (!is_pinned || there.overlaps < here.overlaps)
         };
         let has_room = |node_load: &NodeLoad| fair.compare(&node_load.replicas).is_lt();
         let better =
             steady_nodes_with_space(cluster_load, group, assignment, from).filter(is_better);
         let best = better.min_by_key(|node_load| {
-            let (overlaps, excess, is_stray, (worker, average)) = cost(node_load, 1);
+            let Place { overlaps, excess, is_stray, level: (worker, average) } = cost(node_load, 1);
             let spread = (!has_room(node_load), sharing_cost(node_load.node), average);
             (overlaps, excess, is_stray, worker, spread, node_load.copies)
         })?;

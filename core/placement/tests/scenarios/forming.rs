@@ -34,6 +34,18 @@ fn the_first_layout_is_already_balanced() {
 }
 
 #[test]
+fn no_replica_of_a_new_cluster_moves_although_its_zones_differ_in_size() {
+    for (nodes, workers) in [(7, 3), (10, 1), (11, 6), (17, 2), (20, 4), (29, 1), (40, 6), (100, 2)]
+    {
+        let mut harness = Harness::in_zones(nodes, 3, workers);
+        harness.run(seconds(10));
+        let (fewest, most) = spread(harness.status().nodes.iter().map(|node| node.replicas));
+        assert!(2 * most <= 3 * fewest, "{nodes} nodes hold {fewest} to {most} replicas");
+        assert_eq!(harness.map().version, 2, "the planner changed the layout of {nodes} nodes");
+    }
+}
+
+#[test]
 fn nodes_form_copysets_that_share_no_zone() {
     for (cell_size, expected) in [(3, 3), (9, 27)] {
         let mut harness = Harness::new(1);
