@@ -150,6 +150,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [fenced-settings](decisions/fenced-settings.md) | Fencing the users and settings that a restore gives. |
 | [maintenance](decisions/maintenance.md) | What `can-stop` must know before it says yes, and a mode that ends without a wall clock. |
 | [cells](decisions/cells.md) | Sharing a dead node's work among six peers, what that costs, and quicker repair. |
+| [bounded lag](decisions/bounded-lag.md) | Why a bulk load filled disks, and the bounds on the log, on copies and on changes of leader. |
 | [measured room](decisions/measured-room.md) | Why leaders churned in a bulk load, and placing them by how long work waits. |
 | [balance by load](decisions/load-balance.md) | Spreading hot shards over the whole cluster, and making that settle. |
 | [placement](decisions/placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |

@@ -38,6 +38,8 @@ use crate::{
 
 /// A request has been refused by the time that its load has taken this long.
 const READ_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Small snapshots are taken together. Large ones take turns, so that no leader keeps its log for long.
+const SNAPSHOT_BYTES_AT_ONCE: u64 = 64 << 20;
 
 pub(crate) struct ReplicaSet {
     running: ByGroup<Box<ReplicaSlot>>,
@@ -63,6 +65,7 @@ pub(crate) struct ReplicaSet {
     is_run_unrecorded: bool,
     disk_full: bool,
     has_spare_reserve: bool,
+    has_log_backlog: bool,
     disk_usage: Arc<DiskUsage>,
     slow_nodes: Vec<NodeId>,
     pub log_budget: LogBudget,
@@ -108,6 +111,7 @@ impl ReplicaSet {
             is_run_unrecorded: false,
             disk_full: false,
             has_spare_reserve: false,
+            has_log_backlog: false,
             disk_usage: Arc::default(),
             slow_nodes: Vec::new(),
             log_budget: LogBudget::default(),
@@ -135,12 +139,24 @@ impl ReplicaSet {
         from: NodeId,
         message: replication::Message,
     ) {
+        if let replication::Body::SnapshotOffer { .. } = message.body {
+            self.say_whether_behind(group);
+        }
         let Some(slot) = self.running.get_mut(&group) else { return };
         let replica = slot.touch(group, &mut self.touched);
         self.lost_writes.warn(group, &mut replica.raft, &message.body);
         slot.within_budget(&mut self.log_budget, |replica| {
             replica.receive_raft_message(from, message)
         });
+    }
+
+    /// Tells a replica whether the worker's others leave it room to take a snapshot.
+    #[cold]
+    fn say_whether_behind(&mut self, group: GroupId) {
+        let others = || self.iter().filter(|it| it.group != group).map(|it| &it.raft);
+        let copying = others().map(Group::incoming_snapshot_bytes).fold(0, u64::saturating_add);
+        let is_behind = copying >= SNAPSHOT_BYTES_AT_ONCE || others().any(Group::is_trailing);
+        self.touch(group).into_iter().for_each(|it| it.raft.set_worker_behind(is_behind));
     }
 
     pub fn touch_all(&mut self) -> impl Iterator<Item = &mut Replica> {
@@ -361,6 +377,7 @@ impl ReplicaSet {
         };
         raft.set_disk_full(self.disk_full);
         raft.set_spare_reserve(self.has_spare_reserve);
+        raft.set_log_backlog(self.has_log_backlog);
         raft.set_stored_bytes(self.disk_usage.size_of(wanted.group));
         raft.set_shortfall(self.disk_usage.shortfall);
         raft.set_slow_nodes(&self.slow_nodes);
@@ -411,6 +428,11 @@ impl ReplicaSet {
         }
     }
 
+    /// This gives no replica anything to do either.
+    pub fn note_bulk_load(&mut self) {
+        self.running.values_mut().for_each(|slot| slot.replica.raft.note_bulk_load());
+    }
+
     pub fn set_run_status(&mut self, status: RunStatus, ctx: &mut WorkerContext) {
         self.is_run_unrecorded |= status == RunStatus::Unrecorded;
         self.is_run_unrecorded &= status != RunStatus::Recorded;
@@ -443,6 +465,11 @@ impl ReplicaSet {
     pub fn set_spare_reserve(&mut self, spare: bool) {
         self.has_spare_reserve = spare;
         self.touch_all().for_each(|replica| replica.raft.set_spare_reserve(spare));
+    }
+
+    pub fn set_log_backlog(&mut self, is_over: bool) {
+        self.has_log_backlog = is_over;
+        self.touch_all().for_each(|replica| replica.raft.set_log_backlog(is_over));
     }
 
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {

@@ -48,7 +48,7 @@ pub(crate) struct Router {
     pub pressure: Pressure,
     terms: Terms,
     index: u16,
-    workers: u16,
+    pub workers: u16,
     echo_local: bool,
     post: Post,
     /// What this worker has sent to itself. Each pass of a turn empties them, so they need no cap.

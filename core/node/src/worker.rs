@@ -450,6 +450,7 @@ impl Worker {
             }
             DiskEvent::Reads { hang } => ctx.agent().set_reads_hang(hang),
             DiskEvent::Reserve { spare } => self.replica_set.set_spare_reserve(spare),
+            DiskEvent::Backlog { is_over } => self.replica_set.set_log_backlog(is_over),
             DiskEvent::Space { full } => {
                 self.replica_set.set_disk_full(full);
                 if let Some(supervisor) = &mut ctx.supervisor {

@@ -197,6 +197,9 @@ pub struct Tuning {
     pub bandwidth_test_bytes: usize,
     /// A node that logs this many bytes a second is expected to be slow now and then, while it compacts.
     pub heavy_log_rate: u32,
+    /// From this many bytes a second on, a long sync says nothing against a disk, and a leader that has left
+    /// its node stays away for minutes.
+    pub bulk_log_rate: u32,
     /// How many shards `init` gives each worker thread to lead.
     pub shards_per_worker: usize,
     /// The fewest shards that `init` makes by default.
@@ -235,6 +238,7 @@ impl Default for Tuning {
             cell_size: 9,
             bandwidth_test_bytes: 512 << 10,
             heavy_log_rate: 1 << 20,
+            bulk_log_rate: 16 << 20,
             shards_per_worker: 2,
             min_shards: 12,
             splits_automatically: true,

@@ -501,8 +501,8 @@ impl Planner {
         }
         let searched = rebalance::balance_stride(&cluster_load);
         let mut room = Room::new(&cluster_load, self.map_store.draft(), self.relief.relieved());
-        self.relief.review(&cluster_load, &room);
-        leader_balance::choose(&mut cluster_load, &mut room, &mut self.map_store, &self.relief);
+        self.relief.review(&cluster_load, &room, self.map_store.draft());
+        leader_balance::choose(&mut cluster_load, &mut room, &mut self.map_store, &mut self.relief);
         self.relief.plan(&mut cluster_load, &mut room, &mut self.map_store, may_copy);
         leader_balance::name_successors(&cluster_load, &mut self.map_store);
         out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));

@@ -83,6 +83,7 @@ pub struct SlowNodeDetector {
     rng: Rng,
     bandwidth_test: BandwidthTest,
     heavy_log_rate: u32,
+    bulk_log_rate: u32,
     map: Option<Arc<ShardMap>>,
     /// The nodes that this one has chosen to watch.
     chosen: Vec<NodeId>,
@@ -163,6 +164,7 @@ impl SlowNodeDetector {
             rng: Rng::with_seed(seed),
             bandwidth_test: BandwidthTest::new(tuning.bandwidth_test_bytes),
             heavy_log_rate: tuning.heavy_log_rate,
+            bulk_log_rate: tuning.bulk_log_rate,
             map: None,
             chosen: Vec::new(),
             peers: BTreeMap::new(),
@@ -420,6 +422,8 @@ impl SlowNodeDetector {
                 Some((node, peer.sample?.at(self.distances[&peer.zone].min(peer.sample?.quickest))))
             })
             .collect();
+        let rates = samples.iter().map(|(_, sample)| sample.log_rate());
+        let most_logged = rates.fold(own_metrics.log_rate, u32::max);
         let judge = |&(node, sample): &(NodeId, Sample)| {
             let others = samples.iter().filter(|(other, _)| *other != node);
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
@@ -430,6 +434,8 @@ impl SlowNodeDetector {
             };
             // In a late cluster some neighbour is always far later than the rest, by chance.
             let stands_out = |it: &Slowness| match it.cause {
+                // mutant: bulk_disk_not_slow
+                Cause::Disk if most_logged >= self.bulk_log_rate => false,
                 // mutant: disks_slow_in_turn
                 Cause::Disk => it.measured.get() > 2 * common(|peer| &peer.sync_spells),
                 Cause::Loss => self.grace < PERIOD / 2,

@@ -9,7 +9,7 @@
 //! The copy may use the spare part of the reserve and no more, so the replica keeps its rows unless
 //! the exchange would leave the disk with that much. With them it can still make up a majority.
 
-use tallyport_model::{ReplicaId, disk::Membership, replication::Health};
+use tallyport_model::{Instant, ReplicaId, disk::Membership, replication::Health};
 
 use crate::{
     context::Context,
@@ -32,6 +32,10 @@ pub(crate) struct DiskSpace {
     pub shortfall: u64,
     /// About how many bytes this replica's rows take.
     pub stored_bytes: u64,
+    /// Since when the log has been written faster than it can be trimmed.
+    pub backlog_since: Option<Instant>,
+    /// Until when the disk counts as taking a bulk load.
+    pub bulk_until: Instant,
 }
 
 impl DiskSpace {

@@ -38,7 +38,7 @@ use crate::{
     quorum,
     raft::{Progress, Role},
     slow_nodes::SlowNodes,
-    snapshot::receiver::SnapshotReceiver,
+    snapshot::{pacing::SnapshotPacing, receiver::SnapshotReceiver},
     write::{LogWriter, WriteId},
 };
 
@@ -62,6 +62,7 @@ pub struct Group {
     applier: Applier,
     retention: LogRetention,
     snapshot_receiver: SnapshotReceiver,
+    snapshot_pacing: SnapshotPacing,
 
     election_timer: ElectionTimer,
     leadership: Option<Leadership>,
@@ -260,8 +261,11 @@ impl Group {
     }
 
     /// How long the oldest unfinished write to the log has waited, and the oldest to the engine.
+    /// The wait for the log to be trimmed counts as the engine's.
     pub fn disk_waits(&self) -> (Duration, Duration) {
-        (self.writer.longest_wait(self.ctx.age), self.applier.longest_wait(self.ctx.age))
+        let age = self.ctx.age;
+        let backlog = self.disk_space.backlog_since.map_or(Duration::ZERO, |since| age - since);
+        (self.writer.longest_wait(age), self.applier.longest_wait(age).max(backlog))
     }
 
     /// Whether new data should be refused for want of space: here, or on a follower that a majority

@@ -8,5 +8,6 @@
 //! Meanwhile the follower keeps its old log, so it can still vote. It takes no new entries: it
 //! cannot lead, so its log must never become the best that a majority has.
 
+pub(crate) mod pacing;
 pub(crate) mod receiver;
 pub(crate) mod sender;

@@ -3,6 +3,7 @@
 //! Beside its entries each group has a [`Header`], and every write ends with a [`Trailer`] that
 //! counts it and sums up all the headers. Recovery uses them to prove that nothing is missing.
 
+pub(crate) mod bound;
 mod continuity;
 mod files;
 mod replay;
@@ -41,6 +42,7 @@ pub(crate) struct Log {
     store: raft_engine::Engine<files::Files>,
     /// Held by a purge, which can take seconds. A fetch waits for it only in order to be sure of a failure.
     purging: RwLock<()>,
+    pub backlog: bound::Backlog,
     /// The seconds that each write and its sync have taken.
     pub sync_durations: Histogram,
 }
@@ -97,7 +99,8 @@ impl Log {
     fn new(store: raft_engine::Engine<files::Files>) -> Log {
         // From 32 microseconds to 17 seconds.
         let ceilings = (5..25).map(|power| f64::from(1 << power) / 1e6);
-        Log { store, purging: RwLock::default(), sync_durations: Histogram::new(ceilings) }
+        let (purging, backlog) = Default::default();
+        Log { store, purging, backlog, sync_durations: Histogram::new(ceilings) }
     }
 
     /// Reads about `max_bytes` from the start of `range`, or nothing if that has been discarded.
@@ -193,8 +196,37 @@ impl Stored {
 mod tests {
     use std::{sync::Arc, thread, time::Duration};
 
+    use tallyport_model::disk::{DiskEvent, DiskRequest};
+
     use super::*;
-    use crate::{Config, notifier::Notifier, open};
+    use crate::{Config, Disk, notifier::Notifier, open};
+
+    #[test]
+    fn replicas_are_told_to_take_no_entries_while_a_purge_is_a_whole_budget_behind() {
+        let (dir, (sender, events)) =
+            (tempfile::tempdir().unwrap(), crossbeam_channel::unbounded());
+        let budget = 1 << 20;
+        let config =
+            Config { reserve: Some(0), log_budget: budget, ..Config::new(dir.path(), 8 << 20, 1) };
+        let deliver =
+            move |_, batch: Vec<_>| batch.into_iter().for_each(|it| drop(sender.send(it)));
+        let (disk, _) = Disk::open(&config, deliver).unwrap();
+        let next = || events.recv_timeout(Duration::from_secs(60)).unwrap();
+        let no_purge = disk.shared.log.purging.read().unwrap();
+        let mut saved = 0;
+        let heard = loop {
+            disk.submit([DiskRequest::SaveNode { save: saved, record: vec![0; 16 << 10].into() }]);
+            match next() {
+                DiskEvent::NodeSaved { .. } => saved += 1,
+                other => break other,
+            }
+            assert!(saved < 1000, "nothing has stopped the log");
+        };
+        assert!(matches!(heard, DiskEvent::Backlog { is_over: true }), "{heard:?}");
+        assert!((budget..budget * 3 / 2).contains(&disk.usage().log_bytes));
+        drop(no_purge);
+        while !matches!(next(), DiskEvent::Backlog { is_over: false }) {}
+    }
 
     #[test]
     fn entries_are_read_back_while_a_purge_is_under_way() {

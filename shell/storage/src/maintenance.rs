@@ -17,7 +17,7 @@ use tallyport_model::{
     sync_clock::Hearsay,
 };
 
-use crate::{Requester, Shared, error::DiskError, set_aside, watermarks::Watermarks};
+use crate::{Requester, Shared, error::DiskError, log::bound, set_aside, watermarks::Watermarks};
 
 const CHECK_INTERVAL: Duration = Hearsay::CHECK_INTERVAL;
 /// A discard makes the log's thread copy that group's whole index of entries. For all groups at once
@@ -25,8 +25,6 @@ const CHECK_INTERVAL: Duration = Hearsay::CHECK_INTERVAL;
 const MAX_TRIM_SPREAD: Duration = Duration::from_secs(2);
 /// A node whose log is smaller than this has had no real work, and keeps no ballast.
 const MIN_LOG_BYTES_FOR_BALLAST: u64 = 1 << 20;
-/// However large the engine is, the log outgrows its budget by no more for a follower that is losing ground.
-const MAX_EXCESS_FOR_LAGGARDS: u64 = 2 << 30;
 
 pub(crate) enum MaintenanceTask {
     /// Flush, and report that the snapshot which ends at this index is installed.
@@ -70,13 +68,9 @@ impl Maintenance<'_> {
         loop {
             let next_trim = self.trims.front().map_or(next_check, |(due, _)| *due);
             match maintenance_tasks.recv_deadline(next_check.min(next_trim)) {
-                Ok(MaintenanceTask::Install(requester, index)) => {
-                    self.flush()?;
-                    self.shared
-                        .notifier
-                        .notify([requester.answer(DiskCompletion::Installed { index })]);
+                Ok(first) => {
+                    self.perform([first].into_iter().chain(maintenance_tasks.try_iter()))?
                 }
-                Ok(MaintenanceTask::Trim(requests)) => self.trim(requests)?,
                 Err(RecvTimeoutError::Timeout) => {}
                 // Both writers have finished. A flush now spares the next start a replay.
                 Err(RecvTimeoutError::Disconnected) => {
@@ -92,6 +86,31 @@ impl Maintenance<'_> {
                 next_check = Instant::now() + CHECK_INTERVAL;
             }
         }
+    }
+
+    /// Does all that has queued up with one flush for the snapshots, and one trim. The newest trim asks for all
+    /// that the others do, and purges that come before the replicas have answered make raft-engine copy the log.
+    fn perform(&mut self, tasks: impl Iterator<Item = MaintenanceTask>) -> Result<(), DiskError> {
+        let (mut installed, mut newest_trim, mut periods) = (Vec::new(), None, 0);
+        for task in tasks {
+            match task {
+                MaintenanceTask::Install(requester, index) => {
+                    installed.push(requester.answer(DiskCompletion::Installed { index }));
+                }
+                MaintenanceTask::Trim(requests) => {
+                    (newest_trim, periods) = (Some(requests), periods + 1)
+                }
+            }
+        }
+        if !installed.is_empty() {
+            self.flush()?;
+            self.shared.notifier.notify(installed);
+        }
+        if let Some(requests) = newest_trim {
+            self.trim(requests)?;
+            self.shared.log.backlog.remove_periods(periods, &self.shared.notifier);
+        }
+        Ok(())
     }
 
     fn check(&mut self) -> Result<(), DiskError> {
@@ -153,7 +172,7 @@ impl Maintenance<'_> {
     /// Says how far the log has outgrown its budget by keeping entries for lagging followers.
     fn log_pressure(&self) -> LogPressure {
         let Shared { config, log, engine, space, .. } = self.shared;
-        log_pressure(log.size(), config.log_budget, engine.size(), space.room())
+        bound::pressure(log.size(), config.log_budget, engine.size(), space.room())
     }
 
     fn flush(&self) -> Result<(), DiskError> {
@@ -185,26 +204,5 @@ impl Maintenance<'_> {
         }
         self.shared.notifier.notify(events);
         Ok(())
-    }
-}
-
-/// The pressure on a log of this `size`, beside an engine of that size, on a disk with so much `room`.
-fn log_pressure(size: u64, budget: u64, engine: u64, room: u64) -> LogPressure {
-    match size.saturating_sub(budget) {
-        excess if excess > room / 2 => LogPressure::Critical,
-        excess if excess > engine.min(MAX_EXCESS_FOR_LAGGARDS) => LogPressure::High,
-        _ => LogPressure::Low,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_log_that_is_kept_for_a_lagging_follower_does_not_grow_with_the_engine() {
-        let pressure = |size: u64| log_pressure(size << 30, 1 << 30, 100 << 30, 200 << 30);
-        let expected = [LogPressure::Low, LogPressure::High, LogPressure::Critical];
-        assert_eq!([3, 4, 102].map(pressure), expected);
     }
 }

@@ -41,6 +41,7 @@ impl Notifier {
                 DiskEvent::NodeSaved { .. } | DiskEvent::Reads { .. } => Endpoint::Agent,
                 DiskEvent::Space { .. }
                 | DiskEvent::Reserve { .. }
+                | DiskEvent::Backlog { .. }
                 | DiskEvent::Damaged { group: None, .. }
                 | DiskEvent::Failed { .. } => {
                     batches.iter_mut().for_each(|batch| batch.push(event.clone()));

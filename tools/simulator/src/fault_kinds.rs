@@ -72,6 +72,8 @@ pub enum Repair {
     Start(usize),
     Reconnect(Vec<(usize, usize)>),
     FreeSpace(usize),
+    /// The machine's log has been trimmed.
+    Backlog(usize),
     /// Every kind of message reaches the machine again.
     Unblock(usize),
     /// The machine's disk syncs again.

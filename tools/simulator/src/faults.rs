@@ -154,6 +154,11 @@ impl Run {
                     by,
                     self.cluster.now + length * 2,
                 );
+                // A slow engine holds up the log's trimming too.
+                if matches!(lane, Lane::Engine) && length.as_nanos().is_multiple_of(2) {
+                    self.cluster.post_disk_event(victim, DiskEvent::Backlog { is_over: true });
+                    self.schedule(length * 2, Action::Repair(Repair::Backlog(victim)));
+                }
             }
             Fault::FullDisk => {
                 self.cluster.post_disk_event(victim, DiskEvent::Space { full: true });
@@ -210,6 +215,9 @@ impl Run {
                 self.cluster.machines[machine].condition = DiskCondition::Sound;
                 self.cluster.machines[machine].disk.contents.unreadable = false;
                 self.cluster.start(machine);
+            }
+            Repair::Backlog(machine) => {
+                self.cluster.post_disk_event(machine, DiskEvent::Backlog { is_over: false });
             }
             Repair::FreeSpace(machine) => {
                 self.cluster.post_disk_event(machine, DiskEvent::Space { full: false });

@@ -239,7 +239,10 @@ impl Process {
         let group = match event {
             DiskEvent::Replica { group, .. } => Some(group),
             DiskEvent::NodeSaved { .. } | DiskEvent::Reads { .. } => Some(GroupId::MAP),
-            DiskEvent::Space { .. } | DiskEvent::Reserve { .. } | DiskEvent::Failed { .. } => None,
+            DiskEvent::Space { .. }
+            | DiskEvent::Reserve { .. }
+            | DiskEvent::Backlog { .. }
+            | DiskEvent::Failed { .. } => None,
             DiskEvent::Damaged { group, .. } => group,
         };
         match group {

@@ -189,6 +189,11 @@ pub enum DiskEvent {
         /// Whether followers may go on writing.
         spare: bool,
     },
+    /// For every worker, whenever it changes; a disk starts out saying that it is not.
+    Backlog {
+        /// Whether the log is written faster than it can be trimmed, so that it should be given no entries.
+        is_over: bool,
+    },
     /// A checksum failed, or an entry's body was malformed. The request is never answered and never
     /// retried. For the owner of `group`, or for every worker if it is `None`, which means that the
     /// disk can take no more writes.

@@ -88,6 +88,8 @@ pub struct Waits {
     pub links: Micros,
     /// The share of the time that went on turns, with or without a core.
     pub busy_percent: u8,
+    /// Bytes a second that it gave to the log.
+    pub log_rate: u32,
 }
 
 impl Waits {
@@ -119,6 +121,7 @@ impl Waits {
             disk: mean(self.disk, other.disk),
             links: mean(self.links, other.links),
             busy_percent: self.busy_percent.midpoint(other.busy_percent),
+            log_rate: self.log_rate.midpoint(other.log_rate),
         }
     }
 }

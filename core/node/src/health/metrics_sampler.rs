@@ -9,7 +9,6 @@ use tallyport_model::{
     disk::{DiskOp, DiskRequest},
     health::{NodeMetrics, PacketCount, Waits},
 };
-use tallyport_placement::slow_nodes::ACTIVE_LOG_RATE;
 
 use super::wait_meter::WaitMeter;
 
@@ -148,9 +147,7 @@ impl MetricsSampler {
         self.metrics.log_rate = (self.log_bytes as f64 / (now - began).as_secs_f64()) as u32;
         self.log_bytes = 0;
         self.metrics.retransmitted = self.take_retransmitted_share();
-        let has_work = self.metrics.serving || self.metrics.log_rate >= ACTIVE_LOG_RATE;
-        let disk = self.metrics.sync.unwrap_or_default().get();
-        self.wait_meter.end_interval(now - began, cpu.saturating_sub(used), disk, has_work);
+        self.wait_meter.end_interval(now - began, cpu.saturating_sub(used), &self.metrics);
         std::mem::take(&mut self.metrics)
     }
 

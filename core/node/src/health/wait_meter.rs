@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use tallyport_model::health::Waits;
+use tallyport_model::health::{NodeMetrics, Waits};
+use tallyport_placement::slow_nodes::ACTIVE_LOG_RATE;
 
 /// Adds up one worker's turns over an interval.
 #[derive(Default)]
@@ -34,15 +35,10 @@ impl WaitMeter {
         self.wake_ups = (self.wake_ups.0 + lateness, self.wake_ups.1 + 1);
     }
 
-    /// Ends an interval of this `length`, in which the thread `ran` for so long, and a synced write took
-    /// `disk`. A worker that had no work has nothing that waits.
-    pub fn end_interval(
-        &mut self,
-        length: Duration,
-        ran: Duration,
-        disk: Duration,
-        has_work: bool,
-    ) {
+    /// Ends an interval of this `length`, in which the thread `ran` for so long. A worker that had no
+    /// work has nothing that waits.
+    pub fn end_interval(&mut self, length: Duration, ran: Duration, metrics: &NodeMetrics) {
+        let has_work = metrics.serving || metrics.log_rate >= ACTIVE_LOG_RATE;
         let WaitMeter { turns: (sum, squares), wake_ups, links, last, .. } = std::mem::take(self);
         if has_work && sum > 0.0 {
             let length = length.as_secs_f64().max(sum);
@@ -51,9 +47,10 @@ impl WaitMeter {
             self.last = Waits {
                 work: work.into(),
                 core: (turn.saturating_sub(work) + wake_ups.0 / wake_ups.1.max(1)).into(),
-                disk: disk.into(),
+                disk: metrics.sync.unwrap_or_default(),
                 links: links.into(),
                 busy_percent: (100.0 * sum / length) as u8,
+                log_rate: metrics.log_rate,
             };
             self.waits = self.last.midpoint(last);
         }
@@ -79,7 +76,8 @@ mod tests {
         for _ in 0..2 {
             turns.iter().for_each(|&length| meter.note_turn(ms(length), Duration::ZERO));
             meter.note_wake_up(ms(late));
-            meter.end_interval(ms(200), ms(ran), Duration::ZERO, has_work);
+            let metrics = NodeMetrics { serving: has_work, ..NodeMetrics::default() };
+            meter.end_interval(ms(200), ms(ran), &metrics);
         }
         let Waits { work, core, busy_percent, .. } = meter.waits();
         let [work, core] = [work, core].map(|it| (it.get().as_secs_f64() * 1e3).round() as u64);

@@ -125,7 +125,7 @@ impl Worker {
         now: Instant,
         cpu_time: &dyn Fn() -> Duration,
     ) -> Option<NodeMetrics> {
-        let WorkerContext { metrics_sampler, router, coordinator_host, .. } = &mut self.ctx;
+        let WorkerContext { metrics_sampler, router, coordinator_host, tuning, .. } = &mut self.ctx;
         router.pressure =
             coordinator_host.coordinator.relievable(self.pressure_meter.pressure(now));
         router.lateness_meter.turn_delay = self.pressure_meter.delay(now);
@@ -138,6 +138,10 @@ impl Worker {
             metrics_sampler.abandon_timed_write();
         }
         let metrics = metrics_sampler.sample(now, self.replica_set.next_timer(), cpu_time);
+        let bulk_log_rate = || tuning.placement.bulk_log_rate / u32::from(router.workers);
+        if metrics.is_some_and(|it| it.log_rate >= bulk_log_rate()) {
+            self.replica_set.note_bulk_load();
+        }
         let report = |metrics| WorkerReport::NodeMetrics(metrics, metrics_sampler.waits());
         metrics.inspect(|&metrics| router.tell_supervisor(report(metrics)))
     }

@@ -7,10 +7,15 @@
 
 use std::{collections::VecDeque, iter};
 
-use tallyport_model::{GroupId, HashMap, HashSet, NodeId, ReplicaId, placement::ShardMap};
+use tallyport_model::{
+    GroupId, HashMap, HashSet, NodeId, ReplicaId, coverage, event::MoveReason, placement::ShardMap,
+};
 
 use super::{
-    cluster_load::ClusterLoad, map_store::MapStore, moves::prefer_leader, relief::Relief,
+    cluster_load::ClusterLoad,
+    map_store::MapStore,
+    moves::prefer_leader,
+    relief::{HOLD_IN_BULK, Relief},
     room::Room,
 };
 use crate::successors;
@@ -48,7 +53,7 @@ pub(super) fn choose(
     cluster_load: &mut ClusterLoad,
     room: &mut Room,
     map_store: &mut MapStore,
-    relief: &Relief,
+    relief: &mut Relief,
 ) {
     let groups: Vec<GroupId> = map_store.draft().groups.keys().copied().collect();
     let mut led = LedShards::default();
@@ -65,7 +70,11 @@ pub(super) fn choose(
         let search = Search { cluster_load, map, room, relief, fair, involved: &involved };
         let from = preferred(map, group);
         let is_slow = cluster_load.node_load(from.node()).slow;
-        let transfers = if is_slow || cluster_load.is_unfit(group, from) {
+        let is_unfit = cluster_load.is_unfit(group, from);
+        let is_taken_over = relief.is_taken_over(cluster_load, map, group);
+        let is_loan =
+            room.is_in_bulk && group != GroupId::MAP && !is_unfit && (is_slow || is_taken_over);
+        let transfers = if is_slow || is_unfit || is_taken_over {
             Vec::from_iter(search.successor(group))
         } else if group == GroupId::MAP || has_recent_failure || involved.contains(&from.node()) {
             continue;
@@ -76,7 +85,13 @@ pub(super) fn choose(
         };
         for (moved, to) in transfers {
             let from = preferred(map_store.draft(), moved);
-            let reason = cluster_load.reason_to_move(moved, from);
+            let mut reason = cluster_load.reason_to_move(moved, from);
+            if is_loan {
+                coverage::reached("placement: a leader that has left in a bulk load stays away");
+                let worker = cluster_load.worker(moved, from.node());
+                relief.lend(moved, worker, to, HOLD_IN_BULK, cluster_load.now);
+                reason = MoveReason::NodeSlow;
+            }
             involved.extend([from.node(), to.node()]);
             if moved != GroupId::MAP {
                 let [from, to] = [from, to].map(|it| cluster_load.worker(moved, it.node()));

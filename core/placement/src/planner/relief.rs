@@ -8,6 +8,9 @@
 //! Such a move is a *loan*. Balancing by count still counts the shard where it was, and so does not undo it.
 //! A worker that has been relieved gains no leader for a while, and then takes its own back one at a time.
 //! Each relapse makes that while longer, so even wrong guesses soon stop moving anything.
+//!
+//! In a bulk load every machine is slow or stalled now and then, and its leaders leave without being asked.
+//! Those moves are then loans too, so that each costs one change of leader and not three or four.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -48,6 +51,8 @@ const LONGEST_HOLD: Duration = Duration::from_secs(300);
 const WEAK_HOLD: Duration = Duration::from_secs(30);
 /// The least if many other nodes have been relieved too.
 const HOLD_AMONG_MANY: Duration = Duration::from_secs(90);
+/// The least in a bulk load, which the node would only fail again.
+pub(super) const HOLD_IN_BULK: Duration = Duration::from_secs(180);
 /// It must then lead each shard for this long before it gains another.
 const TRIAL: Duration = Duration::from_secs(4);
 /// A relapse multiplies that time by this.
@@ -62,6 +67,8 @@ pub(super) struct Relief {
     holds: HashMap<Worker, Hold>,
     /// The nodes that were slow in the last round.
     slow: HashSet<NodeId>,
+    /// The preferred leader of each shard that has been seen to lead it.
+    installed: HashMap<GroupId, ReplicaId>,
 }
 
 #[derive(Clone, Copy)]
@@ -96,9 +103,22 @@ impl Relief {
     }
 
     /// Brings the holds up to date, and forgets the loans that other rules have overtaken.
-    pub fn review(&mut self, cluster_load: &ClusterLoad, room: &Room) {
+    pub fn review(&mut self, cluster_load: &ClusterLoad, room: &Room, map: &ShardMap) {
         let now = cluster_load.now;
-        self.holds.retain(|_, hold| now - hold.until < PROBATION.max(hold.length));
+        self.holds.retain(|&(node, _), hold| {
+            // A node that has been away may have been mended, and its leaders left for that reason.
+            let is_up =
+                map.members.contains_key(&node) && cluster_load.node_load(node).is_available;
+            is_up && now - hold.until < PROBATION.max(hold.length)
+        });
+        for (&group, assignment) in map.groups.range(..GroupId::MAP) {
+            let preferred = assignment.target[0];
+            if cluster_load.state(group).is_some_and(|state| state.leader == preferred.node()) {
+                self.installed.insert(group, preferred);
+            } else if !room.is_in_bulk || self.installed.get(&group) != Some(&preferred) {
+                self.installed.remove(&group);
+            }
+        }
         for (&worker, hold) in &mut self.holds {
             if now < hold.until && room.is_short_of_a_core(worker) {
                 hold.until = now + hold.length;
@@ -117,8 +137,38 @@ impl Relief {
         }
         self.loans.retain(|_, loan| {
             let [home, host] = [loan.home, loan.host.node()].map(|it| cluster_load.node_load(it));
-            home.is_available && !home.slow && host.failure_domain.may_lead
+            home.is_available && (!home.slow || room.is_in_bulk) && host.failure_domain.may_lead
         });
+    }
+
+    /// Whether, in a bulk load, a fit follower has taken the shard over from its preferred leader.
+    pub fn is_taken_over(
+        &self,
+        cluster_load: &ClusterLoad,
+        map: &ShardMap,
+        group: GroupId,
+    ) -> bool {
+        let (assignment, leader) =
+            (&map.groups[&group], cluster_load.state(group).map(|it| it.leader));
+        // mutant: lost_lead_is_a_loan
+        self.installed.get(&group) == Some(&assignment.target[0])
+            && cluster_load.eligible_leaders(group, assignment).any(|it| Some(it.node()) == leader)
+    }
+
+    /// Notes that the shard leaves a worker, which should then gain none for at `least` so long.
+    pub fn lend(
+        &mut self,
+        group: GroupId,
+        from: Worker,
+        to: ReplicaId,
+        least: Duration,
+        now: Instant,
+    ) {
+        self.hold_back(from, least, now);
+        let home = self.loans.remove(&group).map_or(from.0, |loan| loan.home);
+        if home != to.node() {
+            self.loans.insert(group, Loan { home, left: from.0, host: to });
+        }
     }
 
     /// Notes that the worker has had to give up a leader, and should gain none for at `least` so long.
@@ -151,7 +201,7 @@ impl Relief {
             true => rate < IDLE_RATE,
             false => rate < LIGHT_LOAD.0 && room.busy_percent(from) <= LIGHT_LOAD.1,
         };
-        if is_light {
+        if is_light && !room.is_in_bulk {
             return true;
         }
         let (here, there) = (room.usual_wait(from), room.usual_wait(to));
@@ -270,15 +320,12 @@ impl Round<'_, '_> {
         let Some((departure, to)) = transfer.or_else(copy) else { return false };
         coverage::reached("placement: a leader leaves a worker that queues");
         let least = match weakness {
+            _ if self.room.is_in_bulk => HOLD_IN_BULK,
             _ if self.room.is_one_of_many(from.0) => HOLD_AMONG_MANY,
             Some(_) => WEAK_HOLD,
             None => FIRST_HOLD,
         };
-        self.relief.hold_back(from, least, self.cluster_load.now);
-        let home = self.relief.loans.remove(&departure.group).map_or(from.0, |loan| loan.home);
-        if home != to.node() {
-            self.relief.loans.insert(departure.group, Loan { home, left: from.0, host: to });
-        }
+        self.relief.lend(departure.group, from, to, least, self.cluster_load.now);
         self.transfer(departure.group, from, to, MoveReason::Queueing);
         true
     }

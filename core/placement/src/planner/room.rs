@@ -50,6 +50,8 @@ pub(super) struct Room<'a> {
     typical_denial: u8,
     /// The nodes that have lately been relieved.
     relieved: HashSet<NodeId>,
+    /// Whether the median node logs as fast as in a bulk load.
+    pub is_in_bulk: bool,
 }
 
 impl<'a> Room<'a> {
@@ -74,7 +76,12 @@ impl<'a> Room<'a> {
         });
         // A worker with no work says nothing of what work has to wait for.
         let (waits, denials) = figures.filter(|(wait, _)| !wait.is_zero()).unzip();
+        let log_rates = available().map(|node_load| {
+            let rate = |worker| history(node_load.node).usual(worker, |waits| waits.log_rate);
+            (0..node_load.leaders.workers()).map(rate).fold(0, u32::saturating_add)
+        });
         Room {
+            is_in_bulk: median(log_rates.collect()) >= cluster_load.liveness.tuning.bulk_log_rate,
             histories: available().map(|it| (it.node, history(it.node))).collect(),
             led,
             relieved,

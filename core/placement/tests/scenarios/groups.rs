@@ -25,6 +25,8 @@ pub struct Group {
     pub copy_time: Option<Duration>,
     /// A node whose replica runs, but has not caught up.
     pub lagging: Option<NodeId>,
+    /// A node whose replica hands the lead to the next in line, and declines to have it back.
+    pub declining: Option<NodeId>,
     /// What its leader reports of a joint change, and of a stall. Neither affects the sketch.
     pub outgoing: Vec<ReplicaId>,
     pub stall: Option<StallCause>,
@@ -89,8 +91,9 @@ impl Group {
             self.learners.clear();
             self.voters.clone_from(target);
         }
-        if self.leader != Some(target[0]) && self.voters.contains(&target[0]) && runs(target[0]) {
-            self.crown(target[0]);
+        let willing = *target.iter().find(|it| Some(it.node()) != self.declining).unwrap();
+        if self.leader != Some(willing) && self.voters.contains(&willing) && runs(willing) {
+            self.crown(willing);
         }
     }
 

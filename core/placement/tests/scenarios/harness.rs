@@ -103,6 +103,8 @@ pub struct Harness {
     pub busy: bool,
     /// Whether the planner's changes wait to be committed.
     pub is_map_held: bool,
+    /// Bytes a second that each worker says that it logs.
+    pub log_rate: u32,
     /// The node whose saves do not finish, if any.
     pub stalled_disk: Option<usize>,
     pub nodes: Vec<Node>,
@@ -138,6 +140,7 @@ impl Harness {
             cut_links: Vec::new(),
             busy: true,
             is_map_held: false,
+            log_rate: 0,
             stalled_disk: None,
             nodes: Vec::new(),
             groups: BTreeMap::new(),
@@ -463,6 +466,7 @@ impl Harness {
                     work: turn.mul_f64(core).into(),
                     core: turn.mul_f64(1.0 - core).into(),
                     busy_percent: (100.0 * load) as u8,
+                    log_rate: self.log_rate,
                     ..Waits::default()
                 };
                 self.with_agent(index, |agent, now| agent.set_waits(worker, waits, now));

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use tallyport_model::{
     GroupId,
     event::{Event, MoveReason},
+    health::{Cause, Slowness},
 };
 
 use crate::harness::{Harness, seconds};
@@ -220,4 +221,34 @@ fn nodes_that_are_weak_in_turn_soon_keep_their_leaders() {
     }
     assert!(leader_moves(&harness) < rates.len(), "{}", leader_moves(&harness));
     assert_eq!(harness.moves(), 0);
+}
+
+/// The first node is called slow, or its disk stalls, for a few seconds.
+#[test]
+fn a_leader_that_leaves_in_a_bulk_load_moves_once_and_returns_when_the_load_ends() {
+    for is_called_slow in [true, false] {
+        let (mut harness, rates) = loaded(9, 4, 50);
+        harness.log_rate = harness.tuning.bulk_log_rate;
+        offer(&mut harness, &rates, seconds(3));
+        let terms = |harness: &Harness| -> u64 {
+            harness.shards().iter().map(|shard| harness.groups[shard].term).sum()
+        };
+        let (id, led, before) = (harness.nodes[0].disk.id, led_by(&harness, 0), terms(&harness));
+        for is_sick in [true, false] {
+            let [measured, others] = [seconds(1), Duration::ZERO].map(Into::into);
+            let slow = (id, Slowness { cause: Cause::Delay, measured, others });
+            let slow = Vec::from_iter((is_sick && is_called_slow).then_some(slow));
+            harness.with_agent(0, |agent, _| agent.set_slow_nodes(slow));
+            let declining = (is_sick && !is_called_slow).then_some(id);
+            for shard in harness.shards() {
+                harness.groups.get_mut(&shard).unwrap().declining = declining;
+            }
+            offer(&mut harness, &rates, seconds(if is_sick { 5 } else { 150 }));
+        }
+        assert_eq!((led_by(&harness, 0), terms(&harness) - before), (0, led as u64));
+
+        harness.log_rate = 0;
+        offer(&mut harness, &vec![0; rates.len()], seconds(30));
+        assert_eq!((led_by(&harness, 0), terms(&harness) - before), (led, 2 * led as u64));
+    }
 }

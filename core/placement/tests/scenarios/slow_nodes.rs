@@ -582,3 +582,18 @@ fn so_does_a_load_that_comes_in_bursts_or_takes_a_while_to_slow_its_leader() {
         assert!(moves[3] <= 5, "moves in each five minutes: {moves:?}");
     }
 }
+
+#[test]
+fn long_syncs_say_nothing_against_a_disk_in_a_bulk_load() {
+    let harness = Harness::formed(5);
+    let bulk = harness.tuning.bulk_log_rate;
+    for (log_rate, found) in [(bulk / 2, vec![(0, Cause::Disk)]), (bulk, vec![])] {
+        let mut detectors = Detectors::of(&harness);
+        for (node, load) in detectors.loads.iter_mut().enumerate() {
+            let sync = Some(millis(if node == 0 { 400 } else { 7 }).into());
+            *load = NodeMetrics { sync, log_rate, ..NodeMetrics::default() };
+        }
+        detectors.run(seconds(6));
+        assert_eq!(detectors.found_slow(), found);
+    }
+}

@@ -52,7 +52,11 @@ impl Group {
         let (log_wait, engine_wait) = self.disk_waits();
         // A transfer among disks that are all as slow cures nothing, and stops the shard for several writes.
         let log_lag = self.leadership.as_mut().map_or(log_wait, |it| it.log_lag(&self.ctx));
-        if log_lag >= self.ctx.tuning.log_stall_timeout
+        // Any log lags now and then in a bulk load, and its followers' logs commit for it meanwhile.
+        let is_excused = self.ctx.age < self.disk_space.bulk_until
+            && self.leadership.as_ref().is_none_or(|it| !it.is_stalled());
+        // mutant: bulk_log_may_lag
+        if log_lag >= self.ctx.tuning.log_stall_timeout && !is_excused
             || log_wait.max(engine_wait) >= self.ctx.tuning.engine_stall_timeout
         {
             coverage::reached("replication: disk stalled");
@@ -103,6 +107,11 @@ impl Group {
     /// Says that the disk has stalled in some way that this group cannot see. It declines to lead for a while.
     pub fn note_disk_stall(&mut self) {
         self.transfer.note_disk_stall(&self.ctx);
+    }
+
+    /// Says that the disk is taking a bulk load. For a while its log may then lag as long as its engine may.
+    pub fn note_bulk_load(&mut self) {
+        self.disk_space.bulk_until = self.ctx.age + self.ctx.tuning.engine_stall_timeout;
     }
 
     /// Says that the node's disk is damaged somewhere, so that this replica leads only if no other

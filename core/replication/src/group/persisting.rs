@@ -291,7 +291,15 @@ impl Group {
     /// Whether the entries on their way to this replica's disk are within their bound.
     #[inline]
     pub fn is_keeping_up(&self) -> bool {
-        self.memory_limit.is_keeping_up(&self.ctx, &self.writer, &self.applier)
+        // mutant: log_backlog
+        self.disk_space.backlog_since.is_none()
+            && self.memory_limit.is_keeping_up(&self.ctx, &self.writer, &self.applier)
+    }
+
+    /// Says whether the log is written faster than it can be trimmed. No entries are taken meanwhile.
+    pub fn set_log_backlog(&mut self, is_over: bool) {
+        let since = self.disk_space.backlog_since.unwrap_or(self.ctx.age);
+        self.disk_space.backlog_since = is_over.then_some(since);
     }
 
     /// Whether the engine is slow, and this replica is nearing a limit that would hold it up: on its

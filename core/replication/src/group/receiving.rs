@@ -43,6 +43,7 @@ impl Group {
                 if self.takes_entries(health, &entries) =>
             {
                 self.step_append(from, term, previous, entries, commit);
+                self.snapshot_pacing.note_append(&self.ctx, commit);
             }
             Body::AppendAccepted { index } => self.on_accepted(from, term, index),
             Body::ReadIndexRequest { round }
@@ -78,7 +79,10 @@ Body::Heartbeat { commit, .. }
             _ if self.disk_status.is_silent() => self.note_witness(from),
 
             // Log replication, when all is not well or there is nothing to send.
-Body::Append { .. } => self.decline_entries(from, term),
+            Body::Append { commit, .. } => {
+                self.decline_entries(from, term);
+                self.snapshot_pacing.note_append(&self.ctx, commit);
+            }
             Body::Heartbeat { commit, .. } => {
                 let is_known = commit.term > 0 && self.ctx.position(commit.index) == commit;
                 self.step_heartbeat(from, term, if is_known { commit.index } else { 0 });

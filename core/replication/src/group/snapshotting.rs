@@ -125,6 +125,21 @@ impl Group {
 
 /// The follower's side.
 impl Group {
+    /// Whether this follower has lately lacked entries that its leader had long committed, and could be sent them.
+    pub fn is_trailing(&self) -> bool {
+        self.snapshot_pacing.is_trailing(&self.ctx) && !self.disk_space.is_full
+    }
+
+    /// About how large the snapshot is that this follower is taking, if it is taking one.
+    pub fn incoming_snapshot_bytes(&self) -> u64 {
+        self.snapshot_receiver.bytes(&self.ctx)
+    }
+
+    /// Says whether the worker is too far behind to begin a snapshot that can wait.
+    pub fn set_worker_behind(&mut self, is_behind: bool) {
+        self.snapshot_pacing.is_worker_behind = is_behind;
+    }
+
     #[cold]
     pub(super) fn on_snapshot_offer(
         &mut self,
@@ -167,6 +182,13 @@ impl Group {
         if self.disk_space.is_full && !frees_space && !may_go_on {
             return coverage::reached("replication: no room for a snapshot");
         }
+        // mutant: copy_waits_for_room
+        if self.applier.has_rows()
+            && !frees_space
+            && self.snapshot_pacing.puts_off(&self.ctx, bytes.is_none())
+        {
+            return coverage::reached("replication: a snapshot waits for its worker to catch up");
+        }
 
         coverage::reached("replication: snapshot begun");
         // The rows' membership must not outlast a crash that loses the incarnation numbers which came with it.
@@ -180,7 +202,8 @@ impl Group {
         // A restart would find this one too.
         // mutant: membership_with_snapshot
         self.ctx.membership = applied.membership.clone();
-        self.snapshot_receiver.begin(&mut self.ctx, leader, term, applied);
+        let bytes = bytes.unwrap_or(self.disk_space.stored_bytes);
+        self.snapshot_receiver.begin(&mut self.ctx, leader, term, applied, bytes);
         self.fetch_chunk_if_due();
     }
 

@@ -193,6 +193,7 @@ impl Group {
             writer,
             applier: Applier::new(applied),
             retention: Default::default(),
+            snapshot_pacing: Default::default(),
             snapshot_receiver: Default::default(),
             election_timer,
             leadership: None,

@@ -101,8 +101,10 @@ impl Peer {
     pub fn is_catching_up(&self, ctx: &Context, pressure: LogPressure) -> bool {
         let is_gaining =
             ctx.age - self.least_lag.1 <= ctx.tuning.catch_up_timeout / GAINING_DIVISOR;
+        let is_arriving =
+            (is_gaining || self.snapshot.is_open()) && !self.snapshot.is_passed_over(ctx);
         !self.is_overdue(ctx)
             && self.has_progressed_lately(ctx)
-            && (pressure == LogPressure::Low || is_gaining || self.snapshot.is_open())
+            && (pressure == LogPressure::Low || is_arriving)
     }
 }

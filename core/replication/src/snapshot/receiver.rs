@@ -24,6 +24,10 @@ struct Download {
     /// The term of the offer.
     term: u64,
     applied: Applied,
+    /// About how large the snapshot is.
+    bytes: u64,
+    /// When it began, or its latest chunk arrived.
+    progressed_at: Instant,
     /// The last row received.
     after: Option<Blob>,
     /// How many chunks the engine has been given.
@@ -44,6 +48,12 @@ impl SnapshotReceiver {
         self.download.is_some()
     }
 
+    /// The size of the snapshot that is under way. One whose source has gone holds up no other.
+    pub fn bytes(&self, ctx: &Context) -> u64 {
+        let is_moving = |it: &&Download| ctx.age - it.progressed_at <= ctx.tuning.catch_up_timeout;
+        self.download.as_ref().filter(is_moving).map_or(0, |download| download.bytes)
+    }
+
     /// Whether a snapshot at `position`, offered in `term`, should replace any that is under way.
     pub fn is_newer(&self, term: u64, position: Position) -> bool {
         self.download.as_ref().is_none_or(|download| {
@@ -52,7 +62,14 @@ impl SnapshotReceiver {
     }
 
     /// Deletes this replica's rows, in order to replace them with those that `source` has offered.
-    pub fn begin(&mut self, ctx: &mut Context, source: ReplicaId, term: u64, applied: Applied) {
+    pub fn begin(
+        &mut self,
+        ctx: &mut Context,
+        source: ReplicaId,
+        term: u64,
+        applied: Applied,
+        bytes: u64,
+    ) {
         let applied = Applied { replica: ctx.replica, ..applied };
         let empty = Applied { position: Position::default(), ..applied.clone() };
         ctx.ask_disk(DiskOp::Wipe { applied: empty });
@@ -63,6 +80,8 @@ impl SnapshotReceiver {
             source,
             term,
             applied,
+            bytes,
+            progressed_at: ctx.age,
             after: None,
             chunks,
             ingested,
@@ -108,6 +127,7 @@ impl SnapshotReceiver {
             download.after = Some(row.name.clone());
         }
         download.chunks += 1;
+        download.progressed_at = ctx.age;
         download.is_installing = last;
         ctx.ask_disk(DiskOp::Ingest { chunk: download.chunks, rows });
         if last {

@@ -1,7 +1,7 @@
 //! The leader's side of a snapshot: a frozen view of the engine, which one follower reads in chunks.
 
 use tallyport_model::{
-    Blob,
+    Blob, Instant,
     disk::{Applied, DiskOp},
     replication::Body,
     rows::Row,
@@ -23,6 +23,9 @@ struct View {
     /// What the view holds, once the disk has opened it.
     applied: Option<Applied>,
     bytes: u64,
+    opened_at: Instant,
+    /// Whether the follower has asked for any of it.
+    is_begun: bool,
     /// The `after` of the chunk that is being read.
     reading: Option<Option<Blob>>,
 }
@@ -30,6 +33,12 @@ struct View {
 impl SnapshotSender {
     pub fn is_open(&self) -> bool {
         self.view.is_some()
+    }
+
+    /// Whether the view has been on offer for a while, and the follower has asked for none of it.
+    pub fn is_passed_over(&self, ctx: &Context) -> bool {
+        let is_old = |view: &View| ctx.age - view.opened_at > ctx.tuning.catch_up_timeout / 5;
+        self.view.as_ref().is_some_and(|view| !view.is_begun && is_old(view))
     }
 
     pub fn has_view(&self, id: u64) -> bool {
@@ -44,7 +53,15 @@ impl SnapshotSender {
     pub fn open(&mut self, ctx: &mut Context, index: u64, bytes: u64) {
         assert!(!self.is_open(), "a view would never be closed");
         let id = ctx.rng.u64(..);
-        self.view = Some(View { id, index, applied: None, bytes, reading: None });
+        self.view = Some(View {
+            id,
+            index,
+            applied: None,
+            bytes,
+            opened_at: ctx.age,
+            is_begun: false,
+            reading: None,
+        });
         ctx.ask_disk(DiskOp::OpenSnapshot { snapshot: id });
     }
 
@@ -75,6 +92,7 @@ impl SnapshotSender {
         let Some(view) = self.view.as_mut().filter(|view| view.index == index) else {
             return false;
         };
+        view.is_begun = true;
         if view.applied.is_some() && view.reading.is_none() {
             view.reading = Some(after.clone());
             let max_bytes = ctx.tuning.message_bytes;

@@ -10,6 +10,7 @@ mod flow;
 mod forced;
 mod full_disks;
 mod harness;
+mod lag;
 mod leader_transfer;
 mod log_retention;
 mod scenarios;

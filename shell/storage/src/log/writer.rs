@@ -136,6 +136,7 @@ impl Writer {
                 .update_watermarks(|watermarks| watermarks.sync_seq = self.trailer.sync_seq);
             shared.space.note_written(self.written_this_period - written_before);
             if self.written_this_period >= self.budget / TRIM_PERIODS {
+                shared.log.backlog.add_period(&shared.notifier);
                 send(
                     maintenance_tasks,
                     MaintenanceTask::Trim(self.end_trim_period(shared.log.size())),

@@ -21,7 +21,8 @@ use crate::{
 
 const NODES: usize = 9;
 
-fn cluster(shards: u16, slowdown: u32) -> OverloadRun {
+/// With `is_bulk`, any heavy writing counts as a bulk load.
+fn cluster(shards: u16, slowdown: u32, is_bulk: bool) -> OverloadRun {
     let scenario = Scenario {
         pattern: Pattern::Cold,
         disturbance: Disturbance::Pause,
@@ -34,7 +35,11 @@ fn cluster(shards: u16, slowdown: u32) -> OverloadRun {
     };
     let mut overload = OverloadRun::new(scenario, 0, Trace::new(None));
     // The cores are slow, so the logs are written slowly too.
-    overload.run.cluster.setup.tuning.placement.heavy_log_rate /= 4 * scenario.slowdown;
+    let tuning = &mut overload.run.cluster.setup.tuning.placement;
+    tuning.heavy_log_rate /= 4 * scenario.slowdown;
+    if is_bulk {
+        tuning.bulk_log_rate = tuning.heavy_log_rate;
+    }
     overload.run.form().unwrap();
     overload.run.recover().unwrap();
     overload.run.pass(seconds(8)).unwrap();
@@ -87,7 +92,7 @@ impl OverloadRun {
 /// The machine that hosts the planner is weak for 20 seconds, at 60% of the cluster's capacity. It has no
 /// clients of its own.
 fn one_weak_node_is_relieved(weaken: impl FnOnce(&mut OverloadRun, usize)) {
-    let mut overload = cluster(2 * NODES as u16, 3 * USUAL_SLOWDOWN);
+    let mut overload = cluster(2 * NODES as u16, 3 * USUAL_SLOWDOWN, false);
     let victim = overload.run.cluster.leaders()[&GroupId::MAP].0;
     overload.clients.avoided = Some(victim);
     overload.offer(Load::Closed(512), millis(500)).unwrap();
@@ -144,14 +149,11 @@ fn a_node_with_a_slow_disk_delays_nobody() {
     });
 }
 
-/// As in a bulk load, the callers never rest, and each disk is slow for seconds at a time while it compacts.
-/// Two of the machines are short of processor time throughout. The aim is fewer changes than there are shards,
-/// which the first few slow disks put out of reach: see journal/decisions/measured-room.md.
-#[test]
-#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_bulk_load_on_uneven_machines_moves_few_leaders() {
+/// The callers never rest, and each disk is slow for seconds at a time while it compacts. Two of the machines
+/// are short of processor time throughout. Returns the changes of leader for every hundred shards.
+fn changes_on_uneven_machines(is_bulk: bool) -> usize {
     let shards = 6 * NODES as u16;
-    let (mut overload, mut rng) = (cluster(shards, 6 * USUAL_SLOWDOWN), SeededRng::new(0));
+    let (mut overload, mut rng) = (cluster(shards, 6 * USUAL_SLOWDOWN, is_bulk), SeededRng::new(0));
     let began = overload.run.cluster.now;
     for machine in [2, 7] {
         overload.set_quota(machine, Some(Quota::new(millis(20), millis(50))));
@@ -169,14 +171,27 @@ fn a_bulk_load_on_uneven_machines_moves_few_leaders() {
     let goodput = overload.clients.goodput(&(began..overload.run.cluster.now));
     let (elections, causes) = overload.changes_since(began);
     println!("{goodput:.0}/s, {elections} {causes:?}");
-    assert!(2 * elections < 3 * usize::from(shards), "{elections} {causes:?}");
     overload.check_the_answers();
+    100 * elections / usize::from(shards)
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_bulk_load_on_uneven_machines_moves_few_leaders() {
+    assert!(changes_on_uneven_machines(true) < 100);
+}
+
+/// The first few disks that are slow lose their leaders, before any other has been.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn heavy_writing_on_uneven_machines_moves_few_leaders() {
+    assert!(changes_on_uneven_machines(false) < 150);
 }
 
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn nothing_moves_while_every_node_is_busy() {
-    let mut overload = cluster(2 * NODES as u16, 3 * USUAL_SLOWDOWN);
+    let mut overload = cluster(2 * NODES as u16, 3 * USUAL_SLOWDOWN, false);
     let began = overload.run.cluster.now;
     overload.offer(Load::Closed(2048), seconds(12)).unwrap();
     assert_eq!(overload.changes_since(began), (0, BTreeMap::new()));
