@@ -1,12 +1,12 @@
-//! Compiles the two pieces of C++ that RocksDB needs beside its own library.
+//! Compiles the pieces of C++ that RocksDB needs beside its own library.
 
 use std::{env, path::PathBuf};
 
-const QUOTA: &str = "src/engine/quota.cc";
+const OWN: [&str; 2] = ["src/engine/files.cc", "src/engine/leaves/empty.cc"];
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
-    println!("cargo::rerun-if-changed={QUOTA}");
+    OWN.iter().for_each(|file| println!("cargo::rerun-if-changed={file}"));
     let package = env::var_os("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys sets it");
     let sources = PathBuf::from(package).join("rocksdb");
     let mut build = cc::Build::new();
@@ -18,7 +18,7 @@ fn main() {
         .define("ROCKSDB_PLATFORM_POSIX", None)
         .includes([&sources, &sources.join("include")])
         .link_lib_modifier("+whole-archive");
-    build.clone().file(QUOTA).compile("rocksdb_quota");
+    build.clone().files(OWN).compile("rocksdb_additions");
 
     // This gives RocksDB the processor's CRC instructions, which any x86-64 since 2011 has. It checksums
     // each large value, and chooses how when it is compiled. Only the environment can give it flags, and

@@ -5,6 +5,7 @@
 //! their group, except for [how they begin](names).
 
 pub mod names;
+pub mod packed;
 
 use std::collections::BTreeMap;
 
@@ -136,6 +137,9 @@ pub enum Query {
     Row(Blob),
     /// Every row whose name starts like this, in order.
     Prefix(Blob),
+    /// Every row whose name extends this stem, [packed] in the value of one row that has no name. If
+    /// there is none, the answer has no row.
+    Fields(Blob),
     /// One page of the rows that have a prefix.
     Range(Box<Range>),
 }
@@ -147,6 +151,9 @@ impl Query {
         let (prefix, from) = match self {
             Query::Row(name) => return rows.get_key_value(name).map(row).into_iter().collect(),
             Query::Prefix(prefix) => (prefix, prefix),
+            Query::Fields(stem) => {
+                return packed::answer_from(stem, &Query::Prefix(stem.clone()).answer(rows));
+            }
             Query::Range(range) => (&range.prefix, &range.from),
         };
         let within = rows.range::<Blob, _>(from..).take_while(|(name, _)| name.starts_with(prefix));

@@ -8,7 +8,7 @@ RocksDB stopped for good when a quota ran out, and it now takes that for a full 
 
 **The cause.** RocksDB resumes only after `ENOSPC`. Any other failure of a write is fatal to it, and its C interface can neither resume nor change an error.
 
-**The fix.** The engine's files are written through [a wrapper](../../../shell/storage/src/engine/quota.cc) that reports `EDQUOT` as no space, so all that follows is what a full disk gets. A failed sync still ends the node.
+**The fix.** The engine's files are written through [a wrapper](../../../shell/storage/src/engine/files.cc) that reports `EDQUOT` as no space, so all that follows is what a full disk gets. A failed sync still ends the node.
 
 **Ways that were weighed.** Reopening the engine would stop reads and deletes for as long as the quota is spent. A listener is told of the error only after RocksDB has decided not to recover.
 

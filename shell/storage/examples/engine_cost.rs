@@ -2,8 +2,8 @@
 //!
 //!     cargo run --profile timing -p tallyport-storage --example engine_cost -- [WORD...]
 //!
-//! `history` adds the change log, and `untimed` gives the IDs no time. `trades=N`, `players=N` and
-//! `memory=MIB` set the size. The memory is the node's, and the engine is flushed as its log would ask.
+//! `history` adds the change log, and `untimed` gives the IDs no time. `trades=N`, `players=N`, `items=N`,
+//! `groups=N` and `memory=MIB` set the size. `whole` logs each inventory as one row. The memory is the node's, and the engine is flushed as its log would ask.
 
 use std::{collections::BTreeMap, env, fs, sync::mpsc, thread, time::Duration};
 
@@ -16,8 +16,6 @@ use tallyport_model::{
 };
 use tallyport_storage::{Config, Disk};
 
-const GROUPS: u64 = 12;
-const ITEMS: u64 = 40;
 const TRADES_PER_MILLISECOND: u64 = 30;
 const TRADES_PER_ENTRY: u64 = 16;
 const TRADES_PER_CHECKPOINT: u64 = 200 * TRADES_PER_MILLISECOND;
@@ -46,6 +44,8 @@ struct Bench {
     items: Vec<Vec<u64>>,
     has_history: bool,
     is_timed: bool,
+    is_whole: bool,
+    logged: u64,
     trades: u64,
     index: u64,
     /// The bytes that may yet be logged before a flush, and how many that is after one.
@@ -69,19 +69,31 @@ fn main() {
         disk: Disk::open(&config, deliver).unwrap().0,
         events,
         random: Rng::with_seed(1),
-        shards: (0..GROUPS).map(|_| Shard::default()).collect(),
+        shards: (0..number("groups=", 12)).map(|_| Shard::default()).collect(),
         items: Vec::new(),
         has_history: has("history"),
         is_timed: !has("untimed"),
+        is_whole: has("whole"),
+        logged: 0,
         trades: 0,
         index: 0,
         unlogged: config.log_budget / 2,
         log_room: config.log_budget / 2,
         lookups: [0; 2],
     };
-    bench.populate(number("players=", 100_000));
+    bench.populate(number("players=", 100_000), number("items=", 40));
+    let loaded = settle();
+    let (written, stored) =
+        (loaded.values().map(|it| it[1]).sum::<u64>(), bench.disk.usage().engine_bytes);
+    println!(
+        "the load logged {} MB, wrote {} and stored {}",
+        bench.logged / 1_000_000,
+        written / 1_000_000,
+        stored / 1_000_000
+    );
+    bench.logged = 0;
     let trades = number("trades=", 6_000_000);
-    let start = settle();
+    let start = loaded;
     let mut last = start.clone();
     for _ in 0..REPORTS {
         (0..trades / REPORTS).for_each(|_| bench.trade());
@@ -92,15 +104,21 @@ fn main() {
     report("in all", &start, &last, trades);
     let ([lookups, reads], stored) = (bench.lookups, bench.disk.usage().engine_bytes >> 20);
     println!("{stored} MiB stored; {reads} of {lookups} new IDs read a file");
+    println!("{} bytes logged a trade", bench.logged / trades);
+    bench.flush();
+    bench.read("a wallet", |player| Query::Row(Blob::new(&key(player, "wallet"))));
+    let stem = |player| Blob::new(&[key(player, "inventory"), vec![0]].concat());
+    bench.read("an inventory", |player| Query::Fields(stem(player)));
 }
 
 impl Bench {
-    fn populate(&mut self, players: u64) {
+    fn populate(&mut self, players: u64, items: u64) {
         for player in 0..players {
             self.put_heads(player);
-            self.items.push((player * ITEMS..(player + 1) * ITEMS).collect());
-            (player * ITEMS..(player + 1) * ITEMS).for_each(|item| self.give(player, item));
-            if player % 2000 == 1999 {
+            self.items.push((player * items..(player + 1) * items).collect());
+            (player * items..(player + 1) * items).for_each(|item| self.give(player, item));
+            self.put_whole(player);
+            if (player + 1).is_multiple_of(80_000_u64.div_ceil(items)) {
                 self.checkpoint();
             }
         }
@@ -121,9 +139,12 @@ impl Bench {
         [buyer, seller].into_iter().for_each(|player| self.put_heads(player));
         let stock = &mut self.items[seller as usize];
         if let Some(item) = self.random.choice(0..stock.len()).map(|at| stock.swap_remove(at)) {
-            self.shard(seller).entry.push(Change::Delete { row: &field(seller, item) });
+            if !self.is_whole {
+                self.shard(seller).entry.push(Change::Delete { row: &field(seller, item) });
+            }
             self.give(buyer, item);
             self.items[buyer as usize].push(item);
+            [buyer, seller].into_iter().for_each(|player| self.put_whole(player));
         }
         let value = &[&self.trades.to_be_bytes()[..], &self.noise(8), &[1, 0, 0, 0, 0]].concat();
         self.shard(buyer).entry.push(Change::Put { row: &id, value });
@@ -138,18 +159,18 @@ impl Bench {
         }
         if self.trades.is_multiple_of(TRADES_PER_CHECKPOINT) {
             self.checkpoint();
-            (0..GROUPS).for_each(|group| self.look_for_new_id(group));
+            (0..self.groups()).for_each(|group| self.look_for_new_id(group));
         }
     }
 
     /// A page of the record table takes four trades, and is dropped a second later.
     fn record(&mut self, player: u64) {
-        let (value, shard) = (&self.noise(160), self.shard(player));
+        let (groups, value, shard) = (self.groups(), &self.noise(160), self.shard(player));
         let page = |number: u64| [&[0, 2][..], &(number / 4).to_be_bytes()].concat();
         shard.records += 1;
         if shard.records.is_multiple_of(4) {
             shard.entry.push(Change::Create { row: &page(shard.records), value });
-            let old = shard.records.saturating_sub(1000 * TRADES_PER_MILLISECOND / GROUPS);
+            let old = shard.records.saturating_sub(1000 * TRADES_PER_MILLISECOND / groups);
             shard.entry.push(Change::Delete { row: &page(old) });
         }
     }
@@ -170,13 +191,14 @@ impl Bench {
     fn checkpoint(&mut self) {
         self.end_entries();
         self.index += 1;
-        for group in 0..GROUPS {
+        for group in 0..self.groups() {
             let bodies = std::mem::take(&mut self.shard(group).entries);
             let bytes = bodies.iter().map(Bytes::len).sum::<usize>();
+            self.logged += bytes as u64;
             self.unlogged = self.unlogged.saturating_sub(bytes as u64);
             self.submit(group, DiskOp::Checkpoint { bodies, applied: self.applied() });
         }
-        self.wait(GROUPS);
+        self.wait(self.groups());
         if self.unlogged == 0 {
             self.flush();
         }
@@ -186,6 +208,25 @@ impl Bench {
         self.unlogged = self.log_room;
         self.submit(0, DiskOp::Install { applied: self.applied() });
         self.wait(1);
+    }
+
+    /// Reports the time that a query takes, on this thread if it can be answered here.
+    fn read(&mut self, label: &str, query: impl Fn(u64) -> Query) {
+        let (before, mut handed_over) = (settle(), 0);
+        let reads = 4_000_000
+            / self.items.iter().map(Vec::len).sum::<usize>().div_ceil(self.items.len()) as u64;
+        for _ in 0..reads {
+            let player = self.player();
+            let (group, query) = (player % self.groups(), query(player));
+            if self.disk.try_load(GroupId(group as u16), &query).is_none() {
+                self.submit(group, DiskOp::Load { load: 0, query });
+                self.wait(1);
+                handed_over += 1;
+            }
+        }
+        let time = |spent: &Spent| spent.values().map(|it| it[0]).sum::<u64>();
+        let each = (time(&spent()) - time(&before)) as f64 / reads as f64 / 1000.0;
+        println!("{label}: {each:.1} µs, and {}% went to a reader", 100 * handed_over / reads);
     }
 
     fn look_for_new_id(&mut self, group: u64) {
@@ -205,7 +246,18 @@ impl Bench {
         }
     }
 
+    fn put_whole(&mut self, player: u64) {
+        if self.is_whole {
+            let value = &self.noise(41 * self.items[player as usize].len());
+            let row = &[key(player, "inventory"), vec![0, 0]].concat();
+            self.shard(player).entry.push(Change::Put { row, value });
+        }
+    }
+
     fn give(&mut self, player: u64, item: u64) {
+        if self.is_whole {
+            return;
+        }
         let value = &self.noise(24);
         self.shard(player).entry.push(Change::Create { row: &field(player, item), value });
     }
@@ -232,7 +284,12 @@ impl Bench {
     }
 
     fn shard(&mut self, player: u64) -> &mut Shard {
-        &mut self.shards[(player % GROUPS) as usize]
+        let group = player % self.groups();
+        &mut self.shards[group as usize]
+    }
+
+    fn groups(&self) -> u64 {
+        self.shards.len() as u64
     }
 
     fn noise(&mut self, size: usize) -> Vec<u8> {
@@ -275,7 +332,7 @@ fn field(player: u64, item: u64) -> Vec<u8> {
     [&key(player, "inventory")[..], &[0], &place, format!("item:{item}").as_bytes()].concat()
 }
 
-/// For each name of the disk's threads, the nanoseconds that they have run and the bytes that they have written.
+/// For each name of a thread, the nanoseconds that they have run and the bytes that they have written.
 type Spent = BTreeMap<String, [u64; 2]>;
 
 fn spent() -> Spent {
@@ -285,10 +342,8 @@ fn spent() -> Spent {
         let word =
             |name, at| read(name).split_whitespace().nth(at).unwrap().parse::<u64>().unwrap();
         let name = read("comm").trim().to_owned();
-        if name.starts_with("disk-") || name.starts_with("rocksdb") {
-            let sums = spent.entry(name).or_default();
-            *sums = [sums[0] + word("schedstat", 0), sums[1] + word("io", 3)];
-        }
+        let sums = spent.entry(name).or_default();
+        *sums = [sums[0] + word("schedstat", 0), sums[1] + word("io", 3)];
     }
     spent
 }
@@ -307,7 +362,8 @@ fn settle() -> Spent {
 
 fn report(label: &str, before: &Spent, after: &Spent, trades: u64) {
     let (mut line, mut all) = (String::new(), [0.0; 2]);
-    for (name, now) in after {
+    let is_disks = |name: &str| name.starts_with("disk-") || name.starts_with("rocksdb");
+    for (name, now) in after.iter().filter(|it| is_disks(it.0)) {
         let each = |at: usize| (now[at] - before[name][at]) as f64 / trades as f64;
         all = [all[0] + each(0), all[1] + each(1)];
         if each(0) >= 20.0 {

@@ -11,7 +11,9 @@ mod convert;
 mod cursor;
 mod freed;
 pub mod keys;
+pub(crate) mod leaves;
 mod options;
+mod page_cache;
 mod read;
 mod receipt_bound;
 pub(crate) mod reclaim;
@@ -39,7 +41,10 @@ use tallyport_model::{
     disk::Applied,
 };
 
-use self::{activity::Activity, keys::Family, receipt_bound::ReceiptBound, stage::Stages};
+use self::{
+    activity::Activity, keys::Family, leaves::tidy::Untidy, receipt_bound::ReceiptBound,
+    stage::Stages,
+};
 pub(crate) use self::{
     convert::Converted,
     writer::{Job, write},
@@ -63,9 +68,11 @@ pub(crate) struct Engine {
     /// For the loose receipts of all groups.
     receipt_bound: ReceiptBound,
     cache: Cache,
+    untidy: Arc<Untidy>,
     space: Arc<Space>,
-    /// Made once, since every transaction uses it.
+    /// These are made once, since nearly every transaction uses them.
     without_io: ReadOptions,
+    with_files: ReadOptions,
     scan_miss_estimator: read::MissEstimator,
     activity: Mutex<Activity>,
     /// Held for the whole of a flush, so that only one thread retries one.
@@ -82,15 +89,15 @@ impl Engine {
         space: Arc<Space>,
         access: Access,
     ) -> Result<Engine, OpenError> {
-        let cache = options::cache(config);
+        let (cache, untidy) = (options::cache(config), Arc::default());
         let database = options::database(config, directory.is_new());
         let path = config.dir.join(ENGINE);
         if access == Access::ReadOnly {
             restore_current(&path)?;
         }
-        let open = |lacking: usize| {
-            let families = &Family::ALL[..Family::ALL.len() - lacking];
-            let families = families.iter().map(|&it| options::descriptor(it, config, &cache));
+        let open = |families: &[Family]| {
+            let families =
+                families.iter().map(|&it| options::descriptor(it, config, &cache, &untidy));
             match access {
                 Access::ReadOnly => {
                     DB::open_cf_descriptors_read_only(&database, &path, families, false)
@@ -98,11 +105,17 @@ impl Engine {
                 Access::ReadWrite => DB::open_cf_descriptors(&database, &path, families),
             }
         };
-        // An earlier release made no sealed family, and a crash may have come between the two.
-        let db = (1..=Family::SEALED.len()).fold(open(0), |db, lacking| match db {
-            Err(error) if error.as_ref().contains("Column family not found") => open(lacking),
-            db => db,
-        });
+        // An earlier release made only the first families, and a crash may have come as the rest were added.
+        let mut families = Family::ALL.to_vec();
+        let db = loop {
+            let db = open(&families);
+            let is_lacking = |family: &Family| {
+                let error = format!("Column family not found: {}", family.name());
+                db.as_ref().is_err_and(|it| it.as_ref().ends_with(&error))
+            };
+            let Some(lacking) = Family::ADDED.into_iter().find(is_lacking) else { break db };
+            families.retain(|&family| family != lacking);
+        };
         let db = db.map_err(|error| match error.kind() {
             // The options are always the same, so the manifest has lost its list of families.
             ErrorKind::InvalidArgument if !is_failed_probe(error.as_ref()) => {
@@ -117,8 +130,10 @@ impl Engine {
             db,
             stages: Stages::new(config.write_buffer),
             cache,
+            untidy,
             space,
             without_io,
+            with_files: ReadOptions::default(),
             scan_miss_estimator: Default::default(),
             activity: Default::default(),
             flushing: Mutex::default(),
@@ -136,12 +151,25 @@ impl Engine {
             _ => return Err(OpenError::Damaged("the engine is empty or another node's".into())),
         }
         engine.recover_marks()?;
-        for family in Family::SEALED {
+        let has_leaves = engine.db.get_cf(engine.family(Family::Ledger), keys::HAS_LEAVES);
+        let has_leaves = has_leaves.map_err(OpenError::from_library)?.is_some();
+        // mutant: leaves_family_lost
+        if has_leaves
+            && [Family::Leaves, Family::Bounds]
+                .iter()
+                .any(|it| engine.db.cf_handle(it.name()).is_none())
+        {
+            return Err(OpenError::Damaged("the engine has lost a family of leaves".into()));
+        }
+        for family in Family::ADDED {
             if access == Access::ReadWrite && engine.db.cf_handle(family.name()).is_none() {
-                let options = options::family(family, config, &engine.cache);
+                let options = options::family(family, config, &engine.cache, &engine.untidy);
                 engine.db.create_cf(family.name(), &options).map_err(OpenError::from_library)?;
                 tracing::info!("gave the engine the family {}", family.name());
             }
+        }
+        if access == Access::ReadWrite && !has_leaves {
+            engine.begin_leaves()?;
         }
         Ok(engine)
     }

@@ -12,6 +12,7 @@
 //! | prefetcher | `reader` | loads rows that no request is waiting for |
 //! | maintenance | `maintenance` | flushes the engine, trims the log and watches free space |
 //! | reclaimer | `engine::reclaim` | compacts deleted rows away |
+//! | tidier | `engine::leaves::tidy` | divides and removes the leaves of collections |
 //! | scrubber | `engine::scrub` | reads every row now and then, to find damage early |
 //! | delete scheduler | `delete_scheduler` | frees obsolete files in small steps |
 //! | probe, watcher | `read_probe` | find out whether the device still answers reads |
@@ -85,12 +86,13 @@ use crate::{
 };
 
 /// The name prefixes of the threads that no request normally waits for.
-pub const BACKGROUND_THREADS: [&str; 9] = [
+pub const BACKGROUND_THREADS: [&str; 10] = [
     "rocksdb:",
     "disk-engine",
     "disk-copier",
     "disk-maint",
     "disk-reclaimer",
+    "disk-tidier",
     "disk-scrubber",
     "disk-deleter",
     "disk-fetcher",
@@ -249,6 +251,13 @@ impl Disk {
                 result.unwrap_or_else(|error| shared.fail(error));
             })?;
         }
+        if !config.is_damaged {
+            let stop = stop.clone();
+            threads.spawn("tidier", move |shared| {
+                let result = engine::leaves::tidy::run(&shared.engine, &stop);
+                result.unwrap_or_else(|error| shared.fail(error));
+            })?;
+        }
         if !config.is_damaged && !config.scrub_period.is_zero() {
             let stop = stop.clone();
             threads.spawn("scrubber", move |shared| {
@@ -292,11 +301,16 @@ impl Disk {
         self.shared.directory.node()
     }
 
-    /// Queues a turn's requests. Its log writes share one sync.
+    /// Queues a turn's requests. Its log writes share one sync, and its loads are handed over together.
     pub fn submit(&self, requests: impl IntoIterator<Item = DiskRequest>) {
-        let mut writes = Vec::new();
+        let (mut writes, mut reads) = (Vec::new(), Vec::new());
         for request in requests {
             match request {
+                DiskRequest::Replica { group, replica, work: DiskOp::Load { load, query } }
+                    if !history_reader::serves(&query) =>
+                {
+                    reads.push((Requester { group, replica }, reader::Job::Load { load, query }));
+                }
                 DiskRequest::SaveNode { save, record } => {
                     writes.push(log::Job::SaveNode { save, record });
                 }
@@ -307,6 +321,9 @@ impl Disk {
         }
         if !writes.is_empty() {
             self.log_jobs.push(writes);
+        }
+        if !reads.is_empty() {
+            self.reads.push_all(reads);
         }
     }
 
@@ -319,11 +336,9 @@ impl Disk {
         use engine::Job;
         let job = match work {
             DiskOp::Append(append) => return writes.push(log::Job::Append(requester, append)),
-            DiskOp::Load { load, query } if history_reader::serves(&query) => {
-                return self.history_reads.push((requester, reader::Job::Load { load, query }));
-            }
+            // Any other load has been taken for the readers.
             DiskOp::Load { load, query } => {
-                return self.reads.push((requester, reader::Job::Load { load, query }));
+                return self.history_reads.push((requester, reader::Job::Load { load, query }));
             }
             DiskOp::Prefetch { load, query } => {
                 return self.prefetches.push((requester, reader::Job::Load { load, query }));

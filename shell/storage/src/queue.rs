@@ -30,12 +30,20 @@ pub(crate) fn new<T>() -> (Producer<T>, Arc<Queue<T>>) {
 
 impl<T> Producer<T> {
     pub fn push(&self, job: T) {
+        self.push_all([job]);
+    }
+
+    /// Takes the lock once, so that no thread that is woken finds it held for the next job.
+    pub fn push_all(&self, jobs: impl IntoIterator<Item = T>) {
         let mut state = self.0.lock();
-        state.jobs.push_back(job);
-        let wake = state.jobs.len() <= state.sleepers;
+        let before = state.jobs.len();
+        state.jobs.extend(jobs);
+        let wanted = state.jobs.len().min(state.sleepers).saturating_sub(before);
+        let is_everyone = wanted > 1 && wanted == state.sleepers;
         drop(state);
-        if wake {
-            self.0.ready.notify_one();
+        match is_everyone {
+            true => self.0.ready.notify_all(),
+            false => (0..wanted).for_each(|_| self.0.ready.notify_one()),
         }
     }
 }

@@ -13,7 +13,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     control::{Content, ControlResponse, Entry, Page, Pin},
     history::{Epoch, PieceRequest},
-    rows::{Query, Range, Row},
+    rows::{Query, Range, Row, packed},
     step::Step,
 };
 
@@ -268,6 +268,14 @@ impl PinnedSnapshot {
             Query::Prefix(prefix) => {
                 self.apply_patch(rows, prefix, |name| name.starts_with(prefix))
             }
+            Query::Fields(stem) => match packed::rows_in(stem, &rows) {
+                Ok(fields) => {
+                    let fields = self.correct(&Query::Prefix(stem.clone()), fields, None);
+                    packed::answer_from(stem, &fields)
+                }
+                // The cache reports them.
+                Err(_) => rows,
+            },
             Query::Range(range) => self.apply_patch_to_range(range, rows, last),
         }
     }

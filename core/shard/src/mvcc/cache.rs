@@ -345,7 +345,7 @@ impl Cache {
             Part::Head => Query::Row(Blob::new(&head)),
             Part::LongString => Query::Row(Blob::new(&row_keys::contents(&head))),
             Part::Field(field) => Query::Row(Blob::new(&row_keys::field(&head, field))),
-            Part::AllFields => Query::Prefix(Blob::new(&row_keys::contents(&head))),
+            Part::AllFields => Query::Fields(Blob::new(&row_keys::contents(&head))),
             Part::Page { from, rows } => {
                 let (from, prefix) = (row_keys::field(&head, from), row_keys::contents(&head));
                 let (from, prefix) = (Blob::new(&from), Blob::new(&prefix));
@@ -421,8 +421,7 @@ impl Cache {
                     key.value = Value::String(rows.pop().ok_or_else(missing)?.value);
                 }
                 Part::AllFields => {
-                    load_fields(key, rows)?;
-                    key.fields.mark_complete();
+                    key.fields.load_all(rows.first().map_or(&[], |row| &row.value))?;
                 }
                 Part::Page { from, .. } => {
                     load_fields(key, rows)?;

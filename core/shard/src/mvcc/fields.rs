@@ -15,6 +15,8 @@ use std::{
 
 use tallyport_model::{
     Blob, Threshold,
+    codec::Malformed,
+    rows,
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
 
@@ -269,6 +271,47 @@ impl Fields {
                 self.mark_complete();
             }
         }
+    }
+
+    /// Takes all of the fields that the engine has, as it [packs](rows::packed) them. Whatever is already
+    /// in memory is at least as new.
+    pub fn load_all(&mut self, stored: &[u8]) -> Result<(), Malformed> {
+        if self.is_complete() {
+            return Ok(());
+        }
+        let known = if let Fields::Tree(tree) = &*self { Some(&**tree) } else { None };
+        let mut fields = Vec::with_capacity(MAX_PACKED_FIELDS.get().min(stored.len() / 8));
+        for entry in rows::packed::entries(stored) {
+            let (suffix, value) = entry?;
+            let ((place, bytes), value) = (suffix.split_first_chunk().zip(value))
+                .ok_or_else(|| Malformed::new("a stored field has no place or no value"))?;
+            let name = Name { bytes, place: u32::from_be_bytes(*place) };
+            // mutant: stale_load/2
+            if !known.is_some_and(|tree| tree.knows(&FieldKey::new(name.place, bytes.into()))) {
+                fields.push((name, value));
+            }
+        }
+        let loaded = fields.len();
+        let newer = known.iter().flat_map(|tree| &tree.fields).take(MAX_PACKED_FIELDS.get() + 1);
+        fields.extend(newer.map(|(key, field)| {
+            (Name { bytes: &key.name, place: key.place as u32 }, &*field.value)
+        }));
+        let bytes = fields.iter().map(|(name, value)| name.bytes.len() + value.len()).sum();
+        if is_small(fields.len(), bytes)
+            && fields.iter().all(|(name, _)| name.place == step::place(name.bytes))
+        {
+            fields.sort_unstable_by(|a, b| a.0.bytes.cmp(b.0.bytes));
+            *self = Fields::Packed(Packed::of_sorted(&fields));
+            return Ok(());
+        }
+        let owned = |(name, value): &(Name, &[u8])| {
+            (FieldKey::new(name.place, name.bytes.into()), Blob::new(value))
+        };
+        for (key, value) in Vec::from_iter(fields[..loaded].iter().map(owned)) {
+            self.set_in_tree(&key, Some(&value), BatchId::NONE);
+        }
+        self.mark_complete();
+        Ok(())
     }
 
     /// Every field that exists is now in memory.

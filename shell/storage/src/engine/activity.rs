@@ -102,7 +102,7 @@ impl Engine {
         self.note_clutter(group, family, rows * WORTH_OF_PASSED_ROW);
     }
 
-    fn note_clutter(&self, group: GroupId, family: Family, worth: u64) {
+    pub(super) fn note_clutter(&self, group: GroupId, family: Family, worth: u64) {
         if worth > 0 {
             let clutter = &mut self.activity().clutter[family as usize];
             clutter.groups.insert(group);
@@ -131,7 +131,7 @@ impl Engine {
 
     /// The same for the keys alone, as far as they are flushed.
     pub fn key_bytes(&self) -> u64 {
-        self.flushed_bytes(Family::Heads) + self.flushed_bytes(Family::Contents)
+        Family::IN_ORDER[1].iter().map(|&family| self.flushed_bytes(family)).sum()
     }
 
     pub(super) fn flushed_bytes(&self, family: Family) -> u64 {

@@ -1,15 +1,23 @@
 //! The engine's write path. Checkpoints go into the stage, and other changes go straight to RocksDB
 //! after them.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::Ordering::{Relaxed, SeqCst},
+};
 
 use rocksdb::WriteBatch;
-use tallyport_model::{GroupId, codec, disk::Applied, rows::Row};
+use tallyport_model::{
+    GroupId, codec,
+    disk::Applied,
+    rows::{Change, Changes, Query, Row},
+};
 
 use super::{
     Engine,
     activity::WriteCounts,
     keys::{self, Family},
+    leaves,
     run::{Net, Outcome, Outcomes, Run},
 };
 use crate::error::DiskError;
@@ -33,7 +41,8 @@ impl Engine {
         if !net.prefixes.is_empty() {
             // These are too rare to be worth staging.
             self.spill(group)?;
-            return self.write_runs(group, &net.prefixes, &[Arc::new(net.run)], &applied);
+            let runs = [self.parts_of_collections(group, &net.prefixes)?, net.run].map(Arc::new);
+            return self.write_runs(group, &net.prefixes, &runs, &applied);
         }
         self.stages.of(group).chunks_to_read.fetch_add(sealable, Relaxed);
         self.stages.add(group, net.run, applied);
@@ -43,6 +52,17 @@ impl Engine {
         self.stages.of(group).check()
     }
 
+    /// Deletes by name the rows under those prefixes that cover only part of a collection. No shard has any.
+    fn parts_of_collections(&self, group: GroupId, prefixes: &[&[u8]]) -> Result<Run, DiskError> {
+        let mut deletions = Changes::default();
+        for &prefix in prefixes.iter().filter(|it| leaves::split_field(it).is_some()) {
+            let rows =
+                self.load(group, &Query::Prefix(prefix.into())).map_err(DiskError::confined)?;
+            rows.iter().for_each(|row| deletions.push(Change::Delete { row: &row.name }));
+        }
+        Ok(Net::of(&[deletions.take()])?.run)
+    }
+
     pub(super) fn put(
         &self,
         group: GroupId,
@@ -50,14 +70,14 @@ impl Engine {
         applied: Option<&Applied>,
     ) -> Result<(), DiskError> {
         self.spill(group)?;
-        let is_in_order = rows.is_sorted_by(|a, b| *a.name < *b.name);
+        // The last row of each name is kept.
+        let mut rows: Vec<_> =
+            rows.iter().rev().map(|row| (&*row.name, Some(&*row.value))).collect();
+        rows.sort_by_key(|row| row.0);
+        rows.dedup_by_key(|row| row.0);
         self.write(group, applied, || {
             let (mut batch, mut counts) = Default::default();
-            let rows = rows.iter().map(|row| (&*row.name, Some(&*row.value)));
-            match is_in_order {
-                true => self.add_changes(group, &[], rows, &mut batch, &mut counts)?,
-                false => self.add_loose(group, rows, &mut batch, &mut counts),
-            }
+            self.add_changes(group, &[], rows.iter().copied(), &mut batch, &mut counts)?;
             Ok((batch, counts))
         })
     }
@@ -115,17 +135,41 @@ impl Engine {
     ) -> Result<(), DiskError> {
         for prefix in prefixes {
             let (first, end) = (keys::row(group, prefix), keys::after_rows(group, prefix));
-            for &family in Family::under(prefix).iter().filter(|it| !it.is_sealed()) {
+            for &family in Family::under(prefix).iter().filter(|it| !Family::ADDED.contains(it)) {
                 counts.add_freed(self.size_of_range(family, &first, &end));
                 batch.delete_range_cf(self.family(family), &first, &end);
             }
+            if let Some(keys) = leaves::wholly_under(group, prefix) {
+                counts.add_freed(self.size_of_range(Family::Leaves, &keys.start, &keys.end));
+                // mutant: bounds_go_with_leaves
+                for family in [Family::Leaves, Family::Bounds] {
+                    batch.delete_range_cf(self.family(family), &keys.start, &keys.end);
+                }
+            }
         }
+        let frontier = self.frontier_after(group, prefixes, batch)?;
+        let is_in_leaf = |name: &[u8]| {
+            leaves::split_field(name).is_some() && frontier.as_deref().is_none_or(|it| name < it)
+        };
         let mut sealable = Family::ALL.map(|_| Vec::new());
         let others = changes.filter(|&change| {
             let family = Family::sealing(change.0);
+            let family = family.or_else(|| is_in_leaf(change.0).then_some(Family::Leaves));
             family.inspect(|&family| sealable[family as usize].push(change)).is_none()
         });
         self.add_loose(group, others, batch, counts);
+        let fields = &sealable[Family::Leaves as usize];
+        self.add_to_leaves(group, prefixes, fields, batch)?;
+        let mut deleted = Vec::new();
+        for &(name, value) in fields {
+            match value {
+                Some(value) => counts.put_bytes += (name.len() + value.len()) as u64,
+                None => deleted.push(name),
+            }
+        }
+        if !deleted.is_empty() {
+            counts.add_freed(self.size_of_rows(group, Family::Leaves, &deleted));
+        }
         for family in Family::SEALED {
             let changes = &sealable[family as usize];
             let loose = self.seal((group, family), prefixes, changes, (batch, counts))?;
@@ -175,6 +219,7 @@ impl Engine {
                 batch.delete_range_cf(self.family(family), &start, &end);
             }
             batch.delete_cf(self.family(Family::Ledger), keys::applied(group));
+            batch.delete_cf(self.family(Family::Ledger), keys::frontier(group));
             for family in Family::SEALED {
                 batch.delete_cf(self.family(Family::Ledger), keys::mark(group, family));
             }
@@ -192,19 +237,33 @@ impl Engine {
         applied: Option<&Applied>,
         make: impl Fn() -> Result<(WriteBatch, WriteCounts), DiskError>,
     ) -> Result<(), DiskError> {
-        self.with_retries(|| {
-            let (mut batch, counts) = match make() {
-                Ok(made) => made,
-                Err(error) => return Ok(Err(error)),
-            };
+        let counts = self.write_alone(group, || {
+            let (mut batch, counts) = make()?;
             if let Some(applied) = applied {
                 let ledger = self.family(Family::Ledger);
                 batch.put_cf(ledger, keys::applied(group), codec::encode(applied));
             }
-            self.try_write(batch)?;
-            self.note_write(group, counts);
-            self.space.note_written(counts.put_bytes);
-            Ok(Ok(()))
+            Ok((batch, counts))
+        })?;
+        self.note_write(group, counts);
+        self.space.note_written(counts.put_bytes);
+        Ok(())
+    }
+
+    /// Writes a batch while nothing else changes the group's rows, so that what `make` reads stays true.
+    pub(super) fn write_alone<T>(
+        &self,
+        group: GroupId,
+        make: impl Fn() -> Result<(WriteBatch, T), DiskError>,
+    ) -> Result<T, DiskError> {
+        let stage = self.stages.of(group);
+        let _alone = stage.writing.lock().expect("not poisoned");
+        self.with_retries(|| match make() {
+            Ok((batch, result)) => {
+                stage.writes.fetch_add(1, SeqCst);
+                self.try_write(batch).map(|()| Ok(result))
+            }
+            Err(error) => Ok(Err(error)),
         })?
     }
 }

@@ -36,7 +36,9 @@ impl Engine {
                 mark.is_none() || !prefix.is_empty() && !Family::under(prefix).contains(&family)
             );
         }
-        let mut families = Family::ALL.into_iter().filter(|family| !family.is_sealed());
+        // Nor inside a leaf.
+        assert!(group == GroupId::MAP || !Family::under(prefix).contains(&Family::Leaves));
+        let mut families = Family::ALL.into_iter().filter(|it| !Family::ADDED.contains(it));
         families.try_for_each(|family| self.convert(family, range.clone(), convert))
     }
 

@@ -8,6 +8,7 @@ use tallyport_model::GroupId;
 
 use super::{
     keys::{self, ROW_HEADER},
+    leaves::FieldRows,
     run::{Outcomes, Run},
     sealed::PackedRows,
 };
@@ -16,12 +17,13 @@ use crate::error::DiskError;
 type NameAndValue<'a> = (&'a [u8], &'a [u8]);
 
 /// One for each of the column families that are read, all at the same moment. Loose rows come first.
-pub type Sources<'a> = SmallVec<[Stored<'a>; 2]>;
+pub type Sources<'a> = SmallVec<[Stored<'a>; 3]>;
 
 /// The rows of one column family.
 pub enum Stored<'a> {
     Loose(DBRawIterator<'a>),
     Packed(PackedRows<'a>),
+    Fields(FieldRows<'a>),
 }
 
 impl Stored<'_> {
@@ -29,6 +31,7 @@ impl Stored<'_> {
         match self {
             Stored::Loose(rows) => rows.seek(key),
             Stored::Packed(rows) => rows.seek(key)?,
+            Stored::Fields(rows) => rows.seek(key)?,
         }
         Ok(())
     }
@@ -37,6 +40,7 @@ impl Stored<'_> {
         match self {
             Stored::Loose(rows) => rows.next(),
             Stored::Packed(rows) => rows.advance()?,
+            Stored::Fields(rows) => rows.advance()?,
         }
         Ok(())
     }
@@ -49,6 +53,7 @@ impl Stored<'_> {
             },
             // A chunk may reach beyond the span, so its iterator cannot have the span's bound.
             Stored::Packed(rows) => Ok(rows.row().map(|row| row.0).filter(|it| span.contains(it))),
+            Stored::Fields(rows) => Ok(rows.name()),
         }
     }
 
@@ -56,6 +61,7 @@ impl Stored<'_> {
         match self {
             Stored::Loose(rows) => rows.item().map(|(key, value)| (&key[ROW_HEADER..], value)),
             Stored::Packed(rows) => rows.row(),
+            Stored::Fields(rows) => rows.row(),
         }
     }
 }
@@ -78,7 +84,7 @@ impl<'a> Span<'a> {
         self.until.map(|until| keys::row(group, until)).filter(|it| *it < end).unwrap_or(end)
     }
 
-    fn contains(self, name: &[u8]) -> bool {
+    pub fn contains(self, name: &[u8]) -> bool {
         name.starts_with(self.prefix) && self.until.is_none_or(|until| name < until)
     }
 }

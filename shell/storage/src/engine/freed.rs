@@ -11,7 +11,7 @@ use tallyport_model::GroupId;
 use super::{
     Engine,
     keys::{self, Family},
-    options::BLOB_BYTES,
+    options::least_blob_bytes,
 };
 
 /// So many of a write's deleted rows are read, and one more for each `ROWS_PER_SAMPLE`.
@@ -32,9 +32,13 @@ impl Engine {
         let (began, options) = (Instant::now(), uncached());
         let (mut samples, mut bytes) = (0, 0);
         for name in names.iter().step_by(stride) {
-            let found =
-                self.db.get_pinned_cf_opt(self.family(family), keys::row(group, name), &options);
-            bytes += found.ok().flatten().map_or(0, |value| name.len() + value.len()) as u64;
+            let size = |value: Option<&[u8]>| value.map_or(0, |it| name.len() + it.len()) as u64;
+            bytes += if family == Family::Leaves {
+                self.stored_field(group, name, &options, (uncached, false), size).unwrap_or(0)
+            } else {
+                let (family, key) = (self.family(family), keys::row(group, name));
+                size(self.db.get_pinned_cf_opt(family, key, &options).ok().flatten().as_deref())
+            };
             samples += 1;
             if began.elapsed() > SAMPLING_TIME {
                 break;
@@ -45,6 +49,7 @@ impl Engine {
 
     /// What the rows of one family take whose keys lie in `first..end`.
     pub(super) fn size_of_range(&self, family: Family, first: &[u8], end: &[u8]) -> u64 {
+        let least_blob = least_blob_bytes(family);
         let (family, mut options) = (self.family(family), uncached());
         options.set_iterate_upper_bound(end);
         let mut cursor = self.db.raw_iterator_cf_opt(family, options);
@@ -53,7 +58,7 @@ impl Engine {
         for _ in 0..RANGE_ROWS {
             let Some(length) = cursor.value().map(|value| value.len() as u64) else { return bytes };
             bytes += TABLE_OVERHEAD + length;
-            in_tables += TABLE_OVERHEAD + if length < BLOB_BYTES { length } else { 0 };
+            in_tables += TABLE_OVERHEAD + if length < least_blob { length } else { 0 };
             if bytes >= RANGE_BYTES {
                 break;
             }

@@ -4,8 +4,10 @@
 //! ROW      group  name    a row, in the column family that its name picks
 //! APPLIED  group          the state that the group's rows are in
 //! MARK     group  family  how far the group's rows are [packed](super::sealed) in that family
+//! FRONTIER group          from where the group's fields are [loose](super::leaves), if any may be
 //! OWNER                   the node that this engine belongs to
 //! REMOVAL                 nothing; it is written whenever a group's rows are removed
+//! HAS_LEAVES              nothing; it says that the engine has been given the families for leaves
 //! ```
 //!
 //! [`Family::of`] and [`stem`] follow the way that shards [name their rows](names). Rows with any other
@@ -22,6 +24,8 @@ pub const APPLIED: u8 = 1;
 pub const OWNER: &[u8] = &[2];
 pub const REMOVAL: &[u8] = &[3];
 pub const MARK: u8 = 4;
+pub const HAS_LEAVES: &[u8] = &[5];
+pub const FRONTIER: u8 = 6;
 
 /// The bytes of a row's key that come before its name.
 pub const ROW_HEADER: usize = 3;
@@ -35,7 +39,7 @@ pub enum Family {
     /// Each key's own row, which holds a short string or the size of a hash. Nearly every request
     /// reads some. Kept apart from the contents, they are dense enough to stay in the cache.
     Heads,
-    /// The rows whose names extend a head's: fields, members and long strings.
+    /// The rows whose names extend a head's, unless they are in leaves. Mostly that leaves long strings.
     Contents,
     /// The receipts, and the rows whose names come after theirs, unless they are packed in one of the
     /// next two. They are written once, and a receipt is nearly always looked for in vain.
@@ -44,23 +48,31 @@ pub enum Family {
     Outcomes,
     /// Chunks of the pages of the change log. They have files of their own, since they expire sooner.
     History,
+    /// The [leaves](super::leaves) that hold the fields of collections.
+    Leaves,
+    /// The bounds of the leaves of large collections.
+    Bounds,
 }
 
 impl Family {
-    pub const ALL: [Family; 6] = [
+    pub const ALL: [Family; 8] = [
         Family::Ledger,
         Family::Heads,
         Family::Contents,
         Family::Receipts,
         Family::Outcomes,
         Family::History,
+        Family::Leaves,
+        Family::Bounds,
     ];
     /// The last of [`Family::ALL`]. An engine of format 11 or earlier lacks them until it is opened for writing.
+    pub const ADDED: [Family; 4] =
+        [Family::Outcomes, Family::History, Family::Leaves, Family::Bounds];
     pub const SEALED: [Family; 2] = [Family::Outcomes, Family::History];
     /// In the order of their rows' names. The rows of families that are listed together interleave.
     pub const IN_ORDER: [&[Family]; 3] = [
         &[Family::Ledger],
-        &[Family::Heads, Family::Contents],
+        &[Family::Heads, Family::Contents, Family::Leaves],
         &[Family::Receipts, Family::Outcomes, Family::History],
     ];
 
@@ -78,7 +90,7 @@ impl Family {
         Family::SEALED.contains(&self)
     }
 
-    /// The family of a row that is not packed.
+    /// The family of a row that is in no chunk and no leaf.
     pub fn of(name: &[u8]) -> Family {
         match Prefix::of(name) {
             Some(Prefix::Ledger) => Family::Ledger,
@@ -101,8 +113,8 @@ impl Family {
     pub fn under(prefix: &[u8]) -> &'static [Family] {
         match Family::of(prefix) {
             Family::Ledger => &[Family::Ledger],
-            Family::Heads => &[Family::Heads, Family::Contents],
-            Family::Contents => &[Family::Contents],
+            Family::Heads => &[Family::Heads, Family::Contents, Family::Leaves],
+            Family::Contents => &[Family::Contents, Family::Leaves],
             _ if prefix.starts_with(HISTORY_PAGES) => &[Family::Receipts, Family::History],
             _ if prefix.starts_with(TIMED_RECEIPTS) || TIMED_RECEIPTS.starts_with(prefix) => {
                 &[Family::Receipts, Family::Outcomes]
@@ -117,6 +129,8 @@ impl Family {
             Family::Heads => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
             Family::Contents => "contents",
             Family::Receipts => "receipts",
+            Family::Leaves => "leaves",
+            Family::Bounds => "bounds",
             Family::Outcomes => "outcomes",
             Family::History => "history",
         }
@@ -130,10 +144,14 @@ pub fn row(group: GroupId, name: &[u8]) -> Vec<u8> {
 }
 
 pub fn set_row(key: &mut Vec<u8>, group: GroupId, name: &[u8]) {
-    let [high, low] = group.0.to_be_bytes();
     key.clear();
-    key.extend_from_slice(&[ROW, high, low]);
+    key.extend_from_slice(&row_header(group));
     key.extend_from_slice(name);
+}
+
+pub fn row_header(group: GroupId) -> [u8; ROW_HEADER] {
+    let [high, low] = group.0.to_be_bytes();
+    [ROW, high, low]
 }
 
 /// The group and the name in a row's key.
@@ -164,6 +182,11 @@ pub fn applied(group: GroupId) -> [u8; 3] {
     [APPLIED, high, low]
 }
 
+pub fn frontier(group: GroupId) -> [u8; 3] {
+    let [high, low] = group.0.to_be_bytes();
+    [FRONTIER, high, low]
+}
+
 pub fn mark(group: GroupId, family: Family) -> [u8; 4] {
     let [high, low] = group.0.to_be_bytes();
     [MARK, high, low, family as u8]
@@ -178,8 +201,14 @@ pub fn stem(key: &[u8]) -> Option<&[u8]> {
 
 /// If this name extends a head's, the length of that head's name and one byte more.
 fn stem_length(name: &[u8]) -> Option<usize> {
+    head_length(name).filter(|&length| length < name.len()).map(|length| length + 1)
+}
+
+/// The length of the head's name with which this name begins, if it begins with one.
+#[inline]
+pub fn head_length(name: &[u8]) -> Option<usize> {
     let (_, _, rest) = names::split_key(name.strip_prefix(&[Prefix::Data as u8])?)?;
-    (!rest.is_empty()).then(|| name.len() - rest.len() + 1)
+    Some(name.len() - rest.len())
 }
 
 #[cfg(test)]

@@ -3,21 +3,27 @@
 //! Half of the memory budget is the one cache that rows, indexes and filters compete for. The
 //! other half is in thirds: the stage, a write buffer that is filling, and one being flushed.
 
-use std::{sync::Once, thread};
+use std::{
+    sync::{Arc, Once},
+    thread,
+};
 
 use rocksdb::{
     AsRawPtr, BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, ColumnFamilyDescriptor,
     DBCompressionType, Env, InfoLogger, LogLevel, Options, SliceTransform,
 };
 
-use super::keys::{Family, stem};
+use super::{
+    keys::{Family, stem},
+    leaves::{self, tidy::Untidy},
+};
 use crate::{Config, config::MIB};
 
 /// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
 /// priority it would get nothing under load, until writes stalled.
 const COMPACTION_NICENESS: i32 = 5;
 /// Values from this size on are written once, beside the tables, and not at every compaction.
-pub const BLOB_BYTES: u64 = 1024;
+const BLOB_BYTES: u64 = 1024;
 /// A hash of a few kilobytes usually lies in one block of this size, and so takes one read.
 const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
 /// Outcomes and history are compressed in blocks of this size. Larger ones gain nothing more.
@@ -75,17 +81,17 @@ pub fn database(config: &Config, new: bool) -> Options {
     let mut options = options.get_options_from_string(more).expect("valid options");
     options.set_log_level(LogLevel::Warn);
     options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, log_line));
-    take_quota_for_full_disk(&mut options);
+    use_own_files(&mut options);
     options
 }
 
 #[expect(unsafe_code, reason = "only C++ can give RocksDB another file system")]
-fn take_quota_for_full_disk(options: &mut Options) {
+fn use_own_files(options: &mut Options) {
     unsafe extern "C" {
-        fn tallyport_take_quota_for_full_disk(options: *mut librocksdb_sys::rocksdb_options_t);
+        fn tallyport_use_own_files(options: *mut librocksdb_sys::rocksdb_options_t);
     }
     // SAFETY: the options are borrowed for the call, which points them at an environment that is never freed.
-    unsafe { tallyport_take_quota_for_full_disk(options.as_raw_ptr()) }
+    unsafe { tallyport_use_own_files(options.as_raw_ptr()) }
 }
 
 /// RocksDB logs with its mutex held, and a worker's read may need that mutex. So its lines must go
@@ -109,11 +115,16 @@ fn start_compaction_threads(count: i32) {
     STARTED.call_once(|| drop(thread::spawn(start).join()));
 }
 
-pub fn descriptor(which: Family, config: &Config, cache: &Cache) -> ColumnFamilyDescriptor {
-    ColumnFamilyDescriptor::new(which.name(), family(which, config, cache))
+pub fn descriptor(
+    which: Family,
+    config: &Config,
+    cache: &Cache,
+    untidy: &Arc<Untidy>,
+) -> ColumnFamilyDescriptor {
+    ColumnFamilyDescriptor::new(which.name(), family(which, config, cache, untidy))
 }
 
-pub fn family(family: Family, config: &Config, cache: &Cache) -> Options {
+pub fn family(family: Family, config: &Config, cache: &Cache, untidy: &Arc<Untidy>) -> Options {
     let buffer = config.write_buffer;
     // This has no setter. Only the sealed families compress their blobs.
     let level = format!("blob_compression_opts={{level={ZSTD_LEVEL}}}");
@@ -141,12 +152,12 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> Options {
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_metadata_block_size(16 << 10);
     table.set_pin_top_level_index_and_filter(true);
-    if family == Family::Ledger {
+    if matches!(family, Family::Ledger | Family::Bounds) {
         options.set_level_zero_file_num_compaction_trigger(2);
     } else {
         options.set_level_zero_file_num_compaction_trigger(LEVEL_ZERO_TRIGGER);
         options.set_enable_blob_files(true);
-        options.set_min_blob_size(BLOB_BYTES);
+        options.set_min_blob_size(least_blob_bytes(family));
         options.set_blob_file_size(blob_file_size(config));
         options.set_blob_cache(cache);
         // Only `reclaim` collects blob files. Otherwise every compaction would move the oldest values.
@@ -159,13 +170,16 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> Options {
         options.set_max_bytes_for_level_base(SEALED_LEVEL_BYTES);
         options.set_target_file_size_base(SEALED_LEVEL_BYTES / 2);
         options.add_compact_on_deletion_collector_factory(256, 128, 0.5);
-    } else if family != Family::Ledger {
+    } else if !matches!(family, Family::Ledger | Family::Bounds) {
         add_filters(&mut options, &mut table);
     }
     if family == Family::Receipts {
         // Retired outcomes give their room back even when little else is being written.
         options.add_compact_on_deletion_collector_factory(4096, 2048, 0.5);
         compress_last_level(&mut options, &mut table);
+    }
+    if family == Family::Leaves {
+        leaves::merge::configure(&mut options, untidy);
     }
     if family == Family::Contents {
         table.set_block_size(CONTENTS_BLOCK_BYTES);
@@ -196,7 +210,6 @@ fn compress_last_level(options: &mut Options, table: &mut BlockBasedOptions) {
         dictionary_bytes,
         true,
     );
-    options.set_min_blob_size(COMPRESSED_BLOB_BYTES);
     table.set_block_size(COMPRESSED_BLOCK_BYTES);
 }
 
@@ -207,6 +220,16 @@ fn add_filters(options: &mut Options, table: &mut BlockBasedOptions) {
     table.set_bloom_filter(10.0, false);
     table.set_partition_filters(true);
     table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+}
+
+/// Values from this size on lie in blob files.
+pub fn least_blob_bytes(family: Family) -> u64 {
+    match family {
+        Family::Receipts => COMPRESSED_BLOB_BYTES,
+        // Only a leaf of one large field stays so large.
+        Family::Leaves => leaves::MOST_BYTES as u64 + 1,
+        _ => BLOB_BYTES,
+    }
 }
 
 pub fn blob_file_size(config: &Config) -> u64 {

@@ -1,23 +1,29 @@
-//! The engine's read path. A worker reads what is in memory, a reader thread reads from files, and a
-//! snapshot is read in chunks.
+//! The engine's read path. A worker reads what is in memory, a reader thread reads from the device, and
+//! a snapshot is read in chunks.
 
 use std::sync::{
     RwLockReadGuard,
-    atomic::{AtomicU32, Ordering::Relaxed},
+    atomic::{
+        AtomicU32,
+        Ordering::{Relaxed, SeqCst},
+    },
 };
 
 use rocksdb::{PerfContext, PerfMetric, ReadOptions, ReadTier, Snapshot};
 use tallyport_model::{
     Blob, GroupId, codec,
     disk::Applied,
-    rows::{Query, Range, Row},
+    rows::{Query, Range, Row, names::Prefix, packed},
 };
 
 use super::{
     Engine,
     cursor::{Cursor, Span, Stored},
     keys::{self, Family, ROW_HEADER},
+    leaves::{self, FieldRows},
+    page_cache::without_waiting,
     reading,
+    run::Outcomes,
     sealed::PackedRows,
     stage::Runs,
 };
@@ -105,6 +111,12 @@ impl Engine {
     pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
         let stage = self.stages.of(group);
         match query {
+            Query::Row(name) if Prefix::of(name) == Some(Prefix::Data) => {
+                let source = Source::Live(stage.runs_at_once()?);
+                let options = ReadOptions::default;
+                without_waiting(|| self.row(group, name, source, &self.with_files, options)).ok()
+            }
+            // These may be compressed, so a worker reads only what RocksDB has cached.
             Query::Row(name) => {
                 let (source, options) =
                     (Source::Live(stage.runs_at_once()?), || reading(ReadTier::BlockCache));
@@ -112,23 +124,66 @@ impl Engine {
             }
             Query::Range(_) => None,
             Query::Prefix(prefix) if Family::of(prefix) == Family::Ledger => None,
-            Query::Prefix(prefix) => self.scan_miss_estimator.attempt(|| {
-                let options = || {
-                    let mut options = for_whole_prefix(prefix, reading(ReadTier::BlockCache));
-                    options.set_max_skippable_internal_keys(INLINE_SKIPS);
-                    options
-                };
-                let (source, families) =
-                    (Source::Live(stage.runs_at_once()?), Family::under(prefix));
-                let mut row_buffer = RowBuffer::new(INLINE_BYTES);
-                let whole =
-                    self.walk(group, Span::under(prefix), families, source, options, |rows| {
-                        rows.timeout = INLINE_SKIPS;
-                        row_buffer.reap(rows, prefix)
-                    });
-                whole.ok()?.then_some(row_buffer.rows)
-            }),
+            Query::Prefix(prefix) => self.try_scan(group, prefix),
+            Query::Fields(stem) => {
+                match without_waiting(|| self.whole_leaf(group, stem, true)).ok()? {
+                    None => self.try_scan(group, stem).map(|rows| packed::answer_from(stem, &rows)),
+                    rows => rows,
+                }
+            }
         }
+    }
+
+    fn try_scan(&self, group: GroupId, prefix: &[u8]) -> Option<Vec<Row>> {
+        let stage = self.stages.of(group);
+        self.scan_miss_estimator.attempt(|| {
+            let options = || {
+                let mut options = for_whole_prefix(prefix, reading(ReadTier::BlockCache));
+                options.set_max_skippable_internal_keys(INLINE_SKIPS);
+                options
+            };
+            let (source, families) = (Source::Live(stage.runs_at_once()?), Family::under(prefix));
+            let mut row_buffer = RowBuffer::new(INLINE_BYTES);
+            let whole = self.walk(group, Span::under(prefix), families, source, options, |rows| {
+                rows.timeout = INLINE_SKIPS;
+                row_buffer.reap(rows, prefix)
+            });
+            whole.ok()?.then_some(row_buffer.rows)
+        })
+    }
+
+    /// Answers a [`Query::Fields`] with one lookup, if the collection is one leaf.
+    fn whole_leaf(
+        &self,
+        group: GroupId,
+        stem: &[u8],
+        at_once: bool,
+    ) -> Result<Option<Vec<Row>>, DiskError> {
+        let (stage, leaves) = (self.stages.of(group), self.db.cf_handle(Family::Leaves.name()));
+        let writes = stage.writes.load(SeqCst);
+        let runs = if at_once { stage.runs_at_once() } else { Some(stage.runs()) };
+        let (Some(head), Some(leaves), Some(runs)) =
+            (leaves::head_of_stem(stem), leaves, runs.map(|it| it.clone()))
+        else {
+            return Ok(None);
+        };
+        let leaf =
+            self.db.get_pinned_cf_opt(leaves, leaves::whole(group, head), &self.with_files)?;
+        // A write that has begun since may have brought RocksDB beyond these runs.
+        // mutant: leaf_read_at_one_moment
+        let Some(leaf) = leaf.filter(|_| stage.writes.load(SeqCst) == writes) else {
+            return Ok(None);
+        };
+        let runs = runs.iter().filter(|run| run.may_have_prefix(stem));
+        let staged = Outcomes::starting_at(runs, stem)
+            .map_while(|it| Some((it.name.strip_prefix(stem)?, it.value())));
+        let mut staged = staged.filter(|(suffix, _)| !suffix.is_empty()).peekable();
+        if staged.peek().is_none() {
+            return Ok(Some(packed::answer(&leaf)));
+        }
+        let mut fields = Vec::with_capacity(2 * leaf.len().min(leaves::MOST_BYTES));
+        packed::apply(&leaf, staged, &mut fields)?;
+        Ok(Some(packed::answer(&fields)))
     }
 
     pub fn load(&self, group: GroupId, query: &Query) -> Result<Vec<Row>, DiskError> {
@@ -136,6 +191,9 @@ impl Engine {
             // This one spans the families, which must be read at one moment.
             Query::Prefix(prefix) if prefix.is_empty() => {
                 Ok(self.read_view(&self.view(group)?, group, None, usize::MAX)?.0)
+            }
+            Query::Fields(stem) if let Some(rows) = self.whole_leaf(group, stem, false)? => {
+                Ok(rows)
             }
             query => {
                 let stage = self.stages.of(group);
@@ -162,8 +220,12 @@ impl Engine {
     fn answer(&self, group: GroupId, query: &Query, source: Source) -> Result<Vec<Row>, DiskError> {
         match query {
             Query::Row(name) => {
-                let [loose, packed] = [(); 2].map(|()| source.apply_to(ReadOptions::default()));
-                self.row(group, name, source, &loose, || packed)
+                let first = source.apply_to(ReadOptions::default());
+                self.row(group, name, source, &first, ReadOptions::default)
+            }
+            Query::Fields(stem) => {
+                let rows = self.answer(group, &Query::Prefix(stem.clone()), source)?;
+                Ok(packed::answer_from(stem, &rows))
             }
             Query::Range(range) => {
                 let options = || {
@@ -183,7 +245,9 @@ impl Engine {
                 let (page, staged) = self.walk(group, span, families, source, options, |rows| {
                     (page(rows, range), u64::MAX - rows.timeout)
                 });
-                if let &[family] | &[family @ Family::Receipts, _] = families {
+                if let &[family] | &[family @ Family::Receipts, _] | &[_, family @ Family::Leaves] =
+                    families
+                {
                     let stored = counters.metric(PerfMetric::InternalDeleteSkippedCount);
                     self.note_passed(group, family, staged + stored);
                 }
@@ -242,16 +306,25 @@ impl Engine {
         name: &Blob,
         source: Source,
         options: &ReadOptions,
-        for_chunks: impl FnOnce() -> ReadOptions,
+        more_options: impl Fn() -> ReadOptions,
     ) -> Result<Vec<Row>, DiskError> {
         let answer = |value: Option<&[u8]>| {
             value.iter().map(|value| Row { name: name.clone(), value: Blob::new(value) }).collect()
+        };
+        let view = if let Source::View(view) = source { Some(view) } else { None };
+        let more_options = || {
+            let mut options = more_options();
+            view.inspect(|view| options.set_snapshot(view));
+            options
         };
         // The stage is let go before RocksDB is asked, which may take I/O.
         if let Some(runs) = source.into_runs()
             && let Some(outcome) = runs.iter().rev().find_map(|run| run.find(name))
         {
             return Ok(answer(outcome.value()));
+        }
+        if leaves::split_field(name).is_some() {
+            return self.stored_field(group, name, options, (more_options, view.is_some()), answer);
         }
         if !self.receipt_bound.excludes(name) {
             let (family, key) = (self.family(Family::of(name)), keys::row(group, name));
@@ -261,7 +334,7 @@ impl Engine {
         }
         // A row never moves between the two places, so they need not be read at one moment.
         match Family::sealing(name).filter(|_| !self.stages.of(group).packed_bound.excludes(name)) {
-            Some(family) => self.packed_row(group, (family, name), for_chunks(), answer),
+            Some(family) => self.packed_row(group, (family, name), more_options(), answer),
             None => Ok(Vec::new()),
         }
     }
@@ -285,11 +358,17 @@ impl Engine {
                 options.set_snapshot(moment);
             }
             let bound = if family.is_sealed() { Span::under(&[]) } else { span };
-            options.set_iterate_upper_bound(bound.end(group));
+            let end = bound.end(group);
+            options.set_iterate_upper_bound(if family == Family::Leaves {
+                leaves::end_for(end)
+            } else {
+                end
+            });
             let rows = self.db.raw_iterator_cf_opt(self.db.cf_handle(family.name())?, options);
-            Some(match family.is_sealed() {
-                true => Stored::Packed(PackedRows::new(rows)),
-                false => Stored::Loose(rows),
+            Some(match family {
+                Family::Outcomes | Family::History => Stored::Packed(PackedRows::new(rows)),
+                Family::Leaves => Stored::Fields(FieldRows::new(rows, span)),
+                _ => Stored::Loose(rows),
             })
         };
         let stored = families.iter().filter_map(iterator).collect();

@@ -14,6 +14,7 @@
 
 use std::{
     collections::BTreeSet,
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -30,8 +31,14 @@ use super::{
 use crate::{Config, config::MIB, error::DiskError};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const BLOB_FAMILIES: [Family; 5] =
-    [Family::Heads, Family::Contents, Family::Receipts, Family::Outcomes, Family::History];
+const BLOB_FAMILIES: [Family; 6] = [
+    Family::Heads,
+    Family::Contents,
+    Family::Leaves,
+    Family::Receipts,
+    Family::Outcomes,
+    Family::History,
+];
 const TABLES_IN_A_STEP: usize = 4;
 /// It is a mass deletion when the engine has lost this fraction of its bytes.
 const MASS_DELETION_DIVISOR: u64 = 8;
@@ -39,6 +46,8 @@ const MASS_DELETION_DIVISOR: u64 = 8;
 const LEAST_ENGINE_BYTES: u64 = 8 * MIB;
 /// Less clutter than this, which is some thousands of rows, is not worth the syncs of a flush.
 const LEAST_CLUTTER: u64 = MIB / 2;
+/// Empty leaves are compacted away once their keys are this fraction of all leaves.
+const WORTH_OF_EMPTY_LEAF_BYTE: u64 = 4;
 /// After a mass deletion, blob files are collected until less than this share of them is garbage.
 const GARBAGE_PERCENT: u64 = 20;
 const GARBAGE_PERCENT_IF_FULL: u64 = 1;
@@ -166,6 +175,12 @@ impl Reclaimer<'_> {
 
     fn owe_clutter(&mut self) {
         let engine = self.engine;
+        let emptied = engine.untidy.emptied_bytes.swap(0, Relaxed);
+        let groups = if emptied > 0 { engine.groups() } else { Vec::new() };
+        for &group in &groups {
+            let share = emptied.div_ceil(groups.len() as u64);
+            engine.note_clutter(group, Family::Leaves, WORTH_OF_EMPTY_LEAF_BYTE * share);
+        }
         for family in Family::ALL {
             let worth = engine.activity().clutter[family as usize].worth;
             if worth >= LEAST_CLUTTER && worth >= self.cost_of_compacting(family) {

@@ -3,6 +3,8 @@
 //! RocksDB reads its manifest, and each table's footer, properties and top index, only as it opens them.
 //! So the scrub opens them afresh, in a second, read-only database that shares no cache with the first.
 
+use std::sync::Arc;
+
 use rocksdb::{Cache, DB, LiveFile, ReadOptions};
 
 use super::{Engine, keys::Family, newest_ledger_table, options};
@@ -34,7 +36,8 @@ fn open_afresh(config: &Config, newest: u64, tables: &[LiveFile]) -> Result<(), 
     let mut database = options::database(config, false);
     database.set_max_open_files(OPEN_FILES);
     database.set_table_cache_num_shard_bits(0);
-    let families = Family::ALL.map(|family| options::descriptor(family, config, &cache));
+    let families =
+        Family::ALL.map(|family| options::descriptor(family, config, &cache, &Arc::default()));
     let db =
         DB::open_cf_descriptors_read_only(&database, config.dir.join(ENGINE), families, false)?;
     // RocksDB takes a manifest that has lost its end for one whose last write was interrupted.

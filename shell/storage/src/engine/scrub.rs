@@ -21,6 +21,7 @@ use tallyport_model::{GroupId, codec};
 use super::{
     Engine,
     keys::{self, Family},
+    leaves,
     options::COMPRESSED_BLOB_BYTES,
 };
 use crate::{
@@ -183,13 +184,17 @@ impl Scrubber<'_> {
             false => usize::MAX,
         };
         while let Some((key, value)) = cursor.item() {
-            if piece.bytes >= PIECE_BYTES {
+            if piece.bytes.max(piece.stored) >= PIECE_BYTES {
                 piece.next = Some(key[keys::ROW_HEADER..].into());
                 break;
             }
             // A table stores only what a name does not share with the one before.
             let shared = key.iter().zip(&last).take_while(|(a, b)| a == b).count();
-            piece.bytes += key.len() + value.len();
+            piece.bytes += match family {
+                Family::Leaves => leaves::size_as_rows(key, value)?,
+                Family::Bounds => 0,
+                _ => key.len() + value.len(),
+            };
             piece.stored += key.len() - shared + value.len().min(most_stored);
             if value.len() as u64 >= COMPRESSED_BLOB_BYTES {
                 large += value.len();

@@ -7,7 +7,7 @@
 
 use std::sync::{
     Arc, Mutex, OnceLock, RwLock, RwLockReadGuard,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use tallyport_model::{GroupId, disk::Applied};
@@ -46,6 +46,10 @@ pub struct Stage {
     applied: Mutex<Option<Applied>>,
     /// Locked only for moments, and never across I/O.
     runs: RwLock<Runs>,
+    /// Held while a write of the group's rows is made and given to RocksDB.
+    pub writing: Mutex<()>,
+    /// How many such writes have begun.
+    pub writes: AtomicU64,
     /// The most chunks that a spill will have to read, which is one for each packed row that is deleted.
     pub chunks_to_read: AtomicUsize,
     /// For the group's packed receipts.

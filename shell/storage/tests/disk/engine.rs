@@ -181,6 +181,31 @@ fn head(key: u16) -> Vec<u8> {
 }
 
 #[test]
+fn a_worker_reads_keys_from_the_page_cache_and_leaves_the_device_to_the_readers() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![]);
+    let field = |key| [head(key), vec![0, 7]].concat();
+    let names: Vec<_> = (0..2000).flat_map(|key| [head(key), field(key)]).collect();
+    harness.checkpoint(1, 1, vec![body(names.iter().map(|name| put(name, &[7; 500])))]);
+    drop(harness);
+    let mut harness = Harness::open(dir.path());
+    let queries = |key| {
+        let [head, stem, field] = [head(key), [head(key), vec![0]].concat(), field(key + 100)];
+        [Query::Row(head[..].into()), Query::Fields(stem[..].into()), Query::Row(field[..].into())]
+    };
+    for query in queries(0) {
+        assert_eq!(harness.disk.try_load(GroupId(1), &query).map(|rows| rows.len()), Some(1));
+    }
+    for table in files(dir.path(), "sst") {
+        let table = std::fs::File::open(table).unwrap();
+        rustix::fs::fadvise(table, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+    assert_eq!(queries(1000).map(|it| harness.disk.try_load(GroupId(1), &it)), [None, None, None]);
+    assert_eq!(queries(1000).map(|query| harness.load(1, query).len()), [1, 1, 1]);
+}
+
+#[test]
 fn reading_one_head_brings_its_neighbours_into_the_cache_however_large_their_hashes() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());

@@ -39,15 +39,24 @@ impl<'a> Name<'a> {
 impl Packed {
     /// The pairs must be in byte order, and few and short enough to be packed.
     pub fn of(pairs: PairsRef) -> Packed {
-        let mut bytes = Vec::with_capacity(pairs.packed.len() + ENTRY_BYTES * pairs.count);
-        bytes.extend_from_slice(pairs.packed);
-        let mut start = 0;
-        for (name, value) in pairs.iter() {
-            bytes.extend(u16::try_from(start).expect("the hash is small").to_le_bytes());
-            start += encoded_size(name) + encoded_size(value);
+        Packed::of_sorted(&Vec::from_iter(pairs.iter().map(|(name, it)| (Name::of(name), it))))
+    }
+
+    /// The same, from fields whose places are known.
+    pub fn of_sorted(fields: &[(Name, &[u8])]) -> Packed {
+        let size = |(name, value): &(Name, &[u8])| encoded_size(name.bytes) + encoded_size(value);
+        let mut bytes = Vec::with_capacity(fields.iter().map(|it| size(it) + ENTRY_BYTES).sum());
+        for (name, value) in fields {
+            codec::put_bytes(name.bytes, &mut bytes);
+            codec::put_bytes(value, &mut bytes);
         }
-        bytes.extend(pairs.iter().map(|(name, _)| step::place(name) as u8));
-        Packed { bytes, count: pairs.count as u32 }
+        let mut start = 0;
+        for field in fields {
+            bytes.extend(u16::try_from(start).expect("the hash is small").to_le_bytes());
+            start += size(field);
+        }
+        bytes.extend(fields.iter().map(|(name, _)| name.place as u8));
+        Packed { bytes, count: fields.len() as u32 }
     }
 
     #[inline]

@@ -1,0 +1,137 @@
+// The file system that RocksDB is given. It differs from the usual one in two ways.
+//
+// - It takes a spent quota for a full disk. RocksDB resumes after ENOSPC, but stops for good after
+//   EDQUOT. A failed sync is left as it is.
+// - A thread may ask to read only what the kernel's page cache holds. See page_cache.rs.
+
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "env/io_posix.h"
+#include "rocksdb/file_system.h"
+#include "rocksdb/options.h"
+
+namespace {
+
+using namespace rocksdb;
+
+// A status keeps only the words of its errno, which come last.
+IOStatus translate(IOStatus status) {
+  if (!status.IsIOError() || !status.ToString().ends_with(std::strerror(EDQUOT))) return status;
+  IOStatus full = IOStatus::NoSpace(status.getState());
+  full.SetRetryable(true);
+  return full;
+}
+
+struct File : FSWritableFileOwnerWrapper {
+  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+
+  IOStatus Append(const Slice& data, const IOOptions& io, IODebugContext* debug) override {
+    return translate(target()->Append(data, io, debug));
+  }
+
+  IOStatus Append(const Slice& data, const IOOptions& io, const DataVerificationInfo& checksum,
+                  IODebugContext* debug) override {
+    return translate(target()->Append(data, io, checksum, debug));
+  }
+
+  IOStatus Close(const IOOptions& io, IODebugContext* debug) override {
+    return translate(target()->Close(io, debug));
+  }
+};
+
+thread_local bool must_not_wait = false;
+
+// A longer read would take too much of a worker's turn.
+constexpr size_t MOST_BYTES_AT_ONCE = 64 << 10;
+
+IOStatus would_wait() { return IOStatus::Busy(); }
+
+// Returns whether the page cache had all of these bytes.
+bool read_cached([[maybe_unused]] int file, [[maybe_unused]] uint64_t offset,
+                 [[maybe_unused]] iovec into) {
+#ifdef __linux__
+  // Even a read that does not wait starts to fetch what is missing, and that can wait for the device's
+  // queue. So `cachestat` is asked first. The C library has no name for it.
+  constexpr long CACHESTAT = 451;
+  static const uint64_t page = getpagesize();
+  uint64_t range[2] = {offset, into.iov_len}, counts[5];
+  uint64_t pages = (offset + into.iov_len - 1) / page - offset / page + 1;
+  if (syscall(CACHESTAT, file, range, counts, 0) == 0 && counts[0] < pages) return false;
+  return preadv2(file, &into, 1, offset, RWF_NOWAIT) == static_cast<ssize_t>(into.iov_len);
+#else
+  return false;
+#endif
+}
+
+// RocksDB shows a file's descriptor only to the classes that extend its own.
+struct Descriptor : PosixRandomAccessFile {
+  static int of(FSRandomAccessFile* file) {
+    return static_cast<PosixRandomAccessFile*>(file)->*&Descriptor::fd_;
+  }
+};
+
+struct StoredFile : FSRandomAccessFileOwnerWrapper {
+  using FSRandomAccessFileOwnerWrapper::FSRandomAccessFileOwnerWrapper;
+
+  IOStatus Read(uint64_t offset, size_t size, const IOOptions& io, Slice* result, char* scratch,
+                IODebugContext* debug) const override {
+    if (!must_not_wait) return target()->Read(offset, size, io, result, scratch, debug);
+    bool is_read = size <= MOST_BYTES_AT_ONCE &&
+                   read_cached(Descriptor::of(target()), offset, {scratch, size});
+    *result = Slice(scratch, is_read ? size : 0);
+    return is_read ? IOStatus::OK() : would_wait();
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t size, const IOOptions& io,
+                    IODebugContext* debug) override {
+    return must_not_wait ? IOStatus::OK() : target()->Prefetch(offset, size, io, debug);
+  }
+};
+
+struct Files : FileSystemWrapper {
+  Files() : FileSystemWrapper(FileSystem::Default()) {}
+
+  const char* Name() const override { return "TallyportFiles"; }
+
+  IOStatus NewWritableFile(const std::string& name, const FileOptions& options,
+                           std::unique_ptr<FSWritableFile>* file, IODebugContext* debug) override {
+    IOStatus status = target()->NewWritableFile(name, options, file, debug);
+    if (status.ok()) *file = std::make_unique<File>(std::move(*file));
+    return translate(status);
+  }
+
+  // No option asks for mapped or direct reads, so the file is always of the plain kind.
+  IOStatus NewRandomAccessFile(const std::string& name, const FileOptions& options,
+                               std::unique_ptr<FSRandomAccessFile>* file,
+                               IODebugContext* debug) override {
+    if (must_not_wait) return would_wait();
+    IOStatus status = target()->NewRandomAccessFile(name, options, file, debug);
+    if (status.ok()) *file = std::make_unique<StoredFile>(std::move(*file));
+    return status;
+  }
+
+  IOStatus GetFileSize(const std::string& name, const IOOptions& io, uint64_t* size,
+                       IODebugContext* debug) override {
+    return must_not_wait ? would_wait() : target()->GetFileSize(name, io, size, debug);
+  }
+
+  IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& io,
+                      IODebugContext* debug) override {
+    return translate(target()->RenameFile(from, to, io, debug));
+  }
+};
+
+}  // namespace
+
+extern "C" void tallyport_forbid_waiting(bool is_forbidden) { must_not_wait = is_forbidden; }
+
+// The options of RocksDB's C interface hold nothing but these.
+extern "C" void tallyport_use_own_files(Options* options) {
+  // It shares the default environment's threads, and like that one it is never freed.
+  static Env* const env = NewCompositeEnv(std::make_shared<Files>()).release();
+  options->env = env;
+}

@@ -1,0 +1,150 @@
+//! The tidier divides the leaves that have grown, removes the bounds of empty ones, and puts an earlier
+//! release's loose fields into leaves. None of that changes what a reader finds, so it may stop anywhere.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::{Receiver, Sender, after, bounded, never, select};
+use rocksdb::WriteBatch;
+use tallyport_model::GroupId;
+
+use super::write::Leaves;
+use crate::{
+    engine::{Engine, keys},
+    error::DiskError,
+};
+
+/// Beyond this, reports are dropped. A leaf that is too large is reported again at its next merge.
+const MOST_REPORTED_BYTES: usize = 2 << 20;
+const BYTES_PER_REPORT: usize = 48;
+/// The group's spills wait for one step, which reads about so much.
+const LEAVES_PER_STEP: usize = 32;
+pub(super) const STEP_BYTES: usize = 256 << 10;
+/// After each step on loose fields the thread rests for so many times as long as that took.
+const REST: u32 = 3;
+/// It leaves them for so long when the disk is short of space, compaction lags, or a read has failed.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// The leaves that merges have found wanting.
+pub struct Untidy {
+    reports: Mutex<Reports>,
+    wake: (Sender<()>, Receiver<()>),
+    /// The bytes in the keys of the whole leaves that have become empty, which only a compaction removes.
+    pub emptied_bytes: AtomicU64,
+}
+
+#[derive(Default)]
+struct Reports {
+    keys: BTreeSet<Box<[u8]>>,
+    bytes: usize,
+}
+
+impl Default for Untidy {
+    fn default() -> Untidy {
+        Untidy { reports: Mutex::default(), wake: bounded(1), emptied_bytes: 0.into() }
+    }
+}
+
+impl Untidy {
+    pub(super) fn add(&self, key: &[u8]) {
+        let mut reports = self.reports();
+        if reports.bytes < MOST_REPORTED_BYTES && reports.keys.insert(key.into()) {
+            reports.bytes += BYTES_PER_REPORT + key.len();
+            _ = self.wake.0.try_send(());
+        }
+    }
+
+    pub(super) fn note_emptied(&self, key: &[u8]) {
+        self.emptied_bytes.fetch_add(key.len() as u64, Relaxed);
+    }
+
+    /// The first few keys of one group. They stay until they are [done](Untidy::remove), since to read a
+    /// leaf reports it again.
+    pub(in crate::engine) fn first(&self) -> Option<(GroupId, Vec<Box<[u8]>>)> {
+        let reports = self.reports();
+        let (group, _) = keys::parse_row(reports.keys.first()?)?;
+        let own = reports.keys.iter().take_while(|it| it.starts_with(&keys::row_header(group)));
+        Some((group, own.take(LEAVES_PER_STEP).cloned().collect()))
+    }
+
+    fn remove(&self, keys: &[Box<[u8]>]) {
+        let mut reports = self.reports();
+        for key in keys {
+            if reports.keys.remove(key) {
+                reports.bytes -= BYTES_PER_REPORT + key.len();
+            }
+        }
+    }
+
+    fn reports(&self) -> MutexGuard<'_, Reports> {
+        self.reports.lock().expect("not poisoned")
+    }
+}
+
+/// Runs until `stop`'s sender is dropped.
+pub(crate) fn run(engine: &Engine, stop: &Receiver<()>) -> Result<(), DiskError> {
+    let mut loose = engine.groups_under(keys::FRONTIER)?;
+    let mut rest = Duration::ZERO;
+    loop {
+        let rested = if loose.is_empty() { never() } else { after(rest) };
+        select! {
+            recv(stop) -> _ => return Ok(()),
+            recv(engine.untidy.wake.1) -> _ => {}
+            recv(rested) -> _ => {}
+        }
+        while let Some((group, keys)) = engine.untidy.first()
+            && !engine.space.is_stopping()
+        {
+            // A full disk needs its reserve, and a leaf that is left as it is costs only time.
+            match engine.space.is_full() {
+                true => engine.untidy.remove(&keys),
+                false => engine.tidy(group, &keys)?,
+            }
+        }
+        let began = Instant::now();
+        rest = PAUSE;
+        if !engine.space.is_scarce()
+            && !loose.is_empty()
+            && !engine.compaction_lags()
+            && let Some(group) = loose.pop()
+        {
+            match engine.move_frontier(group)? {
+                Some(is_done) => {
+                    loose.extend((!is_done).then_some(group));
+                    rest = REST * began.elapsed();
+                }
+                None => loose.insert(0, group),
+            }
+        }
+    }
+}
+
+impl Engine {
+    /// Deals with the first of these leaves. A read that fails is left for a reader to report.
+    pub(in crate::engine) fn tidy(
+        &self,
+        group: GroupId,
+        keys: &[Box<[u8]>],
+    ) -> Result<(), DiskError> {
+        let (done, finals) = self.write_alone(group, || {
+            let mut batch = WriteBatch::default();
+            let mut leaves = Leaves::new(self, group, &mut batch);
+            let has_loose = !matches!(self.frontier(group), Ok(None));
+            let (mut done, mut finals) = (0, Vec::new());
+            while done < keys.len() && leaves.batch.size_in_bytes() < STEP_BYTES {
+                finals.extend(leaves.tidy(&keys[done], has_loose).ok().flatten());
+                done += 1;
+            }
+            Ok((batch, (done, finals)))
+        })?;
+        self.untidy.remove(&keys[..done]);
+        finals.iter().for_each(|key| self.untidy.add(key));
+        Ok(())
+    }
+}
