@@ -159,7 +159,8 @@ impl Bench {
         }
         if self.trades.is_multiple_of(TRADES_PER_CHECKPOINT) {
             self.checkpoint();
-            (0..self.groups()).for_each(|group| self.look_for_new_id(group));
+            // A node leads a third of its groups.
+            (0..self.groups()).step_by(3).for_each(|group| self.look_for_new_id(group));
         }
     }
 

@@ -92,7 +92,8 @@ impl Engine {
     }
 
     /// Any deleted head may be in the way of a page of `SCAN`.
-    pub(super) fn note_deleted_heads(&self, group: GroupId, rows: u64) {
+    pub(super) fn note_deleted_heads(&self, group: GroupId) {
+        let rows = self.stages.of(group).deleted_heads.swap(0, Relaxed);
         self.note_clutter(group, Family::Heads, rows * WORTH_OF_DELETED_HEAD);
     }
 

@@ -1,14 +1,13 @@
 //! The engine's write path. Checkpoints go into the stage, and other changes go straight to RocksDB
 //! after them.
 
-use std::sync::{
-    Arc,
-    atomic::Ordering::{Relaxed, SeqCst},
-};
+use std::sync::{Arc, atomic::Ordering::SeqCst};
 
+use bytes::Bytes;
 use rocksdb::WriteBatch;
 use tallyport_model::{
-    GroupId, codec,
+    GroupId,
+    codec::{self, Malformed},
     disk::Applied,
     rows::{Change, Changes, Query, Row},
 };
@@ -26,30 +25,40 @@ use crate::error::DiskError;
 pub(super) type RowChange<'a> = (&'a [u8], Option<&'a [u8]>);
 
 impl Engine {
+    /// If a body is malformed, nothing changes.
     pub(super) fn checkpoint(
         &self,
         group: GroupId,
-        net: Net,
+        bodies: &[Bytes],
         applied: Applied,
-    ) -> Result<(), DiskError> {
-        let (mut heads, mut sealable) = (0, 0);
-        for name in net.run.deleted() {
-            heads += u64::from(Family::of(name) == Family::Heads);
-            sealable += usize::from(Family::sealing(name).is_some());
+    ) -> Result<Result<(), Malformed>, DiskError> {
+        let (stage, room) = (self.stages.of(group), self.stages.room_for_unsorted(group));
+        let is_small = bodies.iter().map(Bytes::len).sum::<usize>() < room;
+        let is_plain = |change| !matches!(change, Err(_) | Ok(Change::DeleteAll { .. }));
+        // mutant: unsorted_are_plain
+        if is_small && bodies.iter().all(|body| Changes::decode(body).all(is_plain)) {
+            // A body may be a small part of a large buffer, which it would keep alive.
+            self.stages.add_unsorted(group, bodies.concat().into(), applied, room);
+        } else {
+            match Net::of(bodies) {
+                Err(malformed) => return Ok(Err(malformed)),
+                Ok(net) if net.prefixes.is_empty() => {
+                    self.stages.add(group, net.run, applied, room == 0)
+                }
+                // These are too rare to be worth staging.
+                Ok(Net { prefixes, run }) => {
+                    stage.note_deletions(&run);
+                    self.spill(group)?;
+                    let runs = [self.parts_of_collections(group, &prefixes)?, run].map(Arc::new);
+                    self.write_runs(group, &prefixes, &runs, &applied)?;
+                }
+            }
         }
-        self.note_deleted_heads(group, heads);
-        if !net.prefixes.is_empty() {
-            // These are too rare to be worth staging.
-            self.spill(group)?;
-            let runs = [self.parts_of_collections(group, &net.prefixes)?, net.run].map(Arc::new);
-            return self.write_runs(group, &net.prefixes, &runs, &applied);
-        }
-        self.stages.of(group).chunks_to_read.fetch_add(sealable, Relaxed);
-        self.stages.add(group, net.run, applied);
+        self.note_deleted_heads(group);
         while let Some(overfull) = self.stages.overfull(group) {
             self.spill_if_sound(overfull)?;
         }
-        self.stages.of(group).check()
+        stage.check().map(Ok)
     }
 
     /// Deletes by name the rows under those prefixes that cover only part of a collection. No shard has any.
@@ -94,7 +103,9 @@ impl Engine {
     }
 
     pub(super) fn spill(&self, group: GroupId) -> Result<(), DiskError> {
-        self.stages.spill(group, |runs, applied| self.write_runs(group, &[], runs, applied))
+        self.stages.spill(group, |runs, applied| self.write_runs(group, &[], runs, applied))?;
+        self.note_deleted_heads(group);
+        Ok(())
     }
 
     /// For a caller that is not the group's replica. That hears of any damage at its next checkpoint.
@@ -168,7 +179,9 @@ impl Engine {
             }
         }
         if !deleted.is_empty() {
-            counts.add_freed(self.size_of_rows(group, Family::Leaves, &deleted));
+            // Where fields are as often added, as in trades, the estimate hardly matters.
+            let is_rough = 3 * deleted.len() <= 2 * fields.len();
+            counts.add_freed(self.size_of_rows(group, Family::Leaves, &deleted, is_rough));
         }
         for family in Family::SEALED {
             let changes = &sealable[family as usize];
@@ -206,7 +219,7 @@ impl Engine {
             }
         }
         for (family, names) in Family::ALL.into_iter().zip(deleted).filter(|it| !it.1.is_empty()) {
-            counts.add_freed(self.size_of_rows(group, family, &names));
+            counts.add_freed(self.size_of_rows(group, family, &names, false));
         }
     }
 

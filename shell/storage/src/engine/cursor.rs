@@ -117,7 +117,7 @@ impl<'a> Cursor<'a> {
     pub fn seek(&mut self, name: &[u8]) -> Result<(), DiskError> {
         let key = keys::row(self.group, name);
         self.behind = 0;
-        let runs = self.runs.iter().filter(|run| run.may_have_prefix(self.span.prefix));
+        let runs = Run::with_prefix(self.runs, self.span.prefix);
         self.staged = Outcomes::starting_at(runs, name).peekable();
         self.stored.iter_mut().try_for_each(|rows| rows.seek(&key))
     }

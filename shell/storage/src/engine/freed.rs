@@ -17,6 +17,8 @@ use super::{
 /// So many of a write's deleted rows are read, and one more for each `ROWS_PER_SAMPLE`.
 const LEAST_SAMPLES: usize = 16;
 const ROWS_PER_SAMPLE: usize = 256;
+/// A rough estimate reads this fraction of those.
+const ROUGH_DIVISOR: usize = 8;
 /// Sampling ends after this long, so that a slow device does not hold up the write.
 const SAMPLING_TIME: Duration = Duration::from_millis(10);
 /// So much of a deleted range is read. The tables' indexes tell the rest.
@@ -27,8 +29,15 @@ const TABLE_OVERHEAD: u64 = 24;
 
 impl Engine {
     /// What these rows of one family take, of which there is at least one.
-    pub(super) fn size_of_rows(&self, group: GroupId, family: Family, names: &[&[u8]]) -> u64 {
-        let stride = names.len().div_ceil(LEAST_SAMPLES + names.len() / ROWS_PER_SAMPLE);
+    pub(super) fn size_of_rows(
+        &self,
+        group: GroupId,
+        family: Family,
+        names: &[&[u8]],
+        is_rough: bool,
+    ) -> u64 {
+        let samples = LEAST_SAMPLES + names.len() / ROWS_PER_SAMPLE;
+        let stride = names.len().div_ceil(if is_rough { samples / ROUGH_DIVISOR } else { samples });
         let (began, options) = (Instant::now(), uncached());
         let (mut samples, mut bytes) = (0, 0);
         for name in names.iter().step_by(stride) {

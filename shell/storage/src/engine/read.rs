@@ -23,7 +23,7 @@ use super::{
     leaves::{self, FieldRows},
     page_cache::without_waiting,
     reading,
-    run::Outcomes,
+    run::{Outcomes, Run},
     sealed::PackedRows,
     stage::Runs,
 };
@@ -161,7 +161,7 @@ impl Engine {
     ) -> Result<Option<Vec<Row>>, DiskError> {
         let (stage, leaves) = (self.stages.of(group), self.db.cf_handle(Family::Leaves.name()));
         let writes = stage.writes.load(SeqCst);
-        let runs = if at_once { stage.runs_at_once() } else { Some(stage.runs()) };
+        let runs = if at_once { stage.runs_at_once() } else { Some(self.stages.runs(group)) };
         let (Some(head), Some(leaves), Some(runs)) =
             (leaves::head_of_stem(stem), leaves, runs.map(|it| it.clone()))
         else {
@@ -174,7 +174,7 @@ impl Engine {
         let Some(leaf) = leaf.filter(|_| stage.writes.load(SeqCst) == writes) else {
             return Ok(None);
         };
-        let runs = runs.iter().filter(|run| run.may_have_prefix(stem));
+        let runs = Run::with_prefix(&runs, stem);
         let staged = Outcomes::starting_at(runs, stem)
             .map_while(|it| Some((it.name.strip_prefix(stem)?, it.value())));
         let mut staged = staged.filter(|(suffix, _)| !suffix.is_empty()).peekable();
@@ -195,10 +195,7 @@ impl Engine {
             Query::Fields(stem) if let Some(rows) = self.whole_leaf(group, stem, false)? => {
                 Ok(rows)
             }
-            query => {
-                let stage = self.stages.of(group);
-                self.answer(group, query, Source::Live(stage.runs()))
-            }
+            query => self.answer(group, query, Source::Live(self.stages.runs(group))),
         }
     }
 
@@ -319,7 +316,7 @@ impl Engine {
         };
         // The stage is let go before RocksDB is asked, which may take I/O.
         if let Some(runs) = source.into_runs()
-            && let Some(outcome) = runs.iter().rev().find_map(|run| run.find(name))
+            && let Some(outcome) = Run::find_in(&runs, name)
         {
             return Ok(answer(outcome.value()));
         }

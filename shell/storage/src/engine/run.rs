@@ -24,6 +24,7 @@ const LARGE_BYTES: usize = 512;
 
 /// With this many rows to a word of the filter, it lets one absent row in fifty through.
 const ROWS_A_WORD: usize = 4;
+const ROWS_A_MARK: usize = 16;
 
 /// Names are compared whole if only so many begin alike, or if they agree for so many bytes.
 const FEW_TIES: usize = 3;
@@ -44,6 +45,8 @@ pub struct Run {
     large_bytes: usize,
     /// Two bits in one word for each row's [key](filter_key), so that most searches in vain cost one load.
     filter: Vec<u64>,
+    /// The head of every few rows. These are dense enough to stay in the cache while a search narrows.
+    marks: Vec<u64>,
     /// The highest head of each [kind of row](kind_of). A new ID's receipt lies above all that are
     /// stored, so the search for it needs no filter.
     highest: [u64; Prefix::ALL.len()],
@@ -59,6 +62,7 @@ struct Slot {
     fresh: bool,
 }
 
+#[derive(Clone, Copy)]
 enum Kind {
     Deleted,
     Packed,
@@ -80,7 +84,6 @@ pub struct Outcome<'a> {
 enum Value<'a> {
     Deleted,
     Plain(&'a [u8]),
-    Shared(&'a Arc<[u8]>),
 }
 
 impl<'a> Outcome<'a> {
@@ -89,7 +92,6 @@ impl<'a> Outcome<'a> {
         match self.value {
             Value::Deleted => None,
             Value::Plain(value) => Some(value),
-            Value::Shared(value) => Some(value),
         }
     }
 
@@ -192,7 +194,9 @@ impl<'a> Folded<'a> {
         });
         let net =
             rows.filter_map(|row| row.iter().map(|key| outcomes[key.1]).reduce(Outcome::then));
-        Run::gather(net.filter(Outcome::matters), keys.len(), bytes)
+        Run::gather(keys.len(), bytes, |run| {
+            net.filter(Outcome::matters).for_each(|it| run.push(it))
+        })
     }
 }
 
@@ -218,19 +222,38 @@ impl Run {
     pub fn merged(runs: &[Arc<Run>]) -> Run {
         let rows = runs.iter().map(|run| run.rows()).sum();
         let bytes = runs.iter().map(|run| run.packed.len()).sum();
-        Run::gather(Outcomes::starting_at(runs, &[]).filter(Outcome::matters), rows, bytes)
+        let mut outcomes = Outcomes::starting_at(runs, &[]);
+        Run::gather(rows, bytes, |merged| {
+            while let Some((run, slot, fresh)) = outcomes.next_slot() {
+                let mut copy = Slot { start: narrow(merged.packed.len()), fresh, ..*slot };
+                let mut length = slot.name_length;
+                match slot.kind {
+                    Kind::Deleted if fresh => continue,
+                    Kind::Deleted => {}
+                    Kind::Packed => length += slot.value,
+                    Kind::Large => {
+                        copy.value = narrow(merged.keep(run.large[slot.value as usize].clone()))
+                    }
+                }
+                merged
+                    .packed
+                    .extend_from_slice(&run.packed[slot.start as usize..][..length as usize]);
+                merged.slots.push(copy);
+            }
+        })
     }
 
-    fn gather<'a>(outcomes: impl Iterator<Item = Outcome<'a>>, rows: usize, bytes: usize) -> Run {
+    fn gather(rows: usize, bytes: usize, fill: impl FnOnce(&mut Run)) -> Run {
         let (slots, packed) = (Vec::with_capacity(rows), Vec::with_capacity(bytes));
         let mut run = Run { slots, packed, ..Run::default() };
-        outcomes.for_each(|outcome| run.push(outcome));
+        fill(&mut run);
         run.slots.shrink_to_fit();
         run.packed.shrink_to_fit();
+        run.marks = run.slots.iter().step_by(ROWS_A_MARK).map(|slot| slot.head).collect();
         run.filter = vec![0; run.rows() / ROWS_A_WORD + 1];
         for slot in &run.slots {
-            let (word, bits) =
-                filter_bits(filter_key(slot.head, || run.split(slot).0), run.filter.len());
+            let hash = ProcessSeed.hash_one(filter_key(slot.head, || run.split(slot).0));
+            let (word, bits) = filter_bits(hash, run.filter.len());
             run.filter[word] |= bits;
             run.highest[kind_of(slot.head)] = slot.head;
         }
@@ -248,7 +271,6 @@ impl Run {
                 (Kind::Packed, value.len())
             }
             Value::Plain(value) => (Kind::Large, self.keep(value.into())),
-            Value::Shared(value) => (Kind::Large, self.keep(value.clone())),
         };
         self.slots.push(Slot { head, start, name_length, value: narrow(value), kind, fresh });
     }
@@ -272,54 +294,79 @@ impl Run {
     pub fn size(&self) -> usize {
         let tables =
             size_of_val(&*self.slots) + size_of_val(&*self.large) + size_of_val(&*self.filter);
-        tables + self.packed.len() + self.large_bytes
+        tables + size_of_val(&*self.marks) + self.packed.len() + self.large_bytes
     }
 
-    pub fn find(&self, name: &[u8]) -> Option<Outcome<'_>> {
-        self.may_have(name)
-            .then(|| self.at(self.place_of(name)))?
-            .filter(|outcome| outcome.name == name)
-    }
-
-    /// False only if no row's name starts like this.
-    pub fn may_have_prefix(&self, prefix: &[u8]) -> bool {
-        prefix.len() < size_of::<u64>()
-            || prefix.starts_with(TIMED_RECEIPTS)
-            || self.may_have(prefix)
-    }
-
+    /// What the newest of these runs that has the row did to it.
     #[inline]
-    fn may_have(&self, name: &[u8]) -> bool {
+    pub fn find_in<'a>(runs: &'a [Arc<Run>], name: &[u8]) -> Option<Outcome<'a>> {
+        among(runs, Run::filter(runs, name)).rev().find_map(|run| run.find(name))
+    }
+
+    /// Those of the runs that may have a row whose name starts like this.
+    pub fn with_prefix<'a>(
+        runs: &'a [Arc<Run>],
+        prefix: &[u8],
+    ) -> impl Iterator<Item = &'a Arc<Run>> + use<'a> {
+        let is_filtered = prefix.len() >= size_of::<u64>() && !prefix.starts_with(TIMED_RECEIPTS);
+        among(runs, if is_filtered { Run::filter(runs, prefix) } else { u64::MAX })
+    }
+
+    /// A bit for each run whose filter lets the name through. No load waits for another.
+    #[inline]
+    fn filter(runs: &[Arc<Run>], name: &[u8]) -> u64 {
         let head = head(name);
-        head <= self.highest[kind_of(head)] && {
-            let (word, bits) = filter_bits(filter_key(head, || name), self.filter.len());
-            self.filter[word] & bits == bits
-        }
+        let hash = ProcessSeed.hash_one(filter_key(head, || name));
+        let may_have = |run: &Run| {
+            let (word, bits) = filter_bits(hash, run.filter.len());
+            head <= run.highest[kind_of(head)] && run.filter[word] & bits == bits
+        };
+        runs.iter().rev().fold(0, |bits, run| bits << 1 | u64::from(may_have(run)))
+    }
+
+    fn find(&self, name: &[u8]) -> Option<Outcome<'_>> {
+        self.at(self.place_of(name)).filter(|outcome| outcome.name == name)
     }
 
     /// How many rows come before this name.
     fn place_of(&self, name: &[u8]) -> usize {
         let head = head(name);
         let order = |slot: &Slot| slot.head.cmp(&head).then_with(|| self.split(slot).0.cmp(name));
-        self.slots.partition_point(|slot| order(slot).is_lt())
+        let before = self.marks.partition_point(|&mark| mark < head).saturating_sub(1);
+        let after = before + self.marks[before..].iter().take(2).filter(|&&it| it <= head).count();
+        // Any number of rows may share a head.
+        let is_bounded = self.marks.get(after).is_some_and(|&mark| mark > head);
+        let end = if is_bounded { after * ROWS_A_MARK } else { self.slots.len() };
+        let slots = &self.slots[before * ROWS_A_MARK..end];
+        slots.iter().step_by(2).take(ROWS_A_MARK).for_each(prefetch);
+        before * ROWS_A_MARK + slots.partition_point(|slot| order(slot).is_lt())
     }
 
     #[inline]
     fn at(&self, place: usize) -> Option<Outcome<'_>> {
-        let slot = self.slots.get(place)?;
+        self.slots.get(place).map(|slot| self.outcome(slot))
+    }
+
+    #[inline]
+    fn outcome(&self, slot: &Slot) -> Outcome<'_> {
         let (name, rest) = self.split(slot);
         let value = match slot.kind {
             Kind::Deleted => Value::Deleted,
             Kind::Packed => Value::Plain(&rest[..slot.value as usize]),
-            Kind::Large => Value::Shared(&self.large[slot.value as usize]),
+            Kind::Large => Value::Plain(&self.large[slot.value as usize]),
         };
-        Some(Outcome { head: slot.head, name, value, fresh: slot.fresh })
+        Outcome { head: slot.head, name, value, fresh: slot.fresh }
     }
 
     /// A slot's name, and all that follows it.
     fn split(&self, slot: &Slot) -> (&[u8], &[u8]) {
         self.packed[slot.start as usize..].split_at(slot.name_length as usize)
     }
+}
+
+#[inline]
+fn among(runs: &[Arc<Run>], bits: u64) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+    runs.iter().enumerate().filter(move |(index, _)| bits >> index & 1 == 1).map(|(_, run)| run)
 }
 
 fn head(name: &[u8]) -> u64 {
@@ -346,8 +393,8 @@ fn filter_key<'a>(first: u64, name: impl FnOnce() -> &'a [u8]) -> u64 {
     }
 }
 
-fn filter_bits(key: u64, words: usize) -> (usize, u64) {
-    let hash = ProcessSeed.hash_one(key);
+#[inline]
+fn filter_bits(hash: u64, words: usize) -> (usize, u64) {
     let word = ((hash >> 32) * words as u64) >> 32;
     (word as usize, 1 << (hash % 64) | 1 << (hash / 64 % 64))
 }
@@ -431,11 +478,19 @@ impl<'a> Iterator for Outcomes<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Outcome<'a>> {
+        self.next_slot().map(|(run, slot, fresh)| Outcome { fresh, ..run.outcome(slot) })
+    }
+}
+
+impl<'a> Outcomes<'a> {
+    /// The next row's newest slot, and whether the row did not exist before its oldest.
+    #[inline(always)]
+    fn next_slot(&mut self) -> Option<(&'a Run, &'a Slot, bool)> {
         let mut first = self.first()?;
         let (oldest, newest) =
             (&self.fronts[first.trailing_zeros() as usize], &self.fronts[first.ilog2() as usize]);
         let fresh = oldest.run.slots[oldest.place].fresh;
-        let outcome = Outcome { fresh, ..newest.run.at(newest.place)? };
+        let outcome = (newest.run, &newest.run.slots[newest.place], fresh);
         // The newest goes first, since a front that ends moves the newer ones down.
         while first != 0 {
             self.advance(first.ilog2() as usize);
@@ -528,7 +583,7 @@ mod tests {
         }
         for runs in [vec![Arc::new(Run::merged(&runs))], runs] {
             for name in &names {
-                let staged = runs.iter().rev().find_map(|run| run.find(name));
+                let staged = Run::find_in(&runs, name);
                 let found = staged.map_or(before.get(&**name).map(|it| &**it), |it| it.value());
                 assert_eq!(found, rows.get(&**name).map(|it| &**it));
             }

@@ -4,17 +4,28 @@
 //! A group's rows are RocksDB's with its stage's runs laid over them. A stage is *spilled* in one
 //! atomic write, so RocksDB is always at the end of some checkpoint. A crash loses the stages, as
 //! it does RocksDB's own write buffers.
+//!
+//! Nobody reads a follower's rows, so its checkpoints are only gathered, and are sorted many at a time.
+//! The first reader to come sorts what is left. See journal/decisions/unsorted-checkpoints.md.
 
-use std::sync::{
-    Arc, Mutex, OnceLock, RwLock, RwLockReadGuard,
-    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, Mutex, OnceLock, RwLock, RwLockReadGuard,
+        atomic::{
+            AtomicBool, AtomicU64, AtomicUsize,
+            Ordering::{Relaxed, SeqCst},
+        },
+    },
+    time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use tallyport_model::{GroupId, disk::Applied};
 
 use super::{
+    keys::Family,
     receipt_bound::ReceiptBound,
-    run::{MOST_RUNS, Run},
+    run::{MOST_RUNS, Net, Run},
 };
 use crate::error::DiskError;
 
@@ -23,6 +34,13 @@ const GROUP_DIVISOR: usize = 6;
 /// About so many runs of one size are merged at once. With more, a row is copied less often, and a
 /// search has more runs to ask.
 const FAN_IN: usize = 8;
+const FAN_IN_IF_UNREAD: usize = 24;
+/// A group counts as unread once nobody has read it for so long.
+const READ_LATELY: Duration = Duration::from_secs(30);
+/// A group's checkpoints are sorted once they have its share of this fraction of the budget, or so many
+/// bytes. Those take a few milliseconds, and fit the processor's cache.
+const UNSORTED_DIVISOR: usize = 4;
+const MOST_UNSORTED_BYTES: usize = 1 << 20;
 
 /// A spill may then take most of a second, though rows are usually deleted by the chunkful.
 const MOST_CHUNKS_TO_READ: usize = 16_384;
@@ -46,12 +64,20 @@ pub struct Stage {
     applied: Mutex<Option<Applied>>,
     /// Locked only for moments, and never across I/O.
     runs: RwLock<Runs>,
+    /// The changes that are newer than all runs. Locked until they are a run, and never across I/O.
+    unsorted: Mutex<Vec<Bytes>>,
+    unsorted_bytes: AtomicUsize,
+    /// Whether it has been read since the last checkpoint, and when a checkpoint last found that so.
+    is_read: AtomicBool,
+    read_at: Mutex<Option<Instant>>,
+    /// How many heads the runs have deleted since somebody last asked.
+    pub deleted_heads: AtomicU64,
     /// Held while a write of the group's rows is made and given to RocksDB.
     pub writing: Mutex<()>,
     /// How many such writes have begun.
     pub writes: AtomicU64,
     /// The most chunks that a spill will have to read, which is one for each packed row that is deleted.
-    pub chunks_to_read: AtomicUsize,
+    chunks_to_read: AtomicUsize,
     /// For the group's packed receipts.
     pub packed_bound: ReceiptBound,
     /// Why the stage cannot be spilled, if it cannot. Its runs then stay, so that reads are still right.
@@ -87,22 +113,85 @@ impl Stages {
         self.size.load(Relaxed)
     }
 
-    /// Makes a checkpoint readable. No run is left with far fewer rows than all newer ones together,
-    /// so there are few runs to search, and a row is merged only a few times.
-    pub fn add(&self, group: GroupId, run: Run, applied: Applied) {
+    /// How many bytes of checkpoints the group should gather before they are sorted.
+    pub fn room_for_unsorted(&self, group: GroupId) -> usize {
+        let stage = self.of(group);
+        let mut read_at = stage.read_at.lock().expect("not poisoned");
+        if stage.is_read.swap(false, Relaxed) {
+            *read_at = Some(Instant::now());
+        }
+        if read_at.is_some_and(|at| at.elapsed() < READ_LATELY) {
+            return 0;
+        }
+        let groups = self.groups.lock().expect("not poisoned").len();
+        MOST_UNSORTED_BYTES.min(self.budget / UNSORTED_DIVISOR / groups)
+    }
+
+    /// Takes a checkpoint whose changes all decode and each name one row.
+    pub fn add_unsorted(&self, group: GroupId, changes: Bytes, applied: Applied, room: usize) {
         let stage = self.of(group);
         let mut staged = stage.applied.lock().expect("not poisoned");
         *staged = Some(applied);
+        if changes.is_empty() {
+            return;
+        }
+        let (mut unsorted, bytes) = (stage.unsorted.lock().expect("not poisoned"), changes.len());
+        unsorted.push(changes);
+        self.size.fetch_add(bytes, Relaxed);
+        let bytes = bytes + stage.unsorted_bytes.fetch_add(bytes, SeqCst);
+        drop(unsorted);
+        if bytes >= room {
+            self.sort(stage, FAN_IN_IF_UNREAD);
+        }
+    }
+
+    /// Takes a checkpoint that has been sorted.
+    pub fn add(&self, group: GroupId, run: Run, applied: Applied, is_read: bool) {
+        let stage = self.of(group);
+        let mut staged = stage.applied.lock().expect("not poisoned");
+        *staged = Some(applied);
+        // mutant: unsorted_come_first
+        self.sort(stage, MOST_RUNS);
+        self.push(stage, run, if is_read { FAN_IN } else { FAN_IN_IF_UNREAD });
+    }
+
+    /// A group's runs, with every checkpoint that has been reported. While they are held, RocksDB has
+    /// nothing of the group's that is newer than they are.
+    pub fn runs(&self, group: GroupId) -> RwLockReadGuard<'_, Runs> {
+        let stage = self.of(group);
+        if stage.begin_read() {
+            // mutant: reader_sorts
+            self.sort(stage, MOST_RUNS);
+        }
+        stage.sorted()
+    }
+
+    fn sort(&self, stage: &Stage, fan_in: usize) {
+        let mut unsorted = stage.unsorted.lock().expect("not poisoned");
+        if !unsorted.is_empty() {
+            let changes = std::mem::take(&mut *unsorted);
+            self.push(stage, Net::of(&changes).expect("they have been decoded").run, fan_in);
+            self.size.fetch_sub(stage.unsorted_bytes.swap(0, SeqCst), Relaxed);
+        }
+    }
+
+    /// No run is left with far fewer rows than all newer ones together, so there are few runs to
+    /// search, and a row is merged only a few times.
+    fn push(&self, stage: &Stage, run: Run, fan_in: usize) {
         if run.rows() == 0 {
             return;
         }
-        let mut runs = stage.runs().to_vec();
+        stage.note_deletions(&run);
+        let mut runs = stage.sorted().to_vec();
         let (mut kept, mut newer_rows) = (runs.len(), run.rows());
         for (index, older) in runs.iter().enumerate().rev() {
-            if (FAN_IN - 1) * older.rows() <= newer_rows || index + 2 >= MOST_RUNS {
+            if (fan_in - 1) * older.rows() <= newer_rows {
                 kept = index;
             }
             newer_rows += older.rows();
+        }
+        if kept + 2 >= MOST_RUNS {
+            kept = MOST_RUNS / 2;
         }
         runs.push(Arc::new(run));
         if runs.len() - kept > 1 {
@@ -116,7 +205,7 @@ impl Stages {
     pub fn overfull(&self, grown: GroupId) -> Option<GroupId> {
         let size_of = |group: &GroupId| {
             let stage = self.of(*group);
-            stage.check().map_or(0, |()| size(&stage.runs()))
+            stage.check().map_or(0, |()| size(&stage.sorted()) + stage.unsorted_bytes.load(Relaxed))
         };
         let is_slow = self.of(grown).chunks_to_read.load(Relaxed) > MOST_CHUNKS_TO_READ;
         if size_of(&grown) > if is_slow { 0 } else { self.budget / GROUP_DIVISOR } {
@@ -136,7 +225,9 @@ impl Stages {
         let mut staged = stage.applied.lock().expect("not poisoned");
         stage.check()?;
         if let Some(applied) = &*staged {
-            let runs = stage.runs().clone();
+            // mutant: spill_sorts
+            self.sort(stage, MOST_RUNS);
+            let runs = stage.sorted().clone();
             write(&runs, applied).inspect_err(|error| {
                 if let DiskError::Confined(_) = error {
                     *stage.damage.lock().expect("not poisoned") = Some(error.clone());
@@ -153,6 +244,9 @@ impl Stages {
     pub fn discard(&self, group: GroupId) {
         let stage = self.of(group);
         let mut staged = stage.applied.lock().expect("not poisoned");
+        let mut unsorted = stage.unsorted.lock().expect("not poisoned");
+        unsorted.clear();
+        self.size.fetch_sub(stage.unsorted_bytes.swap(0, SeqCst), Relaxed);
         self.replace(stage, Runs::default());
         (*staged, *stage.damage.lock().expect("not poisoned")) = (None, None);
     }
@@ -170,14 +264,38 @@ impl Stage {
         self.damage.lock().expect("not poisoned").clone().map_or(Ok(()), Err)
     }
 
-    /// While these are held, RocksDB has nothing of the group's that is newer than they are.
-    pub fn runs(&self) -> RwLockReadGuard<'_, Runs> {
+    /// As [`Stages::runs`], for a worker, which must not wait.
+    #[inline]
+    pub fn runs_at_once(&self) -> Option<RwLockReadGuard<'_, Runs>> {
+        // mutant: worker_needs_sorted
+        if self.begin_read() {
+            return None;
+        }
+        self.runs.try_read().ok()
+    }
+
+    /// Returns whether any changes are unsorted.
+    #[inline]
+    fn begin_read(&self) -> bool {
+        if !self.is_read.load(Relaxed) {
+            self.is_read.store(true, Relaxed);
+        }
+        self.unsorted_bytes.load(SeqCst) > 0
+    }
+
+    fn sorted(&self) -> RwLockReadGuard<'_, Runs> {
         self.runs.read().expect("not poisoned")
     }
 
-    /// The same for a worker, which must not wait.
-    pub fn runs_at_once(&self) -> Option<RwLockReadGuard<'_, Runs>> {
-        self.runs.try_read().ok()
+    /// Counts the deletions that will cost more than their rows do.
+    pub fn note_deletions(&self, run: &Run) {
+        let (mut heads, mut sealable) = (0, 0);
+        for name in run.deleted() {
+            heads += u64::from(Family::of(name) == Family::Heads);
+            sealable += usize::from(Family::sealing(name).is_some());
+        }
+        self.deleted_heads.fetch_add(heads, Relaxed);
+        self.chunks_to_read.fetch_add(sealable, Relaxed);
     }
 }
 

@@ -11,7 +11,6 @@ use tallyport_model::{
     rows::{Query, Row},
 };
 
-use super::run::Net;
 use crate::{Requester, Shared, error::DiskError, maintenance::MaintenanceTask, send};
 
 /// Answers are held back for at most this many jobs, to share a worker's wake-up.
@@ -105,14 +104,13 @@ impl Writer<'_> {
         };
         match job {
             Job::Checkpoint { .. } if self.broken.contains(&group) => {}
-            Job::Checkpoint { bodies, applied, .. } => match Net::of(&bodies) {
-                Ok(net) => {
-                    let index = applied.position.index;
-                    engine.checkpoint(group, net, applied)?;
-                    self.events.push(requester.answer(DiskCompletion::Stored { index }));
+            Job::Checkpoint { bodies, applied } => {
+                let stored = DiskCompletion::Stored { index: applied.position.index };
+                match engine.checkpoint(group, &bodies, applied)? {
+                    Ok(()) => self.events.push(requester.answer(stored)),
+                    Err(malformed) => self.give_up(group, malformed.into()),
                 }
-                Err(malformed) => self.give_up(group, malformed.into()),
-            },
+            }
             Job::OpenSnapshot { snapshot } => {
                 self.views.insert((group, snapshot), Arc::new(engine.view(group)?));
                 let applied = engine.applied(group)?;

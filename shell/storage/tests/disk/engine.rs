@@ -108,6 +108,44 @@ fn random_checkpoints_read_back_like_a_map() {
     }
 }
 
+/// Each group is first read after its checkpoints, which until then are only gathered.
+#[test]
+fn a_group_that_nobody_reads_has_every_checkpoint_for_its_first_reader_and_after_a_flush() {
+    let dir = scratch();
+    let (mut harness, mut random) = (Harness::open(dir.path()), fastrand::Rng::with_seed(1));
+    let (all, mut models) = (Query::Prefix(Blob::default()), Vec::new());
+    for group in 0..24 {
+        harness.append(group, Discard::Nothing, vec![]);
+        let mut model = BTreeMap::new();
+        for index in 1..random.u64(2..300) {
+            let (row, size) = (&some_name(&mut random), [9, 9, 300, 70_000][random.usize(..4)]);
+            let value = &vec![index as u8; if index % 8 == 0 { size } else { size % 1000 }];
+            let change = match random.u8(..100) {
+                0 if !row.is_empty() => Change::DeleteAll { prefix: row },
+                1..30 => Change::Delete { row },
+                _ if !model.contains_key(&row[..]) => Change::Create { row, value },
+                _ => put(row, value),
+            };
+            change.apply(&mut model);
+            harness.checkpoint(group, index, vec![body([change])]);
+        }
+        for _ in 0..100 * (group % 2) {
+            let query = Query::Row(Blob::new(&some_name(&mut random)));
+            assert!(harness.load(group, query.clone()) == query.answer(&model));
+        }
+        if group == 20 {
+            harness.tell(group, DiskOp::Wipe { applied: applied(0) });
+            model.clear();
+        }
+        models.push(model);
+    }
+    drop(harness);
+    let mut harness = Harness::open(dir.path());
+    for (group, model) in (0..).zip(&models) {
+        assert!(harness.all_rows(group) == all.answer(model));
+    }
+}
+
 /// Checkpoint `index` sets one of each family's rows, and replaces one field of a hash by the next.
 fn numbered(index: u64) -> (Vec<Bytes>, Vec<Row>) {
     let field = |index: u64| [b"\x01hash", &index.to_be_bytes()[..]].concat();

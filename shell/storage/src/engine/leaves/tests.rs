@@ -10,9 +10,7 @@ use tallyport_model::{
 };
 
 use super::*;
-use crate::{
-    Config, config::Access, engine::run::Net, migration, notifier::Notifier, space::Space,
-};
+use crate::{Config, config::Access, migration, notifier::Notifier, space::Space};
 
 const GROUP: GroupId = GroupId(255);
 const KEYS: u8 = 6;
@@ -57,7 +55,7 @@ fn field(key: u8, number: u16) -> Vec<u8> {
 
 fn store(engine: &Engine, model: &mut Model, mut changes: Changes, index: u64) {
     Changes::decode(changes.encoded()).for_each(|it| it.unwrap().apply(model));
-    engine.checkpoint(GROUP, Net::of(&[changes.take()]).unwrap(), applied(index)).unwrap();
+    engine.checkpoint(GROUP, &[changes.take()], applied(index)).unwrap().unwrap();
 }
 
 fn fill(key: u8, numbers: std::ops::Range<u16>, value: Option<&[u8]>) -> Changes {
