@@ -22,8 +22,10 @@
 
 mod backlog;
 pub mod balance;
+mod calls;
 mod connection;
 mod departure;
+mod flush;
 mod idle;
 mod key_count;
 mod large_pages;
@@ -58,6 +60,7 @@ use tallyport_redis::{
 use self::{
     backlog::{Backlog, LOOK_INTERVAL},
     balance::Period,
+    calls::{Caller, Calls},
     connection::Connection,
     large_requests::LargeRequests,
     moves::Move,
@@ -67,7 +70,6 @@ use self::{
 use crate::{
     ClientLoad, Stream,
     spool::Progress,
-    tickets::key_of,
     wire::{Spools, Wire},
 };
 
@@ -79,6 +81,8 @@ const LARGE_REQUESTS_DIVISOR: usize = 4;
 /// The connections that are pipelining share this fraction of it for the commands that they have
 /// compiled ahead. It is small because each keeps what it has compiled while its share shrinks.
 const PIPELINES_DIVISOR: usize = 16;
+/// So few connections stay in the processor's cache between their requests.
+const CACHED_CONNECTIONS: usize = 32;
 /// Until the turn ends, output is counted only each time that it passes a multiple of this.
 const UNCOUNTED_BYTES: usize = 4 << 10;
 
@@ -102,6 +106,8 @@ pub struct Clients<S> {
     slots: SlotMap,
     /// See [`Session::set_node_alone`].
     is_node_alone: bool,
+    /// See [`Session::set_time`].
+    time: Option<i64>,
     /// See [`Session::limit_steps`].
     room_for_steps: usize,
     /// How many requests this worker has room for.
@@ -143,7 +149,9 @@ pub struct Clients<S> {
     look_at: Option<Instant>,
     period: Period,
     moving: Option<Move>,
-    calls: u64,
+    calls: Calls,
+    /// How many connections have ever joined the table.
+    seats: u64,
     /// The commands that `load` does not include yet.
     commands: u64,
     evicted: u64,
@@ -174,6 +182,7 @@ impl<S: Stream> Clients<S> {
             pipelining: 0,
             slots: SlotMap::even(Slot::COUNT),
             is_node_alone: false,
+            time: None,
             room_for_steps: usize::MAX,
             max_requests,
             resends: ResendDetector::new(load.refusal_marks.clone()),
@@ -193,7 +202,8 @@ impl<S: Stream> Clients<S> {
             is_congested: false,
             period: Period::default(),
             moving: None,
-            calls: 0,
+            calls: Calls::new(worker),
+            seats: 0,
             commands: 0,
             evicted: 0,
             buffered: 0,
@@ -216,12 +226,24 @@ impl<S: Stream> Clients<S> {
         let session = Session::new(id).under(self.policy.clone()).in_cluster_mode(is_cluster_mode);
         let session = session.connected(address, self.awake_at.unwrap_or_default());
         self.load.accepted.fetch_add(1, Relaxed);
-        self.connections.insert(Connection::new(Wire::new(socket, spools), session, address));
+        self.seat(Connection::new(Wire::new(socket, spools), session));
         if self.closing {
             self.close(key);
         } else if has_stood_still(waited, MAX_SLEEP) {
             self.begin_backlog(key, 0);
         }
+    }
+
+    fn seat(&mut self, mut connection: Connection<S>) {
+        self.seats += 1;
+        connection.seat = self.seats;
+        self.connections.insert(connection);
+    }
+
+    /// The connection that is waiting for a call, unless it has gone.
+    fn key_of(&self, ticket: Ticket) -> Option<usize> {
+        let caller = self.calls.caller(ticket)?;
+        (self.connections.get(caller.key)?.seat == caller.seat).then_some(caller.key)
     }
 
     /// Takes the time, which must be read afresh before any connection is served.
@@ -295,16 +317,15 @@ impl<S: Stream> Clients<S> {
         if Arc::ptr_eq(&self.policy, &policy) {
             return None;
         }
-        let mut allowed = HashSet::default();
-        for key in 0..self.connections.capacity() {
+        let mut keeps_rights = vec![false; self.connections.capacity()];
+        for (key, keeps_rights) in keeps_rights.iter_mut().enumerate() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            if connection.session.change_policy(policy.clone()) {
-                allowed.extend(connection.calls.keys());
-            }
+            *keeps_rights = connection.session.change_policy(policy.clone());
             self.schedule_flush(key);
         }
         self.policy = policy;
-        Some(allowed)
+        let may_go_on = |ticket: &Ticket| self.key_of(*ticket).is_some_and(|key| keeps_rights[key]);
+        Some(self.calls.tickets().filter(may_go_on).collect())
     }
 
     /// Lets a connection's socket take an event. `take` says whether the connection is broken.
@@ -312,11 +333,31 @@ impl<S: Stream> Clients<S> {
     /// The end of the input does not show that a client has gone, since it may still be reading.
     /// One that has gone resets the connection at the first reply, and nothing more is run for it.
     pub fn note_event(&mut self, key: usize, take: impl FnOnce(&mut S) -> bool) {
+        self.prefetch_connection(key);
         let Some(connection) = self.connections.get_mut(key) else { return };
         if take(&mut connection.wire.socket) {
             self.close(key);
         } else {
             self.add_to_rotation(key);
+        }
+    }
+
+    /// Starts to bring what [`Clients::respond`] will touch into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, ticket: Ticket) {
+        if self.connections.len() > CACHED_CONNECTIONS
+            && let Some(caller) = self.calls.caller(ticket)
+        {
+            self.prefetch_connection(caller.key);
+        }
+    }
+
+    #[inline]
+    fn prefetch_connection(&self, key: usize) {
+        let connection = self.connections.get(key);
+        if let Some(connection) = connection.filter(|_| self.connections.len() > CACHED_CONNECTIONS)
+        {
+            tallyport_model::prefetch(connection);
         }
     }
 
@@ -343,9 +384,8 @@ impl<S: Stream> Clients<S> {
 
     /// Takes an [`Effect::Contended`](tallyport_node::Effect::Contended).
     pub fn note_contention(&mut self, ticket: Ticket) {
-        let connection = self.connections.get_mut(key_of(ticket));
-        if let Some(connection) = connection.filter(|it| it.calls.contains_key(&ticket)) {
-            connection.session.note_contention();
+        if let Some(key) = self.key_of(ticket) {
+            self.connections[key].session.note_contention();
         }
     }
 
@@ -355,35 +395,65 @@ impl<S: Stream> Clients<S> {
     }
 
     /// Gives a response to its session. If the client has gone, releases any snapshot pinned for it.
-    pub fn respond(&mut self, ticket: Ticket, response: Response) {
+    #[inline]
+    pub fn respond(&mut self, ticket: Ticket, mut response: Response) {
         self.large_requests.release(ticket);
-        let key = key_of(ticket);
-        let call = self.connections.get_mut(key).and_then(|it| it.calls.remove(&ticket));
-        let Some(id) = call else {
-            self.key_count.note_response(ticket, &response);
-            if let Response::Answer(Answer::Pinned(pin)) = response {
-                self.pending_unpins.push(Request::Unpin(pin));
-            }
-            return;
+        let Some(Caller { key, seat, id }) = self.calls.end(ticket) else {
+            return self.drop_response(ticket, response);
         };
-        let response = self.admit_page(key, self.admit_answer(ticket, response));
-        // One answer can let a block work out megabytes of steps, or end and free them.
-        let room =
-            self.connections[key].session.is_working_out_steps().then(|| self.room_for_blocks());
-        let connection = &mut self.connections[key];
-        room.into_iter().for_each(|room| connection.session.limit_block_growth(room));
-        let units = |session: &Session| session.output().len() / UNCOUNTED_BYTES;
-        let before = units(&connection.session);
-        connection.session.respond(id, response);
-        let is_counted = room.is_some() || units(&connection.session) > before;
-        if is_counted {
-            connection.update_buffered(&mut self.buffered);
-            self.report_buffered();
+        // mutant: response_for_successor
+        let Some(connection) = self.connections.get_mut(key).filter(|it| it.seat == seat) else {
+            return self.drop_response(ticket, response);
+        };
+        connection.calls -= 1;
+        let is_working = connection.session.is_working_out_steps();
+        if is_working || !memory::is_small(&response) {
+            self.make_room(ticket, key, &mut response);
         }
-        self.add_to_rotation(key);
-        self.schedule_flush(key);
+        let connection = &mut self.connections[key];
+        let before = connection.session.output().len();
+        connection.session.respond(id, response);
+        let is_counted = is_working
+            || connection.session.output().len() / UNCOUNTED_BYTES > before / UNCOUNTED_BYTES;
+        let needs_visit = connection.session.needs_poll() && !connection.in_rotation;
+        if !std::mem::replace(&mut connection.to_flush, true) {
+            self.to_flush.push(key);
+        }
+        if needs_visit {
+            self.add_to_rotation(key);
+        }
+        if is_counted {
+            self.count_output(key);
+        }
+    }
+
+    #[cold]
+    fn drop_response(&mut self, ticket: Ticket, response: Response) {
+        self.key_count.note_response(ticket, &response);
+        if let Response::Answer(Answer::Pinned(pin)) = response {
+            self.pending_unpins.push(Request::Unpin(pin));
+        }
+    }
+
+    /// Makes a response a refusal, if its connection has no room for it.
+    #[inline(never)]
+    fn make_room(&mut self, ticket: Ticket, key: usize, response: &mut Response) {
+        if !self.admits_answer(ticket, response) || !self.admits_page(key, response) {
+            *response = Response::Answer(Answer::Overloaded);
+        }
+        // One answer can let a block work out megabytes of steps, or end and free them.
+        if self.connections[key].session.is_working_out_steps() {
+            let room = self.room_for_blocks();
+            self.connections[key].session.limit_block_growth(room);
+        }
+    }
+
+    #[inline(never)]
+    fn count_output(&mut self, key: usize) {
+        self.connections[key].update_buffered(&mut self.buffered);
+        self.report_buffered();
         // One turn can answer thousands of requests, each with far more than was expected.
-        if is_counted && self.load.is_far_over_budget() {
+        if self.load.is_far_over_budget() {
             self.keep_within_budget();
         }
     }
@@ -470,9 +540,9 @@ impl<S: Stream> Clients<S> {
     }
 
     fn collect_audit_entries(&mut self, key: usize) {
-        let Connection { session, address, .. } = &mut self.connections[key];
+        let session = &mut self.connections[key].session;
         for entry in session.take_audit_entries() {
-            self.audit_entries.push((*address, entry));
+            self.audit_entries.push((session.address(), entry));
         }
     }
 

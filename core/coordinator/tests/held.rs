@@ -120,7 +120,12 @@ fn is_late_write_sent(late_answers: u64) -> bool {
     }
     let steps = vec![Step { key: "foo".into(), op: Op::Count, position: 1, answered: true }];
     let request = Box::new(Request::Write { steps: steps.into(), idempotency_key: None });
-    let request = Request::Continuation { begun: at(700), is_pipelined: false, request };
+    let request = Request::Continuation {
+        begun: at(700),
+        is_pipelined: false,
+        is_low_priority: false,
+        request,
+    };
     coordinator.submit(Ticket(0), request, &mut clock);
     effects_of(&mut coordinator, &mut clock)
         .any(|it| matches!(it, Effect::Send { message: ToShard::Decide(_), .. }))
@@ -272,7 +277,8 @@ fn a_decide_that_leaves_at_the_last_moment_is_seen_through_a_change_of_leader() 
     coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
     let steps = vec![Step { key: "foo".into(), op: Op::Count, position: 1, answered: true }];
     let request = Box::new(Request::Write { steps: steps.into(), idempotency_key: None });
-    let request = Request::Continuation { begun: at(0), is_pipelined: true, request };
+    let request =
+        Request::Continuation { begun: at(0), is_pipelined: true, is_low_priority: false, request };
     coordinator.submit(Ticket(0), request, &mut clock);
     let mut decides = 0;
     let answer = (1990..3000).step_by(10).find_map(|millis| {

@@ -181,7 +181,15 @@ impl LifetimeCheck {
         let confirmed = self.held.extract_if(.., |it| it.token <= token && is_confirmed(it));
         let confirmed = confirmed.map(|Held { ticket, request, begun, .. }| {
             let request = Box::new(request);
-            (ticket, Request::Continuation { begun, is_pipelined: false, request })
+            (
+                ticket,
+                Request::Continuation {
+                    begun,
+                    is_pipelined: false,
+                    is_low_priority: false,
+                    request,
+                },
+            )
         });
         let confirmed = confirmed.collect();
         // One clock that is ahead proves nothing, so a write is refused only when most are.

@@ -137,6 +137,9 @@ pub struct Access {
     login: Option<Login>,
     /// Every call is allowed, so none need be looked at.
     unchecked: bool,
+    /// Every read and every write with an ID is allowed, and so is every write without one.
+    has_all_keys: bool,
+    has_all_keys_without_id: bool,
 }
 
 struct Login {
@@ -190,7 +193,13 @@ impl Default for Access {
 
 impl Access {
     pub fn new(policy: Arc<Policy>) -> Access {
-        let mut access = Access { policy, login: None, unchecked: false };
+        let mut access = Access {
+            policy,
+            login: None,
+            unchecked: false,
+            has_all_keys: false,
+            has_all_keys_without_id: false,
+        };
         _ = access.log_in(DEFAULT_USER.to_owned(), None);
         access
     }
@@ -207,11 +216,13 @@ impl Access {
     pub fn log_in(&mut self, name: String, proven: Option<String>) -> Result {
         let refusal = if self.policy.provisional { NOT_JOINED } else { WRONG_PASSWORD };
         let user = self.policy.admit(&name, proven.as_deref()).ok_or(refusal)?.clone();
-        self.unchecked = user.is_admin
-            && reaches_all(&user, Right::Read)
+        self.has_all_keys = reaches_all(&user, Right::Read)
             && reaches_all(&user, Right::Write)
-            && channels::globs(&user).any(|glob| glob == b"*")
-            && !(self.policy.provisional || self.policy.require_ids);
+            && !self.policy.provisional;
+        self.has_all_keys_without_id = self.has_all_keys && !self.policy.require_ids;
+        self.unchecked = self.has_all_keys_without_id
+            && user.is_admin
+            && channels::globs(&user).any(|glob| glob == b"*");
         let patterns = self.policy.compiled.of(&name, &user);
         self.login = Some(Login { name, proven, user, patterns });
         Ok(())
@@ -221,6 +232,7 @@ impl Access {
     /// whether the user has kept every right.
     pub fn renew(&mut self, policy: Arc<Policy>) -> Result<bool> {
         (self.policy, self.unchecked) = (policy, false);
+        (self.has_all_keys, self.has_all_keys_without_id) = (false, false);
         let Some(Login { name, proven, user: old, .. }) = self.login.take() else {
             return Ok(false);
         };
@@ -299,10 +311,10 @@ impl Access {
         self.login.as_ref().filter(|_| !self.unchecked).map_or(Ok(()), |login| login.screen(keys))
     }
 
-    /// Whether every call is allowed.
+    /// Whether any steps but a script's are allowed, in a request that can or cannot safely be sent again.
     #[inline]
-    pub fn is_unchecked(&self) -> bool {
-        self.unchecked
+    pub fn may_use_all_keys(&self, is_repeatable: bool) -> bool {
+        if is_repeatable { self.has_all_keys } else { self.has_all_keys_without_id }
     }
 
     #[inline]

@@ -18,7 +18,7 @@ use tallyport_model::{
     control::{ControlRequest, Pin},
     pubsub::Topic,
     request::{Outcome, Request},
-    step::{Op, Outputs, Traits, Writes},
+    step::{Op, Outputs, Traits, UnixMillis, Writes},
 };
 
 use crate::{
@@ -31,7 +31,10 @@ use crate::{
     commands::{client::ClientsReply, history::feed::Consumer, listing_guard, pubsub::PubSubReply},
     error::{Error, Result},
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
-    plan::scripts::{Scripts, Setting},
+    plan::{
+        lifetimes,
+        scripts::{Scripts, Setting},
+    },
     reply::{ReplyFormat, outcome},
     resp::{Protocol, Replies},
     script_cache::is_for_library,
@@ -66,6 +69,8 @@ pub struct Client {
     pub block_allowance: Option<usize>,
     /// How many bytes of steps the node would take in one request, if it has said.
     pub room_for_steps: Option<usize>,
+    /// The latest that the wall time can be, if the node has said.
+    pub time: Option<UnixMillis>,
     /// Between `SNAPSHOT BEGIN` and `END`.
     pub pin: Option<Pin>,
     /// After `CLIENT UNORDERED ON`.
@@ -83,6 +88,10 @@ pub struct Client {
     pub closing: bool,
     /// A call that the node has yet to collect.
     pub call: Option<Call>,
+    /// The time from which that call's [lifetimes](crate::plan::lifetimes) count, if they are to be postponed.
+    pub origin: Option<UnixMillis>,
+    /// Whether the request that is about to be made has lifetimes, and the time is no longer known.
+    pub lacks_time: bool,
     pub awaited: Option<Awaited>,
     pub async_requests: AsyncRequests,
 }
@@ -181,10 +190,19 @@ impl AsyncRequests {
     /// Whether a command must wait for earlier ones to be answered.
     #[inline]
     pub fn holds_back(&self, is_async: bool) -> bool {
+        self.uncollected.is_some() || self.len() >= if is_async { self.most() } else { 1 }
+    }
+
+    /// How many may be unanswered, judging by the node's room and the size of recent replies.
+    #[inline]
+    pub fn most(&self) -> usize {
         let most = self.room.map_or(MAX_ASYNC, |room| room.min(MAX_ASYNC));
-        self.uncollected.is_some()
-            || self.len() >= if is_async { most } else { 1 }
-            || !self.has_room_for_replies(self.len())
+        let reply_bytes = self.reply_bytes.unwrap_or(Self::FIRST_GUESS);
+        if self.has_room_for_replies(most) {
+            most
+        } else {
+            MAX_IN_FLIGHT_BYTES.div_ceil(reply_bytes)
+        }
     }
 
     /// Whether another request may join so many in flight, judging by the size of recent replies.
@@ -192,6 +210,7 @@ impl AsyncRequests {
         in_flight * self.reply_bytes.unwrap_or(Self::FIRST_GUESS) < MAX_IN_FLIGHT_BYTES
     }
 
+    #[inline]
     pub fn note_reply(&mut self, bytes: usize) {
         self.reply_bytes = Some((self.reply_bytes.unwrap_or(Self::FIRST_GUESS) * 15 + bytes) / 16);
     }
@@ -261,12 +280,24 @@ impl Client {
     /// Whether [`Client::authorize`] is sure to leave this request as it is.
     #[inline]
     pub fn needs_no_authorizing(&self, request: &Request) -> bool {
-        let has_no_script = match request {
-            Request::Read(_) => true,
-            Request::Write { steps, .. } => !steps.has(Traits::SCRIPT),
+        let is_allowed = match request {
+            Request::Read(_) => self.access.may_use_all_keys(true),
+            Request::Write { steps, idempotency_key } => {
+                !steps.has(Traits::SCRIPT)
+                    && self.access.may_use_all_keys(idempotency_key.is_some())
+            }
             _ => false,
         };
-        has_no_script && self.access.is_unchecked() && self.pin.is_none() && self.awaited.is_none()
+        is_allowed && self.pin.is_none() && self.awaited.is_none()
+    }
+
+    /// Makes the lifetimes of a request that is about to be made count from now, and not from `origin`.
+    #[inline]
+    pub fn postpone(&mut self, request: &mut Request, origin: Option<UnixMillis>) {
+        match (origin, self.time) {
+            (Some(origin), Some(time)) => lifetimes::postpone(request, time - origin),
+            (origin, _) => self.lacks_time = origin.is_some(),
+        }
     }
 
     /// The call as this connection's user and snapshot allow it, if they do. A script may have waited

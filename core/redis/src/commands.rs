@@ -13,6 +13,7 @@ mod hashes;
 pub mod history;
 mod introspection;
 mod keys;
+mod keywords;
 pub mod listing_guard;
 mod lists;
 pub mod pubsub;

@@ -86,6 +86,7 @@ impl Error {
             || matches!(self, Error::Audited(_))
     }
 
+    #[cold]
     pub fn arity(command: &str) -> Error {
         format!("ERR wrong number of arguments for '{command}' command").into()
     }
@@ -104,6 +105,7 @@ impl Error {
         if is_raised { Error::Raised(text) } else { text.into() }
     }
 
+    #[cold]
     pub fn unknown_command(name: &[u8]) -> Error {
         format!("ERR unknown command {}, which Tallyport does not support", quote(name)).into()
     }

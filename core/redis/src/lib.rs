@@ -50,6 +50,7 @@ pub use audit::{AuditEntry, AuditKind};
 pub use client::listing::{ClientAction, ClientFilter, ClientsCall, ClientsFound};
 pub use commands::history::json::line as transaction_json;
 pub use commands::scripts::calls::evaluate_script;
+pub use commands::slowlog::RequestNote;
 pub use glob::Pattern;
 pub use reply::outcome::explain;
 pub use resends::{RefusalMarks, ResendDetector};

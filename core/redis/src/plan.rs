@@ -1,5 +1,6 @@
 //! The makings of a request: its steps, its ID and its fingerprint, each checked against its limit.
 
+pub mod lifetimes;
 pub mod publications;
 mod questions;
 pub mod read_phase;
@@ -8,7 +9,7 @@ pub mod seed;
 
 use tallyport_model::{
     Blob, Slot,
-    step::{Op, OpRef, Step, Steps},
+    step::{Op, OpRef, Step, Steps, UnixMillis},
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -46,6 +47,9 @@ pub struct Plan {
     pub room: Option<usize>,
     /// The last long key, and its slot.
     pub long_key: Option<Box<(Blob, Slot)>>,
+    /// The time from which [lifetimes] count if there is no read phase, and whether any does.
+    pub origin: Option<UnixMillis>,
+    pub has_lifetime: bool,
 }
 
 /// An operation that a plan can take. The common ones are borrowed from their command's words.
@@ -64,11 +68,9 @@ impl Operation for Op {
         self
     }
 
+    #[inline(never)]
     fn push_to(self, steps: &mut Steps, key: &[u8], position: u32, answered: bool) {
-        match OpRef::inline(&self) {
-            Some(op) => op.push_to(steps, key, position, answered),
-            None => steps.push_op(Slot::of(key), key, &self, position, answered),
-        }
+        steps.push_op(Slot::of(key), key, &self, position, answered);
     }
 }
 
@@ -90,18 +92,24 @@ impl Operation for OpRef<'_> {
         self.to_op()
     }
 
-    #[inline(never)]
+    #[inline(always)]
     fn push_to(self, steps: &mut Steps, key: &[u8], position: u32, answered: bool) {
         steps.push(key, self, position, answered);
     }
 }
 
 impl Plan {
-    /// For one command outside any block. A step is seldom longer than its key's word was, and ten bytes.
+    /// For one command outside any block.
     #[inline(always)]
     pub fn of_one(arguments: Arguments) -> Plan {
-        let flat = Steps::with_capacity(arguments.size().bytes + 10 * arguments.len());
+        let flat = Steps::with_capacity(Plan::first_capacity(arguments));
         Plan { flat, position: 1, ..Plan::default() }
+    }
+
+    /// A step is seldom longer than its key's word was, and ten bytes.
+    #[inline(always)]
+    pub fn first_capacity(arguments: Arguments) -> usize {
+        arguments.size().bytes + 10 * arguments.len()
     }
 
     /// The same, for a node that has said how many bytes of steps it would take.
@@ -110,6 +118,13 @@ impl Plan {
         let mut plan = Plan::of_one(arguments);
         plan.room = room;
         plan
+    }
+
+    /// Readies a plan that has no read phase for another command, and keeps its buffer.
+    #[inline(always)]
+    pub fn clear(&mut self) {
+        self.flat.clear();
+        (self.position, self.key_bytes, self.comparisons, self.has_lifetime) = (1, 0, 0, false);
     }
 
     /// Says that so many steps will each have a copy of this key. If those would get the request
@@ -126,13 +141,13 @@ impl Plan {
     }
 
     /// Adds a step whose output the reply needs.
-    #[inline]
+    #[inline(always)]
     pub fn ask(&mut self, key: &[u8], op: impl Operation) -> Result {
         self.push(key, op, true)
     }
 
     /// Adds a step whose output the reply does not need.
-    #[inline]
+    #[inline(always)]
     pub fn apply(&mut self, key: &[u8], op: impl Operation) -> Result {
         self.push(key, op, false)
     }
@@ -141,8 +156,21 @@ impl Plan {
         self.flat.memory() + self.steps.capacity() * size_of::<Step>()
     }
 
+    /// Adds a step, and says whether the reply needs its output.
     #[inline(always)]
-    fn push(&mut self, key: &[u8], op: impl Operation, answered: bool) -> Result {
+    pub fn push(&mut self, key: &[u8], op: impl Operation, answered: bool) -> Result {
+        let are_short = key.len().max(op.field().map_or(0, <[u8]>::len)) <= MAX_KEY_BYTES;
+        if !are_short || self.key_bytes >= BUFFER_BYTES || self.read_phase.is_some() {
+            return self.push_unusual(key, op, answered);
+        }
+        self.key_bytes += key.len();
+        op.push_to(&mut self.flat, key, self.position, answered);
+        Ok(())
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn push_unusual(&mut self, key: &[u8], op: impl Operation, answered: bool) -> Result {
         if key.len() > MAX_KEY_BYTES {
             return Err(Limit::Key.into());
         }
@@ -200,10 +228,24 @@ pub fn transaction_id(id: &[u8]) -> Result<Blob> {
 pub struct Fingerprint(pub u64);
 
 impl Fingerprint {
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, word: impl AsRef<[u8]>) {
-        self.0 = xxh3_64_with_seed(word.as_ref(), self.0);
+        self.0 = hash(word.as_ref(), self.0);
     }
+}
+
+#[inline(never)]
+fn hash(word: &[u8], seed: u64) -> u64 {
+    match word.len() {
+        // Told that the word is short, the compiler saves no registers for the longer ones' code.
+        ..=16 => xxh3_64_with_seed(word, seed),
+        _ => hash_long(word, seed),
+    }
+}
+
+#[inline(never)]
+fn hash_long(word: &[u8], seed: u64) -> u64 {
+    xxh3_64_with_seed(word, seed)
 }
 
 #[cfg(test)]

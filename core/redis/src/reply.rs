@@ -148,7 +148,7 @@ impl ReplyFormat {
     }
 
     /// How many outputs it takes.
-    #[inline]
+    #[inline(always)]
     pub fn width(&self) -> usize {
         match self {
             ReplyFormat::Ok | ReplyFormat::Pong | ReplyFormat::Echo(_) => 0,
@@ -175,16 +175,34 @@ impl ReplyFormat {
     }
 
     /// Writes one reply from exactly [`ReplyFormat::width`] outputs.
-    #[inline]
+    #[inline(always)]
     pub fn reply(&self, outputs: OutputsRef, replies: &mut Replies) {
+        match self.copies_one_output() {
+            true => self.reply_with(outputs.first().expect("it takes one output"), replies),
+            false => self.reply_with_all(outputs, replies),
+        }
+    }
+
+    /// Whether its reply is one output as it is.
+    #[inline(always)]
+    pub fn copies_one_output(&self) -> bool {
+        use ReplyFormat::{FieldSum, Fields, FloatSum, Value};
+        matches!(self, Value | FieldSum | FloatSum { .. } | Fields)
+    }
+
+    /// The reply of such a format.
+    #[inline(always)]
+    pub fn reply_with(&self, output: OutputRef, replies: &mut Replies) {
+        match output {
+            OutputRef::String(text) => replies.bulk(text),
+            OutputRef::Failed(reason) => replies.error(self.error(reason)),
+            output => value(output, replies),
+        }
+    }
+
+    #[inline(never)]
+    fn reply_with_all(&self, outputs: OutputsRef, replies: &mut Replies) {
         match self {
-            ReplyFormat::Value
-            | ReplyFormat::FieldSum
-            | ReplyFormat::FloatSum { .. }
-            | ReplyFormat::Fields => match outputs.first().expect("it takes one output") {
-                OutputRef::Failed(reason) => replies.error(self.error(reason)),
-                output => value(output, replies),
-            },
             _ if let Some(reason) = failure_among(outputs) => replies.error(self.error(reason)),
             ReplyFormat::Ok | ReplyFormat::Restored => replies.ok(),
             ReplyFormat::Values(count) => {
@@ -358,12 +376,14 @@ pub fn failure(outputs: &[Output]) -> Option<Reason> {
 }
 
 /// The same for flat outputs.
-#[inline]
+#[inline(always)]
 pub fn failure_among(outputs: OutputsRef) -> Option<Reason> {
-    outputs.iter().find_map(|output| match output {
-        OutputRef::Failed(reason) => Some(reason),
-        _ => None,
-    })
+    for output in outputs {
+        if let OutputRef::Failed(reason) = output {
+            return Some(reason);
+        }
+    }
+    None
 }
 
 #[inline]

@@ -31,8 +31,9 @@ use tallyport_model::{Instant, SlotMap, consistency::Consistency, request::Reque
 
 use crate::{
     acl::{Access, Policy},
-    api::{Call, CallId, Caller, RequestSummary},
+    api::{Call, CallId, Caller},
     client::Client,
+    commands::slowlog::RequestNote,
     limits::BUFFER_BYTES,
     resp::Parser,
     session::{
@@ -157,6 +158,13 @@ impl Session {
         }
     }
 
+    /// Says how late the wall time can be, in milliseconds since 1970, if enough clocks agree. Whoever says
+    /// so once must do so before each poll. A command whose lifetime counts from now then needs no [`Call::Moment`].
+    #[inline]
+    pub fn set_time(&mut self, latest: Option<i64>) {
+        self.client.time = latest;
+    }
+
     /// Says whether the cluster has no other member, so that any client may list and count all keys.
     pub fn set_node_alone(&mut self, is_alone: bool) {
         self.client.is_node_alone = is_alone;
@@ -255,6 +263,11 @@ impl Session {
         self.overload.is_shared()
     }
 
+    /// The client's address, if that is known.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.client.address
+    }
+
     /// Whether it is on the cluster-mode port.
     pub fn is_cluster_mode(&self) -> bool {
         self.client.is_cluster_mode
@@ -293,6 +306,7 @@ impl Session {
 
     /// Bytes for the client. Send them even while a call is in flight: a client that has seen
     /// `QUEUED` is less likely to resend its block.
+    #[inline(always)]
     pub fn output(&self) -> &[u8] {
         self.client.replies.unsent()
     }
@@ -335,9 +349,10 @@ impl Session {
         }
     }
 
-    /// Describes the request that this session has just made, for the slow log.
-    pub fn summarize(&self, request: &Request, address: Option<SocketAddr>) -> RequestSummary {
-        RequestSummary::new(&self.client, request, address)
+    /// Notes the request that this session has just made, for the slow log.
+    #[inline]
+    pub fn note_request(&self, request: &Request, note: &mut RequestNote) {
+        note.fill(&self.client, request);
     }
 
     /// Whether any command has been run or queued, and has yet to be answered.
@@ -352,6 +367,16 @@ impl Session {
         self.client.awaited.is_some()
             || self.client.async_requests.len() > 0
             || !self.pipeline.is_empty()
+    }
+
+    /// Whether it has no timer, is not closing, and is not being sent a large command.
+    #[inline]
+    pub fn is_undisturbed(&self) -> bool {
+        self.held.is_empty()
+            && self.lookahead.is_none()
+            && self.blocked.is_none()
+            && !self.client.closing
+            && self.parser.large_command().is_none()
     }
 
     /// Whether it holds more than one command, and so uses the memory for compiling ahead.

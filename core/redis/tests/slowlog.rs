@@ -10,7 +10,8 @@ use tallyport_model::{
     users::{DEFAULT_USER, KeyPattern},
 };
 use tallyport_redis::{
-    Call, Policy, RequestSummary, Response, Session, SlowLogCall, SlowLogResponse, SlowRequest,
+    Call, Policy, RequestNote, RequestSummary, Response, Session, SlowLogCall, SlowLogResponse,
+    SlowRequest,
 };
 
 /// Time stands still unless a test says otherwise.
@@ -34,10 +35,24 @@ fn ask(
 }
 
 fn summary_of(lines: &str) -> RequestSummary {
-    let mut session = Session::new(1);
+    let mut session = Session::new(1).connected("10.0.0.7:5000".parse().ok(), NOW);
     session.receive(format!("CLIENT SETNAME shop\r\n{lines}\r\n").as_bytes(), NOW);
     let Some((_, Call::Request(request))) = session.poll(NOW) else { panic!() };
-    session.summarize(&request, "10.0.0.7:5000".parse().ok())
+    summarize(&session, &request)
+}
+
+fn summarize(session: &Session, request: &Request) -> RequestSummary {
+    let mut note = RequestNote::default();
+    session.note_request(&Request::Peek { id: "an earlier request's".into() }, &mut note);
+    session.note_request(request, &mut note);
+    note.summarize()
+}
+
+#[test]
+fn a_request_with_long_steps_is_summarized_as_a_short_one_is() {
+    let with = |value: &str| summary_of(&format!("TXN id SET a {value} DEL a DEL b DEL c DEL d"));
+    assert!(with("1").has_more_keys);
+    assert_eq!(with(&"1".repeat(2000)), with("1"));
 }
 
 fn get(session: &mut Session, summary: RequestSummary) -> String {
@@ -79,7 +94,7 @@ fn many_keys_and_long_keys_are_cut_short() {
 fn a_count_of_all_keys_names_no_key() {
     let (key, op) = (Slot(7).some_key(), Op::Keyspace(KeyspaceOp::Count));
     let request = Request::Read([Step { key, op, position: 1, answered: true }].into());
-    let summary = Session::new(1).summarize(&request, None);
+    let summary = summarize(&Session::new(1), &request);
     assert!(summary.names.iter().all(Option::is_none) && !summary.has_more_keys);
 }
 

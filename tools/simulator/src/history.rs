@@ -109,6 +109,8 @@ pub struct Exchange {
     /// The highest time that its session has been told since its first request. A node's bound on the
     /// time falls when it hears from more clocks, so this can be above the time of a later request.
     pub told_wall: UnixMillis,
+    /// Whether its last request was for its `WATCH`.
+    pub has_just_watched: bool,
     /// The times that it has been told since its first request, and that had fallen below `wall`.
     pub fallen_walls: Vec<UnixMillis>,
     /// The times that its scripts have been told, and that were later than any agreed time.
@@ -143,6 +145,7 @@ impl Exchange {
             wall: 0,
             last_wall: 0,
             told_wall: 0,
+            has_just_watched: false,
             fallen_walls: Vec::new(),
             script_walls: Vec::new(),
             calls,
@@ -213,13 +216,17 @@ impl History {
         }
     }
 
-    /// A request is about to be made for an exchange. If it is the first, or the first since a
+    /// A request is about to be made for an exchange. If it is the first, or the first since its `WATCH` or since a
     /// shared one failed, lifetimes must count from now, however long the statement was queued.
     pub fn note_start(&mut self, exchange: usize, wall: Option<UnixMillis>) {
         let exchange = &mut self.exchanges[exchange];
         let is_first = exchange.last_wall == 0;
         exchange.last_wall = exchange.last_wall.max(exchange.told_wall).max(wall.unwrap_or(0));
-        if exchange.calls.last().map_or(is_first, |&call| self.calls[call].exchanges.len() > 1) {
+        let is_watch = exchange.calls.is_empty()
+            && matches!(&exchange.statement, Statement::Block { watched, .. } if !watched.is_empty());
+        if std::mem::replace(&mut exchange.has_just_watched, is_watch)
+            || exchange.calls.last().map_or(is_first, |&call| self.calls[call].exchanges.len() > 1)
+        {
             exchange.note_time(wall);
         }
     }

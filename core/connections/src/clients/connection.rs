@@ -1,9 +1,9 @@
 //! One client's socket and session, and what is decided about that client alone.
 
-use std::{io, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{io, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use tallyport_model::{HashMap, Instant, coverage, request::Ticket};
-use tallyport_redis::{CallId, Session};
+use tallyport_model::{Instant, coverage};
+use tallyport_redis::Session;
 
 use super::{backlog::Backlog, departure::Departure, large_requests::Arriving, linger::Linger};
 use crate::{
@@ -32,9 +32,10 @@ enum Excess {
 pub(super) struct Connection<S> {
     pub wire: Wire<S>,
     pub session: Session,
-    pub address: Option<SocketAddr>,
-    /// The calls in flight.
-    pub calls: HashMap<Ticket, CallId>,
+    /// Tells it from the connections that have had its key in this table before.
+    pub seat: u64,
+    /// How many calls it has in flight.
+    pub calls: usize,
     /// When it was last found to have input.
     pub read_at: Instant,
     /// When the client last took any output, if it ever has.
@@ -88,9 +89,10 @@ pub(super) struct Connection<S> {
 }
 
 impl<S: Stream> Connection<S> {
-    pub fn new(wire: Wire<S>, session: Session, address: Option<SocketAddr>) -> Connection<S> {
+    pub fn new(wire: Wire<S>, session: Session) -> Connection<S> {
         Connection {
-            calls: HashMap::default(),
+            seat: 0,
+            calls: 0,
             read_at: Instant(0),
             written_at: None,
             timer: None,
@@ -119,7 +121,6 @@ impl<S: Stream> Connection<S> {
             place: None,
             wire,
             session,
-            address,
         }
     }
 
@@ -142,13 +143,16 @@ impl<S: Stream> Connection<S> {
 
     /// Whether its worker holds nothing for it, and owes it nothing.
     pub fn is_at_rest(&self) -> bool {
-        self.may_move() && self.calls.is_empty() && self.session.is_at_rest()
+        self.may_move() && self.calls == 0 && self.session.is_at_rest()
     }
 
-    /// Gives back the room that its buffers and tables are not using.
-    pub fn shrink(&mut self) {
-        self.session.shrink();
-        self.calls.shrink_to_fit();
+    /// Whether a flush has nothing to review: it is not stalled, stale, blocked, ending or being sent a large command.
+    #[inline(always)]
+    pub fn is_undisturbed(&self) -> bool {
+        !(self.ended || self.is_backed_up || self.excess != Excess::Left)
+            && (self.backlog.is_none() && self.departure.is_none() && self.linger.is_none())
+            && (self.arriving.is_none() && self.place.is_none() && !self.wire.has_spooled_output())
+            && self.session.is_undisturbed()
     }
 
     pub fn may_read(&self) -> bool {
@@ -157,6 +161,19 @@ impl<S: Stream> Connection<S> {
             && !self.is_leaving
             && (!self.must_reconnect() || self.session.needs_input_to_end())
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
+    }
+
+    /// Whether a visit would read or spool anything.
+    #[inline]
+    pub fn has_input_to_take(&self) -> bool {
+        if !self.wire.is_readable() && !self.wire.is_sending() {
+            return false;
+        }
+        match self.may_read() {
+            true => self.wire.is_readable(),
+            false if self.linger.is_some() => self.wire.is_sending(),
+            false => self.may_spool(),
+        }
     }
 
     /// Whether its writes would be refused without end, so that it is to be ended at the next safe place.

@@ -38,7 +38,7 @@ impl<S: Stream> Clients<S> {
             connection.idle_look = (!is_quiet).then(|| self.idle_looks.add(key, now));
             // One that is in the middle of a command is flushed when that goes on, and gets another look then.
             if is_quiet && connection.session.is_at_rest() && connection.arriving.is_none() {
-                connection.shrink();
+                connection.session.shrink();
                 connection.update_buffered(&mut self.buffered);
             }
         }

@@ -12,6 +12,8 @@ use tallyport_model::{
 };
 use tallyport_redis::{InfoField, Response};
 
+use super::calls::Calls;
+
 const PATIENCE: Duration = Duration::from_millis(100);
 /// The time between two counts.
 const INTERVAL_PER_SHARD: Duration = Duration::from_millis(1);
@@ -33,25 +35,27 @@ pub(super) struct KeyCount {
 }
 
 impl KeyCount {
-    /// If a count is due, holds the call `info` and returns the request to make as `read`.
+    /// If a count is due, holds the call `info` and returns the request to make.
     pub fn begin(
         &mut self,
         info: Ticket,
-        read: Ticket,
+        calls: &mut Calls,
         slots: &SlotMap,
         now: Instant,
-    ) -> Option<Request> {
+    ) -> Option<(Ticket, Request)> {
         let shards = u32::from(slots.shard_count());
         let interval = MAX_INTERVAL.min(INTERVAL_PER_SHARD * shards * (shards / FEW_SHARDS).max(1));
         if self.read.is_some() || self.held.is_some() || self.due_at.is_some_and(|at| now < at) {
             return None;
         }
+        let read = calls.begin(None);
         (self.due_at, self.read, self.held) =
             (Some(now + interval), Some(read), Some((info, now + PATIENCE)));
         let count =
             |key| Step { key, op: Op::Keyspace(KeyspaceOp::Count), position: 1, answered: true };
         // A shard that has split no longer has its last slot, so it cannot count for its child.
-        Some(Request::Read(slots.ranges().map(|(_, range)| count(range.last.some_key())).collect()))
+        let steps = slots.ranges().map(|(_, range)| count(range.last.some_key())).collect();
+        Some((read, Request::Read(steps)))
     }
 
     /// Takes a response for which no session is waiting.

@@ -20,19 +20,19 @@ const SMALL_PAGE_BYTES: usize = 1 << 20;
 pub(super) const READER_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl<S: Stream> Clients<S> {
-    /// Returns the response that a connection is to get, which is a refusal if it has no room.
-    pub(super) fn admit_page(&mut self, key: usize, response: Response) -> Response {
-        let Response::Answer(Answer::History(page)) = &response else { return response };
+    /// Whether a connection has room for a response, if that is a page.
+    pub(super) fn admits_page(&mut self, key: usize, response: &Response) -> bool {
+        let Response::Answer(Answer::History(page)) = response else { return true };
         let room = self.load.max_buffered / LARGE_PAGE_DIVISOR;
         let room = room.saturating_sub(self.load.buffered.load(Relaxed));
         if page.memory() > room.max(SMALL_PAGE_BYTES) {
             if self.load.has_large_page.swap(true, Relaxed) {
-                return Response::Answer(Answer::Overloaded);
+                return false;
             }
             self.connections[key].has_large_page = true;
             self.large_page = Some((key, None));
         }
-        response
+        true
     }
 
     /// Frees the room if its page has been sent, or if its client has stalled.

@@ -64,6 +64,7 @@ impl LargeRequests {
         self.unanswered_bytes
     }
 
+    #[inline]
     pub fn release(&mut self, ticket: Ticket) {
         if self.unanswered_bytes > 0 {
             self.unanswered_bytes -= self.unanswered.remove(&ticket).unwrap_or(0);
@@ -77,6 +78,9 @@ impl<S: Stream> Clients<S> {
         let large = &mut self.large_requests;
         let (mut taken, mut any_active) = (large.unanswered_bytes, large.unanswered_bytes > 0);
         large.recheck_at = None;
+        if large.queue.is_empty() {
+            return;
+        }
         large.queue.retain(|&key| {
             let connection = &mut self.connections[key];
             let arriving = connection.arriving.as_mut().expect("it is in the queue");

@@ -46,6 +46,20 @@ impl ClientLoad {
     }
 }
 
+/// Whether a response is admitted however short memory is.
+#[inline(always)]
+pub(super) fn is_small(response: &Response) -> bool {
+    match response {
+        Response::Answer(Answer::Snapshot { outputs, .. }) => {
+            outputs.as_bytes().len() <= LEAST_SPOOLED_BYTES.get()
+        }
+        Response::Answer(Answer::Final(Outcome::Committed { outputs, .. })) => {
+            outputs.as_bytes().len() <= SPARED_COPY_BYTES
+        }
+        _ => false,
+    }
+}
+
 impl<S: Stream> Clients<S> {
     pub(super) fn room_for_blocks(&self) -> usize {
         let ClientLoad { max_buffered, buffered, .. } = &*self.load;
@@ -62,11 +76,11 @@ impl<S: Stream> Clients<S> {
         (free / 4 / sharers).max(LEAST_UNIT_BYTES.get())
     }
 
-    /// Returns the response that a connection is to get. A read has no effect, so it can still be refused.
+    /// Whether a connection is to get a response. A read has no effect, so it can still be refused.
     /// So can a joined copy. It goes sooner, since thousands share one outcome and are answered at once.
-    pub(super) fn admit_answer(&self, ticket: Ticket, response: Response) -> Response {
+    pub(super) fn admits_answer(&self, ticket: Ticket, response: &Response) -> bool {
         let max = self.load.max_buffered;
-        let (outputs, room, spared) = match &response {
+        let (outputs, room, spared) = match response {
             Response::Answer(Answer::Snapshot { outputs, .. }) => {
                 (outputs, max.saturating_add(max / 2), LEAST_SPOOLED_BYTES.get())
             }
@@ -75,20 +89,22 @@ impl<S: Stream> Clients<S> {
             {
                 (outputs, max, SPARED_COPY_BYTES)
             }
-            _ => return response,
+            _ => return true,
         };
-        if self.load.held() > room && outputs.size() > spared {
-            return Response::Answer(Answer::Overloaded);
-        }
-        response
+        self.load.held() <= room || outputs.size() <= spared
     }
 
     /// While the node is over its budget, takes memory from connections that hold more than an even share.
+    #[inline]
     pub(super) fn keep_within_budget(&mut self) {
         self.report_buffered();
-        if !self.load.is_over_budget() {
-            return;
+        if self.load.is_over_budget() {
+            self.take_memory_back();
         }
+    }
+
+    #[cold]
+    fn take_memory_back(&mut self) {
         coverage::reached("connections: the clients are over their budget");
         self.close_strangers();
         let share = self.load.max_buffered / self.load.total_connections().max(1);

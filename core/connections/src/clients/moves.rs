@@ -167,7 +167,7 @@ impl<S: Stream> Clients<S> {
         if !Arc::ptr_eq(&policy, &self.policy) {
             connection.session.change_policy(self.policy.clone());
         }
-        self.connections.insert(connection);
+        self.seat(connection);
         // mutant: move_standstill
         if awake_at.is_some_and(|before| has_stood_still(now - before, MAX_SLEEP)) {
             self.note_standstill(key, awake_at, now);

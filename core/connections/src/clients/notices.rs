@@ -50,6 +50,7 @@ impl<S: Stream> Clients<S> {
         mut found: ClientsFound,
         now: Instant,
     ) {
+        let asker = self.key_of(ticket);
         let chosen = self.connections.iter().filter(|(_, it)| it.session.passes(&call.filter));
         for key in Vec::from_iter(chosen.map(|(key, _)| key)) {
             let connection = &mut self.connections[key];
@@ -58,8 +59,7 @@ impl<S: Stream> Clients<S> {
                 ClientAction::List => found.lines += &connection.session.describe(now),
                 ClientAction::Kill => {
                     found.count += 1;
-                    let is_owed_reply =
-                        connection.session.kill() || connection.calls.contains_key(&ticket);
+                    let is_owed_reply = connection.session.kill() || asker == Some(key);
                     if is_owed_reply && !connection.is_backed_up {
                         self.schedule_flush(key)
                     } else {

@@ -6,7 +6,7 @@ use tallyport_model::{Instant, Threshold, coverage, pubsub::Topic, request::Tick
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
 
 use super::Clients;
-use crate::{Stream, inbox::lock, subscriptions::Delivery, tickets::key_of};
+use crate::{Stream, inbox::lock, subscriptions::Delivery};
 
 /// About how much is delivered in one turn.
 const BYTES_PER_TURN: Threshold = Threshold::new(1 << 20, 200);
@@ -28,7 +28,7 @@ impl<S: Stream> Clients<S> {
         is_adding: bool,
         now: Instant,
     ) {
-        let key = key_of(ticket);
+        let key = self.key_of(ticket).expect("it has just asked");
         if !is_adding {
             self.load.unsubscribe(topics, self.worker, key, ticket);
             self.take_notices(now);

@@ -6,7 +6,7 @@ use tallyport_model::{Timestamp, step::Output};
 use tallyport_redis::Call;
 
 use self::harness::*;
-use super::{turn::COALESCE_DELAY, *};
+use super::{flush::COALESCE_DELAY, *};
 use crate::pipe::Pipe;
 
 mod departures;
@@ -27,6 +27,27 @@ fn a_huge_pipeline_is_answered_in_full_after_its_sender_has_finished() {
     assert!(calls.replies() == "$1\r\nv\r\n+PONG\r\n".repeat(50_000));
     assert!(no_calls.replies() == "+PONG\r\n".repeat(500_000));
     assert_eq!(node.clients.load.buffered.load(Relaxed), 0);
+}
+
+#[test]
+fn a_late_response_is_not_given_to_the_connection_that_has_taken_its_callers_key() {
+    let (mut node, now) = (Node::new(usize::MAX), Instant(0));
+    let ask = |node: &mut Node| {
+        let client = node.connect();
+        client.peer.send("GET k\r\n");
+        (node.await_call(now), client)
+    };
+    let (late, gone) = ask(&mut node);
+    node.clients.note_event(gone.key.get(), |_| true);
+    let (ticket, client) = ask(&mut node);
+    assert_eq!(client.key, gone.key);
+    for (ticket, value) in [(late, "old"), (ticket, "new")] {
+        let outputs = [Output::String(value.into())].into();
+        node.clients
+            .respond(ticket, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
+    }
+    node.turn(now);
+    assert_eq!(client.replies(), "$3\r\nnew\r\n");
 }
 
 #[test]
@@ -126,7 +147,8 @@ fn what_is_read_is_soon_run_however_many_connections_send_bursts() {
         assert!(node.collect_events(), "a connection was forgotten");
         for _ in 0..1000 {
             let Some((ticket, _)) = node.next_call(Instant(calls)) else { break };
-            let waited = calls - node.clients.connections[key_of(ticket)].session.read_at().0;
+            let key = node.clients.key_of(ticket).unwrap();
+            let waited = calls - node.clients.connections[key].session.read_at().0;
             assert!(waited < 200_000, "a command was run {waited} calls after it was read");
             let answer = Answer::Snapshot { at: Timestamp(1), outputs: [Output::Nil].into() };
             node.clients.respond(ticket, Response::Answer(answer));

@@ -1,28 +1,19 @@
-//! The two halves of a worker's turn that serve its clients: reading and starting calls, and writing.
+//! The first half of a worker's turn for its clients: reading them, and starting their calls.
 
-use std::{
-    cmp::Reverse, io::ErrorKind, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
-};
+use std::{io::ErrorKind, net::SocketAddr, time::Duration};
 
 use tallyport_model::{
-    HashMap, Instant,
+    Instant,
     request::{Request, Ticket},
 };
 use tallyport_node::{Input, IntakeBudget, Worker};
 use tallyport_redis::{Call, CallId, LoadShedder, Response, Session, limits::BUFFER_BYTES};
 
-use super::{BURST, Clients, backlog::LOOK_INTERVAL, connection::Connection, rotation::Visit};
-use crate::{
-    Stream,
-    tickets::{self, NOBODY},
-};
+use super::{BURST, Clients, calls::Caller, connection::Connection, rotation::Visit};
+use crate::{Stream, tickets::NOBODY};
 
 /// The clock is read, and the turn's budget for new requests checked, after this many.
 const CALLS_PER_CHECK: usize = 32;
-/// The replies of a connection with a whole burst in flight are coalesced for this long after a write, or until they fill a buffer.
-pub(super) const COALESCE_DELAY: Duration = Duration::from_micros(500);
-/// While the network is congested, those of a connection with any call in flight are, for this long.
-const CONGESTED_DELAY: Duration = Duration::from_millis(25);
 
 /// What starts the calls that clients make.
 pub trait Host {
@@ -35,6 +26,11 @@ pub trait Host {
     /// Whether the cluster has no other member.
     fn is_node_alone(&self, worker: &Worker) -> bool {
         worker.is_node_alone()
+    }
+
+    /// The latest that the wall time can be, if enough clocks agree.
+    fn latest_time(&self, worker: &Worker, now: Instant) -> Option<i64> {
+        worker.agreed_wall(now).if_agreed().map(|[_, latest]| latest)
     }
 }
 
@@ -54,16 +50,20 @@ pub struct Origin<'a> {
     pub ticket: Ticket,
     /// The edition of the users against which its rights were checked.
     pub users_edition: u64,
-    /// The client's address, if that is known.
-    pub address: Option<SocketAddr>,
-    /// There is none if the call only releases the snapshot of a client that has gone.
-    client: Option<(&'a Session, &'a HashMap<Ticket, CallId>)>,
+    /// There is none if the client has gone, or if the table makes the call for itself.
+    client: Option<(&'a Session, usize, CallId)>,
 }
 
 impl Origin<'_> {
     /// The session that has just made the call.
+    #[inline]
     pub fn session(&self) -> Option<&Session> {
-        self.client.map(|(session, _)| session)
+        self.client.map(|(session, ..)| session)
+    }
+
+    /// The client's address, if that is known.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.session()?.address()
     }
 
     /// How much of its time the command has used.
@@ -73,8 +73,7 @@ impl Origin<'_> {
 
     /// The connection's key, and the offsets in its input at which the call's commands end.
     pub fn commands(&self) -> Option<(usize, Vec<u64>)> {
-        let (session, calls) = self.client?;
-        Some((tickets::key_of(self.ticket), session.commands_of(calls[&self.ticket])))
+        self.client.map(|(session, key, id)| (key, session.commands_of(id)))
     }
 }
 
@@ -103,6 +102,7 @@ impl<S: Stream> Clients<S> {
             let began = host.now();
             self.note_time(began);
             worker.catch_up_clock(began);
+            self.time = host.latest_time(worker, began);
             let expects_resends = self.resends.expects_resends(now);
             let mut left = CALLS_PER_CHECK;
             while left > 0 && self.may_have_calls() {
@@ -116,9 +116,10 @@ impl<S: Stream> Clients<S> {
                 let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
                 let Some((ticket, call)) = self.next_call(scratch, shedder, now) else { continue };
                 let is_request = matches!(call, Call::Request(_));
-                if let Some((ticket, call)) = self.intercept(ticket, call, worker, now) {
-                    given |= self.route(ticket, call, worker, host, now);
-                }
+                given |= match is_request {
+                    true => self.route(ticket, call, worker, host, now),
+                    false => self.route_other(ticket, call, worker, host, now),
+                };
                 // While requests are being shed, each must be judged before it is compiled.
                 if is_request && !is_shedding {
                     let mut start = |origin: Origin, request| {
@@ -150,13 +151,16 @@ impl<S: Stream> Clients<S> {
         start: &mut impl FnMut(Origin, Request) -> Option<Response>,
         now: Instant,
     ) -> usize {
-        let (key, users_edition) = (tickets::key_of(first), self.users_edition());
-        let Some(Connection { session, calls, address, in_rotation, has_published, .. }) =
-            self.connections.get_mut(key).filter(|it| it.session.has_input_to_run())
+        let Some(Caller { key, seat, id }) = self.calls.caller(first) else { return 0 };
+        let users_edition = self.users_edition();
+        let Some(Connection { session, calls, in_rotation, has_published, .. }) = self
+            .connections
+            .get_mut(key)
+            .filter(|it| it.seat == seat && it.session.has_input_to_run())
         else {
             return 0;
         };
-        let run = calls.get(&first).and_then(|&id| session.begin_run(id, now));
+        let run = session.begin_run(id, now);
         let Some((run, (visit, left))) =
             run.and_then(|it| Some((it, self.rotation.prolong_visit(key)?)))
         else {
@@ -167,54 +171,52 @@ impl<S: Stream> Clients<S> {
             && answered.is_none()
             && let Some((id, request)) = session.continue_run(run)
         {
-            (count, self.calls) = (count + 1, self.calls + 1);
-            let ticket = tickets::ticket(self.calls, self.worker, key);
-            calls.insert(ticket, id);
+            let ticket = self.calls.begin(Some(Caller { key, seat, id }));
+            count += 1;
             *has_published |= Worker::may_publish(&request);
-            let origin =
-                Origin { ticket, users_edition, address: *address, client: Some((session, calls)) };
+            let origin = Origin { ticket, users_edition, client: Some((session, key, id)) };
             answered = start(origin, request).map(|response| (ticket, response));
         }
-        *in_rotation = false;
+        (*in_rotation, *calls) = (false, *calls + count);
         if session.needs_poll() {
             self.go_on(visit, count);
         }
-        answered.into_iter().for_each(|(ticket, response)| self.respond(ticket, response));
+        answered
+            .into_iter()
+            .for_each(|(ticket, response)| self.respond_at_once(ticket, response, now));
         count
     }
 
-    /// Does the table's own part of a call, and returns what is then left to route.
-    #[inline]
-    fn intercept(
+    /// As [`Clients::route`], for a call that is no request, and in which the table may have a part.
+    #[inline(never)]
+    fn route_other(
         &mut self,
         ticket: Ticket,
         call: Call,
-        worker: &Worker,
+        worker: &mut Worker,
+        host: &mut impl Host,
         now: Instant,
-    ) -> Option<(Ticket, Call)> {
+    ) -> bool {
         match call {
-            Call::Clients(call) => {
-                self.begin_survey(ticket, call);
-                None
-            }
+            Call::Clients(call) => self.begin_survey(ticket, call),
             Call::Subscriptions { topics, is_adding } => {
                 self.change_subscriptions(ticket, &topics, is_adding, now);
-                None
             }
-            Call::InfoFields if self.wants_key_count(ticket) && worker.slots().is_some() => {
-                self.calls += 1;
-                let read = tickets::ticket(self.calls, self.worker, tickets::key_of(ticket));
-                match self.key_count.begin(ticket, read, &self.slots, now) {
-                    Some(request) => Some((read, Call::Request(request))),
-                    None => Some((ticket, call)),
-                }
+            Call::InfoFields
+                if self.wants_key_count(ticket)
+                    && worker.slots().is_some()
+                    && let Some((read, request)) =
+                        self.key_count.begin(ticket, &mut self.calls, &self.slots, now) =>
+            {
+                return self.route(read, Call::Request(request), worker, host, now);
             }
-            call => Some((ticket, call)),
+            call => return self.route(ticket, call, worker, host, now),
         }
+        false
     }
 
     /// Starts a call. Says whether the worker was given anything.
-    #[inline]
+    #[inline(never)]
     fn route(
         &mut self,
         ticket: Ticket,
@@ -229,27 +231,30 @@ impl<S: Stream> Clients<S> {
                 return true;
             }
             Route::Elsewhere => {}
-            Route::Answered(Response::InfoFields(mut fields)) => {
-                fields.extend(self.wants_key_count(ticket).then(|| self.key_count.field(now)));
-                self.respond(ticket, Response::InfoFields(fields));
-            }
-            Route::Answered(response) => self.respond(ticket, response),
+            Route::Answered(response) => self.respond_at_once(ticket, response, now),
         }
         false
     }
 
-    fn wants_key_count(&self, ticket: Ticket) -> bool {
-        self.session(tickets::key_of(ticket)).is_some_and(Session::wants_key_count)
+    #[inline(never)]
+    fn respond_at_once(&mut self, ticket: Ticket, mut response: Response, now: Instant) {
+        if let Response::InfoFields(fields) = &mut response {
+            fields.extend(self.wants_key_count(ticket).then(|| self.key_count.field(now)));
+        }
+        self.respond(ticket, response);
     }
 
+    fn wants_key_count(&self, ticket: Ticket) -> bool {
+        self.key_of(ticket).is_some_and(|key| self.connections[key].session.wants_key_count())
+    }
+
+    #[inline]
     fn origin(&self, ticket: Ticket) -> Origin<'_> {
-        let connection = self.connections.get(tickets::key_of(ticket)).filter(|_| ticket != NOBODY);
-        Origin {
-            ticket,
-            users_edition: self.users_edition(),
-            address: connection.and_then(|it| it.address),
-            client: connection.map(|it| (&it.session, &it.calls)),
-        }
+        let client = self.calls.caller(ticket).and_then(|Caller { key, seat, id }| {
+            let connection = self.connections.get(key).filter(|it| it.seat == seat)?;
+            Some((&connection.session, key, id))
+        });
+        Origin { ticket, users_edition: self.users_edition(), client }
     }
 
     /// Gives the next connection its turn, and returns its call if it makes one. The call must be
@@ -273,6 +278,7 @@ impl<S: Stream> Clients<S> {
         let connection = &mut self.connections[key];
         connection.session.set_slots(&self.slots);
         connection.session.set_node_alone(self.is_node_alone);
+        connection.session.set_time(self.time);
         connection.session.limit_async(self.max_requests);
         connection.session.limit_block_growth(room);
         connection.session.limit_steps(self.room_for_steps);
@@ -291,10 +297,9 @@ impl<S: Stream> Clients<S> {
             self.report_buffered();
         }
         let (id, call) = polled?;
-        self.calls += 1;
-        let ticket = tickets::ticket(self.calls, self.worker, key);
         let connection = &mut self.connections[key];
-        connection.calls.insert(ticket, id);
+        let ticket = self.calls.begin(Some(Caller { key, seat: connection.seat, id }));
+        connection.calls += 1;
         connection.has_published |= matches!(&call, Call::Request(it) if Worker::may_publish(it));
         if matches!(call, Call::Request(_) | Call::EditUsers(..) | Call::Admin { .. }) {
             self.charge_if_large(key, ticket);
@@ -364,106 +369,5 @@ impl<S: Stream> Clients<S> {
             }
         }
         Some(())
-    }
-
-    /// Ends the turn: writes once to each connection that has something.
-    pub fn flush(&mut self, now: Instant) {
-        while let Some(&Reverse((at, key))) = self.timers.peek().filter(|it| it.0.0 <= now) {
-            self.timers.pop();
-            if let Some(connection) = self.connections.get_mut(key) {
-                connection.timer.take_if(|timer| *timer == at);
-                self.schedule_flush(key);
-            }
-        }
-        let mut to_flush = std::mem::take(&mut self.to_flush);
-        to_flush.drain(..).for_each(|key| self.flush_one(key, now));
-        self.to_flush = to_flush;
-        self.delivered_in_turn = 0;
-        if self.commands > 0 {
-            let totals = &self.load.work[usize::from(self.worker)];
-            totals.commands.fetch_add(std::mem::take(&mut self.commands), Relaxed);
-        }
-        self.check_large_page(now);
-        self.free_idle_buffers(now);
-        self.keep_within_budget();
-        self.admit_large_requests(now);
-    }
-
-    fn flush_one(&mut self, key: usize, now: Instant) {
-        let has_backlog = self.has_backlog(key);
-        let (unit, spare) = (self.unit(), if has_backlog { self.spare_share() } else { 0 });
-        let Some(connection) = self.connections.get_mut(key) else { return };
-        let commands = connection.session.take_command_count();
-        self.commands += commands;
-        self.period.count(key, &mut connection.recent_commands, commands);
-        match connection.wire.send_spooled(unit) {
-            Ok(bytes) => connection.note_written(bytes, now),
-            Err(_) => return self.close(key),
-        }
-        connection.withheld =
-            connection.review_departure(now).max(connection.review_backlog(unit, spare));
-        self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
-        let refusals_due = connection.session.release_refusals(&mut self.resends, now);
-        let look_at = connection.review_blocked(&self.load, (self.worker, key), now);
-        let (calls, delay) =
-            if self.is_congested { (1, CONGESTED_DELAY) } else { (BURST, COALESCE_DELAY) };
-        let write_at = connection.after_last_write(delay);
-        let coalesces = connection.calls.len() >= calls
-            && now < write_at
-            && (1..unit).contains(&connection.session.output().len());
-        let Ok(may_write) = (if coalesces { Ok(false) } else { connection.write(now) }) else {
-            return self.close(key);
-        };
-        let review_at = if coalesces { Some(write_at) } else { connection.review_stall(now) };
-        // Output that is left over brings another flush, and until then refusals may find no room.
-        let refusals_due = refusals_due.filter(|&due| due > now || connection.is_all_written());
-        if let Some(at) = review_at.into_iter().chain(refusals_due).chain(look_at).min()
-            && connection.timer.is_none_or(|timer| at < timer)
-        {
-            connection.timer = Some(at);
-            self.timers.push(Reverse((at, key)));
-        }
-
-        // The session may have stopped for want of room, and no event will say so.
-        let has_more = connection.session.needs_poll();
-        match connection.session.large_command() {
-            None => self.large_requests.dequeue(key, &mut connection.arriving),
-            Some(_) if connection.arriving.is_some() => {}
-            Some(_) => connection.arriving = Some(self.large_requests.enqueue(key, now)),
-        }
-        connection.update_count(&mut self.pipelining);
-        let session = &connection.session;
-        let idle = !has_more && !session.is_waiting() && session.output().is_empty();
-        let is_over = session.is_finished() || connection.ended && idle;
-        if is_over && !connection.wire.has_spooled_output() && connection.finish(now) {
-            return self.close(key);
-        }
-        // Neither a node that stops nor an operator who has ended a session waits on a client's whim.
-        if self.closing || connection.session.is_dismissed() {
-            connection.end();
-            if connection.linger.as_ref().is_some_and(|it| it.is_overdue(connection.is_backed_up)) {
-                return self.close(key);
-            }
-        }
-        if connection.linger.is_some() {
-            self.look_at.get_or_insert(now + LOOK_INTERVAL);
-        }
-        let may_read = match connection.may_read() {
-            true => connection.wire.is_readable(),
-            false if connection.linger.is_some() => connection.wire.is_sending(),
-            false => connection.may_spool(),
-        };
-        connection.update_buffered(&mut self.buffered);
-        connection.idle_look.get_or_insert_with(|| self.idle_looks.add(key, now));
-        (connection.to_flush, connection.was_read) = (false, false);
-        self.collect_audit_entries(key);
-        if has_more || may_read || may_write {
-            self.add_to_rotation(key);
-        }
-    }
-
-    /// What each connection with a backlog may add to its output, although a buffer may double as it grows.
-    fn spare_share(&self) -> usize {
-        self.room_for_blocks() / self.load.connections.len() / self.backlogs.max(1) / 4
     }
 }

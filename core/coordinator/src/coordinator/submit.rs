@@ -26,7 +26,8 @@ impl Coordinator {
         clock: &mut Clock,
     ) {
         let (now, mut submitted, mut is_pipelined) = (clock.now(), arrived, false);
-        while let Request::Continuation { begun, is_pipelined: is_so, request: inner } = request {
+        while let Request::Continuation { begun, is_pipelined: is_so, request: inner, .. } = request
+        {
             (submitted, is_pipelined, request) =
                 (submitted.min(begun), is_pipelined || is_so, *inner);
         }

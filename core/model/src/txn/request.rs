@@ -104,6 +104,8 @@ pub enum Request {
         /// Whether it is one of many in an ordered pipeline. Its connection is read only as fast as
         /// they are served, so their waiting is no sign of overload.
         is_pipelined: bool,
+        /// Whether it is to be admitted after all others, and refused before any.
+        is_low_priority: bool,
         /// The request itself.
         request: Box<Request>,
     },

@@ -68,8 +68,8 @@ impl Blob {
 
 /// Fewer than 24 bytes, padded with zeros. A call to `memcpy` would store them in overlapping pieces,
 /// and the blob could not be moved until those had reached the cache.
-#[inline]
-fn words_of(bytes: &[u8]) -> [u64; 3] {
+#[inline(always)]
+pub(super) fn words_of(bytes: &[u8]) -> [u64; 3] {
     let length = bytes.len();
     let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it is so long"));
     let half = |at: usize| {

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
+use super::blob::words_of;
 use crate::{Blob, GroupId};
 
 /// One of 16,384 divisions of the key space.
@@ -16,7 +17,7 @@ impl Slot {
 
     /// The slot of a key, which is that of its `{hash tag}` if it has one.
     pub fn of(key: &[u8]) -> Slot {
-        Slot(crc16::State::<crc16::XMODEM>::calculate(hash_tag(key).unwrap_or(key)) % Slot::COUNT)
+        Slot(crc16(hash_tag(key).unwrap_or(key)) % Slot::COUNT)
     }
 
     /// A key that lies in this slot, for a step that only needs to reach the slot's shard.
@@ -39,11 +40,40 @@ impl Slot {
     }
 }
 
+/// What each byte of a word adds to the word's CRC.
+static CRC_TABLES: [[u16; 256]; 8] = {
+    let (mut tables, mut byte) = ([[0; 256]; 8], 0);
+    while byte < 256 {
+        let (mut sum, mut bits) = ((byte as u16) << 8, 0);
+        while bits < 64 {
+            sum = sum << 1 ^ if sum >> 15 == 1 { 0x1021 } else { 0 };
+            tables[7 - bits / 8][byte] = sum;
+            bits += 1;
+        }
+        byte += 1;
+    }
+    tables
+};
+
+/// XMODEM's CRC, eight bytes at a time. Libraries take anything as short as a tag byte by byte.
+#[inline(always)]
+fn crc16(bytes: &[u8]) -> u16 {
+    let of_word = |word: u64| {
+        (0..8).fold(0, |sum, at| sum ^ CRC_TABLES[at][usize::from((word >> (8 * at)) as u8)])
+    };
+    let (first, words) = bytes.as_rchunks();
+    // Leading zeros do not change this CRC.
+    let sum = of_word(words_of(first)[0] << 8 << (56 - 8 * first.len()));
+    let add =
+        |sum: u16, word: &[u8; 8]| of_word(u64::from_le_bytes(*word) ^ u64::from(sum.swap_bytes()));
+    words.iter().fold(sum, add)
+}
+
 /// What stands between the first `{` and the next `}`, if anything does.
 #[inline]
 fn hash_tag(key: &[u8]) -> Option<&[u8]> {
-    let start = find(b'{', key, 0)? + 1;
-    let tag = &key[start..find(b'}', key, start)?];
+    let start = find(b'{', key, 0)?.wrapping_add(1);
+    let tag = key.get(start..find(b'}', key, start)?)?;
     (!tag.is_empty()).then_some(tag)
 }
 
@@ -62,12 +92,12 @@ fn find(wanted: u8, bytes: &[u8], mut from: usize) -> Option<usize> {
     };
     while let Some(word) = bytes.get(from..)?.first_chunk() {
         match first_in(u64::from_le_bytes(*word)) {
-            Some(place) => return Some(from + place),
-            None => from += 8,
+            Some(place) => return Some(from.wrapping_add(place)),
+            None => from = from.wrapping_add(8),
         }
     }
-    let seen = 8 - (bytes.len() - from) as u32;
-    first_in(u64::from_le_bytes(*last).checked_shr(8 * seen)?).map(|place| from + place)
+    let unseen = u64::from_le_bytes(*last) >> 8 >> (56 - 8 * (bytes.len().wrapping_sub(from) % 8));
+    first_in(unseen).map(|place| from.wrapping_add(place))
 }
 
 #[cfg(test)]
@@ -90,6 +120,14 @@ mod tests {
                 let expected = (from..length).find(|&at| key[at] == b'{');
                 assert_eq!(find(b'{', &key[..length], from), expected);
             }
+        }
+    }
+
+    #[test]
+    fn the_crc_is_xmodems_for_any_length() {
+        let bytes = Vec::from_iter((0..600u32).map(|it| (it * it / 7) as u8));
+        for text in (1..40).flat_map(|length| bytes.windows(length)).chain([&[][..]]) {
+            assert_eq!(crc16(text), crc16::State::<crc16::XMODEM>::calculate(text));
         }
     }
 

@@ -257,7 +257,12 @@ impl CongestionControl {
         let request = Box::new(request);
         Some(Verdict::Start(
             ticket,
-            Request::Continuation { begun: since, is_pipelined: false, request },
+            Request::Continuation {
+                begun: since,
+                is_pipelined: false,
+                is_low_priority: false,
+                request,
+            },
         ))
     }
 

@@ -204,11 +204,11 @@ impl Publisher {
     /// Takes a request in which it [has a part](Publisher::has_part_in). Any transaction in that will
     /// [come back](Publisher::take_startable) for the coordinator.
     pub fn submit(&mut self, ticket: Ticket, request: Request, now: Instant, router: &mut Router) {
-        let (begun, is_pipelined, request) = match request {
-            Request::Continuation { begun, is_pipelined, request } => {
-                (begun, is_pipelined, *request)
+        let (begun, is_pipelined, is_low_priority, request) = match request {
+            Request::Continuation { begun, is_pipelined, is_low_priority, request } => {
+                (begun, is_pipelined, is_low_priority, *request)
             }
-            request => (now, false, request),
+            request => (now, false, false, request),
         };
         let is_behind = self.waiting_bytes > MAX_WAITING_BYTES
             || self.queue.front().is_some_and(|((due, _), _)| *due <= now)
@@ -234,7 +234,7 @@ impl Publisher {
                 self.uncommitted.insert(ticket, Uncommitted { name, ops, memo, key, begun });
                 let announcement = PubSubOp::Txn(name, Stage::Announce(slots_of(&request)));
                 self.enqueue(ticket, vec![announcement], begun, now).request =
-                    Some(Request::Continuation { begun, is_pipelined, request });
+                    Some(Request::Continuation { begun, is_pipelined, is_low_priority, request });
             }
             request => unreachable!("the publisher has no part in {request:?}"),
         }

@@ -23,7 +23,8 @@ use crate::{
     script_cache::identity,
 };
 
-const FIRST_STEP_BYTES: usize = 256;
+const FIRST_STEP_BYTES: usize = 512;
+const FIRST_COMMANDS: usize = 8;
 
 #[derive(Default)]
 pub struct Block {
@@ -115,6 +116,7 @@ impl Block {
             return Err("ERR TXID must be the first command after MULTI".into());
         }
         self.id = Some(id);
+        self.reply_formats.reserve(FIRST_COMMANDS);
         self.reply_formats.push(ReplyFormat::Ok);
         self.fingerprint.add("multi");
         Ok(())
@@ -135,6 +137,7 @@ impl Block {
         // Most blocks fit in this, and would otherwise be moved at each of their first few steps.
         if self.plan.flat.is_empty() {
             self.plan.flat.reserve(FIRST_STEP_BYTES);
+            self.reply_formats.reserve(FIRST_COMMANDS.saturating_sub(self.reply_formats.len()));
         }
         self.plan.position = BLOCK_POSITIONS + self.reply_formats.len() as u32 + 1;
         let (length, summary) = (self.plan.flat.as_bytes().len(), self.plan.flat.summary());

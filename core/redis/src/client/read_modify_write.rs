@@ -344,6 +344,9 @@ impl ReadModifyWrite {
     }
 
     fn restart(&mut self, moment: Moment) {
+        if let Some([_, latest]) = moment.agreed {
+            self.block.plan.move_origin(latest);
+        }
         let draws_first = self.plan.draws_first();
         let seed = self.plan.read_phase.as_ref().map_or_else(|| Seed::of(moment), |it| it.seed);
         // Only a lone `TIME` tells this node's own clock.
@@ -465,6 +468,9 @@ impl ReadModifyWrite {
 
     /// Compiles the commands that are left. If one fails or has a question, gives its number.
     fn compile(&mut self) -> Compiled {
+        if self.block.plan.has_lifetime {
+            self.plan.now().map_err(|error| (1, error))?;
+        }
         while let Some(command) = self.block.deferred.get(self.done) {
             self.plan.steps.extend_from_slice(&self.block.plan.steps[self.copied..command.place]);
             let (before, number) = (self.plan.steps.len(), command.number);

@@ -5,6 +5,8 @@
 //! one reply, `[n, reply]`, and is ordered against the others only as if it had a connection of its
 //! own. Any other command waits until they have all been answered.
 
+use std::mem::take;
+
 use tallyport_model::request::Request;
 
 use super::{
@@ -51,10 +53,18 @@ pub fn refuse_as_overloaded(client: &mut Client, number: i64) {
 }
 
 /// If these words are `ASYNC`, a number and a command that has arguments, returns the last two.
-#[inline]
-pub fn split(words: Arguments) -> Option<(i64, Arguments)> {
-    let is_async = words.len() > 3 && is(&words[0], "async");
-    Some((is_async.then(|| tallyport_model::integer(&words[1]))??, words.skip(2)))
+#[inline(always)]
+pub fn split(mut words: Arguments) -> Option<(i64, Arguments)> {
+    if words.len() <= 3 || !is_name(words.take_first()?) {
+        return None;
+    }
+    Some((tallyport_model::integer(words.take_first()?)?, words))
+}
+
+/// Whether a word is `ASYNC`.
+#[inline(always)]
+pub fn is_name(word: &[u8]) -> bool {
+    word == b"ASYNC" || is(word, "async")
 }
 
 /// Whether the node would refuse a command, which is found without the cost of compiling it.
@@ -78,13 +88,14 @@ pub fn would_be_refused(
     refuses(&keys, is_read)
 }
 
-#[inline]
-pub fn finish(client: &mut Client, place: usize, response: Response) {
+/// Replies to the command that has this place.
+#[inline(always)]
+pub fn finish(client: &mut Client, place: usize, response: &mut Response) {
     let (number, awaited) = client.async_requests.unanswered.remove(place);
     let unsent = client.replies.unsent().len();
     head_reply(client, number);
     let before = client.replies.unsent().len();
-    match client.resume(awaited, response) {
+    match client.resume_in_place(awaited, response) {
         Ok(()) => client.async_requests.note_reply(client.replies.unsent().len() - before),
         Err(error) => client.replies.error(error),
     }
@@ -101,7 +112,8 @@ pub fn start(
     words: Arguments,
 ) -> Result<(usize, Request)> {
     let (command, arguments) = (table.resolve(words)?, words.skip(1));
-    let (mut request, awaited) = compile(client, command, arguments)?;
+    let mut plan = Plan::within(client.room_for_steps, arguments);
+    let (mut request, awaited) = compile(client, command, arguments, &mut plan)?;
     if !client.needs_no_authorizing(&request) {
         let Call::Request(allowed) = client.authorize(Call::Request(request))? else {
             unreachable!("a request stays one")
@@ -117,19 +129,22 @@ pub fn compile(
     client: &mut Client,
     command: &Command,
     arguments: Arguments,
+    plan: &mut Plan,
 ) -> Result<(Request, Awaited)> {
     client.command = command.name;
     Ok(match command.run {
         Run::Read(compile) => {
-            let mut plan = Plan::within(client.room_for_steps, arguments);
-            let reply_format = compile(arguments, &mut plan)?;
-            (Request::Read(plan.flat), Awaited::Single(reply_format))
+            let reply_format = compile(arguments, plan)?;
+            (Request::Read(take(&mut plan.flat)), Awaited::Single(reply_format))
         }
         Run::Write(compile) if super::blocking::awaited_kind(command).is_none() => {
-            let mut plan = Plan::within(client.room_for_steps, arguments);
-            let reply_format = compile(arguments, &mut plan)?;
-            let request = Request::Write { steps: plan.flat, idempotency_key: None };
+            let reply_format = compile(arguments, plan)?;
+            let request = Request::Write { steps: take(&mut plan.flat), idempotency_key: None };
             (request, Awaited::Single(reply_format))
+        }
+        _ if command.keys == Keys::Clauses => {
+            let idempotency_key = Some(txn_clauses::compile_at_once(arguments, plan)?);
+            (Request::Write { steps: take(&mut plan.flat), idempotency_key }, Awaited::Outcome)
         }
         // Of the commands that cannot be part of a block, only these leave the connection as it was.
         Run::Alone(handle) if command.starts_with_id() => {
@@ -143,7 +158,7 @@ pub fn compile(
     })
 }
 
-#[inline]
+#[inline(always)]
 fn head_reply(client: &mut Client, number: i64) {
     client.replies.array(2);
     client.replies.integer(number);

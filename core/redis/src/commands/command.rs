@@ -1,7 +1,5 @@
 //! How a command is declared, and how a declaration is found by its name.
 
-use tallyport_model::HashMap;
-
 use super::syntax;
 use crate::{
     client::Client,
@@ -141,16 +139,37 @@ pub type Family = (&'static str, &'static [Command]);
 /// Finds commands by name, in any case.
 pub struct CommandTable {
     families: &'static [Family],
-    by_name: HashMap<u128, (&'static str, &'static Command)>,
+    /// Each command lies at or soon after the [place](place_of) of its packed name.
+    by_name: [(u128, Option<&'static Command>); PLACES],
+}
+
+/// There are several for each command.
+const PLACES: usize = 1024;
+
+#[inline(always)]
+fn place_of(packed: u128) -> usize {
+    let folded = packed as u64 ^ (packed >> 64) as u64;
+    (folded.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - PLACES.ilog2())) as usize
 }
 
 impl CommandTable {
     pub fn new(families: &'static [Family]) -> CommandTable {
-        let packed = |command: &Command| pack(command.name.as_bytes()).expect("names are short");
-        let mut table = CommandTable { families, by_name: HashMap::default() };
-        table.by_name =
-            table.all().map(|(group, command)| (packed(command), (group, command))).collect();
+        let mut table = CommandTable { families, by_name: [(0, None); PLACES] };
+        for command in families.iter().flat_map(|(_, commands)| *commands) {
+            let packed = pack(command.name.as_bytes()).expect("names are short");
+            table.by_name[table.search(packed)] = (packed, Some(command));
+        }
         table
+    }
+
+    /// The place that has this name, or else the vacant one where it belongs.
+    #[inline(always)]
+    fn search(&self, packed: u128) -> usize {
+        let mut place = place_of(packed);
+        while self.by_name[place].0 != packed && self.by_name[place].1.is_some() {
+            place = (place + 1) % PLACES;
+        }
+        place
     }
 
     /// Every command, with its group.
@@ -160,23 +179,32 @@ impl CommandTable {
             .flat_map(|(group, commands)| commands.iter().map(|command| (*group, command)))
     }
 
-    #[inline]
     pub fn find(&self, name: &[u8]) -> Option<(&'static str, &'static Command)> {
-        self.by_name.get(&pack(name)?).copied()
+        let found = self.look_up(name)?;
+        self.all().find(|(_, command)| command.name == found.name)
+    }
+
+    #[inline(never)]
+    fn look_up(&self, name: &[u8]) -> Option<&'static Command> {
+        self.by_name[self.search(pack(name)?)].1
     }
 
     /// The command that these words name, if there are the right number of them.
-    #[inline]
+    #[inline(always)]
     pub fn resolve(&self, words: Arguments) -> Result<&'static Command> {
-        let (_, command) = self.find(&words[0]).ok_or_else(|| Error::unknown_command(&words[0]))?;
-        let count = words.len() as i64;
-        let fits = if command.arity < 0 { count >= -command.arity } else { count == command.arity };
-        if fits { Ok(command) } else { Err(Error::arity(command.name)) }
+        let (command, count) = (self.look_up(&words[0]), words.len() as i64);
+        match command {
+            Some(it) if count == it.arity || it.arity < 0 && count >= it.arity.wrapping_neg() => {
+                Ok(it)
+            }
+            Some(command) => Err(Error::arity(command.name)),
+            None => Err(Error::unknown_command(&words[0])),
+        }
     }
 }
 
 /// A name of up to 16 letters, in lower case, as one number.
-#[inline]
+#[inline(always)]
 fn pack(name: &[u8]) -> Option<u128> {
     const EACH: u64 = u64::MAX / 255;
     let half = |bytes: Option<&[u8; 4]>| bytes.map_or(0, |it| u64::from(u32::from_le_bytes(*it)));

@@ -73,20 +73,21 @@ impl Unit {
     }
 
     /// For `SET` and its relatives, which take only positive times.
-    pub fn positive(self, command: &str, amount: &[u8], plan: &Plan) -> Result<Lifetime> {
+    pub fn positive(self, command: &str, amount: &[u8], plan: &mut Plan) -> Result<Lifetime> {
         match integer(amount)? {
             amount @ 1.. => self.lifetime(command, amount, plan),
             _ => Err(invalid(command)),
         }
     }
 
-    pub fn lifetime(self, command: &str, amount: i64, plan: &Plan) -> Result<Lifetime> {
+    pub fn lifetime(self, command: &str, amount: i64, plan: &mut Plan) -> Result<Lifetime> {
         let millis = amount.checked_mul(self.millis).ok_or_else(|| invalid(command))?;
         // The time is not known as a block is queued, and a later refusal would use up its ID.
         if self.from_now && millis.checked_add(LATEST_ORIGIN).is_none() {
             return Err(invalid(command));
         }
-        let at = millis.checked_add(self.origin(plan)?).ok_or_else(|| invalid(command))?;
+        let origin = if self.from_now { plan.origin_of_lifetime()? } else { 0 };
+        let at = millis.checked_add(origin).ok_or_else(|| invalid(command))?;
         Ok(match self.from_now {
             // This is over whatever the time is, so no clock need confirm it.
             true if millis <= 0 => Lifetime::Over(0),

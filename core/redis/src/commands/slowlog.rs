@@ -8,9 +8,9 @@ use std::{fmt::Write, net::SocketAddr};
 
 use tallyport_model::{
     Blob,
-    request::Request,
+    request::{IdempotencyKey, Request},
     request_stage::RequestStage,
-    step::{Op, StepRef, Traits},
+    step::{Op, StepRef, StepsRef, Summary, Traits},
 };
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
@@ -33,6 +33,8 @@ pub const MAX_LEN: &str = "slowlog-max-len";
 const DEFAULT_COUNT: usize = 10;
 /// A longer key or client name is cut short, as Redis cuts arguments.
 const MAX_NAME_BYTES: usize = 128;
+/// A note copies no more than this of a request's steps.
+const MAX_KEPT_BYTES: usize = 512;
 const HELP: [&str; 11] = [
     "SLOWLOG <subcommand> [<arg> [value] [opt] ...]. Subcommands are:",
     "GET [<count>]",
@@ -47,43 +49,92 @@ const HELP: [&str; 11] = [
     "    Print this help.",
 ];
 
-impl RequestSummary {
-    pub(crate) fn new(client: &Client, request: &Request, address: Option<SocketAddr>) -> Self {
-        let (id, steps) = match request {
-            Request::Continuation { request, .. } | Request::Publishing(_, request) => {
-                return Self::new(client, request, address);
-            }
-            Request::Write { steps, idempotency_key } => {
-                (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), steps.view())
-            }
-            Request::Read(steps)
-            | Request::MergedRead(steps)
-            | Request::ReadPinned(_, steps)
-            | Request::MergedWrite { steps, .. } => (None, steps.view()),
-            Request::Abort { idempotency_key, .. } => {
-                (Some(&idempotency_key.id), Default::default())
-            }
-            Request::Outcome { id } | Request::Peek { id } => (Some(id), Default::default()),
-            _ => Default::default(),
-        };
-        let mut names = [id.cloned(), None, None, None];
-        // A step on a shard's whole keyspace has a made-up key, which only routes it.
-        let is_on_all_keys = |step: &StepRef| {
-            steps.has(Traits::KEYSPACE) && matches!(step.rare_op(), Some(Op::Keyspace(_)))
-        };
-        let (mut count, mut has_more_keys) = (usize::from(id.is_some()), false);
-        for key in steps.iter().filter(|step| !is_on_all_keys(step)).map(StepRef::key) {
-            if names[..count].iter().flatten().rev().all(|name| **name != *key) {
-                has_more_keys = count == names.len();
-                let Some(name) = names.get_mut(count) else { break };
-                (*name, count) = (Some(key.into()), count + 1);
-            }
-        }
-        let command = client.command;
-        let client_name =
+/// What is kept of each request in case it is slow. Its keys are picked out only if somebody asks.
+#[derive(Default)]
+pub struct RequestNote {
+    command: &'static str,
+    client_address: Option<SocketAddr>,
+    client_name: Blob,
+    /// The request's ID, and then its steps.
+    bytes: Vec<u8>,
+    id_bytes: usize,
+    steps: Summary,
+    /// What would be picked from steps that are too long to be kept.
+    picked: Option<Box<Names>>,
+}
+
+/// An ID and the first few keys, and whether there are more.
+type Names = ([Option<Blob>; 4], bool);
+
+impl RequestNote {
+    /// Replaces the note, and keeps its buffer.
+    #[inline]
+    pub(crate) fn fill(&mut self, client: &Client, request: &Request) {
+        let (id, steps) = id_and_steps(request);
+        (self.command, self.client_address) = (client.command, client.address);
+        self.client_name =
             client.name.get(..MAX_NAME_BYTES).map_or_else(|| client.name.clone(), Blob::new);
-        RequestSummary { command, names, has_more_keys, client_address: address, client_name }
+        self.bytes.clear();
+        if steps.as_bytes().len() > MAX_KEPT_BYTES {
+            self.picked = Some(Box::new(pick_names(id, steps)));
+            return;
+        }
+        (self.id_bytes, self.steps, self.picked) = (id.len(), steps.summary(), None);
+        self.bytes.reserve_exact(id.len() + steps.as_bytes().len());
+        if !id.is_empty() {
+            self.bytes.extend_from_slice(id);
+        }
+        self.bytes.extend_from_slice(steps.as_bytes());
     }
+
+    /// Who asked for what, without any values.
+    pub fn summarize(&self) -> RequestSummary {
+        let (names, has_more_keys) = self.picked.as_deref().cloned().unwrap_or_else(|| {
+            let (id, steps) = self.bytes.split_at(self.id_bytes);
+            pick_names(id, StepsRef::from_parts(steps, self.steps))
+        });
+        let RequestNote { command, client_address, .. } = *self;
+        let client_name = self.client_name.clone();
+        RequestSummary { command, names, has_more_keys, client_address, client_name }
+    }
+}
+
+/// The ID is empty if there is none.
+#[inline(always)]
+fn id_and_steps(mut request: &Request) -> (&[u8], StepsRef<'_>) {
+    while let Request::Continuation { request: inner, .. } | Request::Publishing(_, inner) = request
+    {
+        request = inner;
+    }
+    match request {
+        Request::Write { steps, idempotency_key: Some(key) } => (&key.id, steps.view()),
+        Request::Read(steps)
+        | Request::Write { steps, .. }
+        | Request::MergedRead(steps)
+        | Request::ReadPinned(_, steps)
+        | Request::MergedWrite { steps, .. } => (&[], steps.view()),
+        Request::Abort { idempotency_key: IdempotencyKey { id, .. }, .. }
+        | Request::Outcome { id }
+        | Request::Peek { id } => (id, StepsRef::default()),
+        _ => Default::default(),
+    }
+}
+
+#[inline(never)]
+fn pick_names(id: &[u8], steps: StepsRef) -> Names {
+    let mut names = [(!id.is_empty()).then(|| id.into()), None, None, None];
+    // A step on a shard's whole keyspace has a made-up key, which only routes it.
+    let is_on_all_keys = |step: &StepRef| {
+        steps.has(Traits::KEYSPACE) && matches!(step.rare_op(), Some(Op::Keyspace(_)))
+    };
+    let mut count = usize::from(!id.is_empty());
+    for key in steps.iter().filter(|step| !is_on_all_keys(step)).map(StepRef::key) {
+        if names[..count].iter().flatten().rev().all(|name: &Blob| **name != *key) {
+            let Some(name) = names.get_mut(count) else { return (names, true) };
+            (*name, count) = (Some(key.into()), count + 1);
+        }
+    }
+    (names, false)
 }
 
 fn slowlog(client: &mut Client, arguments: Arguments) -> Result {

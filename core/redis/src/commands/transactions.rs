@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     client::{Awaited, Client, multi::Block},
-    error::{Limit, Result, TOO_MUCH_SOURCE},
+    error::{Limit, NO_AGREED_TIME, Result, TOO_MUCH_SOURCE},
     plan::{Compile, Plan, transaction_id},
     reply::ReplyFormat,
     resp::Arguments,
@@ -105,9 +105,14 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
     if block.has_write {
         client.require_no_snapshot()?;
     }
+    // The block may have been open for long, and nobody could say how much of a lifetime that has used.
+    if block.plan.has_lifetime && !block.watch_failed {
+        block.plan.move_origin(client.time.ok_or(NO_AGREED_TIME)?);
+    }
     if !block.deferred.is_empty() && !block.watch_failed {
         return client.start_read_modify_write(block);
     }
+    client.origin = block.plan.used_origin();
     let (steps, reply_formats) =
         (mem::take(&mut block.plan.flat), mem::take(&mut block.reply_formats));
     client.exec(block.conclude(steps, reply_formats))

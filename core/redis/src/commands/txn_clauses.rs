@@ -14,6 +14,7 @@ use tallyport_model::{
 
 use super::{
     expiry::{self, Unit},
+    keywords::Keywords,
     scripts::{Invocation, split_keys},
     sets,
 };
@@ -22,7 +23,7 @@ use crate::{
     limits::{MAX_CLAUSES, MAX_NOTE_BYTES, MAX_TXN_SCRIPT_WEIGHT},
     plan::{Fingerprint, Plan, transaction_id},
     reply::outcome,
-    resp::{Arguments, is, natural},
+    resp::{Arguments, natural},
     script_cache::{Sha, identity},
 };
 
@@ -39,7 +40,7 @@ pub const SYNTAX: &str = "id (\
     NOTE text)...";
 
 /// What a clause does, and whether it names a field or a member.
-const CLAUSES: [(&str, (Verb, bool)); 26] = [
+static CLAUSES: Keywords<(Verb, bool), 26> = Keywords::new([
     ("IF", (Verb::If, false)),
     ("ADD", (Verb::Add, false)),
     ("SET", (Verb::Set, false)),
@@ -66,20 +67,22 @@ const CLAUSES: [(&str, (Verb, bool)); 26] = [
     ("NOTE", (Verb::Note, false)),
     ("EVAL", (Verb::Eval { is_by_sha: false }, false)),
     ("EVALSHA", (Verb::Eval { is_by_sha: true }, false)),
-];
+]);
 
-const TESTS: [(&str, ReadGuard); 8] = [
-    ("EXISTS", |_| Ok(TestRef::Exists)),
-    ("ABSENT", |_| Ok(TestRef::Absent)),
-    ("GE", |words| words.integer().map(TestRef::AtLeast)),
-    ("GT", |words| words.integer().map(TestRef::Greater)),
-    ("LE", |words| words.integer().map(TestRef::AtMost)),
-    ("LT", |words| words.integer().map(TestRef::Less)),
-    ("EQ", |words| words.operand().map(TestRef::Equal)),
-    ("NE", |words| words.operand().map(TestRef::NotEqual)),
-];
+static TESTS: Keywords<Test, 8> = Keywords::new([
+    ("EXISTS", Test::Exists),
+    ("ABSENT", Test::Absent),
+    ("GE", Test::Bound(TestRef::AtLeast)),
+    ("GT", Test::Bound(TestRef::Greater)),
+    ("LE", Test::Bound(TestRef::AtMost)),
+    ("LT", Test::Bound(TestRef::Less)),
+    ("EQ", Test::Equal),
+    ("NE", Test::NotEqual),
+]);
 
-const SCORE_TESTS: [(&str, ReadScoreTest); 8] = [
+static MEMBER_TESTS: Keywords<bool, 2> = Keywords::new([("EXISTS", true), ("ABSENT", false)]);
+
+static SCORE_TESTS: Keywords<ReadScoreTest, 8> = Keywords::new([
     ("EXISTS", |_| Ok(ScoreTest::Exists)),
     ("ABSENT", |_| Ok(ScoreTest::Absent)),
     ("GE", |words| words.score().map(ScoreTest::AtLeast)),
@@ -88,10 +91,18 @@ const SCORE_TESTS: [(&str, ReadScoreTest); 8] = [
     ("LT", |words| words.score().map(ScoreTest::Less)),
     ("EQ", |words| words.score().map(ScoreTest::Equal)),
     ("NE", |words| words.score().map(ScoreTest::NotEqual)),
-];
+]);
 
-type ReadGuard = for<'a> fn(&mut Words<'a>) -> Result<TestRef<'a>>;
 type ReadScoreTest = fn(&mut Words) -> Result<ScoreTest>;
+
+#[derive(Clone, Copy)]
+enum Test {
+    Exists,
+    Absent,
+    Bound(fn(i64) -> TestRef<'static>),
+    Equal,
+    NotEqual,
+}
 
 #[derive(Clone, Copy)]
 enum Verb {
@@ -152,12 +163,22 @@ pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
     })
 }
 
+/// The ID of a `TXN` that needs no read phase.
+#[inline]
+pub fn compile_at_once(arguments: Arguments, plan: &mut Plan) -> Result<IdempotencyKey> {
+    match compile(arguments, plan)? {
+        Compiled { idempotency_key, needs_time: false, has_script: false, .. } => {
+            Ok(idempotency_key)
+        }
+        _ => Err(Error::Deferred),
+    }
+}
+
 /// Finds the keys that the clauses name, without compiling them. It stops at a malformed clause.
 pub fn find_keys<'a>(arguments: Arguments<'a>, keys: &mut Vec<&'a [u8]>) -> Option<()> {
     let mut place = 1;
     while let Some(word) = arguments.get(place) {
-        let &(_, (verb, on_field)) =
-            CLAUSES.iter().find(|(name, _)| word.eq_ignore_ascii_case(name.as_bytes()))?;
+        let &(_, (verb, on_field)) = CLAUSES.find(word)?;
         if let Verb::Eval { .. } = verb {
             let (declared, rest) = split_keys(arguments.skip(place + 1)).ok()?;
             keys.extend(declared.iter());
@@ -183,22 +204,25 @@ pub fn find_keys<'a>(arguments: Arguments<'a>, keys: &mut Vec<&'a [u8]>) -> Opti
     Some(())
 }
 
+#[inline(always)]
 fn clause(words: &mut Words, plan: &mut Plan) -> Result {
     let (verb, on_field) = words.keyword(&CLAUSES)?;
     if let Verb::Eval { is_by_sha } = verb {
         return words.script(is_by_sha, plan);
     }
     let key = words.operand()?;
-    let mut field = || if on_field { words.operand().map(Some) } else { Ok(None) };
-    let op = match verb {
-        Verb::Get => return plan.ask(key, OpRef::Get { field: field()? }),
-        Verb::If => OpRef::Guard { field: field()?, test: words.keyword(&TESTS)?(words)? },
-        Verb::Add => OpRef::Add { field: field()?, amount: words.integer()? },
-        Verb::Set => OpRef::Set { field: field()?, value: words.operand()? },
-        Verb::Delete => OpRef::Delete { field: field()? },
-        _ => return rare_clause(verb, key, words, plan),
+    let (Verb::Get | Verb::If | Verb::Add | Verb::Set | Verb::Delete) = verb else {
+        return rare_clause(verb, key, words, plan);
     };
-    plan.apply(key, op)
+    let field = if on_field { Some(words.operand()?) } else { None };
+    let op = match verb {
+        Verb::If => OpRef::Guard { field, test: words.test()? },
+        Verb::Add => OpRef::Add { field, amount: words.integer()? },
+        Verb::Set => OpRef::Set { field, value: words.operand()? },
+        Verb::Delete => OpRef::Delete { field },
+        _ => OpRef::Get { field },
+    };
+    plan.push(key, op, matches!(verb, Verb::Get))
 }
 
 /// The rest of a clause that is not on a string or a hash.
@@ -208,7 +232,7 @@ fn rare_clause(verb: Verb, key: &[u8], words: &mut Words, plan: &mut Plan) -> Re
     let op = match verb {
         Verb::IfMember => Op::ReadOp(ReadOp::MemberGuard {
             member: words.member()?,
-            exists: words.keyword(&[("EXISTS", true), ("ABSENT", false)])?,
+            exists: words.keyword(&MEMBER_TESTS)?,
         }),
         Verb::OnSet(op) => op(words.member()?),
         Verb::IfScore => SortedSet::op(&SortedSetStep::Guard(
@@ -253,28 +277,47 @@ struct Words<'a> {
 impl<'a> Words<'a> {
     #[inline(always)]
     fn take(&mut self) -> Result<&'a [u8]> {
-        let word = self.rest.get(0).ok_or_else(|| self.fault("wrong number of arguments"))?;
-        self.rest = self.rest.skip(1);
+        match self.rest.take_first() {
+            Some(word) => Ok(word),
+            None => Err(self.fault("wrong number of arguments")),
+        }
+    }
+
+    #[inline(always)]
+    fn keyword<T: Copy, const COUNT: usize>(&mut self, keywords: &Keywords<T, COUNT>) -> Result<T> {
+        let word = self.take()?;
+        let Some(&(keyword, meaning)) = keywords.find(word) else {
+            return Err(self.unknown(word, &mut keywords.choices.iter().map(|it| it.0)));
+        };
+        // A resend may name its script in the other way.
+        self.fingerprint.add(if keyword == "EVALSHA" { "EVAL" } else { keyword });
+        Ok(meaning)
+    }
+
+    #[inline(always)]
+    fn operand(&mut self) -> Result<&'a [u8]> {
+        let word = self.take()?;
+        self.fingerprint.add(word);
         Ok(word)
     }
 
-    fn keyword<T: Copy>(&mut self, choices: &[(&str, T)]) -> Result<T> {
-        let word = self.take()?;
-        let Some((keyword, meaning)) = choices.iter().find(|(keyword, _)| is(word, keyword)) else {
-            return Err(self.unknown(word, &mut choices.iter().map(|(keyword, _)| *keyword)));
-        };
-        // A resend may name its script in the other way.
-        self.fingerprint.add(keyword.strip_suffix("SHA").unwrap_or(keyword));
-        Ok(*meaning)
-    }
-
-    fn operand(&mut self) -> Result<&'a [u8]> {
-        self.take().inspect(|word| self.fingerprint.add(word))
-    }
-
+    #[inline(always)]
     fn integer(&mut self) -> Result<i64> {
-        tallyport_model::integer(self.operand()?)
-            .ok_or_else(|| self.fault("value is not an integer or out of range"))
+        match tallyport_model::integer(self.operand()?) {
+            Some(integer) => Ok(integer),
+            None => Err(self.fault("value is not an integer or out of range")),
+        }
+    }
+
+    #[inline(always)]
+    fn test(&mut self) -> Result<TestRef<'a>> {
+        Ok(match self.keyword(&TESTS)? {
+            Test::Exists => TestRef::Exists,
+            Test::Absent => TestRef::Absent,
+            Test::Bound(test) => test(self.integer()?),
+            Test::Equal => TestRef::Equal(self.operand()?),
+            Test::NotEqual => TestRef::NotEqual(self.operand()?),
+        })
     }
 
     fn member(&mut self) -> Result<Blob> {
@@ -286,7 +329,7 @@ impl<'a> Words<'a> {
     }
 
     /// Without the time it goes on, since a later clause may be malformed and must leave the ID unused.
-    fn lifetime(&mut self, unit: Unit, plan: &Plan) -> Result<Lifetime> {
+    fn lifetime(&mut self, unit: Unit, plan: &mut Plan) -> Result<Lifetime> {
         let lifetime = unit.lifetime("txn", self.integer()?, plan);
         self.needs_time |= lifetime == Err(Error::Deferred);
         if lifetime == Err(Error::Deferred) { Ok(Lifetime::Unchanged) } else { lifetime }

@@ -21,6 +21,8 @@ use crate::{
 /// kind of transaction it ended, which `OUTCOME` must know and could not otherwise tell.
 pub const BLOCK_POSITIONS: u32 = MAX_CLAUSES as u32;
 
+const UNFIT: &str = "UNKNOWN a shard's answer does not fit the request";
+
 /// The outcome that an answer holds, or the error to give for want of one.
 ///
 /// No prefix here is one that a stock client retries by itself.
@@ -62,13 +64,50 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
 /// The reply to a command outside any block, from its outputs.
 #[inline(never)]
 pub fn reply_from(format: &ReplyFormat, outputs: OutputsRef, replies: &mut Replies) -> Result {
-    check_fit(std::slice::from_ref(format), outputs)?;
+    if format.copies_one_output() && outputs.len() == 1 {
+        format.reply(outputs, replies);
+        return Ok(());
+    } else if format.width() != outputs.len() {
+        return Err(UNFIT.into());
+    }
     format.reply(outputs, replies);
     Ok(())
 }
 
+/// The same from the first so many of a batch's outputs, which it removes.
+#[inline(always)]
+pub fn reply_from_first(
+    format: &ReplyFormat,
+    count: usize,
+    outputs: &mut OutputsRef,
+    replies: &mut Replies,
+) -> Result {
+    let mut rest = outputs.iter();
+    if count == 1
+        && format.copies_one_output()
+        && let Some(output) = rest.next()
+    {
+        *outputs = rest.rest();
+        format.reply_with(output, replies);
+        return Ok(());
+    }
+    reply_from(format, outputs.take_first(count), replies)
+}
+
 /// The reply to `TXN` and `OUTCOME`. A block's memo has its reply formats, and a `TXN`'s at most a note.
+#[inline]
 pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
+    match outcome {
+        Outcome::Committed { outputs, memo } if outputs.is_empty() && memo.is_empty() => {
+            replies.append(b"*2\r\n$9\r\ncommitted\r\n*0\r\n");
+            Ok(())
+        }
+        _ => reply_to_any_id(outcome, replies),
+    }
+}
+
+#[inline(never)]
+fn reply_to_any_id(outcome: &Outcome, replies: &mut Replies) -> Result {
     match outcome {
         Outcome::Committed { outputs, memo }
             if unstamped(memo).is_empty() || note(outcome).is_some() =>
@@ -182,7 +221,7 @@ fn recall(memo: &[u8], outputs: OutputsRef) -> Result<Vec<ReplyFormat>> {
 pub fn check_fit(reply_formats: &[ReplyFormat], outputs: OutputsRef) -> Result {
     let width = reply_formats.iter().map(ReplyFormat::width).fold(0, usize::saturating_add);
     if width != outputs.len() {
-        return Err("UNKNOWN a shard's answer does not fit the request".into());
+        return Err(UNFIT.into());
     }
     Ok(())
 }

@@ -26,8 +26,15 @@ impl<'a> Arguments<'a> {
         self.spans.is_empty()
     }
 
+    #[inline(always)]
     pub fn get(self, index: usize) -> Option<&'a [u8]> {
         self.spans.get(index).map(|span| &self.bytes[span.clone()])
+    }
+
+    /// Removes the first, and returns it.
+    #[inline(always)]
+    pub fn take_first(&mut self) -> Option<&'a [u8]> {
+        self.spans.split_off_first().map(|span| &self.bytes[span.clone()])
     }
 
     /// All but the first `count`.

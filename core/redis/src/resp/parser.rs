@@ -100,9 +100,14 @@ impl Parser {
     }
 
     /// The next frame if it is a whole command, and how many bytes have arrived after it.
-    #[inline]
+    #[inline(always)]
     pub fn peek_command(&mut self) -> Option<(Arguments<'_>, usize)> {
-        self.peek()?;
+        if let State::Start = self.state {
+            self.read_short_command();
+        }
+        if !matches!(self.state, State::Complete { .. }) {
+            self.read_frame()?;
+        }
         let State::Complete { inline } = self.state else { return None };
         let Frame::Command(words) = self.frame(inline) else { return None };
         Some((words, self.following().len()))
@@ -144,7 +149,7 @@ impl Parser {
         self.buffer.get(self.cursor..).unwrap_or_default()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn consume(&mut self) {
         let size = self.cursor.saturating_sub(self.start);
         self.start = self.cursor;
@@ -228,7 +233,7 @@ impl Parser {
             + self.spans.capacity() * size_of::<Range<usize>>()
     }
 
-    #[inline]
+    #[inline(always)]
     fn frame(&self, inline: bool) -> Frame<'_> {
         if let Some((name, number, limit)) = &self.oversized {
             return Frame::Oversized { name, number: *number, limit: *limit };
@@ -251,26 +256,31 @@ impl Parser {
         })
     }
 
-    /// Takes the next arguments in one loop, while each is whole and under 100 bytes, and the command is
+    /// Takes the next arguments in one loop, while each is whole and under 1,000 bytes, and the command is
     /// too small to break a limit. All else is left to the states below.
     #[inline(always)]
     fn read_short_arguments(&mut self, expected: usize) -> Option<State> {
         let command = self.buffer.get(self.start..).filter(|_| self.oversized.is_none())?;
         let command = &command[..command.len().min(SHORT_COMMAND_BYTES)];
-        let (mut rest, mut left) = (command.get(self.cursor - self.start..)?, expected);
+        let last_head = command.len().checked_sub(8)?;
+        // Each length is read together with the line break before it, which ends the last argument.
+        let (mut end, mut left) = ((self.cursor - self.start).checked_sub(2)?, expected);
         while left > 0
-            && let Some((length, word)) = short_number(b'$', rest)
-            && let Some((end, after)) = word.get(length..).and_then(<[u8]>::split_first_chunk)
+            && end <= last_head
+            && let Some(head) = command.get(end..).and_then(<[u8]>::first_chunk)
+            && let Some((head_bytes, length)) = short_length(u64::from_le_bytes(*head))
         {
-            // mutant: short_argument_ends
-            if u16::from_le_bytes(*end) != u16::from_le_bytes(*b"\r\n") {
-                break;
-            }
-            let start = command.len().wrapping_sub(word.len());
-            self.spans.push(start..start.wrapping_add(length));
-            (rest, left) = (after, left - 1);
+            let start = end.wrapping_add(head_bytes);
+            (end, left) = (start.wrapping_add(length), left - 1);
+            self.spans.push(start..end);
         }
-        self.cursor = self.start + command.len() - rest.len();
+        // mutant: short_argument_ends
+        if left < expected && command.get(end..).and_then(<[u8]>::first_chunk) != Some(b"\r\n") {
+            self.spans.pop();
+            left += 1;
+            end = self.spans.last().filter(|_| left < expected)?.end;
+        }
+        self.cursor = self.start.wrapping_add(end).wrapping_add(2);
         let next =
             if left == 0 { State::Complete { inline: false } } else { State::Length { left } };
         (left < expected).then_some(next)
@@ -360,6 +370,16 @@ impl Parser {
         self.spans.clear();
     }
 
+    /// Does what a peek would, if all the input has been consumed.
+    #[inline]
+    pub fn rest(&mut self) {
+        if matches!(self.state, State::Start) && self.start == self.buffer.len() && !self.starved {
+            self.buffer.clear();
+            (self.start, self.cursor) = (0, 0);
+            self.starve();
+        }
+    }
+
     /// Waits for more bytes, holding as little as possible meanwhile.
     fn starve(&mut self) {
         self.starved = true;
@@ -385,6 +405,26 @@ impl Parser {
         self.buffer.drain(..self.start);
         self.cursor -= std::mem::take(&mut self.start);
     }
+}
+
+/// If these eight bytes begin with a line break and a length of up to three digits, returns how many bytes
+/// those take, and the length.
+#[inline(always)]
+fn short_length(head: u64) -> Option<(usize, usize)> {
+    // Only the digits are left of a head that fits, and any other byte is rotated above them.
+    let one = ((head ^ u64::from_le_bytes(*b"\r\n$0\r\n..")) << 16).rotate_right(40);
+    if one <= 9 {
+        return Some((6, one as usize));
+    }
+    let are_digits =
+        |digits: u64, each: u64| (digits | digits.wrapping_add(6 * each)) & !(15 * each) == 0;
+    let two = ((head ^ u64::from_le_bytes(*b"\r\n$00\r\n.")) << 8).rotate_right(32);
+    if are_digits(two, 0x0101) {
+        return Some((7, (10 * (two & 15) + (two >> 8 & 15)) as usize));
+    }
+    let three = (head ^ u64::from_le_bytes(*b"\r\n$000\r\n")).rotate_right(24);
+    let length = 100 * (three & 15) + 10 * (three >> 8 & 15) + (three >> 16 & 15);
+    are_digits(three, 0x01_0101).then_some((8, length as usize))
 }
 
 /// Takes a count or a length of one or two digits that follows this mark.
@@ -418,6 +458,21 @@ fn a_short_number_is_one_or_two_digits_between_its_mark_and_a_line_break() {
         };
         let found = short_number(b'$', &bytes).map(|(number, rest)| (number as u8, rest.len()));
         assert_eq!(found, expected, "{bytes:?}");
+    }
+}
+
+#[test]
+fn a_short_length_is_up_to_three_digits_between_two_line_breaks() {
+    for text in [b"\r\n$7\r\nab", b"\r\n$42\r\na", b"\r\n$905\r\n"] {
+        for (place, byte) in (0..8).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
+            let mut head = *text;
+            head[place] = byte;
+            let digits = head[3..].iter().take_while(|it| it.is_ascii_digit()).count();
+            let fits = head.starts_with(b"\r\n$") && head[3 + digits..].starts_with(b"\r\n");
+            let length = str::from_utf8(&head[3..3 + digits]).unwrap().parse().ok();
+            let expected = length.filter(|_| fits).map(|length| (5 + digits, length));
+            assert_eq!(short_length(u64::from_le_bytes(head)), expected, "{head:?}");
+        }
     }
 }
 

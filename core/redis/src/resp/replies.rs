@@ -10,6 +10,7 @@ use crate::{
 
 /// About how much of a stream is written ahead of the client.
 const STREAM_BYTES: usize = 8 * BUFFER_BYTES;
+const SMALL_WRITES_TO_SHRINK: u8 = 16;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Protocol {
@@ -26,6 +27,8 @@ pub struct Replies {
     pub marks_cursors: bool,
     buffer: Vec<u8>,
     sent: usize,
+    /// How many times in a row it has been emptied without having needed much of its room.
+    small_writes: u8,
     /// What must be sent before the buffer.
     stream: Option<Box<Stream>>,
     /// After `CLIENT REPLY OFF`, how many of the unsent bytes are from before that.
@@ -49,7 +52,7 @@ struct Stream {
 
 impl Replies {
     /// What can be sent now. More may follow when it has been.
-    #[inline]
+    #[inline(always)]
     pub fn unsent(&self) -> &[u8] {
         &self.stream.as_ref().map_or(&self.buffer, |stream| &stream.ready)[self.sent..]
     }
@@ -93,12 +96,23 @@ impl Replies {
         if self.stream.is_some() {
             return self.refill();
         }
-        if self.sent >= self.unsent().len() {
-            self.buffer.drain(..self.sent);
-            self.sent = 0;
+        if self.sent == self.buffer.len() {
+            self.buffer.clear();
+            let sent = std::mem::take(&mut self.sent);
+            if self.buffer.capacity() > IDLE_BUFFER_BYTES {
+                self.review_room(sent);
+            }
+        } else if self.sent >= self.unsent().len() {
+            self.buffer.drain(..std::mem::take(&mut self.sent));
         }
-        if self.buffer.is_empty() {
+    }
+
+    /// A busy connection keeps the room that its replies often need, so that they are not moved as they grow.
+    fn review_room(&mut self, sent: usize) {
+        self.small_writes = if sent > IDLE_BUFFER_BYTES / 2 { 0 } else { self.small_writes + 1 };
+        if self.small_writes == SMALL_WRITES_TO_SHRINK || self.buffer.capacity() > BUFFER_BYTES {
             self.buffer.shrink_to(IDLE_BUFFER_BYTES);
+            self.small_writes = 0;
         }
     }
 
@@ -158,6 +172,12 @@ impl Replies {
         others.extend_from_slice(self.buffer.drain(self.sent + unsent..).as_slice());
     }
 
+    /// The same, but it puts them before the others.
+    #[inline(never)]
+    pub fn move_before(&mut self, unsent: usize, others: &mut Vec<u8>) {
+        *others = [self.buffer.drain(self.sent + unsent..).as_slice(), others].concat();
+    }
+
     /// Drops what was written since so many bytes were unsent if that is a nil, and says whether it was.
     pub fn take_back_nil(&mut self, unsent: usize) -> bool {
         let is_nil = matches!(&self.unsent()[unsent..], b"*-1\r\n" | b"$-1\r\n" | b"_\r\n");
@@ -199,6 +219,7 @@ impl Replies {
         self.buffer.reserve(bytes);
     }
 
+    #[inline]
     pub fn ok(&mut self) {
         self.append(b"+OK\r\n");
     }
@@ -222,8 +243,9 @@ impl Replies {
         self.line(b'-', text.replace(['\r', '\n'], " ").as_bytes());
     }
 
+    #[inline]
     pub fn integer(&mut self, integer: i64) {
-        self.long_number(b':', integer);
+        self.number(b':', integer as usize);
     }
 
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) {
@@ -316,7 +338,7 @@ impl Replies {
             match short_strings::write(&mut rest, &mut piece) {
                 0 if let Some(text) = codec::take_bytes(&mut rest) => self.put_bulk(text),
                 0 => return,
-                written => self.buffer.extend_from_slice(&piece[..written]),
+                written => self.buffer.extend_from_slice(&piece[2..][..written]),
             }
         }
     }
@@ -328,17 +350,29 @@ impl Replies {
         }
     }
 
-    /// Most counts and lengths are small, and not worth a call to `memcpy`.
+    /// Most counts and lengths are small, and not worth a call.
     #[inline(always)]
     fn number(&mut self, kind: u8, number: usize) {
         match number {
-            ..10 => self.buffer.extend([kind, b'0' + number as u8, b'\r', b'\n']),
+            ..10 => self.buffer.extend_from_slice(&[kind, b'0' + number as u8, b'\r', b'\n']),
             _ => self.long_number(kind, number as i64),
         }
     }
 
     #[inline(never)]
     fn long_number(&mut self, kind: u8, number: i64) {
+        let Some((digits, count)) = short_strings::digits_of(number) else {
+            return self.any_number(kind, number);
+        };
+        let (mut line, end) = ([kind; 16], self.buffer.len().wrapping_add(count + 3));
+        line[1..9].copy_from_slice(&digits);
+        self.buffer.extend_from_slice(&line);
+        self.buffer.truncate(end);
+        *self.buffer.last_chunk_mut().expect("it has just been written") = *b"\r\n";
+    }
+
+    #[inline(never)]
+    fn any_number(&mut self, kind: u8, number: i64) {
         self.line(kind, itoa::Buffer::new().format(number).as_bytes());
     }
 

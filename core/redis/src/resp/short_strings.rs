@@ -1,4 +1,4 @@
-//! Turns a hash's packed names and values into bulk strings, with no call for each.
+//! Spells numbers, and turns a hash's packed names and values into bulk strings, with no call for each.
 //!
 //! An inventory is dozens of short strings. Each is copied in a piece of a fixed size, which is a few
 //! instructions, and whatever that brings along is overwritten by the next.
@@ -11,14 +11,14 @@ pub const PIECE_BYTES: usize = 1024;
 /// What the writing of one string may touch.
 const REACH: usize = 8 + LONG + 2;
 
-/// What precedes a string of each length, padded.
+/// For each length, the line break that ends the string before, the head of the next, and last the size of both.
 const HEADS: [[u8; 8]; LONG + 1] = {
     let (mut heads, mut length) = ([[0; 8]; LONG + 1], 0);
     while length <= LONG {
         let (tens, units) = (b'0' + length as u8 / 10, b'0' + length as u8 % 10);
         heads[length] = match length {
-            ..10 => [b'$', units, b'\r', b'\n', 0, 0, 0, 0],
-            _ => [b'$', tens, units, b'\r', b'\n', 0, 0, 0],
+            ..10 => [b'\r', b'\n', b'$', units, b'\r', b'\n', 0, 6],
+            _ => [b'\r', b'\n', b'$', tens, units, b'\r', b'\n', 7],
         };
         length += 1;
     }
@@ -26,25 +26,44 @@ const HEADS: [[u8; 8]; LONG + 1] = {
 };
 
 /// Moves strings from the front of `packed` until one is long or is near either end, and returns how
-/// many bytes it has written.
-#[inline]
-pub fn write(packed: &mut &[u8], output: &mut [u8]) -> usize {
-    let (room, mut rest, mut free) = (output.len(), *packed, output);
+/// many bytes it has written. They begin at the third byte of the piece.
+#[inline(always)]
+pub fn write(packed: &mut &[u8], piece: &mut [u8; PIECE_BYTES]) -> usize {
+    let (mut rest, mut end) = (*packed, 0);
     while let Some([length, text @ ..]) = rest.first_chunk::<{ 1 + LONG }>()
         && let length @ ..=LONG = usize::from(*length)
-        && let Some(place) = free.first_chunk_mut::<REACH>()
+        && end <= PIECE_BYTES - REACH
     {
-        let start = if length < 10 { 4 } else { 5 };
-        place[..8].copy_from_slice(&HEADS[length]);
-        place[start..][..SHORT].copy_from_slice(&text[..SHORT]);
+        let head = &HEADS[length];
+        piece[end..end + 8].copy_from_slice(head);
+        let start = end + usize::from(head[7] % 8);
+        piece[start..start + SHORT].copy_from_slice(&text[..SHORT]);
         if length > SHORT {
-            place[start..][SHORT..LONG].copy_from_slice(&text[SHORT..]);
+            piece[start + SHORT..start + LONG].copy_from_slice(&text[SHORT..]);
         }
-        place[start + length..][..2].copy_from_slice(b"\r\n");
-        (rest, free) = (&rest[1 + length..], &mut free[start + length + 2..]);
+        (rest, end) = (&rest[1 + length..], start + length);
     }
+    piece[end..end + 2].copy_from_slice(b"\r\n");
     *packed = rest;
-    room - free.len()
+    end
+}
+
+/// The digits of a number that is positive and has up to eight, and how many they are.
+#[inline(always)]
+pub fn digits_of(number: i64) -> Option<([u8; 8], usize)> {
+    let number = u64::from(u32::try_from(number).ok().filter(|it| (1..100_000_000).contains(it))?);
+    // Each step divides all the lanes of a word at once, by a multiplication and a shift.
+    let halve = |lanes: u64, high: u64, unit: u64, bits: u32| {
+        lanes.wrapping_sub(high.wrapping_mul(unit)) << bits | high
+    };
+    let fours = halve(number, number / 10_000, 10_000, 32);
+    let twos = halve(fours, fours.wrapping_mul(10_486) >> 20 & 0x7f_0000_007f, 100, 16);
+    let ones = halve(twos, twos.wrapping_mul(103) >> 10 & 0xf_000f_000f_000f, 10, 8);
+    let zeros = ones.trailing_zeros() % 64 / 8;
+    Some((
+        ((ones | u64::from_le_bytes([b'0'; 8])) >> (8 * zeros)).to_le_bytes(),
+        8 - zeros as usize,
+    ))
 }
 
 #[cfg(test)]
@@ -52,6 +71,16 @@ mod tests {
     use tallyport_model::step::Pairs;
 
     use crate::resp::Replies;
+
+    #[test]
+    fn a_number_is_spelt_in_decimal() {
+        let halves = (0..10_000).flat_map(|it| [it, it * 10_000, it * 10_001, 99_999_999 - it]);
+        for number in halves.chain([-1, 100_000_000, 1 << 32 | 1, i64::MIN, i64::MAX]) {
+            let mut replies = Replies::default();
+            replies.integer(number);
+            assert_eq!(replies.unsent(), format!(":{number}\r\n").as_bytes());
+        }
+    }
 
     #[test]
     fn a_hash_is_written_as_its_strings_would_be_one_by_one() {

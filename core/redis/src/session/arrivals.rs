@@ -91,7 +91,7 @@ impl Arrivals {
     pub fn note_caught_up(&mut self, now: Instant) {
         (self.depth, self.successes, self.has_failed) = (Depth::Short, 0, false);
         (self.stalled_for, self.slow_failures, self.served_at) = (Duration::ZERO, 0, now);
-        if now - self.progressed_at >= MOMENT && !self.has_held_up_input {
+        if now >= self.progressed_at + MOMENT && !self.has_held_up_input {
             (self.held_up, self.has_write_without_id) = (None, false);
         }
     }
@@ -157,14 +157,15 @@ impl Arrivals {
     /// That is no fault of its commands. But a large reply or a burst of refusals fills any socket for an
     /// instant, and waits would add up if that gave them their time again. So brief stalls count only
     /// once they make a moment together, and not at all behind a failure.
+    #[inline]
     pub fn note_poll(&mut self, is_client_stalled: bool, now: Instant) {
-        let since_poll = now - std::mem::replace(&mut self.polled_at, now);
+        let polled_at = std::mem::replace(&mut self.polled_at, now);
         if !is_client_stalled {
             self.unstalled_at = now;
             return;
         }
         let stall = now - self.unstalled_at;
-        self.stalled_for += since_poll;
+        self.stalled_for += now - polled_at;
         if stall >= MOMENT || self.stalled_for >= MOMENT && !self.is_failing() {
             (self.floor, self.stalled_for) = (now, Duration::ZERO);
         }

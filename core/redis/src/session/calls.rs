@@ -1,5 +1,7 @@
 //! The calls that a session makes to its node: which call goes next, and where its response belongs.
 
+use std::mem::take;
+
 use tallyport_model::{
     Instant, coverage,
     history::HistoryRequest,
@@ -15,7 +17,7 @@ use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
-    error::{Error, Limit, STALE, is_not_final},
+    error::{Error, Limit, NO_AGREED_TIME, STALE, is_not_final},
     limits::{
         BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN,
     },
@@ -28,47 +30,98 @@ const BULK_BACKLOG_BYTES: usize = BUFFER_BYTES / 4;
 impl Session {
     /// Runs commands until one needs the node. After each `receive`, `respond` and `written`, call it
     /// until it returns nothing. It need not be called otherwise.
+    #[inline]
     pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
         self.note_progress(now);
-        while let Some((id, call)) = self.next_call(now) {
-            // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
-            let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock);
-            let is_authorized = is_authorized
-                || matches!(&call, Call::Request(it) if self.client.needs_no_authorizing(it));
-            match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
-                Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
-                    coverage::reached("connections: a stale write is refused");
-                    self.has_refused_stale_input = true;
-                    self.respond_in_order(CallId(id), Response::Refused(STALE.into()));
-                }
-                Ok(call) if self.is_too_late_for(&call, now) => {
-                    self.respond_in_order(CallId(id), Response::Refused(OVERLOADED.into()));
-                }
-                Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
-                    self.respond_in_order(CallId(id), Response::Answer(Answer::Overloaded));
-                }
-                Ok(call) => {
-                    if must_be_fresh(&call) {
-                        self.written.note(&call);
-                    }
-                    let Call::Request(request) = call else { return Some((CallId(id), call)) };
-                    // With no input left, a lone request is all that there is to do.
-                    self.needs_poll = self.is_pipelining()
-                        || self.parser.backlog() > 0
-                        || self.client.call.is_some();
-                    return Some((CallId(id), Call::Request(self.qualify(id, request, now))));
-                }
-                Err(error) => self.respond_in_order(
-                    CallId(id),
-                    Response::Refused(error.into_text().into_owned()),
-                ),
+        if self.is_drained() {
+            self.come_to_rest();
+            return None;
+        }
+        match self.start_async(now) {
+            Some((id, request)) => Some((id, Call::Request(request))),
+            None => self.poll_in_order(now),
+        }
+    }
+
+    /// Whether it can have no call to make until more input comes.
+    #[inline]
+    fn is_drained(&self) -> bool {
+        self.parser.backlog() == 0
+            && self.pipeline.is_empty()
+            && self.client.awaited.is_none()
+            && self.client.async_requests.uncollected.is_none()
+            && self.refusals.is_empty()
+    }
+
+    /// Takes the time at which the last responses came, if they have left nothing to poll for.
+    #[inline]
+    pub fn settle(&mut self, now: Instant) {
+        if self.has_served && !self.needs_poll {
+            self.note_progress(now);
+            self.come_to_rest();
+        }
+    }
+
+    fn come_to_rest(&mut self) {
+        (self.needs_poll, self.is_time_fresh) = (false, false);
+        self.parser.rest();
+        self.pipeline.note_idle();
+        self.limit_unauthenticated_input();
+    }
+
+    #[inline(never)]
+    fn poll_in_order(&mut self, now: Instant) -> Option<(CallId, Call)> {
+        while let Some((id, mut call)) = self.next_call(now) {
+            if let Some(refusal) = self.refusal_of(id, &mut call, now) {
+                self.respond_in_order(CallId(id), refusal);
+                continue;
             }
+            if must_be_fresh(&call) {
+                self.written.note(&call);
+            }
+            if let Call::Request(request) = &mut call {
+                // With no input left, a request that has all the commands is all that there is to do.
+                self.needs_poll = self.pipeline.needs_poll()
+                    || self.parser.backlog() > 0
+                    || self.client.call.is_some();
+                self.qualify(id, request, now);
+            }
+            return Some((CallId(id), call));
         }
         self.needs_poll = false;
         self.limit_unauthenticated_input();
         None
     }
 
+    /// Authorizes a call, and returns its response if it may not be made.
+    #[inline(always)]
+    fn refusal_of(&mut self, id: Caller, call: &mut Call, now: Instant) -> Option<Response> {
+        if take(&mut self.client.lacks_time) {
+            return Some(Response::Refused(NO_AGREED_TIME.into()));
+        }
+        // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
+        let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock)
+            || matches!(call, Call::Request(it) if self.client.needs_no_authorizing(it));
+        if !is_authorized {
+            match self.client.authorize(std::mem::replace(call, Call::Moment)) {
+                Ok(allowed) => *call = allowed,
+                Err(error) => return Some(Response::Refused(error.into_text().into_owned())),
+            }
+        }
+        match call {
+            _ if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(call) => {
+                coverage::reached("connections: a stale write is refused");
+                self.has_refused_stale_input = true;
+                Some(Response::Refused(STALE.into()))
+            }
+            Call::Request(_) if self.has_waited_too_long(id, now) => {
+                Some(Response::Answer(Answer::Overloaded))
+            }
+            _ => self.is_too_late_for(call, now).then(|| Response::Refused(OVERLOADED.into())),
+        }
+    }
+
+    #[inline(never)]
     fn note_progress(&mut self, now: Instant) {
         self.update_loading();
         self.arrivals.charge_held_up_input(now);
@@ -115,19 +168,26 @@ impl Session {
         }
     }
 
+    #[inline(always)]
     fn next_call(&mut self, now: Instant) -> Option<(Caller, Call)> {
         // It is spent however this ends, since the next poll may be much later.
         let is_time_fresh = std::mem::take(&mut self.is_time_fresh);
-        self.write_refusals();
-        while self.client.awaited.is_none()
-            && self.may_run()
-            && !self.holds_first_write(now)
-            && self.run_next().is_some()
-        {
-            self.client.replies.drop_muted();
-            if self.parser.backlog() > 0 && !self.client.block.open {
-                self.queue_run();
+        if !self.refusals.is_empty() {
+            self.write_refusals();
+        }
+        while self.client.awaited.is_none() {
+            if self.parser.backlog() > 0 && self.may_take_run() {
+                self.take_ordered_run();
             }
+            if self.parser.backlog() == 0 {
+                self.parser.rest();
+                self.client.tail.note_time(now);
+                break;
+            }
+            if !self.may_run() || self.holds_first_write(now) || self.run_next().is_none() {
+                break;
+            }
+            self.client.replies.drop_muted();
         }
         self.pipeline.note_length(self.parser.backlog(), self.overload.is_falling_behind(), now);
         if let Some((place, request)) = self.client.async_requests.uncollected.take() {
@@ -136,7 +196,10 @@ impl Session {
         // A command that needs only the time is told it early, so that its keys can be known.
         let asks_time = matches!(self.client.call, Some(Call::Moment)) && !self.is_current_alone;
         if self.pipeline.is_empty() || asks_time {
-            let call = self.client.call.take()?;
+            let mut call = self.client.call.take()?;
+            if let (Some(origin), Call::Request(request)) = (self.client.origin.take(), &mut call) {
+                self.client.postpone(request, Some(origin));
+            }
             (self.client.command, self.client.read_at) = (self.current.name, self.current.read_at);
             return Some((Caller::Current, call));
         }
@@ -162,6 +225,7 @@ impl Session {
 
     fn has_waited_too_long(&self, caller: Caller, now: Instant) -> bool {
         matches!(caller, Caller::Batch | Caller::Queued(_))
+            && self.client.read_at < now
             && self.waited(now) >= self.overload.longest_wait()
     }
 
@@ -172,32 +236,40 @@ impl Session {
     /// Tells the node how long a request's command has waited already, and whether it is a read that
     /// had better fail than be large: merged commands can go singly, and an intersection can look
     /// members up. A batch of writes says which of its keys must share a fate.
-    fn qualify(&self, caller: Caller, request: Request, now: Instant) -> Request {
+    #[inline(always)]
+    fn qualify(&self, caller: Caller, request: &mut Request, now: Instant) {
         let has_fallback = match caller {
             Caller::Batch => self.pipeline.batch_len() > 1,
             Caller::Current => matches!(self.client.awaited, Some(Awaited::WholeSets(..))),
             Caller::Queued(_) | Caller::Async(_) | Caller::Clock => false,
         };
         let begun = self.arrivals.begun(self.client.read_at);
-        let request = match request {
-            Request::Read(steps) if has_fallback => Request::MergedRead(steps),
+        match request {
+            Request::Read(steps) if has_fallback => *request = Request::MergedRead(take(steps)),
             Request::Write { steps, .. }
-                if caller == Caller::Batch
+                if has_fallback
+                    && caller == Caller::Batch
                     && let Some(ties) = self.pipeline.ties() =>
             {
-                Request::MergedWrite { steps, ties }
+                *request = Request::MergedWrite { steps: take(steps), ties }
             }
-            request => request,
-        };
+            _ => {}
+        }
         let is_pipelined = matches!(caller, Caller::Queued(_) | Caller::Batch)
             && !self.client.is_unordered
             && self.is_pipelining();
         if begun < now || self.is_bulk_load() && is_pipelined && matches!(caller, Caller::Queued(_))
         {
-            Request::Continuation { begun, is_pipelined, request: Box::new(request) }
-        } else {
-            request
+            self.continue_since(begun, is_pipelined, request);
         }
+    }
+
+    /// Makes a request a [`Request::Continuation`].
+    #[inline(never)]
+    pub(super) fn continue_since(&self, begun: Instant, is_pipelined: bool, request: &mut Request) {
+        let inner = Box::new(std::mem::replace(request, Request::Outages));
+        *request =
+            Request::Continuation { begun, is_pipelined, is_low_priority: false, request: inner };
     }
 
     /// Says that its batch of writes across shards, which is about to be answered, has had to wait for a lock.
@@ -206,20 +278,26 @@ impl Session {
     }
 
     /// Answers a call that [`Session::poll`] has returned.
-    #[inline]
-    pub fn respond(&mut self, id: CallId, response: Response) {
-        let (Caller::Async(place), Response::Answer(Answer::Snapshot { .. } | Answer::Final(_))) =
-            (id.0, &response)
-        else {
-            return self.respond_in_order(id, response);
-        };
+    #[inline(always)]
+    pub fn respond(&mut self, id: CallId, mut response: Response) {
+        match (id.0, &response) {
+            (
+                Caller::Async(place),
+                Response::Answer(Answer::Snapshot { .. } | Answer::Final(_)),
+            ) => self.serve_async(place, &mut response),
+            _ => self.respond_in_order(id, response),
+        }
+    }
+
+    #[inline(never)]
+    fn serve_async(&mut self, place: usize, response: &mut Response) {
         let unsent = self.output().len();
         self.finish_async(place, response);
         self.note_response(true, unsent);
     }
 
     #[inline(always)]
-    fn finish_async(&mut self, place: usize, response: Response) {
+    fn finish_async(&mut self, place: usize, response: &mut Response) {
         self.held.served += 1;
         async_requests::finish(&mut self.client, place, response);
     }
@@ -229,12 +307,13 @@ impl Session {
     fn note_response(&mut self, is_success: bool, unsent: usize) {
         self.has_served = is_success && (self.has_served || self.output().len() > unsent);
         self.client.replies.drop_muted();
-        self.needs_poll = true;
+        // mutant: response_needs_no_poll
+        self.needs_poll |= !(self.has_served && self.is_drained());
     }
 
     /// Takes a response that others may be waiting behind, or a failure, which may cost others their time.
     #[inline(never)]
-    fn respond_in_order(&mut self, id: CallId, response: Response) {
+    fn respond_in_order(&mut self, id: CallId, mut response: Response) {
         use Answer::{Overloaded, Unavailable, Unknown};
         let has_failed = match &response {
             Response::Answer(answer) => matches!(answer, Overloaded | Unavailable | Unknown),
@@ -256,7 +335,7 @@ impl Session {
             Caller::Current => self.finish_current(response),
             Caller::Batch => self.pipeline.finish_batch(client, response),
             Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
-            Caller::Async(place) => self.finish_async(place, response),
+            Caller::Async(place) => self.finish_async(place, &mut response),
         }
         if let count @ 1.. = unqueued_failures + std::mem::take(&mut self.pipeline.unavailable) {
             self.overload.note_unavailable(count);
@@ -330,19 +409,26 @@ impl Session {
 
 /// Whether a call may change something that outlasts its connection, and has no ID by which a client
 /// that has given up on it could fence it.
+#[inline]
 pub(super) fn must_be_fresh(call: &Call) -> bool {
+    match call {
+        Call::Request(Request::Read(_)) => false,
+        Call::Request(Request::Write { idempotency_key, .. }) => idempotency_key.is_none(),
+        _ => is_lasting(call),
+    }
+}
+
+#[inline(never)]
+fn is_lasting(call: &Call) -> bool {
     match call {
         Call::Request(Request::History(it)) => matches!(**it, HistoryRequest::Configure(_)),
         Call::Request(Request::PubSub(ops)) => ops.iter().any(|op| op.publishes()),
         Call::Request(Request::Publishing(_, request)) => {
             !matches!(**request, Request::Write { idempotency_key: Some(_), .. })
         }
-        Call::Request(request) => matches!(
-            request,
-            Request::Write { idempotency_key: None, .. }
-                | Request::Control { .. }
-                | Request::ForCluster(..)
-        ),
+        Call::Request(request) => {
+            matches!(request, Request::Control { .. } | Request::ForCluster(..))
+        }
         Call::Admin { verb, .. } => !matches!(&verb[..], "status" | "overview"),
         _ => matches!(call, Call::EditUsers(..)),
     }

@@ -23,7 +23,7 @@ use crate::{
     },
     error::{Error, Limit, Result},
     limits::{BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_KEY_BYTES},
-    plan::Plan,
+    plan::{Compile, Plan},
     reply::outcome::OVERLOADED,
     resp::{Arguments, Frame, is},
 };
@@ -34,6 +34,7 @@ const COMPILED_AHEAD: [&str; 7] = ["txn", "outcome", "peek", "multi", "txid", "e
 
 impl Session {
     /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
+    #[inline(never)]
     pub(super) fn run_next(&mut self) -> Option<()> {
         let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
         let (frame, unsent) = (self.parser.peek()?, client.replies.unsent().len());
@@ -46,6 +47,7 @@ impl Session {
             return None;
         }
         let mut bytes = client.block.memory();
+        client.origin = None;
         match frame {
             Frame::Command(words) => {
                 let command = TABLE.resolve(words);
@@ -94,10 +96,9 @@ impl Session {
         if matches!(client.awaited, Some(Awaited::PubSub(PubSubReply::Receivers(_)))) {
             self.gather_publications();
         }
-        let client = &mut self.client;
         let end = self.arrivals.received() - self.parser.backlog() as u64;
-        client.read_at = self.arrivals.read_at(end);
-        self.arrivals.note_command(self.current.end, client.read_at);
+        self.note_arrival(end);
+        let client = &mut self.client;
         self.current = Source { name: client.command, bytes, end, read_at: client.read_at };
         self.is_current_alone = bytes >= LARGE_COMMAND_BYTES.get() || self.blocked.is_some();
         if client.modes.are_in_use() {
@@ -109,6 +110,14 @@ impl Session {
         }
         self.enqueue_current(unsent);
         Some(())
+    }
+
+    /// Finds when the next command was read, which ends at this offset.
+    #[inline]
+    pub(super) fn note_arrival(&mut self, end: u64) {
+        let read_at = self.arrivals.read_at(end);
+        self.arrivals.note_command(self.current.end, read_at);
+        (self.client.read_at, self.current.read_at) = (read_at, read_at);
     }
 
     /// Puts the current command's reply, which begins at `unsent` in the output, or its request
@@ -154,10 +163,12 @@ fn may_compile_ahead(command: &Command, words: Arguments) -> bool {
 }
 
 /// Whether a command is small, and so are its steps, each of which may have a copy of its first key.
-#[inline]
+#[inline(always)]
 pub(super) fn is_small(words: Arguments) -> bool {
-    let copies = words.get(1).map_or(0, <[u8]>::len) * words.len();
-    words.size().bytes < LARGE_COMMAND_BYTES.get() && copies < BUFFER_BYTES
+    let bytes = words.size().bytes;
+    let are_few = |key_bytes: usize| key_bytes.saturating_mul(words.len()) < BUFFER_BYTES;
+    bytes < LARGE_COMMAND_BYTES.get()
+        && (are_few(bytes) || are_few(words.get(1).map_or(0, <[u8]>::len)))
 }
 
 fn is_one_request(command: &Command) -> bool {
@@ -201,24 +212,7 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
     match command.run {
         Run::Control(handle) => handle(client, arguments)?,
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if client.block.open => {
-            // A command that must ask something first is compiled only once its ID is at stake.
-            if command.keys.among(arguments).any(|key| key.len() > MAX_KEY_BYTES) {
-                return Err(Limit::Key.into());
-            }
-            client.block.plan.room = client.room_for_steps.min(client.block_allowance);
-            let queued = client
-                .block
-                .queue(command.name, compile, arguments, || command.normalize(arguments));
-            if queued.as_ref().is_err_and(|error| *error == Limit::Memory.into()) {
-                client.block.shed();
-            }
-            queued?;
-            client.block.has_write |= matches!(command.run, Run::Write(_));
-            if client.block_allowance.is_some_and(|most| client.block.memory() > most) {
-                client.block.shed();
-                return Err(Limit::Memory.into());
-            }
-            client.replies.status("QUEUED");
+            add_to_block(client, command, compile, arguments)?;
         }
         Run::Alone(_) if client.block.open => {
             let name = command.name.to_uppercase();
@@ -250,9 +244,39 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
     Ok(())
 }
 
+#[inline(never)]
+pub(super) fn add_to_block(
+    client: &mut Client,
+    command: &Command,
+    compile: Compile,
+    arguments: Arguments,
+) -> Result {
+    // A command that must ask something first is compiled only once its ID is at stake.
+    if arguments.size().bytes > MAX_KEY_BYTES
+        && command.keys.among(arguments).any(|key| key.len() > MAX_KEY_BYTES)
+    {
+        return Err(Limit::Key.into());
+    }
+    let block = &mut client.block;
+    block.plan.room = client.room_for_steps.min(client.block_allowance);
+    block.plan.origin = block.plan.used_origin().or(client.time);
+    let queued = block.queue(command.name, compile, arguments, || command.normalize(arguments));
+    if queued.as_ref().is_err_and(|error| *error == Limit::Memory.into()) {
+        block.shed();
+    }
+    queued?;
+    block.has_write |= matches!(command.run, Run::Write(_));
+    if client.block_allowance.is_some_and(|most| block.memory() > most) {
+        block.shed();
+        return Err(Limit::Memory.into());
+    }
+    client.replies.append(b"+QUEUED\r\n");
+    Ok(())
+}
+
 /// Answers a command with an error, and sees that no `EXEC` goes ahead without it.
 #[cold]
-fn refuse(client: &mut Client, name: &[u8], error: Error) {
+pub(super) fn refuse(client: &mut Client, name: &[u8], error: Error) {
     if is(name, "watch") {
         client.block.watch_failed = true;
         client.block.watch_was_invalid |= error != Limit::Memory.into();

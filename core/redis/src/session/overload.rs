@@ -68,7 +68,7 @@ impl Overload {
 
     /// `is_waiting` says whether any command was unanswered when these bytes were read.
     pub fn note_read(&mut self, bytes: &[u8], is_waiting: bool, now: Instant) {
-        if !is_waiting && now - self.interval_began > 2 * INTERVAL {
+        if !is_waiting && now > self.interval_began + 2 * INTERVAL {
             self.overlaps = 0;
         }
         self.is_behind = bytes.len() >= BUFFER_BYTES;
@@ -115,11 +115,16 @@ impl Overload {
     }
 
     /// Lets time pass. `served` is how many requests have ever been served, in order.
+    #[inline]
     pub fn advance(&mut self, served: u64, has_unread_input: bool, now: Instant) {
-        let elapsed = now - self.interval_began;
-        if elapsed < INTERVAL {
-            return;
+        if now >= self.interval_began + INTERVAL {
+            self.end_interval(served, has_unread_input, now);
         }
+    }
+
+    #[inline(never)]
+    fn end_interval(&mut self, served: u64, has_unread_input: bool, now: Instant) {
+        let elapsed = now - self.interval_began;
         let in_one_interval = |count| (count as f32 * INTERVAL.div_duration_f32(elapsed)) as usize;
         let offered = in_one_interval(std::mem::take(&mut self.offered) as u64);
         let served = in_one_interval(served - std::mem::replace(&mut self.served_before, served));
@@ -159,8 +164,9 @@ impl Overload {
 
     /// Whether to refuse a request, when the pipeline holds this many. While the node is behind with
     /// its reading, the callers of what it reads may have gone, so catching up comes first.
+    #[inline]
     pub fn refuses(&self, queued: usize) -> bool {
-        let room = if self.is_behind { self.rate / 2 } else { INTERVALS_QUEUED * self.rate };
-        self.is_overloaded && queued >= LEAST_QUEUED.max(room)
+        let room = || if self.is_behind { self.rate / 2 } else { INTERVALS_QUEUED * self.rate };
+        self.is_overloaded && queued >= LEAST_QUEUED.max(room())
     }
 }

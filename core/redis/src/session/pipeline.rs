@@ -7,10 +7,11 @@
 //! been written.
 //!
 //! Only a command that is one request, on keys that it names, is queued here, and so is a [script](scripts). The session runs any
-//! other once the pipeline is empty. A command that depends on the time, as `SET ... EX` does, is
-//! compiled again when it starts, so that its wait here does not shorten a key's life.
+//! other once the pipeline is empty. A command's wait here must not shorten a key's life. So its
+//! [lifetimes](crate::plan::lifetimes) are postponed when it starts, and one that needs the time for more is compiled again.
 
 mod batch;
+mod entry;
 mod key_order;
 mod message_order;
 mod scripts;
@@ -23,20 +24,21 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, Instant, coverage,
+    Instant, coverage,
     request::{Answer, Request},
-    step::StepsRef,
+    step::{StepsRef, UnixMillis},
 };
 
-pub use self::batch::has_succeeded;
 use self::{
     batch::Batching,
+    entry::{Entry, MAX_QUEUED_STEP_BYTES, Rare, StepQueue, id_and_steps},
     key_order::{IDLE_CAPACITY, KeyOrder},
 };
+pub use self::{batch::has_succeeded, entry::Source};
 use crate::{
     api::{Call, Moment, Response, Sequence},
     client::{Awaited, Client, read_modify_write::ReadModifyWrite},
-    limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH},
+    limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH, PROMPT_RUN},
     resp::Replies,
 };
 
@@ -45,11 +47,15 @@ pub struct Pipeline {
     /// The commands whose replies have not been written, in the order sent. The first is unanswered.
     entries: VecDeque<Entry>,
     first: Sequence,
+    /// The steps of those that have no request of their own.
+    steps: StepQueue,
     /// How many commands have left the pipeline that did not fail.
     pub served: u64,
     /// How many have just failed for want of a shard. One response may fail many, or none.
     pub unavailable: usize,
     key_order: KeyOrder,
+    /// The keys of the commands from this one on are only in `steps`, since none has had to be looked up.
+    unlisted_from: Sequence,
     /// The commands that are not plain and may start, earliest first, and how many others are in
     /// flight.
     ready: BinaryHeap<Reverse<Sequence>>,
@@ -69,41 +75,6 @@ pub struct Pipeline {
     pub moment: Option<Moment>,
     /// The node may allow less than [`MAX_IN_FLIGHT_BYTES`].
     pub allowance: Option<usize>,
-}
-
-/// What a session knows of a command that has just been compiled.
-#[derive(Clone, Copy, Default)]
-pub struct Source {
-    pub name: &'static str,
-    /// Its size as sent, and where in the connection's input it ends.
-    pub bytes: usize,
-    pub end: u64,
-    pub read_at: Instant,
-}
-
-#[derive(Default)]
-struct Entry {
-    source: Source,
-    /// It is kept while it is part of a larger batch, in case that has to be split.
-    request: Option<Request>,
-    /// Nothing, once the command has been answered.
-    awaited: Option<Awaited>,
-    /// What compiles it, if it depends on the time and may yet have to start.
-    read_modify_write: Option<Box<ReadModifyWrite>>,
-    reply: Vec<u8>,
-    /// The replies to the commands after it that needed no request, or were refused one.
-    later_replies: Vec<u8>,
-    is_plain: bool,
-    must_go_alone: bool,
-    has_scripts: bool,
-    /// Whether its [scripts] have begun to run in the session.
-    is_in_session: bool,
-    has_failed: bool,
-    /// How many unanswered commands it waits for because of a key or its messages, and which wait for it.
-    blockers: u32,
-    dependents: Vec<Sequence>,
-    /// Its part of [`Pipeline::request_bytes`].
-    bytes: usize,
 }
 
 impl Pipeline {
@@ -131,14 +102,21 @@ impl Pipeline {
 
     pub fn memory(&self) -> usize {
         let spare_entries = self.entries.capacity() - self.entries.len();
-        let keys = self.key_order.memory();
-        self.request_bytes + self.reply_bytes + spare_entries * size_of::<Entry>() + keys
+        let tables = self.key_order.memory() + self.steps.spare_bytes();
+        self.request_bytes + self.reply_bytes + spare_entries * size_of::<Entry>() + tables
+    }
+
+    /// Whether another request may be able to start now that one has, or its length is worth noting.
+    #[inline]
+    pub fn needs_poll(&self) -> bool {
+        let may_start = !self.ready.is_empty() || self.batch_len() == 0 && !self.plain.is_empty();
+        may_start || self.len() > PROMPT_RUN || self.len() > 1 && self.is_full()
     }
 
     /// Gives back the room that it keeps for the next commands, if it has none now.
     pub fn shrink(&mut self) {
         if self.is_empty() {
-            (self.entries, self.plain, self.ready, self.key_order) = Default::default();
+            (self.entries, self.steps, self.plain, self.ready, self.key_order) = Default::default();
         }
     }
 
@@ -153,6 +131,7 @@ impl Pipeline {
             unreachable!("only a request is awaited so")
         };
         self.queue(request, awaited, source, client.is_unordered);
+        self.attach_origin(client.origin.take());
     }
 
     /// Queues a command that is one request.
@@ -164,53 +143,92 @@ impl Pipeline {
         is_unordered: bool,
     ) {
         let (id, steps) = id_and_steps(&request);
+        let is_write = matches!(request, Request::Write { .. });
+        if id.is_none()
+            && (is_write || matches!(request, Request::Read(_)))
+            && steps.as_bytes().len() <= MAX_QUEUED_STEP_BYTES
+        {
+            return self.queue_steps(steps, is_write, awaited, source, is_unordered);
+        }
         let is_plain = id.is_none() && !is_unordered;
-        // mutant: plain_follows_ids
-        let may_wait = !self.is_empty() && (!is_plain || self.first < self.only_plain_from);
-        let bytes = size_of::<Entry>() + source.bytes + steps.as_bytes().len();
-        let sequence = self.first + self.entries.len() as u64;
-        self.request_bytes += bytes;
-        // It is filled in where it stays, since it is too large to be moved cheaply.
-        self.entries.push_back(Entry::default());
+        let mut entry = Entry::new(source, awaited, self.steps.nothing(), is_write, is_plain);
+        entry.bytes += size_of::<Rare>() + steps.as_bytes().len();
+        let (sequence, may_wait) = self.add(entry, steps);
+        if !is_unordered {
+            self.note_names(id.map(|id| &**id), steps, sequence, may_wait);
+        }
         let entry = self.entry(sequence);
-        (entry.source, entry.awaited, entry.is_plain, entry.bytes) =
-            (source, Some(awaited), is_plain, bytes);
+        entry.rare().request = Some(request);
+        if !is_plain && entry.blockers == 0 {
+            self.ready.push(Reverse(sequence));
+        }
+    }
+
+    /// The same for a small read or write that has no ID.
+    #[inline(always)]
+    pub fn queue_steps(
+        &mut self,
+        steps: StepsRef,
+        is_write: bool,
+        awaited: Awaited,
+        source: Source,
+        is_unordered: bool,
+    ) {
+        let entry = Entry::new(source, awaited, self.steps.push(steps), is_write, !is_unordered);
+        match self.add(entry, steps) {
+            (sequence, _) if is_unordered => self.ready.push(Reverse(sequence)),
+            (sequence, true) => self.note_names(None, steps, sequence, true),
+            (_, false) => {}
+        }
+    }
+
+    /// Returns the command's number, and whether it may have to wait for another because of a key.
+    #[inline(always)]
+    fn add(&mut self, mut entry: Entry, steps: StepsRef) -> (Sequence, bool) {
+        // mutant: plain_follows_ids
+        let may_wait = !self.is_empty() && (!entry.is_plain || self.first < self.only_plain_from);
+        let sequence = self.first + self.entries.len() as u64;
         // mutant: batch_watch_alone
         entry.must_go_alone = batch::must_go_alone(steps);
-        if !is_unordered {
-            let (mut rest, mut only_adds) = (steps.iter().peekable(), id.is_some());
-            while let Some(step) = rest.next() {
-                only_adds &= step.writes() && step.commutes();
-                if rest.peek().is_none_or(|next| !next.has_key_of(step)) {
-                    self.use_name(step.key(), sequence, only_adds, may_wait);
-                    only_adds = id.is_some();
-                }
-            }
-            id.inspect(|id| self.use_name(id, sequence, false, may_wait));
-        }
-        if !(is_plain && matches!(request, Request::Write { .. })) {
+        if !(entry.is_plain && entry.is_write) {
             self.only_plain_writes_from = sequence + 1;
         }
-        if is_plain {
-            self.plain.push_back(sequence);
-        } else {
-            self.only_plain_from = sequence + 1;
-            if self.entry(sequence).blockers == 0 {
-                self.ready.push(Reverse(sequence));
-            }
+        match entry.is_plain {
+            true => self.plain.push_back(sequence),
+            false => self.only_plain_from = sequence + 1,
         }
-        self.entry(sequence).request = Some(request);
+        self.request_bytes += entry.bytes;
+        self.entries.push_back(entry);
+        (sequence, may_wait)
+    }
+
+    /// Says from when the lifetimes of the command that was queued last count, if it has any.
+    #[inline]
+    pub fn attach_origin(&mut self, origin: Option<UnixMillis>) {
+        if origin.is_some() {
+            self.last_with_rare().rare().origin = origin;
+        }
     }
 
     /// Attaches its read-modify-write to the command that was queued last.
     pub fn attach_read_modify_write(&mut self, read_modify_write: Box<ReadModifyWrite>) {
-        let entry = self.entries.back_mut().expect("a command has just been queued");
+        let bytes = size_of::<ReadModifyWrite>() + read_modify_write.memory();
+        let entry = self.last_with_rare();
         entry.must_go_alone |= read_modify_write.scripts_run_here() == Some(true);
         entry.has_scripts = read_modify_write.scripts_run_here().is_some();
-        let bytes = size_of::<ReadModifyWrite>() + read_modify_write.memory();
-        (entry.read_modify_write, entry.bytes) = (Some(read_modify_write), entry.bytes + bytes);
+        entry.rare().read_modify_write = Some(read_modify_write);
+        entry.bytes += bytes;
         self.request_bytes += bytes;
         self.timed += 1;
+    }
+
+    /// The command that was queued last, which is charged for having a rare part.
+    #[inline(never)]
+    fn last_with_rare(&mut self) -> &mut Entry {
+        let entry = self.entries.back_mut().expect("a command has just been queued");
+        let bytes = if entry.rare.is_none() { size_of::<Rare>() } else { 0 };
+        (entry.bytes, self.request_bytes) = (entry.bytes + bytes, self.request_bytes + bytes);
+        entry
     }
 
     /// Whether the node must tell the time before any more commands start.
@@ -222,7 +240,7 @@ impl Pipeline {
     /// Queues the reply to a command that needed no request. The pipeline must not be empty.
     pub fn enqueue_reply(&mut self, reply: &[u8]) {
         let last = self.entries.back_mut().expect("a reply is queued behind some command");
-        last.later_replies.extend_from_slice(reply);
+        last.held.extend_from_slice(reply);
         self.reply_bytes += reply.len();
     }
 
@@ -230,10 +248,11 @@ impl Pipeline {
     pub fn take_back_reply(&mut self, replies: &mut Replies, unsent: usize) {
         let last = self.entries.back_mut().expect("a reply is queued behind some command");
         self.reply_bytes += replies.unsent().len() - unsent;
-        replies.move_back(unsent, &mut last.later_replies);
+        replies.move_back(unsent, &mut last.held);
     }
 
     /// The request of the next command that is not plain, if one may start. The oldest always may.
+    #[inline]
     pub fn start_single(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
         while let Some(&Reverse(sequence)) = self.ready.peek()
             && self.holds_messages(sequence, client)
@@ -259,23 +278,40 @@ impl Pipeline {
         if let Some(bytes) = self.answer(client, sequence, response) {
             client.async_requests.note_reply(bytes);
         }
+        self.tidy();
     }
 
     pub fn source(&self, sequence: Sequence) -> Source {
         self.entries[(sequence - self.first) as usize].source
     }
 
-    #[inline]
+    #[inline(always)]
     fn entry(&mut self, sequence: Sequence) -> &mut Entry {
-        &mut self.entries[(sequence - self.first) as usize]
+        &mut self.entries[sequence.wrapping_sub(self.first) as usize]
     }
 
-    #[inline]
-    fn use_name(&mut self, name: &[u8], sequence: Sequence, only_adds: bool, may_wait: bool) {
-        match may_wait {
-            true => self.order_by(name, sequence, only_adds),
-            false => self.key_order.list(name, sequence, only_adds),
+    /// Notes which keys and ID the last command uses, after those of all the earlier ones.
+    #[inline(never)]
+    fn note_names(&mut self, id: Option<&[u8]>, steps: StepsRef, last: Sequence, may_wait: bool) {
+        // mutant: unlisted_uses_count
+        for earlier in self.unlisted_from.max(self.first)..last {
+            let steps = self.steps.get(self.entries[(earlier - self.first) as usize].place);
+            steps.iter().for_each(|step| self.key_order.list(step.key(), earlier, false));
         }
+        self.unlisted_from = last + 1;
+        let mut use_name = |name, only_adds| match may_wait {
+            true => self.order_by(name, last, only_adds),
+            false => self.key_order.list(name, last, only_adds),
+        };
+        let (mut rest, mut only_adds) = (steps.iter().peekable(), id.is_some());
+        while let Some(step) = rest.next() {
+            only_adds &= step.writes() && step.commutes();
+            if rest.peek().is_none_or(|next| !next.has_key_of(step)) {
+                use_name(step.key(), only_adds);
+                only_adds = id.is_some();
+            }
+        }
+        id.into_iter().for_each(|id| use_name(id, false));
     }
 
     /// Makes a command wait for the unanswered ones that it follows because of this key or ID.
@@ -290,9 +326,9 @@ impl Pipeline {
             // Two plain commands are in order already, and may share a batch.
             // mutant: pipeline_key_order
             let must_wait = earlier.awaited.is_some() && !(is_plain && earlier.is_plain);
-            if must_wait && earlier.dependents.last() != Some(&sequence) {
+            if must_wait && earlier.dependents().last() != Some(&sequence) {
                 coverage::reached("a pipelined command waits for another on its key");
-                earlier.dependents.push(sequence);
+                earlier.rare().dependents.push(sequence);
                 self.entry(sequence).blockers += 1;
             }
         }
@@ -303,31 +339,47 @@ impl Pipeline {
         sequence == self.first || self.reply_bytes < MAX_IN_FLIGHT_BYTES
     }
 
+    #[inline(always)]
     fn start_alone(&mut self, sequence: Sequence, client: &mut Client) -> Request {
-        self.note_start(sequence, client);
-        self.update_time(sequence);
-        if let Some(request) = self.start_scripts(sequence) {
-            return request;
+        let entry = &mut self.entries[sequence.wrapping_sub(self.first) as usize];
+        assert!(!std::mem::replace(&mut entry.has_started, true), "a command goes alone once");
+        (client.command, client.read_at) = (entry.source.name, entry.source.read_at);
+        match entry.rare {
+            None => entry.request_of(self.steps.get(entry.place).to_steps()),
+            Some(_) => self.start_rare(sequence, client),
         }
-        self.drop_read_modify_write(sequence);
-        self.entry(sequence).request.take().expect("a command goes alone only once")
+    }
+
+    #[inline(never)]
+    fn start_rare(&mut self, sequence: Sequence, client: &mut Client) -> Request {
+        self.update_time(sequence);
+        let entry = &mut self.entries[(sequence - self.first) as usize];
+        entry.has_started = true;
+        let own = entry.rare().request.take();
+        let mut request =
+            own.unwrap_or_else(|| entry.request_of(self.steps.get(entry.place).to_steps()));
+        client.postpone(&mut request, entry.rare().origin);
+        match entry.start_scripts() {
+            Some(true) => return Request::ScriptTime { work: 0 },
+            Some(false) => {}
+            None => self.timed -= usize::from(entry.rare().read_modify_write.take().is_some()),
+        }
+        request
     }
 
     /// Compiles a command again with the present time, if it depends on that. Its keys are the same.
+    #[inline]
     fn update_time(&mut self, sequence: Sequence) {
-        let Some(moment) = self.moment else { return };
+        let Some(moment) = self.moment.filter(|_| self.timed > 0) else { return };
         let entry = self.entry(sequence);
         if !entry.is_in_session
-            && let Some((request, ending)) =
-                entry.read_modify_write.as_mut().and_then(|it| it.recompile_at(moment))
+            && let Some(compiler) = entry.rare.as_mut().and_then(|it| it.read_modify_write.as_mut())
+            && let Some((request, ending)) = compiler.recompile_at(moment)
         {
             coverage::reached("a queued command is compiled again with a later time");
-            (entry.request, entry.awaited) = (Some(request), Some(ending.into()));
+            entry.set_request(request);
+            entry.awaited = Some(ending.into());
         }
-    }
-
-    fn drop_read_modify_write(&mut self, sequence: Sequence) {
-        self.timed -= usize::from(self.entry(sequence).read_modify_write.take().is_some());
     }
 
     fn note_start(&mut self, sequence: Sequence, client: &mut Client) {
@@ -346,91 +398,84 @@ impl Pipeline {
         self.answer_by(client, sequence, |client, awaited| client.resume(awaited, response))
     }
 
-    /// The same, with a function that writes the reply.
-    #[inline]
+    /// The same, with a function that writes the reply. The pipeline must be [tidied](Pipeline::tidy) afterwards.
+    #[inline(always)]
     fn answer_by(
         &mut self,
         client: &mut Client,
         sequence: Sequence,
         reply: impl FnOnce(&mut Client, Awaited) -> crate::error::Result,
     ) -> Option<usize> {
-        let entry = &mut self.entries[(sequence - self.first) as usize];
-        self.timed -= usize::from(entry.read_modify_write.take().is_some());
+        let entry = &mut self.entries[sequence.wrapping_sub(self.first) as usize];
         let awaited = entry.awaited.take().expect("a command is answered once");
         let before = client.replies.unsent().len();
         let result = reply(client, awaited).map_err(|it| client.replies.error(it));
         let bytes = client.replies.unsent().len() - before;
         entry.has_failed = result.is_err();
-        for dependent in std::mem::take(&mut entry.dependents) {
+        if let Some(rare) = entry.rare.take() {
+            self.release(rare);
+        }
+        if sequence == self.first {
+            self.write_replies(client);
+        } else {
+            // mutant: pipeline_reply_order
+            client.replies.move_before(before, &mut self.entry(sequence).held);
+            self.reply_bytes += bytes;
+        }
+        result.ok().map(|()| bytes)
+    }
+
+    /// Lets go the commands that were waiting for one that has been answered.
+    #[inline(never)]
+    #[expect(clippy::boxed_local, reason = "it is freed here, out of line")]
+    fn release(&mut self, rare: Box<Rare>) {
+        self.timed -= usize::from(rare.read_modify_write.is_some());
+        for &dependent in &rare.dependents {
             let entry = self.entry(dependent);
             entry.blockers -= 1;
             if entry.blockers == 0 && !entry.is_plain {
                 self.ready.push(Reverse(dependent));
             }
         }
-        if sequence == self.first {
-            self.write_replies(client);
-        } else {
-            // mutant: pipeline_reply_order
-            self.entry(sequence).reply = client.replies.take_back(before);
-            self.reply_bytes += bytes;
-        }
-        result.ok().map(|()| bytes)
     }
 
     /// Writes the replies that were held, up to the first command that is unanswered.
+    #[inline(always)]
     fn write_replies(&mut self, client: &mut Client) {
-        while let Some(entry) = self.entries.front().filter(|entry| entry.awaited.is_none()) {
-            if let held @ 1.. = entry.reply.len() + entry.later_replies.len() {
-                client.replies.append(&entry.reply);
-                client.replies.append(&entry.later_replies);
-                self.reply_bytes -= held;
+        while self.entries.front().is_some_and(|entry| entry.awaited.is_none())
+            && let Some(Entry { held, bytes, has_failed, .. }) = self.entries.pop_front()
+        {
+            if !held.is_empty() {
+                client.replies.append(&held);
+                self.reply_bytes -= held.len();
             }
-            self.request_bytes -= entry.bytes;
+            self.request_bytes -= bytes;
             self.first += 1;
-            self.served += u64::from(!entry.has_failed);
-            self.entries.pop_front();
+            self.served += u64::from(!has_failed);
         }
-        if self.entries.is_empty() {
-            self.entries.shrink_to(IDLE_CAPACITY);
-            self.plain.shrink_to(IDLE_CAPACITY);
-            self.ready.shrink_to(IDLE_CAPACITY);
-            self.key_order.clear();
-        } else {
-            self.key_order.prune(self.first);
-            // The allowance may have shrunk since this grew.
-            if self.entries.capacity() > 4 * self.entries.len().max(IDLE_CAPACITY) {
-                self.entries.shrink_to(2 * self.entries.len());
+    }
+
+    /// Forgets what it knew of the commands that have left.
+    #[inline(never)]
+    fn tidy(&mut self) {
+        let Some(first) = self.entries.front() else {
+            if self.entries.capacity() > IDLE_CAPACITY {
+                self.entries.shrink_to(IDLE_CAPACITY);
+                self.plain.shrink_to(IDLE_CAPACITY);
+                self.ready.shrink_to(IDLE_CAPACITY);
             }
+            self.steps.clear();
+            return self.key_order.clear();
+        };
+        self.steps.drop_before(first.place);
+        self.key_order.prune(self.first);
+        // The allowance may have shrunk since this grew.
+        if self.entries.capacity() > 4 * self.entries.len().max(IDLE_CAPACITY) {
+            self.entries.shrink_to(2 * self.entries.len());
         }
     }
 }
 
 pub fn lacks_shard(response: &Response) -> bool {
     matches!(response, Response::Answer(Answer::Unavailable | Answer::Unknown))
-}
-
-#[inline]
-fn id_and_steps(request: &Request) -> (Option<&Blob>, StepsRef<'_>) {
-    match request {
-        Request::Read(steps) => (None, steps.view()),
-        Request::Write { steps, idempotency_key } => {
-            (idempotency_key.as_ref().map(|idempotency_key| &idempotency_key.id), steps.view())
-        }
-        other => id_and_steps_of_rare(other),
-    }
-}
-
-#[inline(never)]
-fn id_and_steps_of_rare(request: &Request) -> (Option<&Blob>, StepsRef<'_>) {
-    match request {
-        Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), StepsRef::default()),
-        Request::Outcome { id } | Request::Peek { id } => (Some(id), StepsRef::default()),
-        Request::KeyScan(_)
-        | Request::KeyScanAhead(..)
-        | Request::ScriptTime { .. }
-        | Request::PubSub(_) => (None, StepsRef::default()),
-        Request::Publishing(_, request) => id_and_steps(request),
-        other => unreachable!("{other:?} is never queued"),
-    }
 }

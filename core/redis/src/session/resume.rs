@@ -30,19 +30,27 @@ impl super::Session {
 impl Client {
     /// Writes the reply that was waiting for this response, or returns the error that it is.
     #[inline(always)]
-    pub fn resume(&mut self, awaited: Awaited, response: Response) -> Result {
-        match (&awaited, &response) {
+    pub fn resume(&mut self, awaited: Awaited, mut response: Response) -> Result {
+        self.resume_in_place(awaited, &mut response)
+    }
+
+    /// The same without moving the response, which is large, unless it is an unusual one.
+    #[inline(always)]
+    pub fn resume_in_place(&mut self, awaited: Awaited, response: &mut Response) -> Result {
+        match (awaited, &*response) {
             (
                 Awaited::Single(reply_format),
                 Response::Answer(
                     Answer::Snapshot { outputs, .. }
                     | Answer::Final(Outcome::Committed { outputs, .. }),
                 ),
-            ) => reply_from(reply_format, outputs.view(), &mut self.replies),
+            ) => reply_from(&reply_format, outputs.view(), &mut self.replies),
             (Awaited::Outcome, Response::Answer(Answer::Final(outcome))) => {
                 outcome::reply_to_id(outcome, &mut self.replies)
             }
-            _ => self.resume_otherwise(awaited, response),
+            (awaited, _) => {
+                self.resume_otherwise(awaited, std::mem::replace(response, Response::Done))
+            }
         }
     }
 

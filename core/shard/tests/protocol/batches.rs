@@ -134,7 +134,12 @@ fn a_batch_that_has_no_time_for_its_third_round_is_refused_and_not_left_in_doubt
         let (begun, request) = (harness.now, Box::new(script::request(BATCH, Timestamp(0))));
         harness.pass(waited);
         "abc".chars().for_each(|shard| harness.shard(shard).stalls.log = true);
-        let batch = harness.submit(Request::Continuation { begun, is_pipelined: true, request });
+        let batch = harness.submit(Request::Continuation {
+            begun,
+            is_pipelined: true,
+            is_low_priority: false,
+            request,
+        });
         for shards in ["bc", "a", "bc"] {
             harness.pass(400);
             shards.chars().for_each(|shard| harness.shard(shard).stalls.log = false);

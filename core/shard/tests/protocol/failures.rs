@@ -192,7 +192,12 @@ fn a_read_that_runs_out_of_time_behind_a_healthy_writer_blames_no_shard() {
     let transfer = harness.prepare(TRANSFER);
     harness.delay(Status);
     let request = Box::new(script::request("GET b", Default::default()));
-    let read = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
+    let read = harness.submit(Request::Continuation {
+        begun,
+        is_pipelined: false,
+        is_low_priority: false,
+        request,
+    });
     assert_eq!([harness.wait(read), harness.decide(&transfer)], ["Overloaded", "ok"]);
 }
 

@@ -253,6 +253,7 @@ fn a_write_that_arrived_long_ago_waits_only_for_the_rest_of_its_time_and_has_no_
         let waiter = harness.submit(Request::Continuation {
             begun: Instant(0),
             is_pipelined: false,
+            is_low_priority: false,
             request,
         });
         harness.pass(2050_u64.saturating_sub(age));
@@ -300,7 +301,12 @@ fn time_spent_on_a_connection_counts_towards_the_deadline_but_is_not_taken_for_o
     harness.delay(Decided);
     let mut send_aged = |_| {
         let request = Box::new(script::request("ADD b 1", Timestamp(0)));
-        harness.submit(Request::Continuation { begun: Instant(0), is_pipelined: false, request })
+        harness.submit(Request::Continuation {
+            begun: Instant(0),
+            is_pipelined: false,
+            is_low_priority: false,
+            request,
+        })
     };
     let tickets: Vec<_> = (0..200).map(&mut send_aged).collect();
     (0..50).for_each(|_| serve_one_round(&mut harness));

@@ -118,7 +118,12 @@ fn a_writer_that_has_no_time_to_come_back_is_not_held_back() {
     harness.pass(400);
     let begun = Instant(harness.now.0 - Duration::from_millis(700).as_nanos() as u64);
     let request = Box::new(script::request("SET b 1", Default::default()));
-    let writer = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
+    let writer = harness.submit(Request::Continuation {
+        begun,
+        is_pipelined: false,
+        is_low_priority: false,
+        request,
+    });
     harness.pass(5);
     assert_eq!(harness.answer(writer), "ok");
 }
@@ -184,7 +189,12 @@ fn expected_failure_a_command_that_takes_most_of_a_second_to_read_commits_beside
         harness.send("ADD b 1");
         harness.pass(10);
         let request = Box::new(script::request("RESERVE b 5 0, UNCHANGED b, SET a 1", at));
-        let copy = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
+        let copy = harness.submit(Request::Continuation {
+            begun,
+            is_pipelined: false,
+            is_low_priority: false,
+            request,
+        });
         match &*harness.wait(copy) {
             "ok" => return,
             "Outdated" => {}
@@ -272,7 +282,12 @@ fn no_lease_outlasts_its_commands_time() {
     harness.pass(2000);
     let begun = Instant(harness.now.0 - Duration::from_millis(1970).as_nanos() as u64);
     let request = Box::new(script::request("RESERVE b 5 600, GET b", Default::default()));
-    let late = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
+    let late = harness.submit(Request::Continuation {
+        begun,
+        is_pipelined: false,
+        is_low_priority: false,
+        request,
+    });
     snapshot_of(&mut harness, late);
     let next = harness.send("RESERVE b 6 600, GET b");
     harness.pass(50);
@@ -302,7 +317,12 @@ fn after_a_command_has_run_out_of_time_in_its_turn_the_next_has_more() {
         let begun = Instant(harness.now.0 - (2000 - millis_left) * 1_000_000);
         let request = script::request(&format!("RESERVE b {began} 600, GET b"), Timestamp(0));
         let request = Box::new(request);
-        harness.submit(Request::Continuation { begun, is_pipelined: false, request })
+        harness.submit(Request::Continuation {
+            begun,
+            is_pipelined: false,
+            is_low_priority: false,
+            request,
+        })
     });
     harness.pass(450);
     assert_eq!(reads.map(|read| harness.answer(read)), ["10", WAITING, WAITING, WAITING]);

@@ -18,7 +18,12 @@ fn write(harness: &mut Harness, key: usize, bytes: usize, age: u64) -> Ticket {
     let value = format!("{:x>12}{}", harness.now.0, "x".repeat(bytes - 12));
     let request = Box::new(script::request(&format!("SET d{key} {value}"), Timestamp(0)));
     let begun = Instant(harness.now.0 - Duration::from_millis(age).as_nanos() as u64);
-    harness.submit(Request::Continuation { begun, is_pipelined: false, request })
+    harness.submit(Request::Continuation {
+        begun,
+        is_pipelined: false,
+        is_low_priority: false,
+        request,
+    })
 }
 
 fn with_stalled_log() -> Harness {
@@ -97,8 +102,12 @@ fn a_large_write_leaves_as_much_time_as_one_needed_on_another_shard_that_is_not_
             let line = format!("SET e {}", "x".repeat(bytes));
             let request = Box::new(script::request(&line, Timestamp(0)));
             let begun = Instant(harness.now.0 - Duration::from_millis(900).as_nanos() as u64);
-            let late =
-                harness.submit(Request::Continuation { begun, is_pipelined: false, request });
+            let late = harness.submit(Request::Continuation {
+                begun,
+                is_pipelined: false,
+                is_low_priority: false,
+                request,
+            });
             harness.wait(late)
         });
         assert_eq!(answers, [expected, "ok"]);

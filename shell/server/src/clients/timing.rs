@@ -1,87 +1,94 @@
 //! Times each request, from when its last byte was read until it is answered, for the slow log.
 //!
-//! The time is the worker's own, which is read once a turn, so a fast request costs no system call
-//! and no allocation: only a summary that is put in a table and taken out again.
+//! The time is the worker's own, which is read once a turn, so a request costs no system call and no
+//! allocation: only a copy of its first steps. If it is slow, that note changes places with the log's oldest.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use slab::Slab;
+use tallyport_connections::tickets::place_of;
 use tallyport_model::{
-    HashMap, Instant,
+    Instant,
     request::{Answer, Outcome, Request, Ticket},
     request_stage::{RequestStage, StageTimes},
 };
-use tallyport_redis::{RequestSummary, Session, SlowRequest};
+use tallyport_redis::{RequestNote, Session};
 
-use crate::{observe::slowlog::SlowLog, system};
+use crate::{
+    observe::slowlog::{Entry, SlowLog},
+    system,
+};
+
+/// The notes in later places give their buffers back, since only a burst reaches them.
+const KEPT_NOTES: usize = 4096;
 
 /// One worker's requests in flight. One whose client has gone is still logged, if it was slow.
 pub struct RequestTimes {
     log: Arc<SlowLog>,
     worker: usize,
-    /// When each request arrived, and its place in `started`.
-    in_flight: HashMap<Ticket, (Instant, usize)>,
-    /// A slab reuses the place that was freed last, which is still in the processor's cache.
-    started: Slab<Started>,
+    /// By the places of their tickets. The one that was freed last is used next, and is still in the processor's cache.
+    started: Vec<Started>,
     /// The coordinator's account of the request that it is about to answer.
     stages: Option<(Ticket, StageTimes)>,
 }
 
+#[derive(Default)]
 struct Started {
-    summary: RequestSummary,
-    pipeline: Duration,
+    ticket: Option<Ticket>,
+    read_at: Instant,
+    started_at: Instant,
+    note: RequestNote,
 }
 
 impl RequestTimes {
     pub fn new(log: Arc<SlowLog>, worker: usize) -> RequestTimes {
-        RequestTimes {
-            log,
-            worker,
-            in_flight: HashMap::default(),
-            started: Slab::new(),
-            stages: None,
-        }
+        RequestTimes { log, worker, started: Vec::new(), stages: None }
     }
 
-    pub fn start(
-        &mut self,
-        (ticket, request): (Ticket, &Request),
-        (session, address): (&Session, Option<SocketAddr>),
-        now: Instant,
-    ) {
-        if self.log.threshold().is_some() {
-            let summary = session.summarize(request, address);
-            let arrived = session.read_at();
-            let place = self.started.insert(Started { summary, pipeline: now - arrived });
-            self.in_flight.insert(ticket, (arrived, place));
-        }
-    }
-
-    /// Starts to bring what [`RequestTimes::finish`] will read into the processor's cache.
     #[inline]
-    pub fn prefetch(&self, ticket: Ticket) {
-        if let Some(&(_, place)) = self.in_flight.get(&ticket) {
-            tallyport_model::prefetch(&self.started[place]);
+    pub fn start(&mut self, ticket: Ticket, request: &Request, session: &Session, now: Instant) {
+        if self.log.threshold_nanos().is_none() {
+            return;
         }
+        if place_of(ticket) >= self.started.len() {
+            self.started.resize_with(place_of(ticket) + 1, Started::default);
+        }
+        let started = &mut self.started[place_of(ticket)];
+        (started.ticket, started.read_at, started.started_at) =
+            (Some(ticket), session.read_at(), now);
+        session.note_request(request, &mut started.note);
     }
 
     pub fn note_stages(&mut self, ticket: Ticket, stages: StageTimes) {
         self.stages = Some((ticket, stages));
     }
 
+    #[inline]
     pub fn finish(&mut self, ticket: Ticket, answer: &Answer, now: Instant) {
-        let Some((arrived, place)) = self.in_flight.remove(&ticket) else { return };
-        let Started { summary, pipeline } = self.started.remove(place);
-        let duration = now - arrived;
-        if self.log.threshold().is_some_and(|threshold| duration >= threshold) {
-            let stages = self.stages.take().filter(|(of, _)| *of == ticket);
-            let mut stages = stages.map(|(_, stages)| stages).unwrap_or_default();
-            stages.add(RequestStage::Pipeline, pipeline);
-            let (id, unix_seconds) = (self.log.next_id(), system::wall_time().0 / 1_000_000_000);
-            let result = result_of(answer);
-            let entry = SlowRequest { id, unix_seconds, duration, summary, result, stages };
-            self.log.push(self.worker, entry);
+        let place = place_of(ticket);
+        let Some(started) = self.started.get_mut(place) else { return };
+        if started.ticket.take_if(|its| *its == ticket).is_none() {
+            return;
         }
+        let nanos = now.0.saturating_sub(started.read_at.0);
+        if self.log.threshold_nanos().is_some_and(|threshold| nanos >= threshold) {
+            self.log_slow(ticket, answer, Duration::from_nanos(nanos));
+        }
+        if place >= KEPT_NOTES {
+            self.started[place].note = RequestNote::default();
+        }
+    }
+
+    #[inline(never)]
+    fn log_slow(&mut self, ticket: Ticket, answer: &Answer, duration: Duration) {
+        let Started { read_at, started_at, note, .. } = &mut self.started[place_of(ticket)];
+        let stages = self.stages.take().filter(|(of, _)| *of == ticket);
+        let mut stages = stages.map(|(_, stages)| stages).unwrap_or_default();
+        stages.add(RequestStage::Pipeline, *started_at - *read_at);
+        let (id, unix_seconds) = (self.log.next_id(), system::wall_time().0 / 1_000_000_000);
+        let result = result_of(answer);
+        let entry =
+            Entry { id, unix_seconds, duration, note: std::mem::take(note), result, stages };
+        *note = self.log.push(self.worker, entry).map(|oldest| oldest.note).unwrap_or_default();
     }
 }
 
@@ -98,7 +105,7 @@ fn result_of(answer: &Answer) -> &'static str {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_redis::{Call, Response, SlowLogCall, SlowLogResponse};
+    use tallyport_redis::{Call, Response, SlowLogCall, SlowLogResponse, SlowRequest};
 
     use super::*;
 
@@ -116,7 +123,7 @@ mod tests {
                 session.receive(bytes.as_bytes(), at(time));
             }
             let Some((id, Call::Request(request))) = session.poll(at(start)) else { panic!() };
-            times.start((Ticket(start), &request), (&session, None), at(start));
+            times.start(Ticket(start), &request, &session, at(start));
             times.finish(Ticket(start), &Answer::Overloaded, at(end));
             session.respond(id, Response::Answer(Answer::Overloaded));
         }
@@ -128,6 +135,6 @@ mod tests {
             entries.iter().map(millis).collect::<Vec<_>>(),
             [(40, 11), (101, 100), (100, 0)]
         );
-        assert!(times.in_flight.is_empty());
+        assert!(times.started.iter().all(|it| it.ticket.is_none()));
     }
 }

@@ -53,7 +53,9 @@ pub fn record_access(kind: AuditKind, user: &str, from: impl Display, detail: &s
 /// Logs a call that its user's rights have let through, if it is one that is audited.
 #[inline]
 pub fn record_call<'a>(call: &Call, address: Option<SocketAddr>, user: impl FnOnce() -> &'a str) {
-    if let Some((kind, detail)) = describe(call) {
+    if !matches!(call, Call::Request(Request::Read(_)))
+        && let Some((kind, detail)) = describe(call)
+    {
         let from = match kind {
             // These use many connections.
             "backup" | "restore" => name_of(address.map(|it| it.ip())),

@@ -12,7 +12,8 @@ use std::{
     time::Duration,
 };
 
-use tallyport_redis::{SlowLogCall, SlowLogResponse, SlowRequest};
+use tallyport_model::request_stage::StageTimes;
+use tallyport_redis::{RequestNote, SlowLogCall, SlowLogResponse, SlowRequest};
 
 /// The budget for a transaction's p99. At Redis's 10 ms, every healthy trade across machines is slow.
 const DEFAULT_THRESHOLD_MICROS: i64 = 25_000;
@@ -24,7 +25,24 @@ pub struct SlowLog {
     max_len: AtomicUsize,
     next_id: AtomicU64,
     /// Each worker's newest entries, oldest first.
-    rings: Vec<Mutex<VecDeque<SlowRequest>>>,
+    rings: Vec<Mutex<VecDeque<Entry>>>,
+}
+
+/// A [`SlowRequest`] whose keys have yet to be picked out.
+pub struct Entry {
+    pub id: u64,
+    pub unix_seconds: u64,
+    pub duration: Duration,
+    pub note: RequestNote,
+    pub result: &'static str,
+    pub stages: StageTimes,
+}
+
+impl Entry {
+    fn summarize(&self) -> SlowRequest {
+        let Entry { id, unix_seconds, duration, result, stages, .. } = *self;
+        SlowRequest { id, unix_seconds, duration, summary: self.note.summarize(), result, stages }
+    }
 }
 
 impl SlowLog {
@@ -42,14 +60,22 @@ impl SlowLog {
         self.threshold_micros.load(Relaxed).try_into().ok().map(Duration::from_micros)
     }
 
+    /// The same, in a form that is quicker to compare.
+    #[inline]
+    pub fn threshold_nanos(&self) -> Option<u64> {
+        u64::try_from(self.threshold_micros.load(Relaxed)).ok().map(|it| it.saturating_mul(1000))
+    }
+
     pub fn next_id(&self) -> u64 {
         self.next_id.fetch_add(1, Relaxed)
     }
 
-    pub fn push(&self, worker: usize, entry: SlowRequest) {
+    /// Returns the entry that has had to make room.
+    pub fn push(&self, worker: usize, entry: Entry) -> Option<Entry> {
         let mut ring = lock(&self.rings[worker]);
         ring.push_back(entry);
-        self.trim(&mut ring);
+        let is_over = ring.len() > self.max_len.load(Relaxed);
+        ring.pop_front_if(|_| is_over)
     }
 
     pub fn serve(&self, call: SlowLogCall) -> SlowLogResponse {
@@ -57,7 +83,9 @@ impl SlowLog {
         match call {
             SlowLogCall::Get(count) => {
                 let (count, mut entries) = (count.min(max_len), Vec::new());
-                rings.for_each(|ring| entries.extend(ring.iter().rev().take(count).cloned()));
+                rings.for_each(|ring| {
+                    entries.extend(ring.iter().rev().take(count).map(Entry::summarize))
+                });
                 entries.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.id));
                 entries.truncate(count);
                 return SlowLogResponse::Entries(entries);
@@ -83,7 +111,7 @@ impl SlowLog {
         SlowLogResponse::Done
     }
 
-    fn trim(&self, ring: &mut VecDeque<SlowRequest>) {
+    fn trim(&self, ring: &mut VecDeque<Entry>) {
         ring.drain(..ring.len().saturating_sub(self.max_len.load(Relaxed)));
     }
 }

@@ -216,7 +216,7 @@ impl Surroundings for Shell {
     fn carry_out(&mut self, effects: Drain<Effect>, now: Instant) {
         for effect in effects.as_slice() {
             if let Effect::Answer(ticket, _) = effect {
-                self.dispatcher.times.prefetch(*ticket);
+                self.clients.prefetch(*ticket);
             }
         }
         effects.for_each(|effect| self.dispatcher.dispatch(effect, &mut self.clients, now));
@@ -432,14 +432,15 @@ impl Host for Dispatcher {
     }
 
     fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
-        let Origin { ticket, users_edition, address, .. } = origin;
+        let (ticket, users_edition, address) =
+            (origin.ticket, origin.users_edition, origin.address());
         let read_at = || std::time::Instant::now() - origin.waited(now);
         let user = || origin.session().and_then(|it| it.user_name()).unwrap_or_default();
         audit::record_call(&call, address, user);
         Route::Answered(match call {
             Call::Request(request) => {
                 if let Some(session) = origin.session() {
-                    self.times.start((ticket, &request), (session, address), now);
+                    self.times.start(ticket, &request, session, now);
                 }
                 let coordinator = coordinator_of(&request, self.index, self.node.config.memory);
                 if coordinator == self.index {
@@ -695,7 +696,12 @@ mod tests {
     fn only_as_many_workers_fetch_history_as_the_node_has_room_for_pages() {
         let changes = HistoryRequest::Changes(Start::Oldest, Partition::WHOLE);
         let request = Box::new(Request::History(changes.into()));
-        let page = Request::Continuation { begun: Instant(0), is_pipelined: false, request };
+        let page = Request::Continuation {
+            begun: Instant(0),
+            is_pipelined: false,
+            is_low_priority: false,
+            request,
+        };
         let workers =
             |request, mib: usize| [0, 1, 2, 3].map(|it| coordinator_of(request, it, mib << 20));
         assert_eq!(workers(&page, 256), [0, 0, 0, 0]);

@@ -290,7 +290,8 @@ fn no_lifetime_counts_from_before_a_node_was_suspended_with_all_of_its_clocks() 
             Request::Write { steps, idempotency_key: None }
         };
         let request = Box::new(set(&drill, dated));
-        let request = Request::Continuation { begun, is_pipelined: false, request };
+        let request =
+            Request::Continuation { begun, is_pipelined: false, is_low_priority: false, request };
         let call = drill.run.cluster.request_for(0, 0, request, Vec::new());
         assert_eq!(drill.run.await_answer(call).unwrap(), Some(Answer::Unavailable));
         assert!(!drill.has_key());

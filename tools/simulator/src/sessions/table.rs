@@ -274,6 +274,10 @@ impl Host for Recorder<'_> {
         true
     }
 
+    fn latest_time(&self, _: &Worker, _: Instant) -> Option<i64> {
+        self.agreed.map(|[_, latest]| latest)
+    }
+
     fn start(&mut self, call: Call, origin: Origin, _: &Worker, now: Instant) -> Route {
         let (key, ends) = origin.commands().expect("no simulated client takes a snapshot");
         let client = self.open.values().find(|it| it.key() == Some(key)).expect("it is open");

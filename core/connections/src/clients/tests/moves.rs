@@ -46,7 +46,7 @@ fn a_connection_moves_once_it_is_answered_and_goes_on_in_the_middle_of_a_command
     assert_eq!(to.adopt(from.clients.take_mover(CLOCK, NOW).unwrap(), &client, NOW), CLOCK);
 
     let ticket = to.await_call(NOW);
-    assert_eq!((worker_of(ticket), key_of(ticket)), (1, 1));
+    assert_eq!((worker_of(ticket), to.clients.key_of(ticket)), (1, Some(1)));
     answer(&mut to, ticket, "C");
     to.turn(NOW);
     let numbered = |number, value| format!("*2\r\n:{number}\r\n$1\r\n{value}\r\n");

@@ -42,12 +42,15 @@ impl Steps {
     }
 
     /// No steps, with room for so many bytes of them.
+    #[inline]
     pub fn with_capacity(bytes: usize) -> Steps {
         Steps { bytes: Vec::with_capacity(bytes), summary: Summary::default() }
     }
 
     /// Adds a step. Its key and its field must be within [`MAX_NAME_BYTES`].
-    #[inline]
+    ///
+    /// Where the kind of operation is known, this comes to two calls and a few additions.
+    #[inline(always)]
     pub fn push(&mut self, key: &[u8], op: OpRef, position: u32, answered: bool) {
         self.push_in(Slot::of(key), key, op, position, answered);
     }

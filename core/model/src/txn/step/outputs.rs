@@ -336,7 +336,12 @@ macro_rules! readers {
             /// Whether some step has failed for this reason.
             #[inline]
             pub fn has_failed(&self, reason: Reason) -> bool {
-                self.iter().any(|output| matches!(output, OutputRef::Failed(it) if it == reason))
+                for output in self.iter() {
+                    if matches!(output, OutputRef::Failed(it) if it == reason) {
+                        return true;
+                    }
+                }
+                false
             }
 
             /// The outputs as owned values, for tests and rare paths.

@@ -91,6 +91,7 @@ fn a_request_waits_for_a_second_or_until_it_has_used_two() {
     assert!(!rig.offer(Request::Continuation {
         begun,
         is_pipelined: false,
+        is_low_priority: false,
         request: read().into()
     }));
     rig.pass(ms(350));

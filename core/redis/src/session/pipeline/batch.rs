@@ -30,11 +30,11 @@ use std::{
 use tallyport_model::{
     Blob, HashMap, Instant, SlotMap, Threshold, coverage,
     request::{Answer, Outcome, Request, Ties},
-    step::{Op, Outputs, Reason, StepRef, Steps, StepsRef, Traits},
+    step::{Op, Outputs, OutputsRef, Reason, StepRef, Steps, StepsRef, Traits},
 };
 
 use super::{
-    Entry, Pipeline, Source, id_and_steps,
+    Entry, Pipeline, Source,
     span_width::{MIN_ROUNDS_APART, SpanWidth},
 };
 use crate::{
@@ -44,7 +44,8 @@ use crate::{
         BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH,
         PROMPT_RUN,
     },
-    reply::{ReplyFormat, outcome::reply_from},
+    plan::lifetimes,
+    reply::{ReplyFormat, outcome::reply_from_first},
 };
 
 /// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
@@ -69,6 +70,8 @@ pub struct Batching {
     /// How many of the first plain commands are in flight, and whether as a transaction.
     in_flight: usize,
     is_write: bool,
+    /// How many outputs they take.
+    outputs: usize,
     /// How many reads may go together: as many as would fill the output, judging by the last.
     /// The first goes alone, since nothing is known of its size.
     read_width: usize,
@@ -77,7 +80,7 @@ pub struct Batching {
     write_width: usize,
     span_width: SpanWidth,
     retry: Option<Retry>,
-    /// The first key of the command that is in flight alone.
+    /// The first key of the command that is in flight alone, if that had a request of its own.
     lone_key: Option<Blob>,
     /// The first keys of the commands that have lately failed for reasons of their own.
     failing_keys: VecDeque<Blob>,
@@ -104,6 +107,7 @@ impl Default for Batching {
             filled_at: None,
             in_flight: 0,
             is_write: false,
+            outputs: 0,
             read_width: 1,
             write_width: 1,
             span_width: SpanWidth::default(),
@@ -132,12 +136,26 @@ impl Pipeline {
     /// Decides whether the pipeline is pressed. `backlog` is the bytes that cannot be queued yet.
     /// A short pipeline gets no extra time, and so is answered in 3 seconds without that. A shared
     /// connection that is falling behind would be refused for less than the cluster can take.
+    #[inline]
     pub fn note_length(&mut self, backlog: usize, is_falling_behind: bool, now: Instant) {
+        if self.plain.is_empty() && backlog == 0 {
+            self.note_idle();
+        } else if self.plain.len() > 1 || self.batching.is_long {
+            self.note_pressure(backlog, is_falling_behind, now);
+        }
+    }
+
+    /// No plain command is queued, and no input is waiting.
+    #[inline]
+    pub fn note_idle(&mut self) {
+        let batching = &mut self.batching;
+        (batching.is_long, batching.is_pressed, batching.filled_at) = (false, false, None);
+    }
+
+    #[inline(never)]
+    fn note_pressure(&mut self, backlog: usize, is_falling_behind: bool, now: Instant) {
         let oldest = self.plain_entries().next().map(|entry| entry.source.read_at);
         let (queued, is_full, batching) = (self.plain.len(), self.is_full(), &mut self.batching);
-        if queued == 0 && backlog == 0 {
-            (batching.is_long, batching.is_pressed, batching.filled_at) = (false, false, None);
-        }
         batching.is_long |= queued > PROMPT_RUN || queued > 1 && backlog > LONG_BACKLOG_BYTES;
         if batching.is_long && is_full {
             batching.filled_at.get_or_insert(now);
@@ -161,20 +179,22 @@ impl Pipeline {
 
     /// The ties of the batch of writes in flight, if it seems to span shards and to have loose keys.
     /// Otherwise it goes as an ordinary write, which is whole under any division of the slots.
+    #[inline(never)]
     pub fn ties(&self) -> Option<Ties> {
         let batch = || self.plain_entries().take(self.batch_len());
-        let steps = || batch().flat_map(Entry::steps);
-        if self.batch_len() == 1 || !self.spans_shards(steps()) {
+        let steps = || batch().flat_map(|entry| self.steps.of(entry));
+        if !self.spans_shards(steps()) {
             return None;
         }
-        let writes = batch().filter(|entry| entry.is_write());
-        let ties = Ties::of(writes.map(|entry| entry.steps().iter().map(StepRef::key)));
+        let writes = batch().filter(|entry| entry.is_write).map(|entry| self.steps.of(entry));
+        let ties = Ties::of(writes.filter(|it| it.len() > 1).map(|it| it.iter().map(StepRef::key)));
         let tied = ties.tied_keys(|key| self.batching.slots.owner_of_key(key));
         steps().any(|step| !tied.contains(step.key())).then_some(ties)
     }
 
     fn ties_keys(&self, entry: &Entry) -> bool {
-        entry.is_write() && entry.steps().len() > 1 && self.spans_shards(entry.steps().iter())
+        let steps = self.steps.of(entry);
+        entry.is_write && steps.len() > 1 && self.spans_shards(steps.iter())
     }
 
     fn spans_shards<'a>(&self, steps: impl Iterator<Item = StepRef<'a>>) -> bool {
@@ -190,12 +210,16 @@ impl Pipeline {
         // For each key, the length of the shortest batch that ties it.
         let mut tied_from = HashMap::default();
         for (entry, length) in batch().filter(|(entry, _)| self.ties_keys(entry)) {
-            entry.steps().iter().for_each(|it| _ = tied_from.entry(it.key()).or_insert(length));
+            let keys = self.steps.of(entry).iter().map(StepRef::key);
+            keys.for_each(|key| _ = tied_from.entry(key).or_insert(length));
+        }
+        if tied_from.is_empty() {
+            return count;
         }
         // For each write, the lengths at which it would be torn.
-        let tears = batch().filter(|(entry, _)| entry.is_write()).map(|(entry, length)| {
+        let tears = batch().filter(|(entry, _)| entry.is_write).map(|(entry, length)| {
             let from = |step: StepRef| tied_from.get(step.key()).copied().unwrap_or(usize::MAX);
-            let lengths = || entry.steps().iter().map(from);
+            let lengths = || self.steps.of(entry).iter().map(from);
             lengths().min().unwrap_or(0).max(length)..lengths().max().unwrap_or(0)
         });
         let mut tears: Vec<_> = tears.filter(|lengths| !lengths.is_empty()).collect();
@@ -215,6 +239,7 @@ impl Pipeline {
     }
 
     /// The request for the next plain commands, if they may start.
+    #[inline(always)]
     pub fn start_batch(&mut self, client: &mut Client) -> Option<Request> {
         let first = *self.plain.front().filter(|_| self.batching.in_flight == 0)?;
         if self.entry(first).blockers > 0
@@ -228,25 +253,38 @@ impl Pipeline {
             self.note_start(first, client);
             return Some(Request::Outages);
         }
-        let is_write = self.entry(first).is_write();
-        let count = self.next_batch_len(is_write);
+        let is_write = self.entry(first).is_write;
+        let count = if self.plain.len() == 1 { 1 } else { self.next_batch_len(is_write, client) };
         (self.batching.in_flight, self.batching.is_write) = (count, is_write);
-        if count == 1 {
-            self.batching.lone_key = self.entry(first).first_key().map(Blob::new);
-            return Some(self.start_alone(first, client));
+        if count > 1 {
+            return Some(self.merge(count, client));
         }
-        self.note_start(first, client);
+        let entry = &self.entries[first.wrapping_sub(self.first) as usize];
+        if entry.request().is_some() {
+            self.batching.lone_key = self.steps.of(entry).first().map(|it| it.key().into());
+        }
+        Some(self.start_alone(first, client))
+    }
+
+    /// One request for the first so many plain commands.
+    #[inline(never)]
+    fn merge(&mut self, count: usize, client: &mut Client) -> Request {
+        self.note_start(self.plain[0], client);
         if self.timed > 0 {
             (0..count).for_each(|place| self.update_time(self.plain[place]));
         }
-        let commands = || self.plain_entries().take(count).map(Entry::steps);
-        let mut steps = Steps::with_capacity(commands().map(|own| own.as_bytes().len()).sum());
-        commands().for_each(|own| steps.append(own));
-        Some(if is_write {
-            Request::Write { steps, idempotency_key: None }
-        } else {
-            Request::Read(steps)
-        })
+        let commands = || self.plain_entries().take(count);
+        let bytes = commands().map(|entry| self.steps.of(entry).as_bytes().len()).sum();
+        let mut steps = Steps::with_capacity(bytes);
+        for entry in commands() {
+            let origin = entry.rare.as_ref().and_then(|rare| rare.origin);
+            match origin.zip(client.time).map_or(0, |(origin, time)| time - origin) {
+                0 => steps.append(self.steps.of(entry)),
+                millis => lifetimes::append_postponed(&mut steps, self.steps.of(entry), millis),
+            }
+        }
+        self.batching.outputs = steps.answered();
+        self.entry(self.plain[0]).request_of(steps)
     }
 
     /// Answers the commands in the batch, or leaves them to be tried again.
@@ -260,12 +298,38 @@ impl Pipeline {
         if is_write {
             self.batching.span_width.note_end(count);
         }
+        let has_succeeded = has_succeeded(&response);
+        match self.batching.retry.take() {
+            retry @ Some(Retry::FindOutages { .. }) => {
+                self.fail_batch(client, count, retry, response)
+            }
+            retry if !has_succeeded => self.fail_batch(client, count, retry, response),
+            _ => {
+                if count == 1 {
+                    self.update_failing_keys(&response);
+                }
+                let reply_bytes = self.answer_all(client, count, response);
+                self.adjust_width(is_write, count, reply_bytes);
+            }
+        }
+        self.tidy();
+    }
+
+    #[inline(never)]
+    fn fail_batch(
+        &mut self,
+        client: &mut Client,
+        count: usize,
+        retry: Option<Retry>,
+        mut response: Response,
+    ) {
+        let is_write = self.batching.is_write;
         let is_unavailable = matches!(response, Response::Answer(Answer::Unavailable));
         let is_overloaded = matches!(response, Response::Answer(Answer::Overloaded));
-        let steps = || self.plain_entries().take(count).flat_map(Entry::steps);
+        let steps = || self.plain_entries().take(count).flat_map(|entry| self.steps.of(entry));
         let may_name_lost_shard = count > 1
             && (is_unavailable || is_overloaded && !is_write && self.spans_shards(steps()));
-        match self.batching.retry.take() {
+        match retry {
             // A batch that has waited too long to ask is overloaded like any other.
             Some(Retry::FindOutages { .. }) if is_overloaded => {}
             Some(Retry::FindOutages { was_overloaded, .. }) => {
@@ -285,32 +349,35 @@ impl Pipeline {
             }
             _ => {}
         }
-        let has_succeeded = has_succeeded(&response);
-        let must_retry = count > 1 && !has_succeeded && may_succeed_apart(&response, is_write);
+        let must_retry = count > 1 && may_succeed_apart(&response, is_write);
         let was_expected_to_fail = count == 1 && self.update_failing_keys(&response);
-        if is_write && !has_succeeded && !was_expected_to_fail {
+        if is_write && !was_expected_to_fail {
             self.batching.write_width = 1;
         }
-        if must_retry {
-            return self.split_batch(count, is_write);
-        }
-        let reply_bytes = match response {
+        match response {
+            _ if must_retry => self.split_batch(count, is_write),
             // Reads that arrived later than the first may have time left, so they are kept.
             Response::Answer(Answer::Overloaded) if count > 1 => {
                 let first = self.source(self.plain[0]).read_at;
                 let batch = self.plain_entries().take(count);
                 let oldest = batch.take_while(|entry| entry.source.read_at == first).count();
-                self.answer_batch(client, oldest, Answer::Overloaded)
+                self.answer_batch(client, oldest, Answer::Overloaded);
             }
+            response => _ = self.answer_all(client, count, response),
+        }
+    }
+
+    /// Returns the size of the replies.
+    #[inline(always)]
+    fn answer_all(&mut self, client: &mut Client, count: usize, response: Response) -> usize {
+        match response {
             Response::Answer(answer) if count > 1 => self.answer_batch(client, count, answer),
             response => self.answer_next(client, response),
-        };
-        if has_succeeded {
-            self.adjust_width(is_write, count, reply_bytes);
         }
     }
 
     /// Learns from the answer to a command that went alone. Returns whether its key was failing before.
+    #[inline(always)]
     fn update_failing_keys(&mut self, response: &Response) -> bool {
         let is_own_failure = match response {
             Response::Answer(Answer::Final(Outcome::Aborted(it))) => it.reason != Reason::Watch,
@@ -319,11 +386,25 @@ impl Pipeline {
             Response::Answer(Answer::Unavailable) => self.entry(self.plain[0]).must_go_alone,
             _ => false,
         };
-        let Batching { lone_key, failing_keys, .. } = &mut self.batching;
-        let Some(key) = lone_key.take() else { return false };
+        let own_key = self.batching.lone_key.take();
+        (is_own_failure || !self.batching.failing_keys.is_empty())
+            && self.note_first_key(own_key, is_own_failure, has_succeeded(response))
+    }
+
+    #[inline(never)]
+    fn note_first_key(
+        &mut self,
+        own: Option<Blob>,
+        is_own_failure: bool,
+        is_success: bool,
+    ) -> bool {
+        let place = self.entry(self.plain[0]).place;
+        let queued = || self.steps.get(place).first().map(|step| step.key().into());
+        let Some(key) = own.or_else(queued) else { return false };
+        let failing_keys = &mut self.batching.failing_keys;
         let place = failing_keys.iter().position(|failing| *failing == key);
         let was_failing = place.and_then(|place| failing_keys.remove(place)).is_some();
-        if is_own_failure || was_failing && !has_succeeded(response) {
+        if is_own_failure || was_failing && !is_success {
             failing_keys.truncate(MAX_FAILING_KEYS - 1);
             failing_keys.push_front(key);
         }
@@ -331,11 +412,15 @@ impl Pipeline {
     }
 
     /// Whether a command must be kept out of batches, or had better be.
+    #[inline(always)]
     fn goes_alone(&self, entry: &Entry) -> bool {
-        entry.must_go_alone
-            || entry
-                .first_key()
-                .is_some_and(|key| self.batching.failing_keys.iter().any(|it| **it == *key))
+        entry.must_go_alone || !self.batching.failing_keys.is_empty() && self.has_failing_key(entry)
+    }
+
+    #[inline(never)]
+    fn has_failing_key(&self, entry: &Entry) -> bool {
+        let first = self.steps.of(entry).first();
+        first.is_some_and(|step| self.batching.failing_keys.iter().any(|it| **it == *step.key()))
     }
 
     /// Learns from the replies to commands that succeeded. An error is short however large the
@@ -349,17 +434,16 @@ impl Pipeline {
         }
     }
 
+    #[inline(always)]
     fn plain_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.plain.iter().map(|sequence| &self.entries[(sequence - self.first) as usize])
+        self.plain.iter().map(|it| &self.entries[it.wrapping_sub(self.first) as usize])
     }
 
     /// A transaction takes in the reads between its writes, but not those after the last, which
     /// are cheaper as a snapshot.
-    fn next_batch_len(&self, is_write: bool) -> usize {
+    #[inline(never)]
+    fn next_batch_len(&self, is_write: bool, client: &Client) -> usize {
         let width = if is_write { self.batching.write_width } else { self.batching.read_width };
-        if self.plain.len() == 1 {
-            return 1;
-        }
         let width = match self.batching.retry {
             Some(Retry::Survivors { count }) => width.min(count),
             _ => width,
@@ -370,7 +454,7 @@ impl Pipeline {
         let width = if is_write && !is_pressed { self.unpressed_width(width) } else { width };
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(width).zip(1..) {
-            steps += entry.steps().len();
+            steps += self.steps.of(entry).len();
             bytes += entry.source.bytes;
             comparisons += entry.comparisons();
             let fits = steps <= PIPELINE_WIDTH.get()
@@ -380,11 +464,13 @@ impl Pipeline {
                 // mutant: batch_waits_for_keys
                 || entry.blockers > 0
                 || self.goes_alone(entry)
-                || entry.is_write() && !is_write
+                || entry.is_write && !is_write
+                // It will be refused.
+                || entry.rare.as_ref().is_some_and(|it| it.origin.is_some() && client.time.is_none())
             {
                 break;
             }
-            if entry.is_write() == is_write {
+            if entry.is_write == is_write {
                 count = length;
             }
         }
@@ -397,18 +483,19 @@ impl Pipeline {
         let Batching { slots, span_width, .. } = &self.batching;
         let (mut last, mut rounds, mut at_home, mut spanning) = (None, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(most).zip(1..) {
-            let shard = entry.steps().first().map(|step| slots.owner(step.slot())).or(last);
+            let steps = self.steps.of(entry);
+            let shard = steps.first().map(|step| slots.owner(step.slot())).or(last);
             rounds += usize::from(std::mem::replace(&mut last, shard) != shard);
             if entry.blockers > 0
                 || self.goes_alone(entry)
                 // mutant: batch_of_one_shard
-                || entry.steps().len() > 1 && self.spans_shards(entry.steps().iter())
+                || steps.len() > 1 && self.spans_shards(steps.iter())
                 || rounds > 1 && length > span_width.get()
             {
                 break;
             } else if rounds <= 1 {
                 at_home = length;
-            } else if rounds >= MIN_ROUNDS_APART && entry.is_write() {
+            } else if rounds >= MIN_ROUNDS_APART && entry.is_write {
                 spanning = length;
             }
         }
@@ -427,7 +514,7 @@ impl Pipeline {
         let is_lost = |step: StepRef| matches!(response, Response::Answer(Answer::Outages(it)) if it.include(step.key()));
         let batch: Vec<Sequence> = self.plain.drain(..count).collect();
         let (refused, survivors): (Vec<_>, Vec<_>) =
-            batch.into_iter().partition(|&it| self.entry(it).steps().iter().any(is_lost));
+            batch.into_iter().partition(|&it| self.steps_of(it).iter().any(is_lost));
         for &sequence in survivors.iter().rev() {
             self.plain.push_front(sequence);
         }
@@ -449,17 +536,22 @@ impl Pipeline {
         let Response::Answer(Answer::Outages(outages)) = response else { return false };
         let mut has_any = false;
         for place in 0..count {
-            let entry = self.entry(self.plain[place]);
-            if entry.steps().iter().any(|step| outages.may_include(step.key())) {
+            let sequence = self.plain[place];
+            if self.steps_of(sequence).iter().any(|step| outages.may_include(step.key())) {
                 coverage::reached("a read for a silent shard leaves its overloaded batch");
-                (entry.must_go_alone, has_any) = (true, true);
+                (self.entry(sequence).must_go_alone, has_any) = (true, true);
             }
         }
         has_any
     }
 
+    #[inline(always)]
+    fn steps_of(&self, sequence: Sequence) -> StepsRef<'_> {
+        self.steps.of(&self.entries[sequence.wrapping_sub(self.first) as usize])
+    }
+
     /// Answers the refused commands that no unanswered plain command precedes.
-    #[inline]
+    #[cold]
     fn answer_refused(&mut self, client: &mut Client) {
         while let Some(&Reverse(sequence)) = self.batching.refused.peek()
             && self.plain.front().is_none_or(|&next| sequence < next)
@@ -483,66 +575,60 @@ impl Pipeline {
     }
 
     /// Gives each command its own part of the answer, and returns the size of their replies.
+    #[inline(never)]
     fn answer_batch(&mut self, client: &mut Client, count: usize, mut answer: Answer) -> usize {
-        let expected: usize = self.plain_entries().take(count).map(Entry::outputs).sum();
         let outputs = outputs_of(&mut answer).map(std::mem::take).unwrap_or_default();
         let mut outputs = outputs.view();
         // Outputs come from another node, so they are counted before they are dealt.
-        if outputs_of(&mut answer).is_some() && outputs.len() != expected {
+        if outputs_of(&mut answer).is_some() && outputs.len() != self.batching.outputs {
             answer = Answer::Unknown;
         }
-        let has_outputs = outputs_of(&mut answer).is_some();
-        let mut answer_one = |_| {
-            let entry = self.entry(self.plain[0]);
-            if has_outputs && matches!(entry.awaited, Some(Awaited::Single(_))) {
-                let own = outputs.take_first(entry.outputs());
-                let sequence = self.plain.pop_front().expect("a batch has a command");
-                let reply_bytes = self.answer_by(client, sequence, |client, awaited| {
-                    let Awaited::Single(format) = &awaited else { unreachable!("it was matched") };
-                    reply_from(format, own, &mut client.replies)
-                });
+        let (has_outputs, mut reply_bytes) = (outputs_of(&mut answer).is_some(), 0);
+        for _ in 0..count {
+            let sequence = self.plain[0];
+            let wanted = self.steps_of(sequence).answered();
+            if !(has_outputs && matches!(self.entry(sequence).awaited, Some(Awaited::Single(_)))) {
+                reply_bytes += self.answer_apart(client, &answer, outputs.take_first(wanted));
+                continue;
+            }
+            self.plain.pop_front();
+            let written = self.answer_by(client, sequence, |client, awaited| {
+                let Awaited::Single(format) = awaited else { unreachable!("it was matched") };
+                reply_from_first(&format, wanted, &mut outputs, &mut client.replies)
+            });
+            reply_bytes += written.unwrap_or(0);
+            if !self.batching.refused.is_empty() {
                 self.answer_refused(client);
-                return reply_bytes.unwrap_or(0);
             }
-            let mut own = match answer {
-                // A read has no effect, whatever becomes of the writes around it.
-                Answer::Unknown if !entry.is_write() => Answer::Unavailable,
-                _ => answer.clone(),
-            };
-            if let Some(own) = outputs_of(&mut own) {
-                own.append(outputs.take_first(entry.outputs()));
-            }
-            self.answer_next(client, Response::Answer(own))
-        };
-        (0..count).map(&mut answer_one).sum()
+        }
+        reply_bytes
     }
 
+    /// Gives the next command a copy of its batch's answer, with its own outputs.
+    #[inline(never)]
+    fn answer_apart(&mut self, client: &mut Client, answer: &Answer, outputs: OutputsRef) -> usize {
+        let mut own = match answer {
+            // A read has no effect, whatever becomes of the writes around it.
+            Answer::Unknown if !self.entry(self.plain[0]).is_write => Answer::Unavailable,
+            _ => answer.clone(),
+        };
+        outputs_of(&mut own).into_iter().for_each(|own| own.append(outputs));
+        self.answer_next(client, Response::Answer(own))
+    }
+
+    #[inline(always)]
     fn answer_next(&mut self, client: &mut Client, response: Response) -> usize {
         let sequence: Sequence = self.plain.pop_front().expect("a batch has a command");
         let reply_bytes = self.answer(client, sequence, response).unwrap_or(0);
-        self.answer_refused(client);
+        if !self.batching.refused.is_empty() {
+            self.answer_refused(client);
+        }
         reply_bytes
     }
 }
 
 impl Entry {
     #[inline(always)]
-    fn steps(&self) -> StepsRef<'_> {
-        id_and_steps(self.request.as_ref().expect("it has not gone alone")).1
-    }
-
-    fn first_key(&self) -> Option<&[u8]> {
-        self.steps().first().map(StepRef::key)
-    }
-
-    fn is_write(&self) -> bool {
-        matches!(self.request, Some(Request::Write { .. }))
-    }
-
-    fn outputs(&self) -> usize {
-        self.steps().answered()
-    }
-
     fn comparisons(&self) -> usize {
         let reply_formats = match &self.awaited {
             Some(Awaited::Single(reply_format)) => std::slice::from_ref(reply_format),

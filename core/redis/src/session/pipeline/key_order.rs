@@ -3,8 +3,8 @@
 //! Commands with IDs that only add to a key commute, so they follow the last command that did
 //! anything else with it, and not each other. Any other command follows them all.
 //!
-//! A command that cannot have to wait is only listed. Most connections have only plain commands, or one
-//! command at a time, and theirs are never looked up.
+//! A command that cannot have to wait is only listed, and a plain one not even that until a later command
+//! needs it. Most connections have only plain commands, or one command at a time, and theirs are never looked up.
 
 use std::{collections::VecDeque, hash::BuildHasher};
 
@@ -14,7 +14,7 @@ use tallyport_model::{HashMap, ProcessSeed};
 use crate::api::Sequence;
 
 /// An empty pipeline keeps room for so many commands.
-pub const IDLE_CAPACITY: usize = 16;
+pub const IDLE_CAPACITY: usize = 32;
 
 #[derive(Default)]
 pub struct KeyOrder {
@@ -93,9 +93,12 @@ impl KeyOrder {
         self.uses.shrink_to(IDLE_CAPACITY + 2 * self.recorded);
     }
 
+    #[inline]
     pub fn clear(&mut self) {
         self.listed.clear();
-        self.listed.shrink_to(IDLE_CAPACITY);
+        if self.listed.capacity() > IDLE_CAPACITY {
+            self.listed.shrink_to(IDLE_CAPACITY);
+        }
         if self.recorded > 0 {
             self.uses.clear();
             self.uses.shrink_to(IDLE_CAPACITY);

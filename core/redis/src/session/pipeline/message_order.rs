@@ -10,19 +10,21 @@ use crate::{api::Sequence, client::Client};
 
 impl Pipeline {
     /// Makes a command wait if its next request might publish before an earlier command does, and says so.
-    #[inline]
+    #[inline(always)]
     pub(super) fn holds_messages(&mut self, sequence: Sequence, client: &Client) -> bool {
-        if client.is_unordered
-            || !matches!(self.entry(sequence).request, Some(Request::Publishing(..)))
-        {
-            return false;
-        }
+        matches!(self.entry(sequence).request(), Some(Request::Publishing(..)))
+            && !client.is_unordered
+            && self.wait_for_scripts(sequence)
+    }
+
+    #[cold]
+    fn wait_for_scripts(&mut self, sequence: Sequence) -> bool {
         let mut earlier = self.entries.range_mut(..(sequence - self.first) as usize);
         let Some(last) = earlier.rfind(|it| it.awaited.is_some() && it.has_scripts) else {
             return false;
         };
         coverage::reached("a pipelined command waits to publish after an earlier one");
-        last.dependents.push(sequence);
+        last.rare().dependents.push(sequence);
         self.entry(sequence).blockers += 1;
         true
     }

@@ -3,12 +3,9 @@
 //! It needs several requests, and keeps its place in the pipeline throughout. So the many callers of one
 //! connection can each have a script under way across shards, as they can a `TXN`.
 
-use tallyport_model::{
-    Instant, Timestamp, coverage,
-    request::{Answer, Request},
-};
+use tallyport_model::{Instant, Timestamp, coverage, request::Answer};
 
-use super::Pipeline;
+use super::{Entry, Pipeline};
 use crate::{
     api::{Moment, Response, Sequence},
     client::{
@@ -23,29 +20,30 @@ fn refusal(error: Error) -> Response {
     Response::Refused(error.into_text().into_owned())
 }
 
-impl Pipeline {
-    /// The first request of a command that goes alone, if it has scripts. If those are to run here, it
-    /// is one that is answered at once.
-    pub(super) fn start_scripts(&mut self, sequence: Sequence) -> Option<Request> {
-        let entry = self.entry(sequence);
-        let run_here = entry.read_modify_write.as_ref()?.scripts_run_here()?;
-        let request = entry.request.take();
-        let is_beginning = run_here && !std::mem::replace(&mut entry.is_in_session, true);
-        if is_beginning { Some(Request::ScriptTime { work: 0 }) } else { request }
+impl Entry {
+    /// If a command that is going alone has scripts, says whether they are now to begin in the session. Its
+    /// first request is then one that is answered at once.
+    pub(super) fn start_scripts(&mut self) -> Option<bool> {
+        let run_here = self.rare().read_modify_write.as_ref()?.scripts_run_here()?;
+        Some(run_here && !std::mem::replace(&mut self.is_in_session, true))
     }
+}
 
+impl Pipeline {
     /// Returns the response that the command is to be answered from, unless it has another request.
-    #[inline]
+    #[inline(always)]
     pub(super) fn continue_scripts(
         &mut self,
         client: &Client,
         sequence: Sequence,
         response: Response,
     ) -> Option<Response> {
-        let entry = self.entry(sequence);
-        let is_left_to_session = || matches!(response, Response::Answer(Answer::Outdated));
-        let is_in_session = entry.is_in_session;
-        match entry.read_modify_write.take_if(|_| is_in_session || is_left_to_session()) {
+        if self.timed == 0 {
+            return Some(response);
+        }
+        let Entry { rare, is_in_session, .. } = self.entry(sequence);
+        let is_next = *is_in_session || matches!(response, Response::Answer(Answer::Outdated));
+        match rare.as_mut().and_then(|it| it.read_modify_write.take_if(|_| is_next)) {
             Some(read_modify_write) => {
                 self.resume_scripts(client, sequence, read_modify_write, response)
             }
@@ -53,6 +51,7 @@ impl Pipeline {
         }
     }
 
+    #[inline(never)]
     fn resume_scripts(
         &mut self,
         client: &Client,
@@ -86,7 +85,8 @@ impl Pipeline {
                 let growth = read_modify_write.memory().saturating_sub(memory);
                 (self.timed, self.request_bytes) = (self.timed + 1, self.request_bytes + growth);
                 let entry = self.entry(sequence);
-                (entry.request, entry.read_modify_write) = (Some(request), Some(read_modify_write));
+                entry.set_request(request);
+                entry.rare().read_modify_write = Some(read_modify_write);
                 (entry.is_in_session, entry.must_go_alone) = (true, true);
                 entry.bytes += growth;
                 return None;

@@ -21,8 +21,10 @@ impl Pipeline {
         let kept = [self.request_bytes, self.reply_bytes, self.timed];
         let counted = [
             total(|entry| entry.bytes),
-            total(|entry| entry.reply.len() + entry.later_replies.len()),
-            total(|entry| entry.read_modify_write.is_some().into()),
+            total(|entry| entry.held.len()),
+            total(|entry| {
+                entry.rare.as_ref().is_some_and(|it| it.read_modify_write.is_some()).into()
+            }),
         ];
         verify!(
             kept == counted,
@@ -40,7 +42,7 @@ impl Pipeline {
                 entry.blockers == counted,
                 "command {sequence} miscounts its {counted} blockers"
             );
-            for &dependent in &entry.dependents {
+            for &dependent in entry.dependents() {
                 let is_later = (sequence + 1..self.first + self.len() as u64).contains(&dependent);
                 verify!(
                     is_later && entry.awaited.is_some(),
@@ -57,7 +59,7 @@ impl Pipeline {
         let (mut plain, mut ready, mut in_flight) = (Vec::new(), Vec::new(), 0);
         let entries = (self.first..).zip(&self.entries);
         for (sequence, entry) in entries.filter(|(_, entry)| entry.awaited.is_some()) {
-            let has_started = entry.request.is_none();
+            let has_started = entry.has_started;
             verify!(!has_started || entry.blockers == 0, "command {sequence} started too early");
             if entry.is_plain {
                 plain.push(sequence);

@@ -369,15 +369,21 @@ fn put_names(
 ) {
     let flags = flags | (u8::from(field.is_some()) * ON_FIELD);
     let field = field.unwrap_or_default();
+    assert!((key.len() | field.len()) <= MAX_NAME_BYTES && operand_length <= i32::MAX as usize);
     let length = HEAD_BYTES + key.len() + field.len() + operand_length;
-    assert!((key.len() | field.len()) <= MAX_NAME_BYTES && length <= u32::MAX as usize);
     let first = length as u64 | u64::from(position) << 32;
     let lengths = (key.len() as u64) << 16 | (field.len() as u64) << 32;
     let second = u64::from(slot.0) | lengths | u64::from(code) << 48 | u64::from(flags) << 56;
-    out.reserve(length);
-    out.extend_from_slice([first.to_le_bytes(), second.to_le_bytes()].as_flattened());
-    out.extend_from_slice(key);
+    put_head_and_key(out, first, second, key);
     if !field.is_empty() {
         out.extend_from_slice(field);
     }
+}
+
+/// It makes room for the whole step, whose length is in the first word.
+#[inline(never)]
+fn put_head_and_key(out: &mut Vec<u8>, first: u64, second: u64, key: &[u8]) {
+    out.reserve(first as u32 as usize);
+    out.extend_from_slice([first.to_le_bytes(), second.to_le_bytes()].as_flattened());
+    out.extend_from_slice(key);
 }
