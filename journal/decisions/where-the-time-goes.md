@@ -184,3 +184,29 @@ These were written before any machine was borrowed. One machine shows neither th
 1. What do the workers do for 365 µs a trade on 40 machines, by a profile? How much is the kernel's, and how much goes with the number of workers?
 2. What do the prototypes need on the same machines?
 3. What makes a node's log grow to 7 GB while 40 million players are loaded?
+
+### The answers
+
+**Seven tenths of a node's time is its own code, which runs no more instructions than on one machine.** A gauge in the fleet's shape counts 155,000 for a trade, against 169,000 on three nodes. The profile is flat, and its heads are copies and the first touches of tables.
+So the likely cause is memory that has gone cold between turns, on processors that are about half as fast. These machines count no cache misses, so that is an inference.
+
+The build was `e7840dc0`, with 2 million players. Each row is one run of 12 seconds, and is void by the generator's rule.
+
+| workers on each node | trades a second | µs a trade | trade, median / p99 ms | read | failed | turns a second |
+|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 60,000 | 862 | 64 / 268 | 24 / 207 | 0.04% | 3,600 |
+| 2 | 60,000 | 542 | 57 / 221 | 22 / 152 | none | 1,100 |
+| 6 | 300,000 | 288 | 82 / 336 | 30 / 287 | 0.005% | 4,500 |
+| 2 | 300,000 | 232 | 117 / 2,966 | 47 / 3,703 | 2.2% | 950 |
+| `fabric`, with a log | 600,000 | 44 | 38 / 274 | 7 / 139 | 0.01% | |
+
+- At 300,000 the workers' own code took 63% of the samples on one node, the kernel 17% for them, and the log's thread about 6%. No function of ours took over 1.4%. `memmove` took 6.5%.
+- A third of the workers saved only a fifth of the time at that load, and left the weak machines no room.
+- A trade sent 25 messages and 7.3 KB, where `fabric` sends 20 and 4.5.
+- These machines were quicker than those of the last table, with the same code. So compare only rows that were run on the same machines.
+
+**The load of 40 million players failed again, in another way.** No disk filled, though two logs reached 4.7 and 5.7 GB. Eight loaders finished in 76 to 98 s, and twelve had one request refused from their first seconds until they gave up, a minute later.
+
+- One node, whose disk had stalled, refused requests for that whole minute. The loader shrank its window only on final answers, so the prompt nodes kept it open and its work piled up at the slow one. It now shrinks at each refusal.
+- All 69 moves of replicas were for balance, in the first 12 seconds and before any load. So the layout that `init` made was not the one that the planner wanted.
+- Leaders were moved 442 times for balance, 128 times off nodes that seemed slow, 77 times off stalled disks and 65 times off workers that queued.
