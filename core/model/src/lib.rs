@@ -32,7 +32,7 @@ pub use diagnostics::{activity, event, request_stage};
 pub use messages::{
     control,
     envelope::{Address, Endpoint, Envelope, Message},
-    frame, health, leader_transfer, link, placement, protocol, pubsub, quorum_recovery, read_batch,
+    frame, health, leader_transfer, placement, protocol, pubsub, quorum_recovery, read_batch,
     records, replication, room, split, transport,
 };
 pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
@@ -44,7 +44,6 @@ pub use types::{
     overload::{OverloadDetector, TOLERABLE_WAIT},
     prefetch::prefetch,
     pressure::Pressure,
-    probe::Probe,
     script_pace::ScriptPace,
     slot::Slot,
     slot_map::{SlotMap, SlotRange, Split},

@@ -5,7 +5,6 @@ pub mod envelope;
 pub mod frame;
 pub mod health;
 pub mod leader_transfer;
-pub mod link;
 pub mod placement;
 pub mod protocol;
 pub mod pubsub;

@@ -6,7 +6,6 @@ pub mod ids;
 pub mod overload;
 pub mod prefetch;
 pub mod pressure;
-pub mod probe;
 pub mod script_pace;
 pub mod slot;
 pub mod slot_map;

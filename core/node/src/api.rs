@@ -17,8 +17,9 @@ use tallyport_model::{
 use tallyport_placement::{self as placement, Identity};
 use tallyport_replication as replication;
 use tallyport_shard as shard;
+use tallyport_transport::{LinkNews, Order};
 
-use crate::{LinkTuning, WorkerMessage};
+use crate::WorkerMessage;
 
 /// All that a worker is told when it starts.
 #[derive(Debug, Clone)]
@@ -54,8 +55,9 @@ pub struct Tuning {
     pub replication: replication::Tuning,
     /// For the placement agent and the slow-node detector.
     pub placement: placement::Tuning,
-    /// For routing around broken links.
-    pub links: LinkTuning,
+    /// Deals the nodes into so many cells for the sake of their links, whatever the map says. Only the
+    /// simulator sets this, so that a few nodes relay as hundreds would.
+    pub forced_cells: Option<u16>,
     /// The delay of a worker's inputs at which coordinators send it next to nothing.
     pub delay_target: Duration,
     /// How many messages may wait for a new leader to load its transaction records, or for a leader
@@ -77,7 +79,7 @@ impl Default for Tuning {
             coordinator: Default::default(),
             replication: Default::default(),
             placement: Default::default(),
-            links: Default::default(),
+            forced_cells: None,
             delay_target: Duration::from_millis(3),
             starts_at_own_wall: false,
             max_pending_messages: 1024,
@@ -98,14 +100,8 @@ pub enum Input {
     Admin(Ticket, AdminRequest),
     /// For the worker to which it was [dealt](Frame::deal). A message that makes no sense there is dropped.
     Frame(Frame),
-    /// The driver could not connect to this peer, so the link to it should be tested.
-    Unreachable(NodeId),
-    /// A connection to this peer has stopped carrying what is written to it, so the link should be
-    /// tested with large packets too.
-    Stalled(NodeId),
-    /// For every worker. The peer's machine has begun to refuse connections, so its process has
-    /// probably ended. This is only a hint, which hastens the replacement of its leaders.
-    PeerExited(NodeId),
+    /// For every worker: what the transport has found.
+    Links(LinkNews),
     /// Each kind of [`DiskEvent`] says which workers it is for.
     Disk(DiskEvent),
     /// For every worker, whenever it has changed noticeably.
@@ -149,11 +145,13 @@ pub enum Effect {
     Admin(Ticket, AdminAnswer),
     /// The answer to an [`Input::Locate`], which is `None` until the node belongs to a cluster.
     Located(Ticket, Option<Location>),
-    /// For its [next hop](Frame::next_hop), which is another node or another worker of this one.
+    /// For another worker of this node, or for the transport to carry to another node.
     /// It may be lost, late or repeated.
     Send(Frame),
     /// For worker 0 of whichever node is at this peer address. The node that it names means nothing.
     SendToAddress(String, Frame),
+    /// From worker 0, for the transport. It follows the map that has the addresses which it needs.
+    Links(Order),
     /// A turn's requests should reach the disk together, in order.
     Disk(DiskRequest),
     /// For this other worker of the node, which must get every such message, in order.
@@ -243,8 +241,6 @@ pub struct Counters {
     pub delivered: u64,
     /// Messages that made no sense where they arrived.
     pub dropped: u64,
-    /// Messages that were forwarded between two other nodes, whose own link is broken.
-    pub relayed: u64,
     /// Log entries proposed.
     pub entries: u64,
     /// The bytes in those entries.

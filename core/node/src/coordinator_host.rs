@@ -317,9 +317,8 @@ impl CoordinatorHost {
         self.receiver.note_clocks(router.clock.reading(), router.now());
         self.receiver.tick(router.now());
         self.coordinator.set_grace(router.grace());
-        let queueing = router.lateness_meter.queueing(router.now());
+        let queueing = router.lateness.queueing;
         self.congestion.advance(queueing, self.coordinator.running(), router.now());
-        router.lateness_meter.is_queueing = self.congestion.has_window();
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
         }

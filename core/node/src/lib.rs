@@ -48,7 +48,6 @@ mod worker_message;
 
 pub use admission::{giant_gate::GiantGate, intake::IntakeBudget};
 pub use api::{Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Tuning};
-pub use health::links::LinkTuning;
 pub use leader_acks::AckTable;
 pub use pubsub::Subscribers;
 pub use tallyport_coordinator::Latency;

@@ -8,22 +8,21 @@ mod post;
 use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Address, Clock, Endpoint, Instant, Message, NodeId, Pressure, Probe,
+    Address, Clock, Endpoint, Instant, Message, NodeId, Pressure,
     event::Event,
     frame::{Frame, FramePool, Stamp, WorkerId},
-    link::RelayPath,
     placement::HistoryId,
     records::{Encode, Outgoing, Recipient, Record},
     told_time::SentTimes,
     transport::Handling,
     wall_time::Witnesses,
 };
+use tallyport_transport::Lateness;
 
 use self::post::Post;
 use crate::{
     Config, Counters, Effect, WorkerMessage,
     event_limiter::EventLimiter,
-    health::{lateness::LatenessMeter, links::RelayTable},
     worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
 };
 
@@ -42,8 +41,8 @@ pub(crate) struct Router {
     pub node: NodeId,
     pub clock: Clock,
     pub counters: Counters,
-    pub relay_table: RelayTable,
-    pub lateness_meter: LatenessMeter,
+    /// What the transport last said of its round trips.
+    pub lateness: Lateness,
     /// This worker's pressure in this turn, which is reported to coordinators.
     pub pressure: Pressure,
     terms: Terms,
@@ -67,8 +66,7 @@ impl Router {
             node: config.node,
             clock,
             counters: Counters::default(),
-            relay_table: RelayTable::new(config.tuning.links.silence_timeout),
-            lateness_meter: LatenessMeter::default(),
+            lateness: Lateness::default(),
             pressure: Pressure(0),
             terms: Terms::default(),
             index: config.index,
@@ -135,29 +133,18 @@ impl Router {
         outgoing.clear();
     }
 
-    /// Sends a message between agents by a path of the caller's choice.
-    pub fn send_through(&mut self, relays: Vec<NodeId>, node: NodeId, message: Message) {
-        let mut frame = self.frame_for_agent(node, message);
-        frame.set_relay_path(&RelayPath::through(relays));
-        self.emit(Effect::Send(frame));
-    }
-
     /// Sends a message to the agent of whichever node is at this peer address.
     pub fn send_to_address(&mut self, address: String, message: Message) {
-        let frame = self.frame_for_agent(NodeId(0), message);
+        let to = Address { node: NodeId(0), endpoint: Endpoint::Agent };
+        let frame = self.post.lone(Endpoint::Agent, to, &message).seal(&self.stamp());
         self.emit(Effect::SendToAddress(address, frame));
-    }
-
-    fn frame_for_agent(&mut self, node: NodeId, message: Message) -> Frame {
-        let to = Address { node, endpoint: Endpoint::Agent };
-        self.post.lone(Endpoint::Agent, to, &message).seal(&self.stamp())
     }
 
     fn stamp(&self) -> Stamp {
         let Terms { users_edition, history, shards } = self.terms;
         let wall = SentTimes::pack(self.clock.own_wall(), self.clock.told_time());
         let (clock, pressure) = (self.clock.reading(), self.pressure);
-        Stamp { clock, wall, probe: None, pressure, users_edition, history, shards }
+        Stamp { clock, wall, pressure, users_edition, history, shards }
     }
 
     fn seal_all(&mut self) {
@@ -175,20 +162,11 @@ impl Router {
     }
 
     fn seal(&mut self) {
-        let (stamp, now) = (self.stamp(), self.clock.now());
+        let stamp = self.stamp();
         for open in self.post.closed.drain(..) {
-            let (to, handling) = (open.route().to, open.handling());
-            let mut frame = open.seal(&stamp);
+            let (to, frame) = (open.route().to, open.seal(&stamp));
             let records = frame.record_count() as u64;
-            if to.node != self.node {
-                if let Some(relays) = self.relay_table.route(to.node, handling, now) {
-                    frame.set_relay_path(&RelayPath::through(relays.to_vec()));
-                } else if handling.contains(Handling::URGENT)
-                    && let probe @ Some(_) = self.lateness_meter.probe(to.node, now)
-                {
-                    frame.set_stamp(&Stamp { probe, ..stamp });
-                }
-            } else if to.index == self.index {
+            if to.node == self.node && to.index == self.index {
                 if self.echo_local {
                     self.effects.push(Effect::Delivered(frame.clone()));
                 }
@@ -209,50 +187,13 @@ impl Router {
 
     /// A frame has arrived for this node from another.
     #[inline]
-    pub fn note_arrival(&mut self, frame: &Frame, probe: Option<Probe>) {
-        let from = frame.route().from;
-        self.post.note_sender(from);
-        self.relay_table.note_arrival(frame);
-        if let Some(probe) = probe {
-            self.lateness_meter.receive(from.node, probe, self.clock.now());
-        }
+    pub fn note_arrival(&mut self, frame: &Frame) {
+        self.post.note_sender(frame.route().from);
     }
 
     /// How much longer than usual a reply should be awaited, because the whole cluster is late.
     pub fn grace(&self) -> Duration {
-        self.lateness_meter.grace(self.clock.now())
-    }
-
-    /// Passes on a frame for another node, if this node is its next relay. A ping is not passed
-    /// to a link that is known to be broken, which might carry it and yet lose what is larger.
-    #[cold]
-    pub fn forward(&mut self, mut frame: Frame) {
-        let (mut path, records) = (frame.relay_path(), frame.record_count() as u64);
-        if path.next_relay() == Some(self.node) {
-            path.forwarded += 1;
-            frame.set_relay_path(&path);
-            let is_ping = frame.handling().contains(Handling::PING);
-            if !(is_ping && self.relay_table.is_relayed(frame.next_hop())) {
-                self.counters.relayed += records;
-                return self.emit(Effect::Send(frame));
-            }
-        }
-        self.counters.dropped += records;
-    }
-
-    /// Tells the link monitor of every peer that has left this worker's messages unanswered.
-    pub fn report_silent_peers(&mut self) {
-        for peer in self.relay_table.take_silent(self.grace(), self.clock.now()) {
-            self.tell_supervisor(WorkerReport::Silent(peer));
-        }
-    }
-
-    /// Tells the link monitor what the transport has found wrong with a link to `peer`, unless the
-    /// cluster's lateness may explain it.
-    pub fn report_link(&mut self, peer: NodeId, report: fn(NodeId) -> WorkerReport) {
-        if self.relay_table.is_lasting_trouble(peer, self.grace(), self.clock.now()) {
-            self.tell_supervisor(report(peer));
-        }
+        self.lateness.grace
     }
 
     pub fn tell_supervisor(&mut self, report: WorkerReport) {

@@ -1,6 +1,6 @@
 //! What worker 0 does for the whole node.
 //!
-//! The supervisor hosts the placement agent, the link monitor and the slow-node detector. It gives
+//! The supervisor hosts the placement agent and the slow-node detector, and directs the transport. It gives
 //! every worker each new [view](placement::PlacementView) of the shard map, and gathers the workers'
 //! statuses, from which the node's heartbeat is made and by which a drain is known to be over.
 
@@ -12,7 +12,7 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskRequest, Recovered},
-    health, link,
+    health,
     placement::AdminAnswer,
     sync_clock,
 };
@@ -21,10 +21,11 @@ use tallyport_placement::{
     slow_nodes::{self, SlowNodeDetector},
     sync_check::{self, SyncCheck},
 };
+use tallyport_transport::{LinkNews, Order};
 
 use crate::{
     Config, Effect, Stop,
-    health::links::{LinkEffect, LinkMonitor},
+    health::links::LinkKeeper,
     health::metrics_sampler::WorkerSamples,
     router::Router,
     wall_clocks::WallClocks,
@@ -33,7 +34,7 @@ use crate::{
 
 pub(crate) struct Supervisor {
     agent: Agent,
-    links: LinkMonitor,
+    links: LinkKeeper,
     /// The agent has been called since its effects were last routed.
     may_have_changed: bool,
     detector: SlowNodeDetector,
@@ -71,7 +72,7 @@ impl Supervisor {
         let agent =
             Agent::new(config.node, config.workers, identity, recovered, seed, tuning, now)?;
         let drained = vec![false; usize::from(config.workers)];
-        let links = LinkMonitor::new(config.node, config.tuning.links.clone());
+        let links = LinkKeeper::new(config.tuning.forced_cells);
         Ok(Supervisor {
             agent,
             links,
@@ -106,8 +107,6 @@ impl Supervisor {
 
     pub fn receive_report(&mut self, worker: u16, report: WorkerReport, router: &mut Router) {
         match report {
-            WorkerReport::Silent(peer) => self.links.note_silence(peer, router.now()),
-            WorkerReport::Stalled(peer) => self.links.note_stall(peer, router.now()),
             WorkerReport::NeedsTime(reading) => {
                 router.clock.observe(reading);
                 self.wall_clocks.ask_again(router);
@@ -143,35 +142,11 @@ impl Supervisor {
         }
     }
 
-    /// `return_path` is the reverse of the path by which the message came.
-    pub fn receive_link_message(
-        &mut self,
-        from: NodeId,
-        return_path: Vec<NodeId>,
-        message: link::Message,
-        router: &mut Router,
-    ) {
-        self.links.receive(from, return_path, message, router.now());
-        self.route_link_effects(router);
-        if !self.links.has_many_suspects() {
-            self.agent.set_broken_links(self.links.broken_links());
+    pub fn note_links(&mut self, news: LinkNews, router: &mut Router) {
+        if let Some(event) = self.links.note(news) {
+            router.record(event);
         }
-    }
-
-    fn route_link_effects(&mut self, router: &mut Router) {
-        for effect in self.links.effects() {
-            match effect {
-                LinkEffect::Send { to, relays, message } => {
-                    router.send_through(relays, to, Message::Link(message));
-                }
-                LinkEffect::Event(event) => router.record(event),
-                LinkEffect::Reroute { peer, relays } => {
-                    // This worker may have a reply to send before it reads its own command.
-                    router.relay_table.set_relays(peer, relays.clone());
-                    router.tell_workers(SupervisorCommand::Reroute(peer, relays));
-                }
-            }
-        }
+        self.agent.set_broken_links(self.links.broken_links());
     }
 
     pub fn receive_health(&mut self, from: NodeId, message: health::Message, now: Instant) {
@@ -211,13 +186,6 @@ impl Supervisor {
         if self.agent.deadline() <= now {
             self.agent().tick(now);
         }
-        if self.links.deadline().is_some_and(|due| due <= now) {
-            self.links.grace = router.grace();
-            self.links.has_room = router.lateness_meter.has_room(now);
-            self.links.tick(now);
-            self.agent.set_broken_links(self.links.broken_links());
-            self.route_link_effects(router);
-        }
         if self.detector.deadline().is_some_and(|due| due <= now) {
             self.detector.grace = router.grace();
             self.detector.tick(self.samples.total(now), now);
@@ -232,12 +200,8 @@ impl Supervisor {
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
-        let timers = [
-            self.links.deadline(),
-            self.detector.deadline(),
-            self.wall_clocks.deadline(),
-            self.sync_check.deadline(),
-        ];
+        let timers =
+            [self.detector.deadline(), self.wall_clocks.deadline(), self.sync_check.deadline()];
         let due = timers.into_iter().flatten().fold(self.agent.deadline(), Instant::min);
         match self.drain {
             _ if self.may_have_changed => now,
@@ -284,13 +248,20 @@ impl Supervisor {
                     router.emit(Effect::Disk(DiskRequest::SaveNode { save, record }));
                 }
                 placement::Effect::Publish(view) => {
-                    self.links.set_map(view.map.clone());
                     self.sync_check.set_map(view.map.clone(), router.now());
                     router.emit(Effect::Map(view.map.clone()));
+                    self.links
+                        .follow(&view.map)
+                        .into_iter()
+                        .for_each(|it| router.emit(Effect::Links(it)));
                     self.held_view = Some(view);
                 }
                 placement::Effect::Members(map) => {
                     router.emit(Effect::Addresses(map.clone()));
+                    self.links
+                        .follow(&map)
+                        .into_iter()
+                        .for_each(|it| router.emit(Effect::Links(it)));
                     router.tell_workers(SupervisorCommand::Members(map));
                 }
                 placement::Effect::Route(map) => router.tell_workers(SupervisorCommand::Route(map)),
@@ -353,6 +324,7 @@ impl Supervisor {
                     let nodes: Vec<_> = slow.iter().map(|&(node, _)| node).collect();
                     if nodes != self.slow_nodes {
                         self.slow_nodes.clone_from(&nodes);
+                        router.emit(Effect::Links(Order::Weak(nodes.contains(&router.node))));
                         router.tell_workers(SupervisorCommand::SlowNodes(nodes));
                     }
                     self.agent.set_slow_nodes(slow);

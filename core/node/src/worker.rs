@@ -20,6 +20,7 @@ use tallyport_model::{
     verify,
     wall_time::Interval,
 };
+use tallyport_transport::LinkNews;
 
 pub use self::turn::Surroundings;
 use crate::{
@@ -29,7 +30,7 @@ use crate::{
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
     fence::Fence,
-    health::{metrics_sampler::MetricsSampler, packet_rate::PacketRate},
+    health::metrics_sampler::MetricsSampler,
     pubsub::Publisher,
     replica::Replica,
     replica_set::ReplicaSet,
@@ -37,7 +38,7 @@ use crate::{
     status_reporter::StatusReporter,
     supervisor::Supervisor,
     users_fence::UsersFence,
-    worker_message::{WorkerMessageKind, WorkerReport},
+    worker_message::WorkerMessageKind,
 };
 
 /// Besides its cache, a worker may use this fraction as much again for log entries on their way,
@@ -58,7 +59,6 @@ pub struct Worker {
     users_fence: UsersFence,
     client_routes: ClientRoutes,
     pressure_meter: PressureMeter,
-    packet_rate: PacketRate,
     backlog: Backlog,
     /// The frames that have yet to be delivered.
     arrived: Vec<Frame>,
@@ -100,7 +100,6 @@ impl Worker {
             users_fence: UsersFence::default(),
             client_routes,
             pressure_meter: PressureMeter::new(tuning.delay_target),
-            packet_rate: PacketRate::default(),
             backlog: Backlog::default(),
             arrived: Vec::new(),
             ctx: WorkerContext {
@@ -161,7 +160,6 @@ impl Worker {
         let deadlines = [
             (router.has_local() || !self.arrived.is_empty() || !self.backlog.is_empty())
                 .then_some(now),
-            router.relay_table.deadline(),
             coordinator_host.deadline(),
             supervisor.as_ref().map(|supervisor| supervisor.deadline(now)),
             self.replica_set.deadline(now),
@@ -244,20 +242,9 @@ impl Worker {
         host.refuses_for_congestion(true) || host.coordinator.refuses_resent(keys, is_read, now)
     }
 
-    /// The driver has just written part of a [bulk](Frame::is_bulk) message. Its neighbours will
-    /// not take this node for slow because that fills its link.
-    pub fn note_bulk_transfer(&mut self) {
-        self.ctx.metrics_sampler.note_bulk_transfer(self.ctx.router.now());
-    }
-
-    /// How much longer than usual a link may stay silent, because the whole cluster is late.
+    /// How much longer than usual a reply is awaited, because the whole cluster is late.
     pub fn grace(&self) -> Duration {
         self.ctx.router.grace()
-    }
-
-    /// How many packets a second the node can afford to write to its peers.
-    pub fn packet_rate(&self) -> u32 {
-        self.packet_rate.get()
     }
 
     /// Tells what TCP has sent to `peer` since the last call. Calling it is optional, but without it a
@@ -383,13 +370,7 @@ impl Worker {
             }
             Input::Admin(ticket, request) => ctx.agent().admin(ticket, request, now),
             Input::Frame(frame) => self.arrived.push(frame),
-            Input::Unreachable(peer) => ctx.router.report_link(peer, WorkerReport::Silent),
-            Input::Stalled(peer) => ctx.router.report_link(peer, WorkerReport::Stalled),
-            Input::PeerExited(peer) => {
-                self.replica_set.note_exit(peer, now);
-                self.client_routes.note_exit(peer, now);
-                ctx.coordinator_host.coordinator.note_exit(peer, now);
-            }
+            Input::Links(news) => self.note_links(news),
             Input::Disk(event) => self.handle_disk_event(event),
             Input::DiskUsage(usage) => {
                 self.replica_set.set_disk_usage(usage.clone());
@@ -425,6 +406,25 @@ impl Worker {
                 let limit = ctx.tuning.drain_timeout;
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.drain(limit, router);
+            }
+        }
+    }
+
+    fn note_links(&mut self, news: LinkNews) {
+        let (now, ctx) = (self.ctx.router.now(), &mut self.ctx);
+        match news {
+            LinkNews::Exited(peer) => {
+                self.replica_set.note_exit(peer, now);
+                self.client_routes.note_exit(peer, now);
+                ctx.coordinator_host.coordinator.note_exit(peer, now);
+            }
+            LinkNews::Lateness(lateness) => ctx.router.lateness = lateness,
+            // Its neighbours will not take this node for slow because that fills its link.
+            LinkNews::SentBulk => ctx.metrics_sampler.note_bulk_transfer(now),
+            LinkNews::Broken { .. } | LinkNews::Mended(_) | LinkNews::Lost(_) => {
+                if let Some(supervisor) = &mut ctx.supervisor {
+                    supervisor.note_links(news, &mut ctx.router);
+                }
             }
         }
     }

@@ -35,8 +35,6 @@ pub(crate) enum SupervisorCommand {
     Drain,
     /// What the shard map has made of this start of the node.
     Run(RunStatus),
-    /// Reach this peer through these relays, or directly if there are none.
-    Reroute(NodeId, Vec<NodeId>),
     /// These nodes, perhaps this one among them, should not lead.
     SlowNodes(Vec<NodeId>),
     /// This node's replicas of these groups have come to follow these leaders, or none.
@@ -56,16 +54,12 @@ pub(crate) enum WorkerReport {
     Leaders(Vec<(GroupId, Option<NodeId>)>),
     /// This replica is damaged and has been stopped.
     Lost(GroupId, ReplicaId),
-    /// This peer has left the worker's messages unanswered, or could not be dialled.
-    Silent(NodeId),
     /// What the worker has measured of itself, for the slow-node detector and the planner.
     NodeMetrics(NodeMetrics, Waits),
     /// This peer goes by an older edition of the users.
     OldUsers(NodeId),
     /// This peer is in another history of the cluster.
     OtherHistory(NodeId),
-    /// A connection to this peer has stopped carrying what is written to it.
-    Stalled(NodeId),
     /// A key waits for other nodes' clocks to show that its time has come. The question must carry this
     /// reading of the worker's hybrid clock, so that the answer is stamped later.
     NeedsTime(tallyport_model::Timestamp),

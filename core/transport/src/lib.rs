@@ -1,7 +1,5 @@
 //! The grid, which carries [frames](tallyport_model::frame) between nodes over a few fixed links.
 //!
-//! **The server does not use this crate yet.** `journal/decisions/grid.md` has the plan for that.
-//!
 //! A [`Transport`] is one node's end of all its links. It is a state machine with no socket or
 //! clock: its owner gives it frames, packets and the events of connections, and
 //! [polls](Transport::poll) it for what to dial, close, write and tell the workers.

@@ -1,6 +1,8 @@
-//! How long a message waits for its turn on a link, and when it is dropped for want of room.
+//! How long a message waits for its turn on a choked link, and when it is dropped for want of room.
 //!
-//! This is a model of the server's send queue, with the rules of [`tallyport_model::transport`].
+//! Such a link is scaled down a hundredfold or more, with all its limits, so that a small workload can stand
+//! for a large one. A transport's packets and windows do not scale. So the messages of a choked link travel
+//! apart from it, in this model of its queue, by the rules of [`tallyport_model::transport`].
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -36,7 +38,7 @@ impl Capacity {
         Capacity { bytes_per_second: 12_500_000 / scale as u64, limits }
     }
 
-    fn time_for(&self, bytes: usize) -> Duration {
+    pub fn time_for(&self, bytes: usize) -> Duration {
         Duration::from_nanos(bytes as u64 * 1_000_000_000 / self.bytes_per_second)
     }
 

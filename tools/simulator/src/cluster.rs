@@ -4,6 +4,7 @@
 
 mod surroundings;
 mod turn;
+mod wires;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -25,7 +26,10 @@ use tallyport_model::{
 };
 use tallyport_node::{Config, Input, Stop, Worker};
 use tallyport_placement::Identity;
+use tallyport_transport::{LinkNews, Transport};
 
+pub use self::wires::Wires;
+use self::wires::{Segment, Stalled};
 use crate::{
     campaign::heartbeat,
     check::ClockLeaps,
@@ -60,8 +64,15 @@ pub enum Notice {
     Exited(usize, Stop),
 }
 
-/// One message on its way.
-pub struct Packet {
+/// Something on its way to a machine.
+enum Arrival {
+    Segment(Segment),
+    Stray(Stray),
+}
+
+/// One message that travels apart from the links: a storm has held it up or repeated it, its link is
+/// [choked](crate::bandwidth), or it is for an address.
+struct Stray {
     from: usize,
     to: usize,
     /// Without one, it is for whichever node has the address.
@@ -115,7 +126,8 @@ pub struct Cluster {
     pub releases: crate::upgrade::Releases,
     deletions: Deletions,
     rng: SeededRng,
-    packets: BTreeMap<(Time, u64), Packet>,
+    packets: BTreeMap<(Time, u64), Arrival>,
+    stalled: Stalled,
     serial: u64,
     /// Where each node that there ever was lives or lived.
     homes: BTreeMap<NodeId, usize>,
@@ -132,6 +144,7 @@ impl Cluster {
                 node: NodeId::from_random(rng.bits()),
                 disk: Disk::new(rng.fork(), profile),
                 process: None,
+                refuses_connections: false,
                 in_service: index < setup.nodes,
                 disk_spoiled: false,
                 condition: DiskCondition::Sound,
@@ -169,6 +182,7 @@ impl Cluster {
             releases: crate::upgrade::Releases::of(&setup),
             deletions: Deletions::default(),
             packets: BTreeMap::new(),
+            stalled: Stalled::new(),
             serial: 0,
             homes: BTreeMap::new(),
             setup,
@@ -317,8 +331,19 @@ impl Cluster {
                 unverified_turns: 0,
             }
         };
+        let threads = (0..workers).map(thread).collect();
+        let run = machine.disk.contents.last_run.as_ref().map_or(0, |it| it.number);
+        let transport = Transport::new(
+            machine.node,
+            run,
+            setup.links.clone(),
+            rng.bits(),
+            clock.read(self.now),
+        );
+        machine.refuses_connections = false;
         machine.process = Some(Process {
-            threads: (0..workers).map(thread).collect(),
+            threads,
+            wires: Wires::new(transport, self.now),
             clock,
             wall_error,
             wall_fault,
@@ -369,6 +394,7 @@ impl Cluster {
         say!(self, "m{index} stops");
         self.stopped_clocks.push((self.now, index, process.wall(self.now)));
         self.machines[index].close_disk();
+        self.drop_unsent(index);
         self.notices.extend(process.calls.into_keys().map(Notice::Ended));
     }
 
@@ -386,12 +412,15 @@ impl Cluster {
         }
     }
 
-    /// Tells every other node that this machine refuses connections.
+    /// Has a machine refuse connections. If its node is running, the others are only told that it does.
     pub fn report_exit(&mut self, index: usize) {
-        let node = self.machines[index].node;
+        if self.machines[index].process.is_none() {
+            return self.reset_connections(index);
+        }
+        let exit = LinkNews::Exited(self.machines[index].node);
         for other in self.running().into_iter().filter(|&other| other != index) {
             let workers = self.machines[other].process.as_ref().map_or(0, |it| it.workers());
-            (0..workers).for_each(|worker| self.post(other, worker, Input::PeerExited(node)));
+            (0..workers).for_each(|worker| self.post(other, worker, Input::Links(exit)));
         }
     }
 
@@ -485,6 +514,7 @@ impl Cluster {
 
     /// Lets time pass until `limit`, or until there is a notice.
     pub fn step(&mut self, limit: Time) -> Verdict {
+        self.retransmit();
         // An event changes only its own machine's deadline.
         let mut deadlines: Vec<_> = self.machines.iter().map(Machine::deadline).collect();
         while self.notices.is_empty() {
@@ -492,17 +522,12 @@ impl Cluster {
             ensure!(self.serial < self.max_packets, Recovers, "the network is flooded");
             let arrival = self.packets.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
             let due = deadlines.iter().copied().min().expect("there are machines");
-            let write = self.network.metered.as_ref().map_or(Time::NEVER, |it| it.next_write());
-            self.now = self.now.max(limit.min(arrival).min(due).min(write));
-            if write <= self.now {
-                self.write_metered_link();
-                continue;
-            }
+            self.now = self.now.max(limit.min(arrival).min(due));
             let index = if arrival <= self.now {
-                let (_, packet) = self.packets.pop_first().expect("one is due");
-                let receiver = packet.to;
-                self.deliver(packet);
-                receiver
+                match self.packets.pop_first().expect("one is due").1 {
+                    Arrival::Segment(segment) => self.take_segment(segment),
+                    Arrival::Stray(stray) => self.take_stray(stray),
+                }
             } else if due <= self.now {
                 let index = deadlines.iter().position(|&it| it == due).expect("it is one of them");
                 self.work(index)?;
@@ -515,13 +540,9 @@ impl Cluster {
         Ok(())
     }
 
-    fn write_metered_link(&mut self) {
-        let Some(metered) = &mut self.network.metered else { return };
-        let (arrival, packets) = metered.write(self.now);
-        for packet in packets {
-            self.serial += 1;
-            self.packets.insert((arrival, self.serial), packet);
-        }
+    fn schedule(&mut self, at: Time, arrival: Arrival) {
+        self.serial += 1;
+        self.packets.insert((at, self.serial), arrival);
     }
 
     /// Delivers all that is on its way, as a choked link does once it is wide again.
@@ -535,76 +556,70 @@ impl Cluster {
         self.now + TURN + self.rng.up_to(self.setup.wake_up)
     }
 
-    fn deliver(&mut self, Packet { from, to, node, mut frame, sync_counts }: Packet) {
-        let turn = self.soon();
+    /// Returns the machine that it has come to.
+    fn take_stray(&mut self, Stray { from, to, node, frame, sync_counts }: Stray) -> usize {
         let machine = &mut self.machines[to];
-        let Some(process) = &mut machine.process else { return };
-        if node.is_some_and(|node| node != machine.node) {
-            return;
+        if let Some(process) = &mut machine.process
+            && node.is_none_or(|node| node == machine.node)
+        {
+            machine.disk.hear(&sync_counts, self.now);
+            // A real node learns the address of whichever node has connected to it.
+            process.callers.insert(frame.route().from.node, from);
+            self.hand_to_workers(from, to, frame);
         }
-        machine.disk.hear(&sync_counts, self.now);
+        to
+    }
+
+    fn hand_to_workers(&mut self, from: usize, to: usize, mut frame: Frame) {
+        let turn = self.soon();
         self.trace.absorb((self.now, from, to, frame.as_bytes()));
         if self.network.storm.as_ref().is_some_and(|storm| storm.hides_clocks) {
             frame.set_stamp(&Stamp { clock: Timestamp(0), ..frame.stamp() });
         }
-        let (route, path) = (frame.route(), frame.relay_path());
         say!(self, "m{to} <- m{from} {}", describe(&frame));
-        if frame.is_relayed() {
-            say!(self, "    from {:?} to {:?} by {path:?}", route.from, route.to)
-        }
-        // A real node learns the address of whichever node has connected to it.
-        let last_relay = path.relays[..usize::from(path.forwarded)].last();
-        process.callers.insert(last_relay.copied().unwrap_or(route.from.node), from);
-        frame.deal(machine.node, process.workers(), |worker, frame| {
+        let Machine { process: Some(process), node, .. } = &mut self.machines[to] else { return };
+        frame.deal(*node, process.workers(), |worker, frame| {
             process.post(worker, Input::Frame(frame), turn)
         });
     }
 
-    fn send(&mut self, from: usize, to: usize, node: Option<NodeId>, frame: &Frame) -> Verdict {
-        Piece::cut(frame).iter().try_for_each(|piece| self.send_piece(from, to, node, piece))
+    /// The counts of synced writes that a machine attaches to what it sends to `node`.
+    fn sync_counts(&self, from: usize, node: Option<NodeId>) -> Vec<(NodeId, u64)> {
+        let (counts, mut attached) = (&self.machines[from].disk.sync_counts, Vec::new());
+        for (slot, of, count) in counts.iter() {
+            attached.extend((Some(of) == node).then(|| (of, counts.former_count(slot))));
+            attached.push((of, count));
+        }
+        attached
     }
 
-    fn send_piece(
-        &mut self,
-        from: usize,
-        to: usize,
-        node: Option<NodeId>,
-        piece: &Piece,
-    ) -> Verdict {
-        let &Piece { ref frame, ref envelope, bytes: size } = piece;
-        let kind = self.observe(from, to, envelope);
-        ensure!(size <= self.network.max_message, Recovers, "m{from} sends {size} bytes: {kind:?}");
-        if let Some(process) = self.machines[from].process.as_mut().filter(|_| frame.is_bulk()) {
-            let owner = usize::from(process.owner(envelope.from.endpoint));
-            process.threads[owner].worker.note_bulk_transfer();
+    /// Gives the sender's transport what the faults of messages leave of a frame. Without a `node`, the
+    /// frame is for whichever runs on that machine.
+    fn send(&mut self, from: usize, to: usize, node: Option<NodeId>, frame: Frame) -> Verdict {
+        let mut are_linked = Vec::new();
+        for piece in Piece::cut(&frame) {
+            let (kind, size) = (self.observe(from, to, &piece.envelope), piece.bytes);
+            let most = self.network.max_message;
+            ensure!(size <= most, Recovers, "m{from} sends {size} bytes: {kind:?}");
+            let fate = self.network.fate((from, to), &piece, node.is_some(), self.now);
+            are_linked.push(fate.takes_links);
+            for arrival in fate.strays.into_iter().flatten() {
+                let (frame, sync_counts) = (piece.frame.clone(), self.sync_counts(from, node));
+                self.schedule(
+                    arrival,
+                    Arrival::Stray(Stray { from, to, node, frame, sync_counts }),
+                );
+            }
+            if piece.frame.is_bulk() && !fate.takes_links {
+                self.post(from, 0, Input::Links(LinkNews::SentBulk));
+            }
         }
-        let (counts, mut sync_counts) = (&self.machines[from].disk.sync_counts, Vec::new());
-        for (slot, of, count) in counts.iter() {
-            sync_counts.extend((Some(of) == node).then(|| (of, counts.former_count(slot))));
-            sync_counts.push((of, count));
-        }
-        if let Some(metered) = &mut self.network.metered {
-            metered.send(
-                (from, to),
-                piece,
-                Packet { from, to, node, frame: frame.clone(), sync_counts },
-                self.now,
-            );
-            return Ok(());
-        }
-        if self.network.is_too_large((from, to), size)
-            && !matches!(envelope.message, Message::Link(_))
-        {
-            // A real connection would stall, and the server would say so.
-            self.post(from, 0, Input::Stalled(frame.next_hop()));
-        }
-        let arrivals = self.network.carry((from, to), piece, self.now);
-        for arrival in arrivals.into_iter().flatten() {
-            self.serial += 1;
-            let packet =
-                Packet { from, to, node, frame: frame.clone(), sync_counts: sync_counts.clone() };
-            self.packets.insert((arrival, self.serial), packet);
-        }
+        let mut are_left = are_linked.iter();
+        let left = match are_linked.contains(&false) {
+            true => frame.select(|_| are_left.next() == Some(&true)),
+            false => Some(frame),
+        };
+        left.into_iter().for_each(|frame| self.send_by_links(from, frame));
         Ok(())
     }
 

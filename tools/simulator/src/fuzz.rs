@@ -11,7 +11,6 @@ use tallyport_model::{
     Address, Blob, Endpoint, Envelope, GroupId, Message, NodeId, codec,
     disk::{Applied, Entry, ReplicaRecord},
     frame::{Frame, Stamp},
-    link::RelayPath,
     request::Request,
     rows::{Changes, Row},
 };
@@ -91,20 +90,16 @@ fn forge_anything(node: &mut Node, choices: &mut Choices) {
         0 => return spoil_frame(node, choices),
         1 => {
             let Some((from, to, message)) = node.specimens.forge(choices) else { return };
-            let Some((clock, wall, probe, pressure, users_edition, history, shards)) =
+            let Some((clock, wall, pressure, users_edition, history, shards)) =
                 node.specimens.forge(choices)
             else {
                 return;
             };
-            let stamp = Stamp { clock, wall, probe, pressure, users_edition, history, shards };
-            let mut frame = Envelope { from, to, stamp, message }.to_frame();
-            let relays = (0..choices.below(4)).map(|_| choices.pick(&[HERE, NodeId(2)])).collect();
-            frame.set_relay_path(&RelayPath::through(relays));
-            return node.deliver(frame);
+            let stamp = Stamp { clock, wall, pressure, users_edition, history, shards };
+            return node.deliver(Envelope { from, to, stamp, message }.to_frame());
         }
         2..4 => (group, node.specimens.forge(choices).map(Message::Replication)),
         8 => (group, node.specimens.forge(choices).map(Message::LeaderTransfer)),
-        9 => (Endpoint::Agent, node.specimens.forge(choices).map(Message::Link)),
         _ => (Endpoint::Agent, node.specimens.forge(choices).map(Message::Placement)),
     };
     deliver(node, choices, place, place, message);

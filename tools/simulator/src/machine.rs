@@ -19,6 +19,7 @@ use tallyport_model::{
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
 use crate::{
+    cluster::Wires,
     disk::{Contents, Disk},
     rng::{Time, seconds, wall_time},
     setup::peer_address,
@@ -38,6 +39,8 @@ pub struct Machine {
     pub kernel: tallyport_model::wall_time::Kernel,
     pub disk: Disk,
     pub process: Option<Process>,
+    /// Its process has ended and its kernel says so. Otherwise a machine with no process is silent.
+    pub refuses_connections: bool,
     /// Meant to be running as a member of the cluster, and not a spare.
     pub in_service: bool,
     /// The disk was rolled back or damaged, so the node may rightly give it up.
@@ -54,6 +57,7 @@ pub struct Machine {
 
 pub struct Process {
     pub threads: Vec<Thread>,
+    pub wires: Wires,
     pub clock: LocalClock,
     /// How far ahead its wall clock is. This jumps.
     pub wall_error: Duration,
@@ -219,8 +223,9 @@ impl Machine {
 
     pub fn deadline(&self) -> Time {
         let Some(process) = &self.process else { return Time::NEVER };
-        let turns = process.threads.iter().map(|thread| thread.next_turn.max(process.paused_until));
-        turns.fold(self.disk.deadline(), Time::min)
+        let turns = process.threads.iter().map(|thread| thread.next_turn);
+        let next = turns.fold(process.wires.next_poll, Time::min);
+        next.max(process.paused_until).min(self.disk.deadline())
     }
 }
 

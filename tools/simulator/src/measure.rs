@@ -10,7 +10,7 @@ mod round_trips;
 
 use std::time::Duration;
 
-use tallyport_model::{GroupId, Slot, request::Request, transport::PacketBudget};
+use tallyport_model::{GroupId, Slot, request::Request};
 use tallyport_node::Tuning;
 
 pub use self::{
@@ -48,7 +48,7 @@ impl MeasuredCluster {
         nodes: usize,
         workers: u16,
         round_trip: Duration,
-        packet_rate: u32,
+        packet_rate: Option<u32>,
     ) -> Result<Self, Violation> {
         let mut rng = SeededRng::new(1);
         let mut setup = Setup::draw(&mut rng.fork());
@@ -58,13 +58,16 @@ impl MeasuredCluster {
         (setup.memory, setup.tuning, setup.zones) = (256 << 20, tuning, 0);
         (setup.skew, setup.drift, setup.slowdown) = (Duration::ZERO, 0, 1);
         (setup.wake_up, setup.features.faults) = (Duration::from_micros(100), false);
+        if let Some(rate) = packet_rate {
+            setup.links = setup.links.with_packet_rate(rate);
+        }
         let mut run = Run::with_setup(rng.fork(), setup, Trace::new(None));
         for machine in &mut run.cluster.machines {
             machine.disk = Disk::new(rng.fork(), DiskProfile::HEALTHY);
         }
         run.cluster.max_packets = u64::MAX;
-        let budget = PacketBudget { rate: packet_rate, links: nodes - 1 };
-        run.cluster.network.metered = Some(MeteredNetwork::new(budget, round_trip / 2));
+        run.cluster.network.latency = round_trip / 2;
+        run.cluster.network.metered = Some(MeteredNetwork::default());
         run.cluster.unchecked_answers = Some(Vec::new());
         run.form()?;
         run.recover()?;

@@ -1,5 +1,5 @@
-//! The network between machines. Its links have a bandwidth and bounded queues, and in a storm it
-//! also loses, delays, repeats and reorders messages.
+//! The network between machines. It carries packets, late or not at all, over links that have a bandwidth.
+//! Above the nodes' transports, a storm also loses, delays, repeats and reorders single messages.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,11 +8,9 @@ use std::{
 
 use tallyport_model::{
     Endpoint, Envelope, GroupId, Message,
-    frame::{Frame, Stamp},
+    frame::Frame,
     protocol::{ToCoordinator, ToShard},
-    split,
-    transport::{Handling, MAX_DEFERRAL},
-    wall_time,
+    split, wall_time,
 };
 
 use crate::{
@@ -32,11 +30,8 @@ pub struct Piece {
 impl Piece {
     pub fn cut(whole: &Frame) -> Vec<Piece> {
         let mut head = whole.size() - whole.records().map(|record| record.size()).sum::<usize>();
-        let mut stamp = whole.stamp();
         let pieces = whole.records().map(|record| {
-            let mut frame = whole.with_records([record]);
-            frame.set_stamp(&stamp);
-            stamp = Stamp { probe: None, ..stamp };
+            let frame = whole.with_records([record]);
             let envelope = frame.envelopes().next().expect("what was encoded decodes");
             Piece { frame, envelope, bytes: std::mem::take(&mut head) + record.size() }
         });
@@ -104,10 +99,9 @@ impl Kind {
                 | split::Message::Serving => Kind::Handover,
                 _ => Kind::SplitCopy,
             },
-            Message::Shard(_)
-            | Message::Coordinator(_)
-            | Message::LeaderTransfer(_)
-            | Message::Link(_) => Kind::Routing,
+            Message::Shard(_) | Message::Coordinator(_) | Message::LeaderTransfer(_) => {
+                Kind::Routing
+            }
             Message::Replication(_) => Kind::Replication,
             Message::Placement(_)
             | Message::Health(_)
@@ -130,7 +124,7 @@ pub struct Storm {
     /// Frames arrive without the sender's clock. It keeps nodes so well in step that it would
     /// hide a broken read-timestamp bound, and safety must never depend on it.
     pub hides_clocks: bool,
-    /// What every link is slowed to, in place of [`Network::capacity`].
+    /// What every link is [choked](crate::bandwidth) to.
     congestion: Option<Capacity>,
 }
 
@@ -188,31 +182,27 @@ pub struct PacketCap {
     /// The machines are dealt out to this many hosts. What stays within a host is not capped.
     pub hosts: usize,
     pub packets_per_second: u32,
-    /// A packet that would have to wait for longer than this is lost.
+    /// A packet that would have to wait for longer than this is lost, and TCP sends it again.
     pub longest_wait: Duration,
 }
 
-/// The packets that one host has yet to send through its [`PacketCap`].
-#[derive(Clone, Default)]
-struct Uplink {
-    free_at: Time,
-    /// For each link, when its last packet was written, and when that leaves unless it is lost.
-    last_packets: BTreeMap<(usize, usize), (Time, Option<Time>)>,
+/// One direction between two machines.
+#[derive(Clone, Copy, Default)]
+struct Link {
+    /// When all that has been written will have left, and when it will have arrived.
+    sent_at: Time,
+    arrives_at: Time,
+    /// Until then, what is written shares the last packet.
+    gathers_until: Time,
 }
 
-impl Uplink {
-    /// When a message leaves. Those that are written to one link at once share a packet.
-    fn enqueue(&mut self, link: (usize, usize), cap: PacketCap, now: Time) -> Option<Time> {
-        if let Some(&(_, leaves)) = self.last_packets.get(&link).filter(|it| it.0 == now) {
-            return leaves;
-        }
-        let leaves = (self.free_at <= now + cap.longest_wait).then(|| {
-            self.free_at = self.free_at.max(now) + seconds(1) / cap.packets_per_second;
-            self.free_at
-        });
-        self.last_packets.insert(link, (now, leaves));
-        leaves
-    }
+/// What becomes of a message.
+#[derive(Default)]
+pub struct Fate {
+    /// It is given to its sender's transport.
+    pub takes_links: bool,
+    /// When copies of it arrive that travel apart from the links.
+    pub strays: [Option<Time>; 2],
 }
 
 /// The largest packet of a switch that lacks jumbo frames.
@@ -225,7 +215,7 @@ pub struct Network {
     pub storm: Option<Storm>,
     /// Pairs of machines, from and to, between which nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
-    /// Pairs of machines, from and to, between which no message passes that needs a jumbo frame.
+    /// Pairs of machines, from and to, between which no packet passes that needs a jumbo frame.
     pub small_mtus: BTreeSet<(usize, usize)>,
     /// Machines, each with a kind of message that never reaches it.
     pub blocked: Vec<(usize, Kind)>,
@@ -238,18 +228,19 @@ pub struct Network {
     pub max_message: usize,
     /// All the bytes that links have accepted.
     pub bytes_carried: u64,
-    /// All the pings and pongs that were sent or forwarded, whether or not they arrived.
-    pub link_messages: u64,
-    /// All the questions about the wall time that each machine has sent or forwarded.
+    /// All the packets that they have, and all the dials that have been made.
+    pub packets_carried: u64,
+    pub dials: u64,
+    /// All the questions about the wall time that each machine has sent.
     pub time_questions: Vec<u64>,
     /// The lasting faults of the links from one machine to another, apart from any storm.
     pub impairments: BTreeMap<(usize, usize), Impairment>,
-    /// While this is set, it carries every message in place of the rest of the network.
+    /// While this is set, it counts all that is sent, and there is no jitter.
     pub metered: Option<MeteredNetwork>,
     queues: Vec<Vec<LinkQueue>>,
-    uplinks: Vec<Uplink>,
-    /// When the last orderly message on each link arrives.
-    busy_until: Vec<Vec<Time>>,
+    /// When each host will have sent all that it has through its [`PacketCap`].
+    uplinks: Vec<Time>,
+    links: Vec<Vec<Link>>,
     /// When the last straggler arrives.
     pub quiet_from: Time,
 }
@@ -266,15 +257,16 @@ impl Network {
             isolated_replicas: Vec::new(),
             capacity: Capacity::FAST,
             packet_cap: None,
-            uplinks: vec![Uplink::default(); machines],
+            uplinks: vec![Time::default(); machines],
             max_message: Capacity::FAST.limits.full_backlog,
             bytes_carried: 0,
-            link_messages: 0,
+            packets_carried: 0,
+            dials: 0,
             time_questions: vec![0; machines],
             impairments: BTreeMap::new(),
             metered: None,
             queues: vec![vec![LinkQueue::default(); machines]; machines],
-            busy_until: vec![vec![Time::default(); machines]; machines],
+            links: vec![vec![Link::default(); machines]; machines],
             quiet_from: Time::default(),
         }
     }
@@ -283,81 +275,98 @@ impl Network {
         self.queues.iter_mut().for_each(|queues| queues.fill(LinkQueue::default()));
     }
 
-    /// Whether this link loses a message of so many bytes for its size.
-    pub fn is_too_large(&self, link: (usize, usize), bytes: usize) -> bool {
-        bytes > SMALL_MTU && self.small_mtus.contains(&link)
+    /// Whether a packet of so many bytes gets from one machine to another.
+    pub fn passes(&self, link: (usize, usize), bytes: usize) -> bool {
+        !(self.cuts.contains(&link) || bytes > SMALL_MTU && self.small_mtus.contains(&link))
     }
 
-    /// When the copies of a message arrive: usually one, in order, as over TCP.
-    pub fn carry(
+    /// When a packet that passes arrives, which is not before any earlier one.
+    pub fn carry(&mut self, (from, to): (usize, usize), bytes: usize, now: Time) -> Time {
+        (self.bytes_carried, self.packets_carried) =
+            (self.bytes_carried + bytes as u64, self.packets_carried + 1);
+        if let Some(metered) = &mut self.metered {
+            metered.count_packet((from, to), bytes);
+            return now + self.latency;
+        }
+        let (link, impairment) = (&mut self.links[from][to], self.impairments.get(&(from, to)));
+        link.sent_at = link.sent_at.max(now) + self.capacity.time_for(bytes);
+        let mut arrival = link.sent_at + self.latency / 8;
+        if now >= link.gathers_until {
+            let (mut leaves, mut is_lost) = (now, false);
+            if let Some(cap) = self.packet_cap.filter(|cap| from % cap.hosts != to % cap.hosts) {
+                let free_at = &mut self.uplinks[from % cap.hosts];
+                *free_at = (*free_at).max(now) + seconds(1) / cap.packets_per_second;
+                (leaves, is_lost) = (*free_at, *free_at > now + cap.longest_wait);
+            }
+            link.gathers_until = if is_lost { leaves } else { now + Duration::from_nanos(1) };
+            if let Some(&Impairment::Loss(share)) = impairment {
+                is_lost |= self.rng.chance(share * TIMEOUT_SHARE);
+            }
+            let stall = if is_lost { RETRANSMISSION_TIMEOUT } else { Duration::ZERO };
+            arrival = arrival.max(leaves + stall + self.rng.around(self.latency));
+        }
+        if let Some(&Impairment::Delay(delay)) = impairment {
+            arrival = arrival + delay;
+        }
+        link.arrives_at = link.arrives_at.max(arrival);
+        link.arrives_at
+    }
+
+    /// What becomes of a message from one machine for another, which may have a link to take or none.
+    pub fn fate(
         &mut self,
         (from, to): (usize, usize),
         piece: &Piece,
+        may_take_links: bool,
         now: Time,
-    ) -> [Option<Time>; 2] {
-        let envelope = &piece.envelope;
-        self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
+    ) -> Fate {
+        let (envelope, kind) = (&piece.envelope, Kind::of(&piece.envelope.message));
         self.time_questions[from] += u64::from(matches!(
             envelope.message,
             Message::WallTime(wall_time::Message::Ask { .. })
         ));
+        if let Some(metered) = &mut self.metered {
+            metered.count_message((from, to), piece);
+        }
         let isolates = |&(machine, group): &(usize, GroupId)| {
             [from, to].contains(&machine)
                 && envelope.to.endpoint == Endpoint::Group(group)
-                && Kind::of(&envelope.message) == Kind::Replication
+                && kind == Kind::Replication
         };
-        if self.cuts.contains(&(from, to))
-            || self.isolated_replicas.iter().any(isolates)
-            || self.is_too_large((from, to), piece.bytes)
-            || self.blocked.contains(&(to, Kind::of(&envelope.message)))
+        if self.isolated_replicas.iter().any(isolates)
+            || self.blocked.contains(&(to, kind))
+            || self.storm.as_ref().is_some_and(|storm| storm.lost.contains(&kind))
         {
-            return [None; 2];
+            return Fate::default();
         }
-        let congestion = self.storm.as_ref().and_then(|storm| storm.congestion);
-        let impairment = self.impairments.get(&(from, to)).copied();
-        let capacity = match impairment {
-            Some(Impairment::Narrow(capacity)) => capacity,
-            _ => congestion.unwrap_or(self.capacity),
+        let (choked, delay) = match self.impairments.get(&(from, to)) {
+            Some(&Impairment::Narrow(capacity)) => (Some(capacity), Duration::ZERO),
+            Some(&Impairment::Delay(delay)) => (None, delay),
+            _ => (None, Duration::ZERO),
         };
-        let Some(leaves) = self.queues[from][to].enqueue(piece, capacity, now) else {
-            return [None; 2];
-        };
-        let cap = self.packet_cap.filter(|cap| from % cap.hosts != to % cap.hosts);
-        let Some(leaves) = cap.map_or(Some(leaves), |cap| {
-            Some(self.uplinks[from % cap.hosts].enqueue((from, to), cap, now)?.max(leaves))
-        }) else {
-            return [None; 2];
-        };
-        self.bytes_carried += piece.bytes as u64;
-        let link = &mut self.busy_until[from][to];
-        // What is sent in one turn travels in one packet.
-        if *link < now + self.latency / 4 {
-            *link = now + self.rng.around(self.latency);
-            if let Some(Impairment::Loss(share)) = impairment
-                && self.rng.chance(share * TIMEOUT_SHARE)
-            {
-                *link = *link + RETRANSMISSION_TIMEOUT;
+        let choked = choked.or(self.storm.as_ref().and_then(|storm| storm.congestion));
+        let mut prompt = now + self.latency + delay;
+        if let Some(capacity) = choked {
+            let Some(leaves) = self.queues[from][to].enqueue(piece, capacity, now) else {
+                return Fate::default();
+            };
+            prompt = leaves + self.latency + delay;
+        }
+        let (mut first, mut echo, rng) = (Some(prompt), None, &mut self.rng);
+        if let Some(storm) = &self.storm {
+            if rng.chance(storm.late[kind as usize]) {
+                first = Some(prompt + rng.up_to(storm.lateness));
             }
+            echo = rng.chance(storm.repeat).then(|| {
+                let delay = rng.pick(&[self.latency, storm.lateness, storm.lateness * 2]);
+                prompt + rng.up_to(delay)
+            });
+            self.quiet_from = [first, echo].into_iter().flatten().fold(self.quiet_from, Time::max);
+            first.take_if(|_| rng.chance(storm.loss));
         }
-        let mut prompt = (*link).max(leaves + self.latency / 8);
-        if let Some(Impairment::Delay(delay)) = impairment {
-            prompt = prompt + delay;
-        }
-        if !piece.frame.handling().contains(Handling::URGENT) {
-            prompt = prompt + self.rng.up_to(MAX_DEFERRAL);
-        }
-        let rng = &mut self.rng;
-        let Some(storm) = &self.storm else { return [Some(prompt), None] };
-        if storm.lost.contains(&Kind::of(&envelope.message)) {
-            return [None; 2];
-        }
-        let late = rng.chance(storm.late[Kind::of(&envelope.message) as usize]);
-        let first = if late { prompt + rng.up_to(storm.lateness) } else { prompt };
-        let echo = rng.chance(storm.repeat).then(|| {
-            let delay = rng.pick(&[self.latency, storm.lateness, storm.lateness * 2]);
-            prompt + rng.up_to(delay)
-        });
-        self.quiet_from = self.quiet_from.max(first).max(echo.unwrap_or_default());
-        [(!rng.chance(storm.loss)).then_some(first), echo]
+        let takes_links = may_take_links && choked.is_none() && first == Some(prompt);
+        let passes = self.passes((from, to), piece.bytes);
+        let strays = [first.filter(|_| !takes_links), echo].map(|it| it.filter(|_| passes));
+        Fate { takes_links, strays }
     }
 }

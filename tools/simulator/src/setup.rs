@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use tallyport_node::Tuning;
+use tallyport_transport::Settings;
 
 use crate::{
     features::Features,
@@ -35,6 +36,7 @@ pub struct Setup {
     pub fault_interval: Duration,
     pub memory: usize,
     pub tuning: Tuning,
+    pub links: Settings,
     /// How many times slower than a real core a worker is. With zero, work takes no time.
     pub slowdown: u32,
     pub features: Features,
@@ -61,6 +63,7 @@ impl Setup {
             fault_interval: millis(rng.pick(&[150, 500, 1500])),
             memory: rng.pick(&[0, 4 << 10, 256 << 10, 16 << 20]),
             tuning: shrunken_tuning(rng),
+            links: Settings::default(),
             slowdown: rng.pick(&[0, 1, 1, 10]),
             features: Features::scripted(),
         }
@@ -87,6 +90,10 @@ impl Setup {
         }
         if features.large_requests && !features.large_values && rng.chance(0.3) {
             self.tuning.coordinator.max_write_keys = Setup::FEW_WRITE_KEYS;
+        }
+        self.tuning.forced_cells = rng.chance(0.4).then_some(2);
+        if rng.chance(0.3) {
+            self.links.queues.large_message = 2000;
         }
         self.replicas = (self.nodes >= 5 && rng.chance(0.4)).then_some(5);
         self

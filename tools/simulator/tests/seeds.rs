@@ -13,7 +13,7 @@ fn assert_passed(seed: u64, report: Report) {
 
 /// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
 /// one any more, then the seeds pass for want of trying.
-const MUST_BE_REACHED: [&str; 15] = [
+const MUST_BE_REACHED: [&str; 18] = [
     "feature: no fault",
     "a key that was in use is tried after a fault",
     "a request serves several statements",
@@ -26,6 +26,9 @@ const MUST_BE_REACHED: [&str; 15] = [
     "a coordinator tells a participant how an attempt ended",
     "a read needs room for its reply",
     "a failure is checked for being out of date",
+    "links: a frame is relayed",
+    "links: a frame goes round a link that is in doubt",
+    "links: a node in a minority dials an outsider",
     "connections: a connection moves",
     "connections: a move is given up",
     "split: the planner begins one by itself",

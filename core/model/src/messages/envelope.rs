@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     GroupId, NodeId, Timestamp,
     frame::{Frame, OpenFrame, Route, Stamp, WorkerId},
-    health, leader_transfer, link, placement,
+    health, leader_transfer, placement,
     protocol::{ToCoordinator, ToShard},
     pubsub, replication, sync_clock, wall_time,
 };
@@ -118,8 +118,6 @@ pub enum Message {
     Placement(Box<placement::Message>),
     /// The warm-up before a planned change of leader.
     LeaderTransfer(leader_transfer::Message),
-    /// A test of the path between two nodes.
-    Link(link::Message),
     /// The slow-node detector's measurements.
     Health(Box<health::Message>),
     /// A reading of another node's wall clock.

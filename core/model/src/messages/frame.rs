@@ -1,7 +1,7 @@
 //! A frame: what one worker says to another in one turn.
 //!
 //! ```text
-//! route | stamp | records | relays
+//! route | stamp | records
 //! ```
 //!
 //! The [`Route`] is all that a transport needs, so threads and relays pass a frame on unopened. The
@@ -13,9 +13,8 @@
 use std::fmt;
 
 use crate::{
-    Endpoint, NodeId, Pressure, Probe, Timestamp,
+    Endpoint, NodeId, Pressure, Timestamp,
     codec::Malformed,
-    link::RelayPath,
     placement::HistoryId,
     records::{Encode, Record, Records},
     transport::Handling,
@@ -30,23 +29,17 @@ mod at {
     pub const TO_NODE: usize = 16;
     pub const FROM_WORKER: usize = 24;
     pub const TO_WORKER: usize = 28;
-    pub const RELAYS: usize = 32;
-    pub const FORWARDED: usize = 33;
-    pub const SHARDS: usize = 34;
-    pub const PRESSURE: usize = 36;
-    /// Zero without a probe, one for a probe without an echo, and two for one with.
-    pub const PROBE_FORM: usize = 38;
-    pub const PROBE: usize = 39;
-    pub const CLOCK: usize = 49;
-    pub const WALL: usize = 57;
-    pub const USERS_EDITION: usize = 65;
-    pub const HISTORY: usize = 73;
-    pub const END: usize = 81;
+    pub const SHARDS: usize = 32;
+    pub const PRESSURE: usize = 34;
+    pub const CLOCK: usize = 36;
+    pub const WALL: usize = 44;
+    pub const USERS_EDITION: usize = 52;
+    pub const HISTORY: usize = 60;
+    pub const END: usize = 68;
 }
 
-/// The size of a frame that has no records and no relays.
+/// The size of a frame that has no records.
 pub const HEAD_BYTES: usize = at::END;
-const RELAY_BYTES: usize = size_of::<NodeId>();
 
 /// One of a node's workers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -77,8 +70,6 @@ pub struct Stamp {
     /// Its own wall clock, which shows a receiver that it may have slept, and the latest time that a
     /// script has been told. They are [packed together](crate::told_time::SentTimes).
     pub wall: u64,
-    /// Times the round trip between the two nodes. A busy link's frames seldom have one.
-    pub probe: Option<Probe>,
     /// Its pressure, which only coordinators heed.
     pub pressure: Pressure,
     /// The edition of the users under which all the frame's requests were let in.
@@ -105,14 +96,9 @@ impl Frame {
     /// The frame that fills `bytes` exactly.
     pub fn from_bytes(bytes: Vec<u8>) -> Result<Frame, Malformed> {
         let frame = Frame(bytes);
-        let is_sound = frame.0.len() >= HEAD_BYTES && {
-            let (relays, forwarded) = (frame.relay_count(), frame.head()[at::FORWARDED]);
-            u32::from_le_bytes(frame.field(at::LENGTH)) as usize == frame.0.len()
-                && relays <= RelayPath::MAX_RELAYS
-                && usize::from(forwarded) <= relays
-                && HEAD_BYTES + relays * RELAY_BYTES <= frame.0.len()
-                && Timestamp::checked(frame.word(at::CLOCK)).is_some()
-        };
+        let is_sound = frame.0.len() >= HEAD_BYTES
+            && u32::from_le_bytes(frame.field(at::LENGTH)) as usize == frame.0.len()
+            && Timestamp::checked(frame.word(at::CLOCK)).is_some();
         if is_sound { Ok(frame) } else { Err(Malformed::new("a frame's head makes no sense")) }
     }
 
@@ -167,18 +153,9 @@ impl Frame {
     /// What its sender says of itself.
     #[inline]
     pub fn stamp(&self) -> Stamp {
-        let (form, probe) =
-            (self.head()[at::PROBE_FORM], |nth: usize| self.short(at::PROBE + 2 * nth));
         Stamp {
             clock: Timestamp(self.word(at::CLOCK)),
             wall: self.word(at::WALL),
-            probe: (form > 0).then(|| Probe {
-                sent: probe(0),
-                echo: (form > 1).then(|| probe(1)),
-                held_ms: probe(2),
-                turn_delay_ms: probe(3),
-                lateness_ms: probe(4),
-            }),
             pressure: Pressure(self.short(at::PRESSURE)),
             users_edition: self.word(at::USERS_EDITION),
             history: HistoryId(self.word(at::HISTORY)),
@@ -195,48 +172,12 @@ impl Frame {
         self.set(at::USERS_EDITION, stamp.users_edition.to_le_bytes());
         self.set(at::HISTORY, stamp.history.0.to_le_bytes());
         self.set(at::SHARDS, stamp.shards.to_le_bytes());
-        self.set(at::PROBE_FORM, [stamp.probe.map_or(0, |it| 1 + u8::from(it.echo.is_some()))]);
-        if let Some(Probe { sent, echo, held_ms, turn_delay_ms, lateness_ms }) = stamp.probe {
-            let fields = [sent, echo.unwrap_or(0), held_ms, turn_delay_ms, lateness_ms];
-            for (nth, field) in fields.into_iter().enumerate() {
-                self.set(at::PROBE + 2 * nth, field.to_le_bytes());
-            }
-        }
     }
 
     /// Its records, in the order in which they were sent. They end early at one that is cut short.
     #[inline]
     pub fn records(&self) -> Records<'_> {
-        Records(&self.0[HEAD_BYTES..self.relays_start()])
-    }
-
-    /// Whether it goes around a broken link.
-    #[inline]
-    pub fn is_relayed(&self) -> bool {
-        self.relay_count() > 0
-    }
-
-    /// The nodes that it passes through, if the direct link is broken.
-    pub fn relay_path(&self) -> RelayPath {
-        let (relays, _) = self.0[self.relays_start()..].as_chunks();
-        let relays = relays.iter().map(|&id| NodeId(u64::from_le_bytes(id))).collect();
-        RelayPath { relays, forwarded: self.head()[at::FORWARDED] }
-    }
-
-    /// Sends it by another path.
-    pub fn set_relay_path(&mut self, RelayPath { relays, forwarded }: &RelayPath) {
-        assert!(relays.len() <= RelayPath::MAX_RELAYS && usize::from(*forwarded) <= relays.len());
-        self.0.truncate(self.relays_start());
-        self.0.extend(relays.iter().flat_map(|relay| relay.0.to_le_bytes()));
-        self.set(at::RELAYS, [relays.len() as u8, *forwarded]);
-        self.set_length();
-    }
-
-    /// The node that it must be carried to next: a relay, or its receiver.
-    #[inline]
-    pub fn next_hop(&self) -> NodeId {
-        let relay = if self.is_relayed() { self.relay_path().next_relay() } else { None };
-        relay.unwrap_or(NodeId(self.word(at::TO_NODE)))
+        Records(&self.0[HEAD_BYTES..])
     }
 
     /// Hands a frame that has reached `node` to the right ones of its `workers`.
@@ -275,9 +216,7 @@ impl Frame {
     pub fn with_records<'a>(&self, records: impl IntoIterator<Item = Record<'a>>) -> Frame {
         let mut open = OpenFrame::new(self.route(), Vec::new());
         records.into_iter().for_each(|record| open.push(record.from, record.to, &record));
-        let mut part = open.seal(&self.stamp());
-        part.set_relay_path(&self.relay_path());
-        part
+        open.seal(&self.stamp())
     }
 
     #[inline]
@@ -315,16 +254,6 @@ impl Frame {
     fn set_length(&mut self) {
         let length = u32::try_from(self.0.len()).expect("no message comes near 4 GiB");
         self.set(at::LENGTH, length.to_le_bytes());
-    }
-
-    #[inline]
-    fn relay_count(&self) -> usize {
-        self.head()[at::RELAYS].into()
-    }
-
-    #[inline]
-    fn relays_start(&self) -> usize {
-        self.0.len() - self.relay_count() * RELAY_BYTES
     }
 }
 
@@ -410,7 +339,7 @@ impl OpenFrame {
         earlier
     }
 
-    /// Closes it, for the direct link.
+    /// Closes it.
     #[inline]
     pub fn seal(self, stamp: &Stamp) -> Frame {
         let (Route { from, to }, mut frame) = (self.route, Frame(self.bytes));
@@ -478,38 +407,25 @@ mod tests {
         open.seal(stamp)
     }
 
+    fn stamp() -> Stamp {
+        let (clock, pressure, history) = (Timestamp(6), Pressure(7), HistoryId(8));
+        Stamp { clock, wall: 9, pressure, users_edition: 10, history, shards: 11 }
+    }
+
     #[test]
     fn a_frame_matches_its_golden_bytes() {
-        let probe =
-            Some(Probe { sent: 1, echo: Some(2), held_ms: 3, turn_delay_ms: 4, lateness_ms: 5 });
-        let (clock, pressure, history) = (Timestamp(6), Pressure(7), HistoryId(8));
-        let stamp =
-            Stamp { clock, wall: 9, probe, pressure, users_edition: 10, history, shards: 11 };
-        let mut frame = pings(&[0, 2], &stamp);
-        frame.set_relay_path(&RelayPath { relays: vec![NodeId(3), NodeId(4)], forwarded: 1 });
-        let sample = ("two records and two relays", frame.as_bytes());
+        let frame = pings(&[0, 2], &stamp());
+        let sample = ("two records", frame.as_bytes());
         tallyport_golden::check_sent_bytes("model::messages::frame", [sample]);
     }
 
     #[test]
-    fn a_frame_arrives_with_its_route_its_stamp_and_its_path() {
-        let probe = Probe { sent: 1, echo: Some(2), held_ms: 3, turn_delay_ms: 4, lateness_ms: 5 };
-        for probe in [None, Some(probe), Some(Probe { echo: None, ..probe })] {
-            let (clock, pressure, history) = (Timestamp(6), Pressure(7), HistoryId(8));
-            let stamp =
-                Stamp { clock, wall: 9, probe, pressure, users_edition: 10, history, shards: 11 };
-            let path = RelayPath { relays: vec![NodeId(3), NodeId(4)], forwarded: 1 };
-            let mut sent = pings(&[0, 2], &stamp);
-            sent.set_relay_path(&path);
-            let stream = [sent.as_bytes(), b"next"].concat();
-            let mut rest = &stream[..];
-            let frame = Frame::take(&mut rest, &mut FramePool::default()).unwrap();
-            assert_eq!((frame.route(), frame.stamp(), frame.relay_path()), (ROUTE, stamp, path));
-            assert_eq!(
-                (frame.next_hop(), frame.records().count(), rest),
-                (NodeId(4), 2, &b"next"[..])
-            );
-        }
+    fn a_frame_arrives_with_its_route_and_its_stamp() {
+        let stream = [pings(&[0, 2], &stamp()).as_bytes(), b"next"].concat();
+        let mut rest = &stream[..];
+        let frame = Frame::take(&mut rest, &mut FramePool::default()).unwrap();
+        assert_eq!((frame.route(), frame.stamp()), (ROUTE, stamp()));
+        assert_eq!((frame.records().count(), rest), (2, &b"next"[..]));
     }
 
     #[test]
@@ -536,7 +452,6 @@ mod tests {
             let mut damaged = whole.clone();
             damaged[at] = byte;
             if let Ok(frame) = Frame::from_bytes(damaged) {
-                frame.next_hop();
                 frame.deal(NodeId(2), 3, |_, part| read += part.envelopes().count());
             }
         }

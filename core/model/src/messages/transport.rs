@@ -1,15 +1,10 @@
-//! The rules by which messages are queued between nodes. The server's transport and the
-//! simulator's network both follow them, so that the simulator delays and drops what the server
-//! would.
+//! What messages ask of the transport between nodes, and the limits of the queues in which they wait.
 //!
-//! - [Control messages](Handling::CONTROL) travel on a connection of their own, so no amount of
-//!   data can delay them.
-//! - On the data connection, small frames overtake large ones. Only a Raft group's
-//!   [appends](Handling::APPEND) always stay in order. A large frame has one message.
+//! - [Control messages](Handling::CONTROL) overtake all others, and small frames overtake large ones. Only
+//!   a Raft group's [appends](Handling::APPEND) always stay in order. A large frame has one message.
 //! - A large message is dropped while a copy of it is still queued, and any message is dropped when
 //!   its queue is [full](QueueLimits::admits). None is ever dropped for its own size.
-//! - A busy link's writes are [spaced out](WritePacer), so that each packet carries more messages.
-//!   A message that is not [urgent](Handling::URGENT) waits for a packet that is sent anyway.
+//! - A message that is not [urgent](Handling::URGENT) waits for a packet that is sent anyway.
 
 mod handling;
 
@@ -24,29 +19,15 @@ const QUERY_BYTES: usize = 17;
 /// Twice the size at which a leader cuts an append.
 const BULK_MESSAGE: usize = 512 << 10;
 
-/// A node's paced links together are written about this many times a second, unless it is told
-/// otherwise. That suits a network on which each packet costs tens of microseconds of CPU.
-pub const DEFAULT_PACKET_RATE: u32 = 7000;
-/// A link's gap grows no further beyond this many links, since each has too little to gather anyway.
-const MAX_LINKS: usize = 40;
-/// Every commit and read waits for Raft, whose traffic copysets keep to a few links.
-const MAX_LINKS_FOR_RAFT: usize = 10;
-/// How many writes a link that has been quiet may make without a gap.
-const BURST: u32 = 3;
-/// How long a deferrable message waits for another's packet. After 40 ms, TCP would send a packet
-/// of its own to acknowledge what it has received.
-pub const MAX_DEFERRAL: Duration = Duration::from_millis(30);
-
 /// A cluster of up to this many nodes has no [`patience`], and each further node adds so much, up to a limit.
 const IMPATIENT_NODES: usize = 128;
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(2);
 const MAX_PATIENCE: Duration = Duration::from_millis(1500);
 
-/// For how long a node must go on sending to a peer in vain before it doubts their link, unless the
-/// messages are Raft's.
+/// For how much longer the nodes of a large cluster wait before they repeat a question.
 ///
-/// A node has a few Raft peers, but the whole cluster sends it requests. If they all pinged and dialled
-/// it as soon as it was late, it would never catch up.
+/// All of them report to the planner, and any may ask a leader or a clock. If they all asked again as soon
+/// as one node was late, it would never catch up.
 pub fn patience(nodes: usize) -> Duration {
     (PATIENCE_PER_NODE * nodes.saturating_sub(IMPATIENT_NODES) as u32).min(MAX_PATIENCE)
 }
@@ -88,16 +69,7 @@ impl QueueLimits {
     }
 }
 
-/// The packets that a node means to write in a second, and how many links share them.
-#[derive(Debug, Clone, Copy)]
-pub struct PacketBudget {
-    /// Packets a second, at least one.
-    pub rate: u32,
-    /// With none, no link is paced.
-    pub links: usize,
-}
-
-/// Limits how often a node does something that could feed a congested network, such as pinging or
+/// Limits how often a node does something that could feed a congested network, such as flooding or
 /// dialling. It holds a number of tokens, and regains them at a fixed rate.
 #[derive(Debug, Clone, Copy)]
 pub struct TokenBucket {
@@ -135,53 +107,6 @@ impl TokenBucket {
     /// Takes a token if there is one.
     pub fn try_take(&mut self, now: Instant) -> bool {
         self.ready_at() <= now && self.reserve(now) == now
-    }
-}
-
-/// Decides when one link is written.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct WritePacer {
-    /// When the writes so far would have ended, had each waited for its gap.
-    reserved_until: Instant,
-    /// Whether there is a Raft message among what is unsent.
-    carries_raft: bool,
-    /// While nothing that is unsent is [urgent](Handling::URGENT), until when it may wait.
-    deferred_until: Option<Instant>,
-}
-
-impl WritePacer {
-    /// Notes a frame that is about to be queued, on a link that has or has not anything unsent.
-    pub fn note_frame(&mut self, handling: Handling, has_backlog: bool, now: Instant) {
-        self.carries_raft |= handling.contains(Handling::RAFT);
-        if handling.contains(Handling::URGENT) {
-            self.deferred_until = None;
-        } else if !has_backlog {
-            self.deferred_until = Some(now + MAX_DEFERRAL);
-        }
-    }
-
-    /// When the next write is due.
-    pub fn due(&self, budget: PacketBudget) -> Instant {
-        let burst = (self.gap(budget) * BURST).as_nanos() as u64;
-        let paced = Instant(self.reserved_until.0.saturating_sub(burst));
-        paced.max(self.deferred_until.unwrap_or_default())
-    }
-
-    /// Whether to write now. A little early will do, so that one wake-up serves several links.
-    pub fn admit(&mut self, budget: PacketBudget, now: Instant) -> bool {
-        let gap = self.gap(budget);
-        let is_due = self.due(budget) <= now + gap / 2;
-        if is_due {
-            let reserved_until = self.reserved_until.max(now).min(now + gap * (BURST + 1)) + gap;
-            *self = WritePacer { reserved_until, ..WritePacer::default() };
-        }
-        is_due
-    }
-
-    /// The time between two writes, while the link is busy.
-    fn gap(&self, budget: PacketBudget) -> Duration {
-        let most = if self.carries_raft { MAX_LINKS_FOR_RAFT } else { MAX_LINKS };
-        Duration::from_nanos(1_000_000_000 * budget.links.min(most) as u64 / u64::from(budget.rate))
     }
 }
 
@@ -238,13 +163,10 @@ impl Frame {
 mod tests {
     use super::*;
     use crate::{
-        Envelope, Message, Slot,
+        Envelope, Message,
         control::ControlResponse,
-        protocol::{RequestId, ToCoordinator, ToShard},
-        records::Held,
+        protocol::{RequestId, ToCoordinator},
     };
-
-    const FLEET: PacketBudget = PacketBudget { rate: DEFAULT_PACKET_RATE, links: 400 };
 
     #[test]
     fn a_later_answer_to_the_same_query_of_history_is_a_copy() {
@@ -266,25 +188,5 @@ mod tests {
         assert_eq!(fingerprint(1, 5), fingerprint(1, 6));
         assert_ne!(fingerprint(1, 5), fingerprint(2, 5));
         assert_ne!(fingerprint(1, 5), fingerprint(1 | 1 << 63, 5));
-    }
-
-    #[test]
-    fn a_quiet_link_does_not_wait() {
-        let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
-        assert!((0..BURST).all(|_| write_pacer.admit(FLEET, now)));
-    }
-
-    #[test]
-    fn a_deferrable_message_leaves_with_the_next_one_and_delays_none() {
-        let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
-        let attempt = RequestId::default().to_attempt();
-        let handling = |message| Held::of(&message).record().handling;
-        let resolved = handling(ToShard::Resolved { attempt, participant: Slot::of(b"a") });
-        write_pacer.note_frame(resolved, false, now);
-        write_pacer.note_frame(resolved, true, now + MAX_DEFERRAL / 2);
-        assert_eq!(write_pacer.due(FLEET), now + MAX_DEFERRAL);
-        write_pacer.note_frame(handling(ToShard::LeaderPing), true, now + MAX_DEFERRAL / 2);
-        write_pacer.note_frame(resolved, true, now + MAX_DEFERRAL / 2);
-        assert!(write_pacer.admit(FLEET, now + MAX_DEFERRAL / 2));
     }
 }

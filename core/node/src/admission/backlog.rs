@@ -6,10 +6,7 @@
 
 use std::collections::VecDeque;
 
-use tallyport_model::{
-    frame::{Frame, Stamp},
-    records::Record,
-};
+use tallyport_model::{frame::Frame, records::Record};
 
 use crate::Counters;
 
@@ -39,9 +36,7 @@ impl Backlog {
     /// Keeps a message for a later turn, if there is room.
     #[cold]
     pub fn hold(&mut self, frame: &Frame, record: Record, counters: &mut Counters) {
-        let mut held = frame.with_records([record]);
-        // Its round trip has been timed already.
-        held.set_stamp(&Stamp { probe: None, ..frame.stamp() });
+        let held = frame.with_records([record]);
         let size = held.memory();
         if self.bytes + size <= MAX_BYTES {
             self.bytes += size;

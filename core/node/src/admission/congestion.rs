@@ -16,8 +16,7 @@ use tallyport_model::{
     HashSet, Instant, coverage,
     request::{Request, Ticket},
 };
-
-use crate::health::lateness::Queueing;
+use tallyport_transport::Queueing;
 
 /// The delay that a window keeps to, the delay at which a surge opens one, and the lateness of a whole
 /// cluster at which one opens anyway.

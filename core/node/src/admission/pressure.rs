@@ -90,7 +90,8 @@ impl PressureMeter {
 
     /// How much of a round trip this worker's own turns explain. Work that comes in convoys is little
     /// pressure, since the worker rests between them, but each of its messages meets a long turn.
-    pub fn delay(&self, now: Instant) -> Duration {
+    #[cfg(test)]
+    fn delay(&self, now: Instant) -> Duration {
         let computing = self.longest_turn(now).mul_f32(self.latest_cpu_share / 2.0);
         self.target.mul_f32(self.pressure(now).ratio()).max(computing)
     }

@@ -1,66 +1,77 @@
-//! Routing around broken links.
-//!
-//! Two nodes that cannot reach each other may both reach a third. Every message between them is
-//! then relayed through that node, so Raft, transactions and `status` need know nothing of it. If
-//! both nodes reach a majority of the cluster, the two majorities overlap, so a relay exists.
-//!
-//! Each worker's [`RelayTable`] notices a peer that owes it a message and stays silent. It tells the
-//! node's one [`LinkMonitor`], on worker 0, which pings that peer directly and then through other
-//! nodes, as the failure detector SWIM does. A path that answers is given to every worker, until
-//! the direct link has answered steadily again.
-//!
-//! While links work, replies show that they do, and nothing is pinged. A congested network looks like
-//! many broken links, and pings would keep it congested. So all of a node's pings are paid for from
-//! a few token buckets, and the more peers are in doubt, the less often each is pinged. Among hundreds
-//! of nodes, searches also have a [`ration`].
-//!
-//! A link may carry small packets and lose large ones. If a connection stalls although pings are
-//! answered, the link is tested with a padded ping, and so is any relay that would replace it.
+//! What worker 0 tells the node's [transport](tallyport_transport) of the map, and what it makes of the
+//! news of broken links.
 
-mod candidates;
-mod monitor;
-mod ration;
-mod relay_table;
-mod suspect;
-#[cfg(test)]
-mod tests;
+use std::{collections::BTreeSet, sync::Arc};
 
-use std::time::Duration;
+use tallyport_model::{NodeId, event::Event, placement::ShardMap};
+use tallyport_transport::{Layout, LinkNews, Member, Order};
 
-pub(crate) use monitor::{LinkEffect, LinkMonitor};
-pub(crate) use relay_table::RelayTable;
+/// With fewer nodes, cells that are forced on a cluster would leave a relay with no alternative.
+const LEAST_FORCED_GRID: usize = 4;
 
-/// The timers of the link monitor, none of which bears on safety. By default a relay is in use about
-/// 300 ms after a link breaks, which is before any follower would call an election.
-#[derive(Debug, Clone)]
-pub struct LinkTuning {
-    /// How long a peer may owe a message before it is pinged.
-    pub silence_timeout: Duration,
-    /// The time between rounds of pings, until the likeliest relays could have been tried.
-    pub search_interval: Duration,
-    /// The time between rounds after that, when the peer is probably dead.
-    pub retry_interval: Duration,
-    /// How long a search goes on after the last message that the peer left unanswered.
-    pub search_ttl: Duration,
-    /// The time between pings to a peer that is reached through a relay.
-    pub relayed_interval: Duration,
-    /// How long a relay may bring no pong before another is looked for.
-    pub relay_timeout: Duration,
-    /// How long the direct link must answer every ping before it is used again.
-    pub mend_delay: Duration,
+pub(crate) struct LinkKeeper {
+    /// See [`Tuning::forced_cells`](crate::Tuning::forced_cells).
+    forced_cells: Option<u16>,
+    map: Option<Arc<ShardMap>>,
+    members: Vec<Member>,
+    broken: BTreeSet<NodeId>,
 }
 
-impl Default for LinkTuning {
-    fn default() -> LinkTuning {
-        let ms = Duration::from_millis;
-        LinkTuning {
-            silence_timeout: ms(150),
-            search_interval: ms(100),
-            retry_interval: ms(500),
-            search_ttl: ms(2000),
-            relayed_interval: ms(200),
-            relay_timeout: ms(550),
-            mend_delay: ms(1000),
+impl LinkKeeper {
+    pub fn new(forced_cells: Option<u16>) -> LinkKeeper {
+        LinkKeeper { forced_cells, map: None, members: Vec::new(), broken: BTreeSet::new() }
+    }
+
+    /// Returns an order if the map changes the layout. A map may be saved after a later one has been heard of.
+    pub fn follow(&mut self, map: &Arc<ShardMap>) -> Option<Order> {
+        if self.map.as_ref().is_some_and(|it| it.lineage == map.lineage && it.version > map.version)
+        {
+            return None;
         }
+        self.map = Some(map.clone());
+        let members = self.members_of(map);
+        if members == self.members {
+            return None;
+        }
+        self.members.clone_from(&members);
+        Some(Order::Layout(Arc::new(match self.forced_cells {
+            Some(_) => Layout::with_mesh_of(LEAST_FORCED_GRID - 1, members),
+            None => Layout::new(members),
+        })))
+    }
+
+    /// Returns the event that the news calls for, if any.
+    pub fn note(&mut self, news: LinkNews) -> Option<Event> {
+        match news {
+            LinkNews::Broken { peer, relay } => {
+                self.broken.insert(peer).then_some(Event::LinkBroken { peer, relay })
+            }
+            LinkNews::Mended(peer) => {
+                self.broken.remove(&peer).then_some(Event::LinkMended { peer })
+            }
+            LinkNews::Lost(peer) => {
+                self.broken.remove(&peer);
+                None
+            }
+            LinkNews::Exited(_) | LinkNews::Lateness(_) | LinkNews::SentBulk => None,
+        }
+    }
+
+    /// The neighbours that are up, but can be reached only through others.
+    pub fn broken_links(&self) -> Vec<NodeId> {
+        self.broken.iter().copied().collect()
+    }
+
+    /// A zone's number is its rank by name, since only their order matters.
+    fn members_of(&self, map: &ShardMap) -> Vec<Member> {
+        let present = || map.members.iter().filter(|(_, member)| !member.role.is_gone());
+        let zones = BTreeSet::from_iter(present().map(|(_, member)| &member.profile.zone));
+        let cells = &map.cells().of_node;
+        let members = present().enumerate().map(|(nth, (&node, member))| Member {
+            node,
+            cell: self.forced_cells.map(|count| nth as u16 % count).or(cells.get(&node).copied()),
+            zone: zones.range::<&String, _>(..&member.profile.zone).count() as u64,
+        });
+        members.collect()
     }
 }

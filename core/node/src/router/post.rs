@@ -1,19 +1,17 @@
 //! The frames that a worker is filling: one for each other worker that it has something for.
 //!
-//! Control messages have frames of their own, since they take another lane. A frame is closed early
+//! Control messages have frames of their own, since they overtake the others. A frame is closed early
 //! when it is full, and a message that must travel alone closes the one that came before it.
 
 use tallyport_model::{
     Address, Endpoint, HashMap, NodeId,
     frame::{FramePool, OpenFrame, Route, WorkerId},
-    link::RelayPath,
     records::Encode,
     transport::{Handling, QueueLimits},
 };
 
-/// Only a frame of one message may be large, even once it has its relays.
-const FULL_BYTES: usize =
-    QueueLimits::SERVER.large_message - RelayPath::MAX_RELAYS * size_of::<NodeId>();
+/// Only a frame of one message may be large.
+const FULL_BYTES: usize = QueueLimits::SERVER.large_message;
 /// The sizes of nodes that have left are forgotten once this many are known.
 const MOST_UNLIKE_NODES: usize = 1 << 14;
 

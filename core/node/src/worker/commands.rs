@@ -37,7 +37,6 @@ impl Worker {
                 self.ctx.division.set_map(&view.map);
                 self.route_by_newest_map();
                 let patience = transport::patience(view.map.members.len());
-                self.ctx.router.relay_table.patience = patience;
                 self.scale_admission(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
@@ -53,9 +52,6 @@ impl Worker {
             SupervisorCommand::Route(map) => {
                 self.ctx.division.set_unsaved_map(map);
                 self.route_by_newest_map();
-            }
-            SupervisorCommand::Reroute(peer, relays) => {
-                self.ctx.router.relay_table.set_relays(peer, relays)
             }
             SupervisorCommand::Members(map) => {
                 self.ctx.coordinator_host.publisher.set_members(map);

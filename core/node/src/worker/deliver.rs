@@ -76,7 +76,7 @@ impl Worker {
     fn admits(&mut self, frame: &mut Frame) -> bool {
         let (ctx, route, stamp) = (&mut self.ctx, frame.route(), frame.stamp());
         let (router, sender) = (&mut ctx.router, route.from.node);
-        // Drop what a lost node or another history sends, and forward what is only passing through.
+        // Drop what a lost node or another history sends. The sender is the origin, whoever relayed it.
         if !self.fence.screen(frame, router) {
             return false;
         }
@@ -85,12 +85,8 @@ impl Worker {
             router.counters.dropped += frame.record_count() as u64;
             return false;
         }
-        if frame.is_relayed() && route.to.node != router.node {
-            router.forward(frame.clone());
-            return false;
-        }
         if sender != router.node {
-            router.note_arrival(frame, stamp.probe);
+            router.note_arrival(frame);
         }
         if !self.users_fence.screen(frame, router) {
             return false;
@@ -338,11 +334,6 @@ impl Worker {
             {
                 let now = ctx.router.now();
                 ctx.agent().receive(from.node, *message, now);
-            }
-            (Endpoint::Agent, Endpoint::Agent, Message::Link(message)) => {
-                let return_path = frame.relay_path().reversed();
-                let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_link_message(from.node, return_path, message, router);
             }
             (Endpoint::Agent, Endpoint::Agent, Message::SyncCheck(message)) => {
                 let (supervisor, router) = ctx.supervisor();

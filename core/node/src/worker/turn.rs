@@ -128,7 +128,6 @@ impl Worker {
         let WorkerContext { metrics_sampler, router, coordinator_host, tuning, .. } = &mut self.ctx;
         router.pressure =
             coordinator_host.coordinator.relievable(self.pressure_meter.pressure(now));
-        router.lateness_meter.turn_delay = self.pressure_meter.delay(now);
         let cpu_time = || {
             let used = cpu_time();
             self.pressure_meter.note_cpu_time(used);
@@ -162,7 +161,6 @@ impl Worker {
 
         // Run the timers that are due, and let each replica act on what has arrived.
         ctx.router.report_suppressed_events();
-        ctx.router.report_silent_peers();
         self.client_routes.tick(&mut ctx.coordinator_host.coordinator, now);
         ctx.coordinator_host.tick(&mut ctx.router);
         if let Some(supervisor) = &mut ctx.supervisor {
@@ -196,9 +194,8 @@ impl Worker {
         let utilization = self.pressure_meter.utilization();
         self.ctx.coordinator_host.congestion.utilization = utilization;
         self.ctx.busy_share = self.pressure_meter.busy_share();
-        let queueing = self.ctx.router.lateness_meter.queueing(ended);
-        self.packet_rate.advance(queueing, utilization, ended);
-        self.ctx.metrics_sampler.note_turn(began, ended, queueing.current_delay_ms());
+        let queueing = self.ctx.router.lateness.queueing;
+        self.ctx.metrics_sampler.note_turn(began, ended, queueing.delay_ms);
         self.ctx.step_limiter.end_turn(began, ended, |id| {
             self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
         });

@@ -96,10 +96,12 @@ impl Transport {
                     return direct;
                 }
             }
-            // With no other way, a link that has yet to prove itself will do.
+            // With no other way, any link will do, even one that has yet to prove itself.
             link => {
                 direct = direct.filter(|_| link.is_some_and(|link| !link.is_closed()));
-                self.next_relay(parcel, now)
+                let is_trusted = link.is_some_and(|link| !link.is_failing(&self.pace, now));
+                let relay = self.next_relay(parcel, now);
+                relay.filter(|&peer| !is_trusted || !self.is_late(&self.links[peer], now))
             }
         };
         relay.and_then(|peer| self.links.place(peer)).or(direct)

@@ -30,6 +30,10 @@ impl Cluster {
             }
             return Ok(());
         }
+        let process = self.machines[index].process.as_ref();
+        if process.is_some_and(|it| it.wires.next_poll <= self.now) {
+            return self.serve_links(index);
+        }
         let Machine { process: Some(process), disk, .. } = &mut self.machines[index] else {
             unreachable!("a machine that is off has no deadline");
         };
@@ -148,22 +152,25 @@ impl Cluster {
                 say!(self, "m{index} admin answer {answer:?}");
                 self.notices.push_back(Notice::Admin(ticket, answer));
             }
-            Effect::Send(frame) if frame.next_hop() == machine.node => {
+            Effect::Send(frame) if frame.route().to.node == machine.node => {
                 let worker = frame.route().to.index;
                 self.observe_within(index, &frame);
                 self.post(index, worker, Input::Frame(frame));
             }
             Effect::Send(frame) => {
-                let next_hop = frame.next_hop();
-                if let Some(to) = self.route(index, next_hop) {
-                    self.send(index, to, Some(next_hop), &frame)?;
+                let node = frame.route().to.node;
+                // The grid may have a way to a node whose address the sender lacks.
+                match self.route(index, node) {
+                    Some(to) => self.send(index, to, Some(node), frame)?,
+                    None => self.send_by_links(index, frame),
                 }
             }
             Effect::SendToAddress(address, frame) => {
                 if let Some(to) = self.machine_at(index, &address) {
-                    self.send(index, to, None, &frame)?;
+                    self.send(index, to, None, frame)?;
                 }
             }
+            Effect::Links(order) => self.order_links(index, order),
             Effect::Delivered(frame) => self.observe_within(index, &frame),
             Effect::Disk(request) => {
                 say!(self, "m{index} disk asked {request:?}");

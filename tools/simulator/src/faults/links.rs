@@ -103,7 +103,8 @@ impl Run {
             let mut ends = [a, b].map(client_address);
             ends.sort();
             let (listed, broken) = (status.broken_links.contains(&ends), is_broken(cuts, a, b));
-            let is_right = listed == broken || broken && a != machine;
+            let is_right =
+                listed == broken || broken && (a != machine || !self.cluster.are_neighbours(a, b));
             ensure!(is_right, Recovers, "of m{a} and m{b}, m{machine} says {status:?}");
         }
         Ok(())
@@ -117,7 +118,15 @@ impl Run {
         let machine = self.rng.pick(&self.cluster.running());
         self.expect_true_status(machine, &Cuts::new())?;
         self.expect_service(machine, &self.cluster.running())?;
-        ensure!(self.relayed() == before, Recovers, "messages are relayed around a good link");
+        let running = self.cluster.running();
+        let is_linked =
+            |&a: &usize| running.iter().all(|&b| a == b || self.cluster.are_neighbours(a, b));
+        let is_mesh = running.iter().all(is_linked);
+        ensure!(
+            self.relayed() == before || !is_mesh,
+            Recovers,
+            "messages are relayed around a good link"
+        );
         Ok(())
     }
 
@@ -131,8 +140,7 @@ impl Run {
     /// How many messages the running nodes have forwarded for others.
     pub fn relayed(&self) -> u64 {
         let processes = self.cluster.machines.iter().filter_map(|it| it.process.as_ref());
-        let threads = processes.flat_map(|process| &process.threads);
-        threads.map(|thread| thread.worker.report().counters.relayed).sum()
+        processes.map(|process| process.wires.transport.counts().relayed).sum()
     }
 }
 

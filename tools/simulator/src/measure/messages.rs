@@ -7,7 +7,6 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use tallyport_model::{
     GroupId,
     request::{Answer, Outcome, Request, Ticket},
-    transport::DEFAULT_PACKET_RATE,
 };
 use tallyport_node::Input;
 
@@ -47,8 +46,8 @@ pub struct FleetLoad {
     #[arg(long, default_value_t = 3000)]
     round_trip: u64,
     /// As for a real node.
-    #[arg(long, default_value_t = DEFAULT_PACKET_RATE, value_parser = clap::value_parser!(u32).range(1..))]
-    packet_rate: u32,
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    packet_rate: Option<u32>,
     /// Draw from this many players by Zipf 0.6, so that requests meet [default: they never do].
     #[arg(long)]
     players: Option<u32>,
@@ -168,14 +167,16 @@ fn draw_request(serial: u64, load: FleetLoad, rng: &mut SeededRng) -> (u64, Requ
 impl MessageCounts {
     fn total(&self, span: Span) -> Count {
         let mut total = Count::default();
-        self.counts.iter().filter(|((it, _), _)| *it == span).for_each(|(_, it)| total.add(*it));
+        for (_, &count) in self.counts.iter().filter(|((it, _), _)| *it == span) {
+            total.add(Count { bytes: if count.packets > 0 { count.bytes } else { 0 }, ..count });
+        }
         total
     }
 
     fn write_row(&self, f: &mut fmt::Formatter, name: &str, count: Count) -> fmt::Result {
         let [messages, packets, bytes] =
             [count.messages, count.packets, count.bytes].map(|it| it as f64 / self.trades as f64);
-        match messages < 0.005 {
+        match messages.max(packets) < 0.005 {
             true => Ok(()),
             false => writeln!(f, "{name:40} {messages:8.2} {packets:8.2} {bytes:8.0}"),
         }

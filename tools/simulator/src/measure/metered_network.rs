@@ -1,20 +1,18 @@
-//! A network without faults or jitter, which paces its links as a server does and counts its traffic.
+//! Counts a network's messages by their kind, and its packets.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fmt,
     mem::{Discriminant, discriminant},
-    time::Duration,
 };
 
 use tallyport_model::{
-    HashMap, HashSet, Instant, Message,
+    HashMap, HashSet, Message,
     protocol::{ToCoordinator, ToShard},
     replication::Body,
-    transport::{Handling, PacketBudget, WritePacer},
 };
 
-use crate::{cluster::Packet, network::Piece, rng::Time};
+use crate::network::Piece;
 
 /// Whether two nodes hold a shard together.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,31 +24,16 @@ pub enum Span {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Count {
     pub messages: u64,
-    /// A packet is counted under the last message in it.
     pub packets: u64,
+    /// Those of a message are counted once, and those of packets at every hop.
     pub bytes: u64,
 }
 
+#[derive(Default)]
 pub struct MeteredNetwork {
-    budget: PacketBudget,
-    latency: Duration,
     /// The pairs of machines that hold a shard together.
     pub neighbours: HashSet<(usize, usize)>,
-    links: HashMap<LinkId, Link>,
-    /// The links that have something unsent, by when they will be written.
-    writes: BTreeSet<(Time, LinkId)>,
     counts: HashMap<(Span, Variant), (String, Count)>,
-}
-
-/// The sender and the receiver, and whether it is their connection for control messages.
-type LinkId = (usize, usize, bool);
-
-#[derive(Default)]
-struct Link {
-    pacer: WritePacer,
-    unsent: Vec<Packet>,
-    /// While anything is unsent: when it will be written, and what the packet is counted under.
-    next_write: Option<(Time, (Span, Variant))>,
 }
 
 /// Tells kinds of message apart, more cheaply than their names would.
@@ -60,57 +43,31 @@ enum Variant {
     Coordinator(Discriminant<ToCoordinator>),
     Replication(Discriminant<Body>),
     Other(Discriminant<Message>),
+    Packet,
 }
 
 impl MeteredNetwork {
-    pub fn new(budget: PacketBudget, latency: Duration) -> MeteredNetwork {
-        let (neighbours, links, writes, counts) = Default::default();
-        MeteredNetwork { budget, latency, neighbours, links, writes, counts }
+    pub fn count_message(&mut self, link: (usize, usize), Piece { envelope, bytes, .. }: &Piece) {
+        let count = Count { messages: 1, packets: 0, bytes: *bytes as u64 };
+        self.count(link, Variant::of(&envelope.message), || name(&envelope.message)).add(count);
     }
 
-    /// Counts a message, and queues it on its link.
-    pub fn send(
+    pub fn count_packet(&mut self, link: (usize, usize), bytes: usize) {
+        let count = Count { messages: 0, packets: 1, bytes: bytes as u64 };
+        self.count(link, Variant::Packet, || "packets".into()).add(count);
+    }
+
+    fn count(
         &mut self,
-        (from, to): (usize, usize),
-        &Piece { ref frame, ref envelope, bytes }: &Piece,
-        packet: Packet,
-        now: Time,
-    ) {
-        let span = match self.neighbours.contains(&(from, to)) {
+        link: (usize, usize),
+        variant: Variant,
+        name: impl Fn() -> String,
+    ) -> &mut Count {
+        let span = match self.neighbours.contains(&link) {
             true => Span::InsideReplicaSet,
             false => Span::BetweenReplicaSets,
         };
-        let kind = (span, Variant::of(&envelope.message));
-        let new_count = || (name(&envelope.message), Count::default());
-        let (_, count) = self.counts.entry(kind).or_insert_with(new_count);
-        count.add(Count { messages: 1, packets: 0, bytes: bytes as u64 });
-
-        let id = (from, to, frame.handling().contains(Handling::CONTROL));
-        let link = self.links.entry(id).or_default();
-        link.pacer.note_frame(frame.handling(), !link.unsent.is_empty(), Instant(now.0));
-        link.unsent.push(packet);
-        let is_due_now = { link.pacer }.admit(self.budget, Instant(now.0));
-        let due = if is_due_now { now } else { Time(link.pacer.due(self.budget).0) };
-        if let Some((earlier_plan, _)) = link.next_write.replace((due, kind)) {
-            self.writes.remove(&(earlier_plan, id));
-        }
-        self.writes.insert((due, id));
-    }
-
-    pub fn next_write(&self) -> Time {
-        self.writes.first().map_or(Time::NEVER, |&(due, _)| due)
-    }
-
-    /// Writes the link that is due first. Returns its messages, and when they arrive.
-    pub fn write(&mut self, now: Time) -> (Time, Vec<Packet>) {
-        let (_, id) = self.writes.pop_first().expect("a link is due");
-        let link = self.links.get_mut(&id).expect("links are never removed");
-        link.pacer.admit(self.budget, Instant(now.0));
-        let kind = link.next_write.take().map(|(_, kind)| kind);
-        if let Some((_, count)) = kind.and_then(|kind| self.counts.get_mut(&kind)) {
-            count.packets += 1;
-        }
-        (now + self.latency, std::mem::take(&mut link.unsent))
+        &mut self.counts.entry((span, variant)).or_insert_with(|| (name(), Count::default())).1
     }
 
     /// What has been carried since the last call, by the name of the message.

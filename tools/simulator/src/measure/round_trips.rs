@@ -7,7 +7,6 @@ use std::{collections::BTreeSet, fmt, time::Duration};
 use tallyport_model::{
     Slot,
     request::{Answer, Outcome, Request, Ticket},
-    transport::DEFAULT_PACKET_RATE,
 };
 use tallyport_node::Input;
 
@@ -56,7 +55,7 @@ pub fn count_round_trips() -> Result<RoundTripTable, Violation> {
 
 impl Case {
     fn medians(self) -> Result<[f64; 2], Violation> {
-        let mut cluster = MeasuredCluster::form(NODES, WORKERS, ROUND_TRIP, DEFAULT_PACKET_RATE)?;
+        let mut cluster = MeasuredCluster::form(NODES, WORKERS, ROUND_TRIP, None)?;
         let mut median = |routing| {
             let samples = (0..SAMPLES).map(|_| self.sample(&mut cluster, routing));
             let mut samples: Vec<_> = samples.collect::<Result<_, Violation>>()?;

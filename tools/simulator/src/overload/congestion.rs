@@ -99,11 +99,11 @@ impl OverloadRun {
 fn no_link_is_called_broken_in_a_full_network_but_one_that_is() {
     let mut fleet = fleet(Pattern::Cold, 0);
     let load = Load::Open(2.0 * fleet.cap_packets(CAP));
-    let (broken, pings) = (fleet.broken_links(), fleet.run.cluster.network.link_messages);
+    let (broken, dials) = (fleet.broken_links(), fleet.run.cluster.network.dials);
     fleet.offer(load, seconds(4)).unwrap();
-    let pings = fleet.run.cluster.network.link_messages - pings;
-    println!("{pings} pings, and a grace of {:?}", fleet.longest_grace());
-    assert!(pings < NODES as u64 * 10, "{pings} pings searched for relays");
+    let dials = fleet.run.cluster.network.dials - dials;
+    println!("{dials} dials, and a grace of {:?}", fleet.longest_grace());
+    assert_eq!(dials, 0, "links were taken for dead");
     assert_eq!(fleet.broken_links(), broken);
     fleet.run.cluster.network.cuts.extend([(0, 1), (1, 0)]);
     fleet.offer(load, seconds(10)).unwrap();

@@ -173,31 +173,56 @@ fn a_node_that_loses_its_relay_too_refuses_work() {
 }
 
 #[test]
-fn a_healthy_cluster_sends_no_pings_whether_idle_or_busy() {
+fn a_healthy_cluster_neither_dials_nor_relays_whether_idle_or_busy() {
     let mut run = cluster_with(15, |setup| setup.shards = 16);
     run.pass(seconds(20)).unwrap();
-    let before = run.cluster.network.link_messages;
+    let before = (run.cluster.network.dials, run.relayed());
     run.pass(seconds(10)).unwrap();
     assert_all_serve(&mut run, 0..15);
     run.status();
     run.pass(seconds(2)).unwrap();
-    assert_eq!(run.cluster.network.link_messages, before);
+    assert_eq!((run.cluster.network.dials, run.relayed()), before);
 }
 
 #[test]
-fn a_dead_node_costs_only_those_that_need_it_and_only_a_few_pings() {
-    for nodes in [5, 40] {
+fn a_dead_node_costs_only_its_neighbours_and_only_a_few_dials() {
+    for nodes in [5, 40, 63] {
         let mut run = settled(nodes);
         let victim = followers_of(&run, SHARD)[0];
+        let neighbours = (0..nodes).filter(|&it| run.cluster.are_neighbours(it, victim)).count();
         run.cluster.crash(victim);
         run.pass(seconds(5)).unwrap();
-        let before = run.cluster.network.link_messages;
+        let before = run.cluster.network.dials;
         run.pass(seconds(10)).unwrap();
-        // At most four leaders want it. Twice a second, each sends five pings, and four are forwarded.
-        let each_second = (run.cluster.network.link_messages - before) / 10;
-        assert!((1..=4 * 2 * 9).contains(&each_second), "{each_second} among {nodes} nodes");
+        let each = (run.cluster.network.dials - before) / neighbours as u64;
+        assert!((1..=6).contains(&each), "{each} among {nodes} nodes");
         assert!(run.status_through(run.cluster.running()[0]).unwrap().broken_links.is_empty());
     }
+}
+
+#[test]
+fn a_grid_keeps_few_links_and_serves_at_once_without_a_relay_that_has_frozen() {
+    let mut run = cluster_with(63, |it| (it.shards, it.workers) = (63, [1, 1]));
+    run.cluster.max_packets = u64::MAX;
+    run.pass(seconds(45)).unwrap();
+    let processes = run.cluster.machines.iter().filter_map(|it| it.process.as_ref());
+    let sockets = processes.map(|it| it.wires.sockets()).max().unwrap();
+    assert!(sockets <= 24, "{sockets}");
+    let (frozen, relayed) = (leader_of(&run, SHARD), run.relayed());
+    let until = run.cluster.now + seconds(60);
+    run.cluster.machines[frozen].process.as_mut().unwrap().pause(until);
+    let leaders = run.cluster.leaders();
+    let shards = (0..63).map(GroupId).filter(|shard| leaders[shard].0 != frozen);
+    let machines = Vec::from_iter((0..63).filter(|&it| it != frozen));
+    let requests = Vec::from_iter(shards.map(|shard| write(&mut run, shard, 1)));
+    let pairs = requests.into_iter().zip(machines.iter().cycle().step_by(5));
+    let calls = Vec::from_iter(pairs.map(|(request, &it)| run.cluster.request(it, request)));
+    run.pass(seconds(1)).unwrap();
+    for call in calls {
+        let answer = run.cluster.history.calls[call].answer();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    }
+    assert!(run.relayed() > relayed);
 }
 
 /// Sets one new key on `shard` to a value of so many bytes.
@@ -377,7 +402,7 @@ fn an_empty_node_copies_its_shards_over_a_slow_link() {
     assert!((8 * MEGABYTE..11 * MEGABYTE).contains(&bytes), "{bytes} bytes");
 }
 
-/// Changing paths reorders messages, so a race between a direct and a relayed ping must not do it.
+/// It may be heard through others a moment before its own links are up again.
 #[test]
 fn a_node_that_comes_back_is_not_relayed_to() {
     let mut run = settled(3);
