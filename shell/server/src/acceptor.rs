@@ -1,5 +1,5 @@
 //! The accept loop, on the main thread. It accepts connections, reads each peer's greeting, hands
-//! the connection to a worker, and receives signals.
+//! the connection on, and receives signals.
 //!
 //! Workers see none of this, so a storm of connections or garbage on the peer port costs them
 //! nothing. Clients can never use up the file descriptors that the disk and the peers need.
@@ -272,7 +272,7 @@ impl Acceptor {
         }
     }
 
-    /// Once a pending peer's greeting is accepted, gives the peer to the worker that owns its lane.
+    /// Once a pending peer's greeting is accepted, gives the connection to its plane.
     fn read_greeting(&mut self, key: usize, node: &Shared) {
         let Some(greeting) = self.pending_peers[key].0.listen(&node.address_book).transpose()
         else {
@@ -282,10 +282,8 @@ impl Acceptor {
         match greeting {
             Err(error) => tracing::debug!("refused a connection to the peer port: {error}"),
             Ok(hello) => {
-                let rank = node.address_book.rank_of(hello.from).unwrap_or(0);
-                let owner = hello.lane.owner(rank, node.config.threads);
                 if peer.socket.deregister(self.receiver.registry()).is_ok() {
-                    node.mailbox(owner).send(Mail::Peer(Box::new(peer.into_accepted(hello))));
+                    node.network.accept(peer.into_accepted(hello));
                 }
             }
         }

@@ -1,13 +1,14 @@
 //! A running node: the threads and sockets around the pure [`tallyport_node::Worker`]s.
 //!
-//! The design is shared-nothing. Each worker thread runs a non-blocking event loop over its own
-//! replicas, clients and links. Threads talk through mailboxes, and anything that could block a
+//! The design is shared-nothing. Each worker has its own replicas and clients, and a non-blocking event
+//! loop takes its turns. Threads talk through mailboxes, and anything that could block a
 //! worker runs on another thread.
 //!
 //! | thread | module | what it does |
 //! |---|---|---|
 //! | main | `lifecycle`, `acceptor` | starts and stops the others, and accepts connections |
-//! | `worker-N` | `worker`, `clients`, `peers` | runs one `Worker`, its clients and its links |
+//! | `worker-N` | `worker`, `clients`, `peers` | takes the turns of one `Worker`, or of all on a lightly loaded node, and runs the links between them |
+//! | `standby` | `worker` | runs the links while the workers are in long turns |
 //! | `tls-handshaker` | `acceptor` | completes clients' TLS handshakes |
 //! | `passwords`, `users` | `auth` | hashes passwords, and commits changes to users |
 //! | `watchdog` | `worker` | ends the process if a worker is stuck |
@@ -18,7 +19,7 @@
 //! | disk threads | [`tallyport_storage`] | write the log and the engine, and answer by mail |
 //!
 //! `mail` lists what the threads send each other, and `shared` holds what they have in common.
-//! Start reading at `worker/driver.rs`, which is one turn of a worker from wake-up to sleep.
+//! Start reading at `worker/rounds.rs`, which is a thread's loop, and `worker/driver.rs`, which is one turn.
 
 #![warn(missing_docs)]
 

@@ -34,7 +34,7 @@ use crate::{
     mail::{Mail, Notice},
     mailbox::{Mailbox, MailboxReceiver},
     observe::{events::EventLog, metrics::LEADER_SEARCH_TIMEOUT, slowlog::SlowLog},
-    peers::{AddressBook, CopyBudget},
+    peers::{AddressBook, CopyBudget, Network},
     resources::{
         activity::WorkerActivity,
         disposer::Disposer,
@@ -43,11 +43,13 @@ use crate::{
         meter,
     },
     shared::Shared,
-    system::wall_time,
+    system::{random, wall_time},
     web,
     web::newcomer,
     worker::{
+        crew::Crew,
         driver::Driver,
+        rounds,
         watchdog::{TurnWatchdog, exit_if_reads_hang},
     },
 };
@@ -101,14 +103,17 @@ pub(crate) fn run_once(
     let (clients, spool_jobs) = ClientLoad::new(config.threads, shares.clients);
     let workers = mailboxes.clone();
     let clients = clients.waking(move |worker| workers[usize::from(worker)].send(Mail::Wake));
+    let started_at = Instant::now();
+    let address_book = Arc::new(
+        AddressBook::new(name, config.peer_advertise.clone(), config.memory)
+            .with_sync_counts(disk.sync_counts().clone())
+            .with_run(run.as_ref().map_or(0, |run| run.number)),
+    );
     let shared = Arc::new(Shared {
         config: config.clone(),
-        started_at: Instant::now(),
-        address_book: Arc::new(
-            AddressBook::new(name, config.peer_advertise.clone(), config.memory)
-                .with_sync_counts(disk.sync_counts().clone())
-                .with_run(run.as_ref().map_or(0, |run| run.number)),
-        ),
+        started_at,
+        network: Network::new(config, &address_book, &mailboxes, started_at)?,
+        address_book,
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
         readings: Mutex::new(meter::first_readings(&disk, config)),
         disk,
@@ -141,7 +146,7 @@ pub(crate) fn run_once(
                 worker.set_ack_table(ack_table.clone());
                 worker.set_told_time(told_time.clone());
                 worker.set_subscribers(shared.clients.clone());
-                drivers.push(Driver::new(shared.clone(), index, worker, receiver)?);
+                drivers.push(Driver::new(shared.clone(), index, worker, receiver));
             }
             Err(error) => return Ok(Some(Stop::Foreign(format!("the node's record ({error})")))),
         }
@@ -173,13 +178,20 @@ pub(crate) fn run_once(
     }
 
     // Run the threads. The scope ends when all of them have exited.
-    let watchdog = &TurnWatchdog::default();
+    let (watchdog, crew) = (&TurnWatchdog::default(), &Crew::new(&shared, drivers));
     std::thread::scope(|scope| {
         let (running, all_finished) = std::sync::mpsc::channel();
-        let started = drivers.into_iter().enumerate().try_for_each(|(index, driver)| {
+        let started = (0..config.threads).try_for_each(|index| {
             let thread = std::thread::Builder::new().name(format!("worker-{index}"));
             let running = running.clone();
-            thread.spawn_scoped(scope, move || driver.run(&watchdog.enroll(running))).map(drop)
+            let run = move || rounds::run(crew, index, &watchdog.enroll(running));
+            thread.spawn_scoped(scope, run).map(drop)
+        });
+        let ((_standing_by, stop), enrolled) = (std::sync::mpsc::channel(), running.clone());
+        let started = started.and_then(|()| {
+            let thread = std::thread::Builder::new().name("standby".into());
+            let run = move || crew.stand_by(&stop, &watchdog.enroll(enrolled));
+            thread.spawn_scoped(scope, run).map(drop)
         });
         let started = started.and_then(|()| {
             let thread = std::thread::Builder::new().name("watchdog".into());
@@ -223,6 +235,7 @@ pub(crate) fn run_once(
         ending
     })
     .inspect(|stop| {
+        shared.network.hang_up();
         run.into_iter().for_each(|run| seal(&shared, run, has_moved, stop.as_ref()));
         acceptor.forget_workers();
         files.note_cluster(shared.address_book.cluster());
@@ -252,7 +265,7 @@ fn seal(shared: &Shared, run: LastRun, has_moved: bool, stop: Option<&Stop>) {
         Some(Stop::Ticketed(ticket)) => Some(*ticket),
         Some(_) => return,
     };
-    let heard = shared.address_book.heard_runs(&run.heard);
+    let heard = shared.address_book.heard_runs(&run.heard, shared.network.runs());
     shared.disk.seal_on_close(LastRun { heard, ..run }, ticket);
 }
 
@@ -398,11 +411,6 @@ fn warn_of_damage(event: &DiskEvent) {
              holds that shard without it, and is then rebuilt: {detail}"
         );
     }
-}
-
-/// The standard library keys its hashers from the operating system's entropy.
-fn random() -> u64 {
-    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)
 }
 
 fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool) -> node::Config {

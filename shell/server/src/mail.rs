@@ -1,6 +1,6 @@
 //! The messages that a node's threads send to each other's [mailboxes](crate::mailbox).
 
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 use tallyport_connections::{Mover, spool::Progress};
 use tallyport_model::{
@@ -8,20 +8,18 @@ use tallyport_model::{
     disk::ShardCuts,
     event::Event,
     frame::Frame,
+    health::PacketCount,
     request::{Answer, Request, Ticket},
     transport::Handling,
 };
 use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
-use crate::{
-    net::socket::Socket,
-    peers::{AcceptedPeer, Carrier, Lane, Resolved},
-};
+use crate::{mailbox::Mailbox, net::socket::Socket};
 
-/// With this many messages unread by a sibling, those that are not needed are dropped; with the second,
+/// With this many messages unread by a worker, those that are not needed are dropped; with the second,
 /// any frame is. All other mail is bounded by its senders.
-pub const BUSY_MAILBOX: usize = 1 << 16;
+const BUSY_MAILBOX: usize = 1 << 16;
 const FULL_MAILBOX: usize = 1 << 18;
 
 /// A message for a worker.
@@ -30,10 +28,6 @@ pub enum Mail {
     Input(Input),
     /// A request from a client of another worker, which this one is to coordinate.
     Forwarded(Forwarded),
-    /// A frame for a peer, on a lane that this worker owns.
-    Outgoing(Lane, Frame),
-    /// A frame of another lane, for a link that this worker holds.
-    Carried(Carrier, Frame),
     /// A response from another worker or the authenticator, for a client of this worker.
     Response(Ticket, Box<Response>),
     /// A new connection.
@@ -42,34 +36,28 @@ pub enum Mail {
     Mover(Box<Mover<Socket>>),
     /// The spooler has done something for a client of this worker.
     Spooled(Box<Progress>),
-    /// Another worker has left something for this one's table of connections.
+    /// Another thread has left something for this worker's table of connections, or for its thread.
     Wake,
     /// The users have changed.
     PolicyChanged,
     /// The bytes that this worker's caches may now hold.
     CacheAllowance(usize),
-    /// A connection that a peer dialled, whose greeting the acceptor has checked.
-    Peer(Box<AcceptedPeer>),
-    /// The result of a DNS lookup that this worker started.
-    Resolved(Box<Resolved>),
-    /// Some worker could not dial this peer. The worker that holds its ping lane is told.
-    DialFailed(NodeId),
+    /// For worker 0: what TCP has sent to each peer lately.
+    Packets(Vec<(NodeId, PacketCount)>),
     /// Read no more from clients, and tell the acceptor once the last of them is answered and closed.
     CloseClients,
     /// Tell other nodes that this worker will publish no more, and then tell the acceptor.
     StopPublishing,
     /// Close so many idle connections, since the node is short of file descriptors.
     CloseIdleClients(usize),
-    /// End the thread after this turn.
+    /// End the worker after this turn.
     Exit,
 }
 
 impl Mail {
     fn frame(&mut self) -> Option<&mut Frame> {
         match self {
-            Mail::Input(Input::Frame(frame))
-            | Mail::Outgoing(_, frame)
-            | Mail::Carried(_, frame) => Some(frame),
+            Mail::Input(Input::Frame(frame)) => Some(frame),
             _ => None,
         }
     }
@@ -80,11 +68,46 @@ impl Mail {
     }
 
     /// Drops what is not worth queueing in a busy mailbox, and says whether anything is left.
-    pub fn thin_out(&mut self, unread: usize) -> bool {
+    fn thin_out(&mut self, unread: usize) -> bool {
         self.frame().is_none_or(|frame| {
             unread < FULL_MAILBOX
                 && frame.retain(|record| record.handling.contains(Handling::NEEDED))
         })
+    }
+}
+
+/// Gathers mail for each worker, so that it takes one lock and one wake-up.
+pub struct Mailbags(Vec<(Arc<Mailbox<Mail>>, Vec<Mail>)>);
+
+impl Mailbags {
+    pub fn new(mailboxes: &[Arc<Mailbox<Mail>>]) -> Mailbags {
+        Mailbags(mailboxes.iter().map(|mailbox| (mailbox.clone(), Vec::new())).collect())
+    }
+
+    pub fn add(&mut self, worker: u16, mail: Mail) {
+        self.0[usize::from(worker)].1.push(mail);
+    }
+
+    pub fn add_for_all(&mut self, mail: impl Fn() -> Mail) {
+        self.0.iter_mut().for_each(|(_, bag)| bag.push(mail()));
+    }
+
+    /// Adds a frame that has reached `node`.
+    pub fn deal(&mut self, frame: Frame, node: NodeId) {
+        let workers = self.0.len() as u16;
+        frame.deal(node, workers, |owner, part| self.add(owner, Mail::Input(Input::Frame(part))));
+    }
+
+    pub fn send(&mut self) {
+        for (mailbox, bag) in self.0.iter_mut().filter(|(_, bag)| !bag.is_empty()) {
+            mailbox.send_with(|waiting, unread| {
+                if *unread >= BUSY_MAILBOX {
+                    bag.retain_mut(|mail| mail.thin_out(*unread));
+                }
+                *unread += bag.iter_mut().map(Mail::weight).sum::<usize>();
+                waiting.append(bag);
+            });
+        }
     }
 }
 

@@ -6,13 +6,12 @@
 
 use std::{
     io,
-    os::fd::AsFd,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use mio::{Events, Poll, Registry, Token, Waker};
-use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::event::{PollFd, Timespec};
 
 /// The token of the event that only says "look in the mailbox".
 pub const MAIL: Token = Token(usize::MAX);
@@ -77,19 +76,33 @@ impl<T> MailboxReceiver<T> {
     /// Waits at most `limit` for a socket or for mail, and collects both. `mail` must be empty.
     pub fn sleep(&mut self, limit: Duration, events: &mut Events, mail: &mut Vec<T>) {
         debug_assert!(mail.is_empty(), "the caller has mail that it has not handled");
-        let mut state = self.mailbox.lock();
-        let limit = if state.mail.is_empty() { limit } else { Duration::ZERO };
-        state.asleep = !limit.is_zero();
-        drop(state);
+        let limit = if self.begin_sleep() { limit } else { Duration::ZERO };
+        self.poll(limit, events);
+        self.end_sleep();
+        self.collect(mail);
+    }
 
-        match self.wait(limit, events) {
+    /// From now on mail makes the [registry](Self::registry) readable. Fails if some is waiting already.
+    pub fn begin_sleep(&self) -> bool {
+        let mut state = self.mailbox.lock();
+        state.asleep = state.mail.is_empty();
+        state.asleep
+    }
+
+    pub fn end_sleep(&self) {
+        self.mailbox.lock().asleep = false;
+    }
+
+    pub fn has_mail(&self) -> bool {
+        !self.mailbox.lock().mail.is_empty()
+    }
+
+    /// Collects the sockets' events. The limit is rounded up to whole milliseconds.
+    pub fn poll(&mut self, limit: Duration, events: &mut Events) {
+        match self.poll.poll(events, Some(limit)) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => events.clear(),
             result => result.expect("waiting on our own poller"),
         }
-
-        let mut state = self.mailbox.lock();
-        (state.asleep, state.weight) = (false, 0);
-        std::mem::swap(&mut state.mail, mail);
     }
 
     /// Collects mail, and neither waits nor looks at the sockets. `mail` must be empty.
@@ -98,19 +111,14 @@ impl<T> MailboxReceiver<T> {
         state.weight = 0;
         std::mem::swap(&mut state.mail, mail);
     }
+}
 
-    fn wait(&mut self, limit: Duration, events: &mut Events) -> io::Result<()> {
-        if limit.is_zero() || limit >= Duration::from_millis(1) {
-            return self.poll.poll(events, Some(limit));
-        }
-        // The poller rounds up to whole milliseconds, so wait *for* it with a finer timer.
-        let poller = self.poll.registry().as_fd();
-        let limit = Timespec { tv_sec: 0, tv_nsec: limit.subsec_nanos().into() };
-        events.clear();
-        if rustix::event::poll(&mut [PollFd::new(&poller, PollFlags::IN)], Some(&limit))? == 0 {
-            return Ok(());
-        }
-        self.poll.poll(events, Some(Duration::ZERO))
+/// Waits at most `limit`, to the microsecond, until one of several pollers has events.
+pub fn await_any(pollers: &mut [PollFd], limit: Duration) {
+    let limit = Timespec { tv_sec: limit.as_secs() as _, tv_nsec: limit.subsec_nanos().into() };
+    match rustix::event::poll(pollers, Some(&limit)) {
+        Ok(_) | Err(rustix::io::Errno::INTR) => {}
+        Err(error) => panic!("waiting on our own pollers: {error}"),
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
     mail::{Mail, Notice, PendingClient},
     mailbox::Mailbox,
     observe::{events::EventLog, metrics::WorkerMetrics, slowlog::SlowLog},
-    peers::{AddressBook, CopyBudget},
+    peers::{AddressBook, CopyBudget, Network},
     resources::{
         activity::WorkerActivity,
         disk_forecast::DiskForecast,
@@ -43,6 +43,7 @@ pub struct Shared {
     pub config: Config,
     pub started_at: Instant,
     pub address_book: Arc<AddressBook>,
+    pub network: Network,
     pub copying: CopyBudget,
     pub disk: Disk,
     pub readings: Mutex<Readings>,

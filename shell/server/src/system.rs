@@ -79,6 +79,11 @@ pub fn rough_thread_cpu_time() -> Duration {
     used + (now - at)
 }
 
+/// The standard library keys its hashers from the operating system's entropy.
+pub fn random() -> u64 {
+    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0)
+}
+
 pub fn wall_time() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

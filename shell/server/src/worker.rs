@@ -1,9 +1,14 @@
-//! A worker's thread: an event loop around one [`tallyport_node::Worker`].
+//! The workers' threads: event loops around the [`tallyport_node::Worker`]s.
 //!
-//! [`driver`] runs each turn, [`pacing`] decides how to wait between turns, and [`watchdog`] ends
-//! the process if a turn never finishes.
+//! The [`crew`] says which thread has which workers, and each thread runs [`rounds`]. A [`driver`] takes one
+//! worker's turns, [`pacing`] decides how to wait between them, and [`watchdog`] ends the process if a
+//! turn never finishes.
 
 mod admin_commands;
+mod cpu_account;
+pub mod crew;
 pub mod driver;
+mod gathering;
 pub mod pacing;
+pub mod rounds;
 pub mod watchdog;

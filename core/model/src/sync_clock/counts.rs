@@ -6,7 +6,10 @@ use std::{
     ops::Range,
     sync::{
         Mutex, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU64, AtomicUsize,
+            Ordering::{Acquire, Relaxed, Release},
+        },
     },
 };
 
@@ -27,6 +30,8 @@ pub struct SyncCounts {
     pages: [OnceLock<Box<[OnceLock<Slot>; PAGE]>>; PAGE],
     /// Locked only when a link first mentions a node.
     numbers: Mutex<BTreeMap<NodeId, u16>>,
+    /// The size of that.
+    taken: AtomicUsize,
     own: Mutex<OwnWrites>,
     /// The counts between the disk's last and this run's first.
     opening_gap: Range<u64>,
@@ -117,9 +122,11 @@ impl SyncCounts {
         let (count, former_count, was_member, has_left) = Default::default();
         self.place(number).get_or_init(|| Slot { node, count, former_count, was_member, has_left });
         numbers.insert(node, number);
+        self.taken.store(numbers.len(), Release);
         Some(number)
     }
 
+    #[inline]
     fn place(&self, number: u16) -> &OnceLock<Slot> {
         let [page, slot] = number.to_be_bytes().map(usize::from);
         &self.pages[page].get_or_init(|| Box::new([const { OnceLock::new() }; PAGE]))[slot]
@@ -140,7 +147,15 @@ impl SyncCounts {
     }
 
     /// Learns of a count. Most are known already, and then the cache line stays shared.
+    #[inline]
     pub fn raise(&self, slot: u16, count: u64) {
+        let known = self.place(slot).get().map_or(0, |slot| slot.count.load(Relaxed));
+        if count > known || slot == SyncCounts::OWN {
+            self.learn(slot, count);
+        }
+    }
+
+    fn learn(&self, slot: u16, count: u64) {
         let is_own = slot == SyncCounts::OWN;
         let Some(slot) = self.place(slot).get() else { return };
         let known = slot.count.load(Relaxed);
@@ -159,6 +174,23 @@ impl SyncCounts {
             slot.has_left.store(false, Relaxed);
             slot.count.fetch_max(count, Relaxed);
         }
+    }
+
+    /// How many slots are taken. They are numbered from zero.
+    pub fn slot_count(&self) -> usize {
+        self.taken.load(Acquire)
+    }
+
+    /// Whose count is in a slot that is taken.
+    pub fn node(&self, slot: u16) -> NodeId {
+        self.place(slot).get().expect("the slot is taken").node
+    }
+
+    /// What the links pass on for a slot, which is zero if its node has left.
+    #[inline]
+    pub fn count(&self, slot: u16) -> u64 {
+        let slot = self.place(slot).get().filter(|slot| !slot.has_left.load(Relaxed));
+        slot.map_or(0, |slot| slot.count.load(Relaxed))
     }
 
     /// The last count that was heard of a node before its latest run, or zero. A link to that node passes
@@ -270,6 +302,7 @@ impl Default for SyncCounts {
         SyncCounts {
             pages: [const { OnceLock::new() }; PAGE],
             numbers,
+            taken: AtomicUsize::default(),
             own,
             opening_gap,
             heard_losses,

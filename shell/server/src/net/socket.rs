@@ -74,11 +74,6 @@ impl Socket {
         let _ = bytes;
     }
 
-    /// Has the kernel drop what is unsent when the socket closes, and not go on sending it.
-    pub fn discard_on_close(&self) {
-        let _ = socket2::SockRef::from(&self.stream).set_linger(Some(std::time::Duration::ZERO));
-    }
-
     #[cfg(target_os = "linux")]
     #[expect(unsafe_code, reason = "the socket libraries do not offer TCP_INFO")]
     fn tcp_info(&self) -> Option<libc::tcp_info> {

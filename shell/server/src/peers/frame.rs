@@ -1,98 +1,57 @@
 //! Frames: how bytes between two nodes are delimited and checked.
 //!
 //! ```text
-//! "TP" | format: u16 | length: u24 | kind: u8 | cluster: u64 | checksum: u64 | payload | gossip | its length: u16
+//! "TP" | format: u16 | length: u24 | kind: u8 | cluster: u64 | checksum: u64 | payload
 //! ```
 //!
-//! These are the link's own frames. To a link, a message is one of the [workers' frames](tallyport_model::frame).
-//! A frame holds any number of whole messages, or one fragment of a large message. Only a frame whose
-//! kind has the bit [`HAS_GOSSIP`] ends with [gossip](super::sync_gossip).
+//! These are the connection's own frames. The first holds a greeting. Each later one holds
+//! [gossip](super::sync_gossip), and then one of the transport's packets or one letter.
 //!
 //! Nothing is decoded before its checksum has passed, and memory is spent only on bytes that have
 //! really arrived, whatever length a header claims.
 
-use serde::Serialize;
-use tallyport_model::{ClusterId, codec, transport::QueueLimits};
+use tallyport_model::ClusterId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{LinkError, sync_gossip::GossipSender};
+use super::LinkError;
 
 const MAGIC: [u8; 2] = *b"TP";
 /// Nodes with different numbers refuse each other, so raising it rules out an upgrade in service.
-pub const FORMAT: u16 = 18;
+pub const FORMAT: u16 = 19;
 const HEADER_BYTES: usize = 24;
-const HAS_GOSSIP: u8 = 0x80;
-const MAX_GOSSIP_BYTES: usize = u16::MAX as usize;
-/// The largest payload. A frame that is nearly full has room for any message that is not large.
-pub const MAX_PAYLOAD: usize = 1 << 20;
-const _: () =
-    assert!(FULL_FRAME_BYTES + QueueLimits::SERVER.large_message + MAX_GOSSIP_BYTES <= MAX_PAYLOAD);
-/// The size of the pieces into which a large message is cut.
-pub const FRAGMENT_BYTES: usize = 128 << 10;
-/// A frame that has grown this large takes no more messages.
-const FULL_FRAME_BYTES: usize = 256 << 10;
+/// The most that a header can claim.
+pub const MAX_PAYLOAD: usize = 0xff_ffff;
+/// Only the made-up next release knows a second kind of frame, at which any other closes the connection.
+pub const LAST_KIND: u8 = cfg!(feature = "next-release") as u8;
 /// What an emptied buffer may keep, so that a burst does not cost memory for ever.
-const SPARE_BYTES: usize = 2 * FULL_FRAME_BYTES;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Kind {
-    /// Whole messages, perhaps none.
-    Messages,
-    /// The next piece of a large message. Frames of whole messages may come between its pieces.
-    Fragment,
-    /// An empty one says that its sender has given the message up.
-    LastFragment,
-    /// An empty frame of the made-up next release, at which any other release closes the link.
-    #[cfg(feature = "next-release")]
-    Next,
-}
+const SPARE_BYTES: usize = 512 << 10;
 
 pub struct Frame<'a> {
-    pub kind: Kind,
     /// Missing until the sender has joined one.
     pub cluster: Option<ClusterId>,
     pub payload: &'a [u8],
-    pub gossip: &'a [u8],
 }
 
 /// Takes one frame from the front of `bytes`, if it is all there.
 pub fn take<'a>(bytes: &mut &'a [u8], max_payload: usize) -> Result<Option<Frame<'a>>, LinkError> {
     let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let word = |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("8 bytes"));
-    let (format, length) = ((word(0) >> 16) as u16, (word(0) >> 32) as usize & 0xff_ffff);
+    let (format, length) = ((word(0) >> 16) as u16, (word(0) >> 32) as usize & MAX_PAYLOAD);
     if header[..2] != MAGIC {
         return Err(LinkError::Malformed);
     }
     if format != FORMAT {
         return Err(LinkError::Format(format));
     }
-    let kinds = [
-        Kind::Messages,
-        Kind::Fragment,
-        Kind::LastFragment,
-        #[cfg(feature = "next-release")]
-        Kind::Messages,
-    ];
-    let Some(&kind) =
-        kinds.get(usize::from(header[7] & !HAS_GOSSIP)).filter(|_| length <= max_payload)
-    else {
+    if ![0, LAST_KIND].contains(&header[7]) || length > max_payload {
         return Err(LinkError::Malformed);
-    };
+    }
     let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
     if checksum(payload, header[7], word(8)) != word(16) {
         return Err(LinkError::Checksum);
     }
-    let (payload, gossip) = match header[7] & HAS_GOSSIP {
-        0 => (payload, &[][..]),
-        _ => split_gossip(payload).ok_or(LinkError::Malformed)?,
-    };
     *bytes = rest;
-    Ok(Some(Frame { kind, cluster: (word(8) != 0).then(|| ClusterId(word(8))), payload, gossip }))
-}
-
-fn split_gossip(body: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (body, length) = body.split_last_chunk()?;
-    Some(body.split_at(body.len().checked_sub(u16::from_le_bytes(*length).into())?))
+    Ok(Some(Frame { cluster: (word(8) != 0).then(|| ClusterId(word(8))), payload }))
 }
 
 fn checksum(payload: &[u8], kind: u8, cluster: u64) -> u64 {
@@ -108,7 +67,6 @@ impl Inbound {
     pub fn feed(
         &mut self,
         fresh: &[u8],
-        max_payload: usize,
         mut each: impl FnMut(Frame) -> Result<(), LinkError>,
     ) -> Result<(), LinkError> {
         let in_place = self.0.is_empty();
@@ -116,7 +74,7 @@ impl Inbound {
             self.0.extend_from_slice(fresh);
         }
         let mut rest = if in_place { fresh } else { &self.0 };
-        while let Some(frame) = take(&mut rest, max_payload)? {
+        while let Some(frame) = take(&mut rest, MAX_PAYLOAD)? {
             each(frame)?;
         }
         let left = rest.len();
@@ -149,97 +107,30 @@ impl From<Vec<u8>> for Inbound {
     }
 }
 
-/// Frames waiting for the socket. The last may still be open, and taking messages.
+/// Frames waiting for the socket.
 #[derive(Default)]
 pub struct Outbound {
     bytes: Vec<u8>,
     written: usize,
-    /// Where the open frame's header is.
-    open: Option<usize>,
-    gossip: Option<GossipSender>,
 }
 
 impl Outbound {
-    /// Every later frame ends with what `gossip` has to say.
-    pub fn with_gossip(self, gossip: GossipSender) -> Outbound {
-        Outbound { gossip: Some(gossip), ..self }
+    /// Adds a frame, whose payload is what `fill` appends.
+    pub fn push(&mut self, cluster: Option<ClusterId>, fill: impl FnOnce(&mut Vec<u8>)) {
+        self.push_kind(0, cluster, fill);
     }
 
-    #[cfg(feature = "next-release")]
-    pub fn with_next_form(mut self, cluster: Option<ClusterId>) -> Outbound {
-        self.open_frame();
-        self.seal_as(Kind::Next, cluster);
-        self
-    }
-
-    /// Adds a small message to the open frame.
-    pub fn push(&mut self, message: &impl Serialize, cluster: Option<ClusterId>) {
-        self.open_frame();
-        codec::encode_into(message, &mut self.bytes);
-        self.seal_if_full(cluster);
-    }
-
-    /// Adds bytes to the open frame. Even none make a frame.
-    pub fn push_bytes(&mut self, bytes: &[u8], cluster: Option<ClusterId>) {
-        self.open_frame();
-        self.bytes.extend_from_slice(bytes);
-        self.seal_if_full(cluster);
-    }
-
-    /// Adds a frame that holds the next piece of a large message.
-    pub fn push_fragment(&mut self, piece: &[u8], is_last: bool, cluster: Option<ClusterId>) {
-        self.seal(cluster);
-        self.open_frame();
-        self.bytes.extend_from_slice(piece);
-        self.seal_as(if is_last { Kind::LastFragment } else { Kind::Fragment }, cluster);
-    }
-
-    /// Makes sure that there is a frame, if only an empty one.
-    pub fn open_frame(&mut self) {
-        if self.open.is_none() {
-            self.open = Some(self.bytes.len());
-            self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
-        }
-    }
-
-    fn seal_if_full(&mut self, cluster: Option<ClusterId>) {
-        if self
-            .open
-            .is_some_and(|start| self.bytes.len() - start - HEADER_BYTES >= FULL_FRAME_BYTES)
-        {
-            self.seal(cluster);
-        }
-    }
-
-    /// Closes the open frame, if there is one.
-    pub fn seal(&mut self, cluster: Option<ClusterId>) {
-        self.seal_as(Kind::Messages, cluster);
-    }
-
-    fn seal_as(&mut self, kind: Kind, cluster: Option<ClusterId>) {
-        let Some(mut start) = self.open.take() else { return };
-        let mut end = self.bytes.len();
-        while self.gossip.as_mut().is_some_and(|gossip| !gossip.append_to(&mut self.bytes)) {
-            // Every count must come before the payload, which therefore moves to the next frame.
-            let payload: Vec<_> = self.bytes.drain(start + HEADER_BYTES..end).collect();
-            self.finish(start, start + HEADER_BYTES, Kind::Messages, cluster);
-            start = self.bytes.len();
-            self.bytes.extend([0; HEADER_BYTES].into_iter().chain(payload));
-            end = self.bytes.len();
-        }
-        self.finish(start, end, kind, cluster);
-    }
-
-    /// Fills in the header of the last frame, which is at `start`. Its gossip begins at `end`.
-    fn finish(&mut self, start: usize, end: usize, kind: Kind, cluster: Option<ClusterId>) {
-        let mut kind = kind as u8;
-        if self.bytes.len() > end {
-            let length = u16::try_from(self.bytes.len() - end).expect("the sender stops in time");
-            self.bytes.extend_from_slice(&length.to_le_bytes());
-            kind |= HAS_GOSSIP;
-        }
+    pub fn push_kind(
+        &mut self,
+        kind: u8,
+        cluster: Option<ClusterId>,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let (start, cluster) = (self.bytes.len(), cluster.map_or(0, |cluster| cluster.0));
+        self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
+        fill(&mut self.bytes);
         let (header, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
-        let cluster = cluster.map_or(0, |cluster| cluster.0);
+        assert!(payload.len() <= MAX_PAYLOAD, "packets and letters are bounded");
         header[..2].copy_from_slice(&MAGIC);
         header[2..4].copy_from_slice(&FORMAT.to_le_bytes());
         header[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
@@ -256,13 +147,11 @@ impl Outbound {
         self.bytes.len() - self.written
     }
 
-    /// Seals, and offers all that waits to `write`, which says how much it took. Returns that.
+    /// Offers all that waits to `write`, which says how much it took. Returns that.
     pub fn flush(
         &mut self,
-        cluster: Option<ClusterId>,
         write: impl FnOnce(&[u8]) -> std::io::Result<usize>,
     ) -> std::io::Result<usize> {
-        self.seal(cluster);
         let taken = write(&self.bytes[self.written..])?;
         self.written += taken;
         if self.written >= self.backlog() {
@@ -287,10 +176,10 @@ mod tests {
                 wire.extend_from_slice(&bytes[..bytes.len().min(50_000)]);
                 Ok(bytes.len().min(50_000))
             };
-            outbound.flush(CLUSTER, write).unwrap();
+            outbound.flush(write).unwrap();
         };
         for pair in messages.chunks(2) {
-            pair.iter().for_each(|message| outbound.push(message, CLUSTER));
+            pair.iter().for_each(|message| outbound.push(CLUSTER, |it| it.extend(message)));
             trickle(&mut outbound);
         }
         while outbound.backlog() > 0 {
@@ -308,14 +197,12 @@ mod tests {
         while !rest.is_empty() {
             let most = 1 << rng.u32(..18);
             let piece = rest.split_off(..rng.usize(1..=most).min(rest.len())).unwrap();
-            let each = |mut frame: Frame| {
+            let each = |frame: Frame| {
                 assert_eq!(frame.cluster, CLUSTER);
-                while !frame.payload.is_empty() {
-                    received.push(codec::take::<Vec<u8>>(&mut frame.payload).unwrap());
-                }
+                received.push(frame.payload.to_vec());
                 Ok(())
             };
-            inbound.feed(piece, MAX_PAYLOAD, each).unwrap();
+            inbound.feed(piece, each).unwrap();
         }
         assert!(received == sent && inbound.is_empty());
     }

@@ -1,7 +1,7 @@
 //! The first frame in each direction, which says who is speaking and to whom.
 //!
-//! The dialler sends messages right behind its [`Greeting`] without waiting for one back. None of
-//! them is read unless the greeting is accepted, so a node never hears what was meant for another
+//! A dialler sends letters right behind its [`Greeting`], and packets once it has one back. Nothing
+//! is read unless the greeting is accepted, so a node never hears what was meant for another
 //! cluster, or for whoever had its address before.
 //!
 //! Two nodes talk only if each speaks the cluster version that the other requires. A greeting is read
@@ -18,16 +18,16 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     ClusterId, HashMap, NodeId, codec,
+    rows::MAX_ENTRY_BYTES,
     sync_clock::SyncCounts,
     version::{ClusterVersion, Version},
 };
+use tallyport_transport::Budget;
 
 use super::{
-    DialBudget, Lane, LinkError,
-    carriers::Doubts,
+    LinkError,
     frame::{self, Frame, Inbound, Outbound},
     names::KnownNames,
-    receive_budget::ReceiveBudget,
 };
 use crate::{config::SPEAKS, net::socket::Socket};
 
@@ -35,6 +35,12 @@ use crate::{config::SPEAKS, net::socket::Socket};
 const MAX_GREETING: usize = 1024;
 /// With this many addresses known, those that new peers announce are no longer remembered.
 const MAX_ADDRESSES: usize = 1 << 16;
+
+/// A bound for bytes that have arrived and cannot be decoded yet, on a node that has so much memory. The
+/// largest message always fits.
+pub(super) fn receive_budget(memory: usize) -> Budget {
+    Budget::new((MAX_ENTRY_BYTES + (16 << 20)).max(memory / 4))
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Greeting {
@@ -55,7 +61,8 @@ pub struct Hello {
     pub address: String,
     /// Missing if whoever is at the dialled address will do.
     pub to: Option<NodeId>,
-    pub lane: Lane,
+    /// The plane of which the connection is a link. Without one it carries letters.
+    pub plane: Option<u16>,
     /// The [number](tallyport_model::last_run::LastRun::number) of the sender's run.
     pub run: u64,
     /// The newest cluster version that the sender speaks.
@@ -64,28 +71,22 @@ pub struct Hello {
     pub requires: Version,
 }
 
-/// Who this node is and where the others are: what all its threads' links have in common.
+/// Who this node is and where the others are: what all its connections have in common.
 pub struct AddressBook {
     pub node: NodeId,
     address: String,
-    run: u64,
+    pub(super) run: u64,
     cluster: OnceLock<ClusterId>,
     /// From the node's map.
     version: RwLock<ClusterVersion>,
     /// A version that a peer requires and this release does not speak.
     unspoken: OnceLock<Version>,
     addresses: RwLock<HashMap<NodeId, PeerAddress>>,
-    /// The size of `addresses`, which is wanted for every frame.
+    /// The size of `addresses`, which is wanted after every turn.
     known: AtomicUsize,
-    /// For unfinished frames. It is apart from that for fragments, so that large messages cannot
-    /// keep small ones from arriving.
-    pub(super) frame_budget: ReceiveBudget,
-    /// For the fragments of unfinished large messages.
-    pub(super) fragment_budget: ReceiveBudget,
-    /// For huge pages of history that have yet to be sent.
-    pub(super) page_budget: ReceiveBudget,
-    pub(super) dial_budget: DialBudget,
-    pub(super) doubts: Doubts,
+    /// For unfinished frames. The transport has its own for large messages, so that those cannot keep
+    /// small ones from arriving.
+    pub(super) frame_budget: Budget,
     pub(super) names: KnownNames,
     pub(super) sync_counts: Arc<SyncCounts>,
 }
@@ -95,8 +96,6 @@ struct PeerAddress {
     current: String,
     /// What the map said last.
     listed: Option<String>,
-    /// How many other peers were known before it.
-    rank: usize,
     /// The number of the run that last greeted this one.
     run: Option<u64>,
 }
@@ -105,9 +104,7 @@ impl AddressBook {
     /// `memory` is the whole node's, of which its links may take a part.
     pub fn new(node: NodeId, address: String, memory: usize) -> AddressBook {
         let (cluster, addresses, known) = Default::default();
-        let frame_budget = ReceiveBudget::for_node_with(memory);
-        let fragment_budget = ReceiveBudget::for_node_with(memory);
-        let page_budget = ReceiveBudget::for_pages(memory);
+        let frame_budget = receive_budget(memory);
         AddressBook {
             node,
             address,
@@ -118,10 +115,6 @@ impl AddressBook {
             addresses,
             known,
             frame_budget,
-            fragment_budget,
-            page_budget,
-            dial_budget: DialBudget::default(),
-            doubts: Doubts::default(),
             names: KnownNames::default(),
             sync_counts: Arc::default(),
         }
@@ -135,11 +128,20 @@ impl AddressBook {
         AddressBook { run, ..self }
     }
 
-    /// The latest run of each member that has greeted this node, now or as `earlier` runs heard.
-    pub fn heard_runs(&self, earlier: &BTreeMap<NodeId, u64>) -> BTreeMap<NodeId, u64> {
+    /// The latest run of each member, as it has greeted this node or the links have `reported` it, or
+    /// else as `earlier` runs heard.
+    pub fn heard_runs(
+        &self,
+        earlier: &BTreeMap<NodeId, u64>,
+        reported: Vec<(NodeId, u64)>,
+    ) -> BTreeMap<NodeId, u64> {
+        let reported = BTreeMap::from_iter(reported);
         let addresses = self.addresses.read().expect("a panic stops the node");
         let members = addresses.iter().filter(|(_, known)| known.listed.is_some());
-        members.filter_map(|(&id, it)| Some((id, it.run.or(earlier.get(&id).copied())?))).collect()
+        let latest = |(id, known): (&NodeId, &PeerAddress)| {
+            Some((*id, known.run.max(reported.get(id).copied()).or(earlier.get(id).copied())?))
+        };
+        members.filter_map(latest).collect()
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -172,11 +174,6 @@ impl AddressBook {
         Some(addresses.get(&peer)?.current.clone()).filter(|address| !address.is_empty())
     }
 
-    /// Never changes once there is one.
-    pub fn rank_of(&self, peer: NodeId) -> Option<usize> {
-        Some(self.addresses.read().expect("a panic stops the node").get(&peer)?.rank)
-    }
-
     /// Takes an address from the shard map.
     pub fn learn(&self, peer: NodeId, address: &str) {
         self.update(peer, |known| {
@@ -197,39 +194,39 @@ impl AddressBook {
     fn update(&self, peer: NodeId, change: impl FnOnce(&mut PeerAddress)) {
         let mut addresses = self.addresses.write().expect("a panic stops the node");
         if peer != self.node && (addresses.len() < MAX_ADDRESSES || addresses.contains_key(&peer)) {
-            let new = PeerAddress {
-                current: String::new(),
-                listed: None,
-                rank: addresses.len(),
-                run: None,
-            };
+            let new = PeerAddress { current: String::new(), listed: None, run: None };
             change(addresses.entry(peer).or_insert(new));
             self.known.store(addresses.len(), Ordering::Relaxed);
         }
     }
 
     /// An outbound queue that opens with this node's greeting.
-    pub fn greet(&self, to: Option<NodeId>, lane: Lane) -> Outbound {
-        let outbound = self.opening(Greeting::Hello(Hello {
+    pub fn greet(&self, to: Option<NodeId>, plane: Option<u16>) -> Outbound {
+        let mut outbound = self.opening(Greeting::Hello(Hello {
             from: self.node,
             address: self.address.clone(),
             to,
-            lane,
+            plane,
             run: self.run,
             speaks: SPEAKS,
             requires: self.version().required,
         }));
-        #[cfg(feature = "next-release")]
-        if self.version().allows(tallyport_model::version::NEXT_RELEASE) {
-            return outbound.with_next_form(self.cluster());
+        if self.speaks_next_release() {
+            outbound.push_kind(frame::LAST_KIND, self.cluster(), |_| {});
         }
         outbound
     }
 
+    fn speaks_next_release(&self) -> bool {
+        #[cfg(feature = "next-release")]
+        return self.version().allows(tallyport_model::version::NEXT_RELEASE);
+        #[cfg(not(feature = "next-release"))]
+        false
+    }
+
     fn opening(&self, greeting: Greeting) -> Outbound {
         let mut outbound = Outbound::default();
-        outbound.push(&greeting, self.cluster());
-        outbound.seal(self.cluster());
+        outbound.push(self.cluster(), |bytes| codec::encode_into(&greeting, bytes));
         outbound
     }
 
@@ -279,7 +276,7 @@ pub struct PendingPeer {
     received: Vec<u8>,
 }
 
-/// A connection whose greeting was accepted, on its way to the worker that will hold it.
+/// A connection whose greeting was accepted, on its way to its plane.
 pub struct AcceptedPeer {
     pub socket: Socket,
     pub hello: Hello,
@@ -300,7 +297,7 @@ impl PendingPeer {
                 LinkError::OldRelease(required) => Greeting::OldRelease(*required),
                 _ => Greeting::Refused(error.to_string()),
             });
-            _ = refusal.flush(address_book.cluster(), |bytes| self.socket.write(bytes));
+            _ = refusal.flush(|bytes| self.socket.write(bytes));
         }
         result
     }

@@ -6,7 +6,7 @@ use mio::{Events, Poll, Token, net::TcpStream};
 use tallyport_model::NodeId;
 use tallyport_tls::NodeTls;
 
-use super::{AddressBook, Lane, LinkError, PendingPeer, resolve};
+use super::{AddressBook, LinkError, PendingPeer, resolve};
 use crate::net::socket::Socket;
 
 /// An address that swallows packets delays a node's start by this much.
@@ -26,8 +26,7 @@ fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, LinkError> {
     socket.register(poll.registry(), Token(0))?;
 
     let address_book = AddressBook::new(NOBODY, String::new(), 0);
-    let (mut greeting, mut peer) =
-        (address_book.greet(None, Lane::FOR_UNKNOWN_NODE), PendingPeer::new(socket));
+    let (mut greeting, mut peer) = (address_book.greet(None, None), PendingPeer::new(socket));
     let deadline = Instant::now() + REPLY_TIMEOUT;
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
         poll.poll(&mut events, Some(left))?;
@@ -35,7 +34,7 @@ fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, LinkError> {
         if let Some(hello) = peer.listen(&address_book)? {
             return Ok(hello.from);
         }
-        greeting.flush(None, |bytes| peer.socket.write(bytes))?;
+        greeting.flush(|bytes| peer.socket.write(bytes))?;
     }
     Err(LinkError::Unresponsive)
 }

@@ -15,7 +15,7 @@ use tallyport_model::HashMap;
 /// With this many names known, no more are remembered.
 const MAX_NAMES: usize = 1 << 16;
 
-/// What all of a node's workers have looked up.
+/// What a node has looked up.
 #[derive(Default)]
 pub struct KnownNames(RwLock<HashMap<String, SocketAddr>>);
 
@@ -30,6 +30,12 @@ impl KnownNames {
             known.insert(name.into(), found);
         }
     }
+}
+
+/// The outcome of looking up a host name.
+pub struct Resolved {
+    pub address: String,
+    pub result: io::Result<SocketAddr>,
 }
 
 /// Looks up `HOST:PORT`, which may block. Listeners and diallers both prefer IPv4, so they agree.

@@ -1,9 +1,14 @@
 //! How a link passes on the node's [`SyncCounts`].
 //!
-//! Each frame ends with the counts that have risen since the last, and they are learned before its
-//! messages are delivered. A link loses no frame, so a count usually takes two bytes: the sender's slot,
-//! and the rise. The first mention of a slot also names its node. A rise of zero turns the page: its first
-//! byte is the high byte of the slots that follow in this frame.
+//! Each frame begins with how far the counts have risen since the last, and they are learned before its
+//! packet is read. A connection loses no frame, and in a large cluster nearly every count has risen a
+//! little. So the rises are listed for every slot, in about two bits each.
+//!
+//! ```text
+//! gossip   tables | 0
+//! table    slots: varint | one row for every 32 slots
+//! row      width: u8 | its rises, of that many bits each | the node of each slot that rises from zero
+//! ```
 
 use std::sync::Arc;
 
@@ -13,85 +18,152 @@ use tallyport_model::{
     sync_clock::SyncCounts,
 };
 
-/// A frame counts its gossip in 16 bits, and one count takes well under 64 bytes.
-const FULL_BYTES: usize = u16::MAX as usize - 64;
+const ROW: usize = 32;
+const MAX_SLOTS: usize = 1 << u16::BITS;
 
 pub struct GossipSender {
     counts: Arc<SyncCounts>,
-    peer: Option<NodeId>,
+    /// The node at the other end, and its slot once it has one.
+    peer: (Option<NodeId>, Option<u16>),
     /// By slot.
     sent: Vec<u64>,
 }
 
 impl GossipSender {
     pub fn new(counts: Arc<SyncCounts>, peer: Option<NodeId>) -> GossipSender {
-        GossipSender { counts, peer, sent: Vec::new() }
+        GossipSender { counts, peer: (peer, None), sent: Vec::new() }
     }
 
-    /// Returns whether all that has risen fitted in the frame.
-    pub fn append_to(&mut self, frame: &mut Vec<u8>) -> bool {
-        let (start, mut open_page) = (frame.len(), 0);
-        for (slot, node, count) in self.counts.iter() {
-            if frame.len() - start > FULL_BYTES {
-                return false;
-            }
-            let former = if Some(node) == self.peer { self.counts.former_count(slot) } else { 0 };
-            let sent = at(&mut self.sent, slot);
-            let [page, slot] = slot.to_be_bytes();
-            for count in [former, count] {
-                if count <= *sent {
-                    continue;
-                }
-                if std::mem::replace(&mut open_page, page) != page {
-                    codec::encode_into(&(page, 0u64), frame);
-                }
-                codec::encode_into(&(slot, count - *sent), frame);
-                if std::mem::replace(sent, count) == 0 {
-                    codec::encode_into(&node, frame);
-                }
+    pub fn append_to(&mut self, frame: &mut Vec<u8>) {
+        let GossipSender { counts, peer: (peer, peer_slot), sent } = self;
+        let slots = counts.slot_count();
+        for slot in (sent.len()..slots).map(|slot| slot as u16) {
+            if Some(counts.node(slot)) == *peer {
+                *peer_slot = Some(slot);
             }
         }
-        true
+        sent.resize(slots, 0);
+        // The peer's latest count is read first, so that the former one is no older than it.
+        let (latest, former) =
+            peer_slot.map_or((0, 0), |slot| (counts.count(slot), counts.former_count(slot)));
+        let peer_slot = *peer_slot;
+        let of_peer = |slot, count, other| if Some(slot) == peer_slot { count } else { other };
+        if latest > 0 && peer_slot.is_some_and(|slot| former > sent[usize::from(slot)]) {
+            append_table(counts, sent, |slot| of_peer(slot, former, 0), frame);
+        }
+        append_table(counts, sent, |slot| of_peer(slot, latest, counts.count(slot)), frame);
+        frame.push(0);
     }
+}
+
+/// Brings what has been `sent` up to the `target` of each slot. With no rise, it appends nothing.
+fn append_table(
+    counts: &SyncCounts,
+    sent: &mut [u64],
+    target: impl Fn(u16) -> u64,
+    frame: &mut Vec<u8>,
+) {
+    let (start, mut has_news) = (frame.len(), false);
+    codec::encode_into(&sent.len(), frame);
+    for (first, sent) in (0..MAX_SLOTS).step_by(ROW).zip(sent.chunks_mut(ROW)) {
+        let (mut rises, mut all, mut firsts) = ([0; ROW], 0, 0u32);
+        for (nth, (sent, rise)) in sent.iter_mut().zip(&mut rises).enumerate() {
+            *rise = target((first + nth) as u16).saturating_sub(*sent);
+            firsts |= u32::from(*sent == 0 && *rise > 0) << nth;
+            (*sent, all) = (*sent + *rise, all | *rise);
+        }
+        let width = u64::BITS - all.leading_zeros();
+        frame.push(width as u8);
+        if width > 0 {
+            has_news = true;
+            pack(&rises[..sent.len()], width, frame);
+        }
+        while firsts != 0 {
+            let slot = first as u16 + firsts.trailing_zeros() as u16;
+            codec::encode_into(&counts.node(slot), frame);
+            firsts &= firsts - 1;
+        }
+    }
+    if !has_news {
+        frame.truncate(start);
+    }
+}
+
+fn pack(rises: &[u64], width: u32, frame: &mut Vec<u8>) {
+    let (mut word, mut used) = (0, 0);
+    for &rise in rises {
+        word |= rise << used;
+        used += width;
+        if used >= u64::BITS {
+            frame.extend_from_slice(&u64::to_le_bytes(word));
+            used -= u64::BITS;
+            word = rise.unbounded_shr(width - used);
+        }
+    }
+    frame.extend_from_slice(&word.to_le_bytes()[..used.div_ceil(8) as usize]);
 }
 
 /// What has been heard of each of the sender's slots.
 #[derive(Default)]
 pub struct GossipReceiver {
-    /// Zero until the slot is first mentioned.
+    /// Zero until the slot first rises.
     heard: Vec<u64>,
     /// This node's own slot for each count.
     own_slots: Vec<u16>,
 }
 
 impl GossipReceiver {
-    pub fn receive(&mut self, mut gossip: &[u8], counts: &SyncCounts) -> Result<(), Malformed> {
-        let mut page = 0;
-        while !gossip.is_empty() {
-            let (slot, rise): (u8, u64) = codec::take(&mut gossip)?;
-            if rise == 0 {
-                page = slot;
-                continue;
+    /// Learns the gossip at the front of `bytes`, and takes it away.
+    pub fn receive(&mut self, bytes: &mut &[u8], counts: &SyncCounts) -> Result<(), Malformed> {
+        while let slots @ 1.. = codec::take::<usize>(bytes)? {
+            if slots > MAX_SLOTS {
+                return Err(Malformed::new("too many nodes have counts"));
             }
-            let slot = u16::from_be_bytes([page, slot]);
-            let (heard, own_slot) = (at(&mut self.heard, slot), at(&mut self.own_slots, slot));
-            if *heard == 0 {
-                let found = counts.slot_for(codec::take(&mut gossip)?);
-                *own_slot = found.ok_or_else(|| Malformed::new("too many nodes have counts"))?;
+            self.heard.resize(self.heard.len().max(slots), 0);
+            self.own_slots.resize(self.heard.len(), 0);
+            let rows = self.heard[..slots].chunks_mut(ROW).zip(self.own_slots.chunks_mut(ROW));
+            for (heard, own_slots) in rows {
+                receive_row(heard, own_slots, bytes, counts)?;
             }
-            // Counts follow the wall time, and must leave their owner room to go on.
-            let count = heard.checked_add(rise).filter(|&it| i64::try_from(it).is_ok());
-            *heard = count.ok_or_else(|| Malformed::new("a count of writes is too high"))?;
-            counts.raise(*own_slot, *heard);
         }
         Ok(())
     }
 }
 
-fn at<T: Default>(slots: &mut Vec<T>, slot: u16) -> &mut T {
-    let slot = usize::from(slot);
-    slots.resize_with(slots.len().max(slot + 1), T::default);
-    &mut slots[slot]
+fn receive_row(
+    heard: &mut [u64],
+    own_slots: &mut [u16],
+    bytes: &mut &[u8],
+    counts: &SyncCounts,
+) -> Result<(), Malformed> {
+    let cut_short = || Malformed::new("a row of counts is cut short or too wide");
+    let width = usize::from(*bytes.split_off_first().filter(|it| **it < 64).ok_or_else(cut_short)?);
+    if width == 0 {
+        return Ok(());
+    }
+    let packed = bytes.split_off(..(heard.len() * width).div_ceil(8)).ok_or_else(cut_short)?;
+    let mut padded = [0; (ROW + 2) * size_of::<u64>()];
+    padded[..packed.len()].copy_from_slice(packed);
+    for (nth, (heard, own_slot)) in heard.iter_mut().zip(own_slots).enumerate() {
+        let window = padded[nth * width / 8..].first_chunk().expect("it is padded");
+        let rise = (u128::from_le_bytes(*window) >> (nth * width % 8)) as u64 & ((1 << width) - 1);
+        if *heard == 0 {
+            if rise == 0 {
+                continue;
+            }
+            let found = counts.slot_for(codec::take(bytes)?);
+            *own_slot = found.ok_or_else(|| Malformed::new("too many nodes have counts"))?;
+        }
+        // Counts follow the wall time, and must leave their owner room to go on.
+        *heard += rise;
+        if i64::try_from(*heard).is_err() {
+            return Err(Malformed::new("a count of writes is too high"));
+        }
+        if rise > 0 {
+            counts.raise(*own_slot, *heard);
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -99,7 +171,7 @@ mod tests {
     use tallyport_model::{ClusterId, Timestamp, sync_clock::SyncClock};
 
     use super::*;
-    use crate::peers::frame::{Inbound, MAX_PAYLOAD, Outbound};
+    use crate::peers::frame::Outbound;
 
     fn counts_of(node: u64) -> Arc<SyncCounts> {
         Arc::new(SyncCounts::begin(NodeId(node), &SyncClock::default(), Timestamp(0)))
@@ -107,26 +179,16 @@ mod tests {
 
     /// Sends a frame at each call, and returns the size of its gossip.
     fn link(from: &Arc<SyncCounts>, to: &Arc<SyncCounts>) -> impl FnMut() -> usize {
-        let mut outbound =
-            Outbound::default().with_gossip(GossipSender::new(from.clone(), Some(NodeId(2))));
+        let mut sender = GossipSender::new(from.clone(), Some(NodeId(2)));
         let mut receiver = GossipReceiver::default();
         move || {
-            let (mut size, mut payload) = (0, Vec::new());
-            outbound.push(&7u8, None);
-            let write = |bytes: &[u8]| {
-                let fed = Inbound::default().feed(bytes, MAX_PAYLOAD, |frame| {
-                    assert!(payload.is_empty(), "a count came after the message");
-                    payload = frame.payload.to_vec();
-                    size += frame.gossip.len();
-                    receiver.receive(frame.gossip, to).unwrap();
-                    Ok(())
-                });
-                assert!(fed.is_ok());
-                Ok(bytes.len())
-            };
-            outbound.flush(None, write).unwrap();
-            assert_eq!(payload, [7]);
-            size
+            let mut frame = Vec::new();
+            sender.append_to(&mut frame);
+            frame.push(7);
+            let mut rest = &frame[..];
+            receiver.receive(&mut rest, to).unwrap();
+            assert_eq!(rest, [7]);
+            frame.len() - 1
         }
     }
 
@@ -135,16 +197,19 @@ mod tests {
         let cluster = Some(ClusterId(9));
         let counts = counts_of(1);
         counts.raise(0, 300);
-        let mut frames = Outbound::default().with_gossip(GossipSender::new(counts, None));
-        frames.push(&7u8, cluster);
-        frames.push_fragment(b"first", false, cluster);
-        frames.push_fragment(b"last", true, cluster);
+        let (mut frames, mut gossip) = (Outbound::default(), GossipSender::new(counts, None));
+        for packet in [&b"first"[..], b"last"] {
+            frames.push(cluster, |frame| {
+                gossip.append_to(frame);
+                frame.extend(packet);
+            });
+        }
         let check = |bytes: &[u8]| {
-            let sample = ("a message with gossip, and two fragments", bytes);
+            let sample = ("a packet with news, and one without", bytes);
             tallyport_golden::check_sent_bytes("server::peers::frame", [sample]);
             Ok(bytes.len())
         };
-        frames.flush(cluster, check).unwrap();
+        frames.flush(check).unwrap();
     }
 
     #[test]
@@ -181,6 +246,36 @@ mod tests {
             assert_eq!(last.iter().collect::<Vec<_>>(), [(1, NodeId(1), count)]);
             size
         });
-        assert_eq!(sizes[1..], [2, 0]);
+        assert_eq!(sizes[1..], [4, 1]);
+    }
+
+    #[test]
+    fn rises_of_every_width_arrive_and_small_ones_take_about_two_bits() {
+        let ([from, to], mut random) = ([1, 2].map(counts_of), fastrand::Rng::with_seed(1));
+        (3..402).for_each(|node| from.hear(NodeId(node), 1));
+        let mut send = link(&from, &to);
+        let sizes = Vec::from_iter((1..60).map(|width| {
+            for slot in 1..400 {
+                from.raise(slot, from.count(slot) + random.u64(..1 << width));
+            }
+            let size = send();
+            assert!(to.iter().eq(from.iter()), "{width} bits");
+            size
+        }));
+        assert_eq!(sizes[1], 116);
+    }
+
+    #[test]
+    fn no_damage_to_gossip_makes_reading_it_panic() {
+        let (from, mut whole) = (counts_of(1), Vec::new());
+        (3..40).for_each(|node| from.hear(NodeId(node), node << 56));
+        GossipSender::new(from, None).append_to(&mut whole);
+        for (at, byte) in (0..whole.len()).flat_map(|at| [0, 63, 64, 0xff].map(|it| (at, it))) {
+            let (mut receiver, to) = (GossipReceiver::default(), counts_of(2));
+            assert!(GossipReceiver::default().receive(&mut &whole[..at], &to).is_err());
+            let mut damaged = whole.clone();
+            damaged[at] = byte;
+            _ = (0..3).try_for_each(|_| receiver.receive(&mut &damaged[..], &to));
+        }
     }
 }

@@ -1,12 +1,10 @@
-//! A worker's event loop, and the [surroundings](Surroundings) of its turns. Each turn takes in all that
-//! has arrived, and then sends: one batch to the disk, and one write to each peer and each client.
+//! The [surroundings](Surroundings) of a worker's turns. Each turn takes in all that has arrived, and then
+//! sends: one batch to the disk, one to the links, and one write to each client.
 //!
 //! System calls and wake-ups cost more than the work that they carry, so the busier the node, the
 //! more each turn holds and the less each request costs.
 
 use std::{
-    collections::hash_map::Entry,
-    io,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
     vec::Drain,
@@ -15,9 +13,9 @@ use std::{
 use mio::Events;
 use tallyport_connections::{Clients, Host, Origin, Route, tickets};
 use tallyport_model::{
-    ClusterId, GroupId, HashMap, Instant, NodeId, Timestamp,
+    ClusterId, GroupId, Instant, Timestamp,
     disk::{DiskRequest, Stop},
-    frame::{Frame, FramePool},
+    frame::Frame,
     health::NodeMetrics,
     placement::ShardMap,
     request::{Request, Ticket},
@@ -29,19 +27,19 @@ use tallyport_redis::{Call, Location, Moment, Response};
 use crate::{
     auth,
     clients::{console_requests::ConsoleResponse, sockets, timing::RequestTimes},
-    mail::{BUSY_MAILBOX, Forwarded, Mail, Notice},
+    mail::{Forwarded, Mail, Mailbags, Notice},
     mailbox::{MAIL, MailboxReceiver},
     net::socket::Socket,
     observe::audit,
     observe::metrics::MetricsPublisher,
-    peers::{self, CopyThrottle, Lane, Peers, Target},
+    peers::CopyThrottle,
     resources::memory::Shares,
     shared::Shared,
     system, web,
-    worker::{admin_commands, pacing::Pacer, watchdog::TurnCounter},
+    worker::{admin_commands, cpu_account::CpuAccount, pacing::Tally},
 };
 
-/// The most that one read takes from a peer.
+/// The most that one read takes from a client.
 const READ_BUFFER_BYTES: usize = 1 << 20;
 /// The most sockets attended to in one turn. The rest keep their place for the next.
 const EVENTS_PER_TURN: usize = 1024;
@@ -50,9 +48,20 @@ const EVENTS_PER_TURN: usize = 1024;
 pub struct Driver {
     worker: Worker,
     shell: Shell,
+    events: Events,
+    /// When it needs a turn, if nothing arrives.
+    due: Instant,
 }
 
-/// All that a worker's thread has besides the worker.
+/// What a turn must know of the thread that takes it.
+#[derive(Clone, Copy, Default)]
+pub struct TurnTerms {
+    /// If the thread has no other worker, its number and the time that it has spent on polling.
+    pub own_thread: Option<(u16, Duration)>,
+    pub sync_interval: Duration,
+}
+
+/// All that a driver has besides the worker.
 struct Shell {
     receiver: MailboxReceiver<Mail>,
     clients: Clients<Socket>,
@@ -61,14 +70,9 @@ struct Shell {
     dispatcher: Dispatcher,
     scratch: Vec<u8>,
     mail: Vec<Mail>,
-    /// The frames from peers, between being read and being dealt out, and then this worker's own.
-    unsorted: Vec<Frame>,
-    arrived: Vec<Frame>,
-    /// Whether this turn has yet to read the links.
-    may_read_peers: bool,
-    /// The buffers for the frames that it will read.
-    pool: FramePool,
-    pacer: Pacer,
+    terms: TurnTerms,
+    tally: Tally,
+    cpu: CpuAccount,
     intake: IntakeBudget,
     closing_clients: bool,
     stopping_publisher: bool,
@@ -81,14 +85,10 @@ struct Dispatcher {
     node: Arc<Shared>,
     index: u16,
     times: RequestTimes,
-    peers: Peers,
     copy_throttle: CopyThrottle,
-    /// A copy of the address book's ranks, which can be read without its lock.
-    ranks: HashMap<NodeId, usize>,
-    for_siblings: Vec<Vec<Mail>>,
+    for_siblings: Mailbags,
+    for_peers: Vec<Frame>,
     for_disk: Vec<DiskRequest>,
-    /// The frames that links have copied, until their buffers go back to the worker.
-    spent: Vec<Frame>,
     /// The last map whose addresses were learnt.
     map: Option<Arc<ShardMap>>,
 }
@@ -99,29 +99,18 @@ impl Driver {
         index: u16,
         worker: Worker,
         receiver: MailboxReceiver<Mail>,
-    ) -> io::Result<Driver> {
-        let mailbox = receiver.mailbox();
-        let on_resolved = move |resolved| mailbox.send(Mail::Resolved(Box::new(resolved)));
+    ) -> Driver {
         let max_requests = Shares::of(node.config.memory).small_requests(node.config.threads);
         let policy = node.authenticator.policy();
         let shell = Shell {
-            pacer: Pacer::new(node.activity.clone()),
             clients: Clients::new(node.clients.clone(), index, policy, max_requests),
             logged_evictions: 0,
             dispatcher: Dispatcher {
                 times: RequestTimes::new(node.slow_log.clone(), index.into()),
-                peers: Peers::new(
-                    index,
-                    node.address_book.clone(),
-                    receiver.registry().try_clone()?,
-                    node.config.tls().cloned(),
-                    on_resolved,
-                ),
-                for_siblings: node.mailboxes.iter().map(|_| Vec::new()).collect(),
+                for_siblings: Mailbags::new(&node.mailboxes),
+                for_peers: Vec::new(),
                 copy_throttle: CopyThrottle::default(),
-                ranks: HashMap::default(),
                 for_disk: Vec::new(),
-                spent: Vec::new(),
                 map: None,
                 node,
                 index,
@@ -129,17 +118,16 @@ impl Driver {
             receiver,
             scratch: vec![0; READ_BUFFER_BYTES],
             mail: Vec::new(),
-            unsorted: Vec::new(),
-            arrived: Vec::new(),
-            may_read_peers: false,
-            pool: FramePool::default(),
+            terms: TurnTerms::default(),
+            tally: Tally::default(),
+            cpu: CpuAccount::default(),
             intake: IntakeBudget::default(),
             closing_clients: false,
             stopping_publisher: false,
             exiting: false,
             metrics: MetricsPublisher::default(),
         };
-        Ok(Driver { worker, shell })
+        Driver { worker, shell, events: Events::with_capacity(EVENTS_PER_TURN), due: Instant(0) }
     }
 
     /// Acts on what the disk held. Worker 0 must do so before any client is let in, since the
@@ -149,29 +137,57 @@ impl Driver {
         self.worker.turn(&mut self.shell, now);
     }
 
-    /// Runs turns until the worker receives [`Mail::Exit`].
-    pub fn run(self, turns: &TurnCounter) {
-        let Driver { mut worker, mut shell } = self;
-        let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        while !shell.exiting {
-            turns.begin_turn();
-            tallyport_redis::renew_compiling_time();
-            shell.await_input(&worker, &mut events);
-            let now = shell.dispatcher.node.now();
-            shell.note_events(&events, now);
-            worker.set_connections(shell.clients.connection_count());
-            worker.set_slow_threshold(shell.dispatcher.node.slow_log.threshold());
-            worker.turn(&mut shell, now);
+    pub fn receiver(&self) -> &MailboxReceiver<Mail> {
+        &self.shell.receiver
+    }
 
-            let ended = shell.dispatcher.node.now();
-            if worker.take_engine_lag() {
-                shell.dispatcher.node.activity.engine_lags.store(true, Relaxed);
-            }
-            shell.clients.balance(ended - now, ended);
-            let (node, registry) = (&shell.dispatcher.node, shell.receiver.registry());
-            sockets::hand_over(&mut shell.clients, &worker, registry, node, ended);
-            shell.pacer.end_turn(now, ended, node.address_book.peers());
+    /// When it needs a turn, unless mail comes or its sockets have something.
+    pub fn due(&self) -> Instant {
+        self.due
+    }
+
+    /// Collects the events of its clients' sockets for the next turn.
+    pub fn look_at_sockets(&mut self) {
+        if self.events.is_empty() {
+            self.shell.receiver.poll(Duration::ZERO, &mut self.events);
         }
+        match self.events.iter().any(|event| event.token() != MAIL) {
+            true => self.due = Instant(0),
+            false => self.events.clear(),
+        }
+    }
+
+    pub fn has_work(&self, now: Instant) -> bool {
+        self.due <= now || self.shell.receiver.has_mail()
+    }
+
+    /// Whether it has received [`Mail::Exit`].
+    pub fn is_exiting(&self) -> bool {
+        self.shell.exiting
+    }
+
+    /// Takes one turn. Unless the worker has a thread to itself, the caller must then write the links.
+    pub fn turn(&mut self, terms: TurnTerms, now: Instant) -> Tally {
+        let Driver { worker, shell, events, due } = self;
+        tallyport_redis::renew_compiling_time();
+        shell.terms = terms;
+        shell.cpu.begin_turn(terms.own_thread);
+        shell.note_events(events, now);
+        events.clear();
+        worker.set_connections(shell.clients.connection_count());
+        worker.set_slow_threshold(shell.dispatcher.node.slow_log.threshold());
+        worker.turn(shell, now);
+
+        let ended = shell.dispatcher.node.now();
+        shell.cpu.end_turn(ended - now);
+        if worker.take_engine_lag() {
+            shell.dispatcher.node.activity.engine_lags.store(true, Relaxed);
+        }
+        shell.clients.balance(ended - now, ended);
+        let (node, registry) = (&shell.dispatcher.node, shell.receiver.registry());
+        sockets::hand_over(&mut shell.clients, worker, registry, node, ended);
+        *due = shell.deadline(worker, ended);
+        std::mem::take(&mut shell.tally)
     }
 }
 
@@ -181,7 +197,7 @@ impl Surroundings for Shell {
     }
 
     fn cpu_time(&self) -> Duration {
-        system::thread_cpu_time().saturating_sub(self.pacer.polling_time())
+        self.cpu.read(system::thread_cpu_time)
     }
 
     fn note_metrics(&mut self, metrics: NodeMetrics, now: Instant) {
@@ -192,20 +208,16 @@ impl Surroundings for Shell {
         self.dispatcher.node.disk.try_load(group, query)
     }
 
-    fn collect(&mut self, now: Instant) -> bool {
-        if std::mem::take(&mut self.may_read_peers) {
-            self.read_peers(now);
-        }
-        self.dispatcher.flush_siblings();
+    fn collect(&mut self, _: Instant) -> bool {
+        self.dispatcher.for_siblings.send();
         if self.mail.is_empty() {
             self.receiver.collect(&mut self.mail);
         }
-        !self.mail.is_empty() || !self.arrived.is_empty()
+        !self.mail.is_empty()
     }
 
     fn hand_over(&mut self, worker: &mut Worker, now: Instant) {
         self.handle_mail(worker, now);
-        self.arrived.drain(..).for_each(|frame| worker.handle(now, Input::Frame(frame)));
     }
 
     fn take_calls(&mut self, worker: &mut Worker, now: Instant) -> bool {
@@ -232,55 +244,25 @@ impl Surroundings for Shell {
 }
 
 impl Shell {
-    /// Returns with the sockets' events and the mail, or when something falls due.
-    fn await_input(&mut self, worker: &Worker, events: &mut Events) {
-        let mut limit = self.time_until_deadline(worker);
-        if self.pacer.polls() {
-            let found = self.pacer.poll(limit, || {
-                self.receiver.sleep(Duration::ZERO, events, &mut self.mail);
-                !events.is_empty() || !self.mail.is_empty()
-            });
-            if found {
-                return;
-            }
-            limit = self.time_until_deadline(worker);
-        }
-        self.receiver.sleep(limit, events, &mut self.mail);
-    }
-
     fn note_events(&mut self, events: &Events, now: Instant) {
         self.clients.note_time(now);
-        self.may_read_peers = true;
         for event in events.iter().filter(|event| event.token() != MAIL) {
-            self.pacer.count_input();
-            if event.token().0 < peers::FIRST_TOKEN {
-                self.pacer.count_messages(1);
-                self.clients.note_event(event.token().0, |socket| {
-                    socket.handle_event(event);
-                    event.is_error() || event.is_write_closed()
-                });
-            } else {
-                self.dispatcher.peers.handle_event(event);
-            }
+            self.tally.inputs += 1;
+            self.tally.messages += 1;
+            self.clients.note_event(event.token().0, |socket| {
+                socket.handle_event(event);
+                event.is_error() || event.is_write_closed()
+            });
         }
     }
 
-    fn time_until_deadline(&self, worker: &Worker) -> Duration {
+    fn deadline(&self, worker: &Worker, now: Instant) -> Instant {
         if self.clients.is_busy() {
-            return Duration::ZERO;
+            return now;
         }
-        let Dispatcher { peers, copy_throttle, .. } = &self.dispatcher;
-        let deadlines = [
-            worker.deadline(),
-            peers.deadline(),
-            copy_throttle.deadline(),
-            self.clients.deadline(),
-        ];
-        deadlines
-            .into_iter()
-            .flatten()
-            .min()
-            .map_or(MAX_SLEEP, |deadline| MAX_SLEEP.min(deadline - self.dispatcher.node.now()))
+        let throttle = &self.dispatcher.copy_throttle;
+        let deadlines = [worker.deadline(), throttle.deadline(), self.clients.deadline()];
+        deadlines.into_iter().flatten().fold(now + MAX_SLEEP, Ord::min)
     }
 
     /// If requests are being refused, returns the time that went on writing to clients.
@@ -290,18 +272,7 @@ impl Shell {
         }
 
         // Send output: to the disk, the other workers and the peers, and last to the clients.
-        self.dispatcher.peers.grace = worker.grace();
-        let fixed_rate = self.dispatcher.node.config.packet_rate;
-        self.dispatcher.peers.packet_rate = fixed_rate.unwrap_or(worker.packet_rate());
-        self.dispatcher.flush(self.pacer.sync_interval(), now);
-        self.dispatcher.spent.drain(..).for_each(|frame| worker.frame_pool().put(frame));
-        self.pool.even_out(worker.frame_pool());
-        if self.dispatcher.peers.take_sent_bulk() {
-            worker.note_bulk_transfer();
-        }
-        while let Some((peer, count)) = self.dispatcher.peers.take_packet_count() {
-            worker.note_packets(peer, count);
-        }
+        self.dispatcher.flush(self.terms, now);
         let flush_began = worker.is_shedding().then(|| self.dispatcher.node.now());
         self.clients.flush(now);
         self.clients.take_audit_entries().into_iter().for_each(audit::record_entry);
@@ -328,27 +299,10 @@ impl Shell {
         refusing
     }
 
-    /// Keeps the frames that are for this worker, and queues the others for their own.
-    fn read_peers(&mut self, now: Instant) {
-        let Dispatcher { node, index, peers, for_siblings, .. } = &mut self.dispatcher;
-        peers.read(&mut self.scratch, now, (&mut self.unsorted, &mut self.pool));
-        for frame in self.unsorted.drain(..) {
-            self.pacer.count_messages(frame.record_count());
-            frame.deal(node.address_book.node, node.config.threads, |owner, frame| {
-                match owner == *index {
-                    true => self.arrived.push(frame),
-                    false => {
-                        for_siblings[usize::from(owner)].push(Mail::Input(Input::Frame(frame)))
-                    }
-                }
-            });
-        }
-    }
-
     fn handle_mail(&mut self, worker: &mut Worker, now: Instant) {
         for mut mail in self.mail.drain(..) {
-            self.pacer.count_input();
-            self.pacer.count_messages(mail.weight());
+            self.tally.inputs += 1;
+            self.tally.messages += mail.weight();
             match mail {
                 Mail::Input(input) => {
                     if let Input::Disk(event) = &input {
@@ -366,8 +320,6 @@ impl Shell {
                         }
                     }
                 }
-                Mail::Outgoing(lane, frame) => self.dispatcher.send_to_peer(lane, frame, now),
-                Mail::Carried(carrier, frame) => self.dispatcher.peers.carry(carrier, frame, now),
                 Mail::Response(ticket, response) => {
                     if let Response::Answer(answer) = &*response {
                         self.dispatcher.times.finish(ticket, answer, now);
@@ -402,11 +354,8 @@ impl Shell {
                     enforce_policy(&self.dispatcher.node, &mut self.clients, worker, now)
                 }
                 Mail::CacheAllowance(bytes) => worker.set_cache_allowance(bytes),
-                Mail::Peer(peer) => self.dispatcher.peers.accept(*peer, now),
-                Mail::Resolved(resolved) => self.dispatcher.peers.resolved(*resolved, now),
-                Mail::DialFailed(peer) => {
-                    self.dispatcher.peers.close_ping_link(peer, now);
-                    worker.handle(now, Input::Unreachable(peer));
+                Mail::Packets(counts) => {
+                    counts.into_iter().for_each(|(peer, count)| worker.note_packets(peer, count))
                 }
                 Mail::CloseClients => self.closing_clients = true,
                 Mail::StopPublishing => self.stopping_publisher = true,
@@ -526,12 +475,11 @@ impl Dispatcher {
             }
             Effect::Send(frame) => {
                 if let Some(frame) = self.copy_throttle.admit(frame, &self.node.copying, now) {
-                    self.send(frame, now);
+                    self.send(frame);
                 }
             }
-            Effect::SendToAddress(address, frame) => {
-                self.peers.send(Target::Address(address), Lane::FOR_UNKNOWN_NODE, frame, now);
-            }
+            Effect::SendToAddress(address, frame) => self.node.network.send_letter(address, frame),
+            Effect::Links(order) => self.node.network.obey(&order, self.map.as_deref()),
             Effect::Disk(request) => self.for_disk.push(request),
             Effect::WorkerMessage(worker, message) => {
                 self.send_to_worker(worker, Mail::Input(Input::WorkerMessage(message)))
@@ -571,36 +519,14 @@ impl Dispatcher {
         }
     }
 
-    /// Queues a frame for its owner on this node, or for the worker that owns its lane.
+    /// Queues a frame for its owner on this node, or for the links.
     #[inline]
-    fn send(&mut self, frame: Frame, now: Instant) {
-        let (address_book, workers) = (&self.node.address_book, self.node.config.threads);
-        let next_hop = frame.next_hop();
-        if next_hop == address_book.node {
-            let owner = frame.route().to.index % workers;
-            return self.send_to_worker(owner, Mail::Input(Input::Frame(frame)));
+    fn send(&mut self, frame: Frame) {
+        let to = frame.route().to;
+        if to.node != self.node.address_book.node {
+            return self.for_peers.push(frame);
         }
-        let lane = Lane::of(&frame, workers, address_book.peers());
-        let rank = match self.ranks.entry(next_hop) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(new) => {
-                address_book.rank_of(*new.key()).map_or(0, |rank| *new.insert(rank))
-            }
-        };
-        match lane.owner(rank, workers) {
-            owner if owner == self.index => self.send_to_peer(lane, frame, now),
-            owner => self.send_to_worker(owner, Mail::Outgoing(lane, frame)),
-        }
-    }
-
-    /// Queues a frame on one of this worker's links. It is written when the turn ends.
-    fn send_to_peer(&mut self, lane: Lane, frame: Frame, now: Instant) {
-        match self.peers.carrier(lane, &frame, now) {
-            Some(it) if it.worker == self.index => self.peers.carry(it, frame.clone(), now),
-            Some(it) => self.send_to_worker(it.worker, Mail::Carried(it, frame.clone())),
-            None => {}
-        }
-        self.spent.extend(self.peers.send(Target::Node(frame.next_hop()), lane, frame, now));
+        self.send_to_worker(to.index % self.node.config.threads, Mail::Input(Input::Frame(frame)));
     }
 
     fn answer_later(&self, ticket: Ticket) -> auth::OnResponse {
@@ -609,7 +535,7 @@ impl Dispatcher {
     }
 
     fn send_to_worker(&mut self, worker: u16, mail: Mail) {
-        self.for_siblings[usize::from(worker)].push(mail);
+        self.for_siblings.add(worker, mail);
     }
 
     /// Updates the address book from a map. Only changed addresses are taken, since a node that has
@@ -627,43 +553,20 @@ impl Dispatcher {
 
     /// Sends the turn's output, the slowest destination first: the disk, other workers, the
     /// network.
-    fn flush(&mut self, sync_interval: Duration, now: Instant) {
+    fn flush(&mut self, terms: TurnTerms, now: Instant) {
         while let Some(frame) = self.copy_throttle.take_due(now) {
-            self.send(frame, now);
+            self.send(frame);
         }
         if !self.for_disk.is_empty() {
-            self.node.disk.space_syncs(sync_interval);
+            self.node.disk.space_syncs(terms.sync_interval);
             self.node.disk.submit(self.for_disk.drain(..));
         }
-        self.flush_siblings();
-        self.peers.flush(now);
-        while let Some(peer) = self.peers.take_exit() {
-            self.node
-                .mailboxes
-                .iter()
-                .for_each(|mailbox| mailbox.send(Mail::Input(Input::PeerExited(peer))));
-        }
-        while let Some(peer) = self.peers.take_stall() {
-            self.node.mailbox(self.index).send(Mail::Input(Input::Stalled(peer)));
-        }
-        while let Some(peer) = self.peers.take_failed_dial() {
-            let rank = self.node.address_book.rank_of(peer).unwrap_or(0);
-            let owner = Lane::PING.owner(rank, self.node.config.threads);
-            self.node.mailbox(owner).send(Mail::DialFailed(peer));
-        }
-    }
-
-    fn flush_siblings(&mut self) {
-        for (mailbox, batch) in self.node.mailboxes.iter().zip(&mut self.for_siblings) {
-            if !batch.is_empty() {
-                mailbox.send_with(|waiting, unread| {
-                    if *unread >= BUSY_MAILBOX {
-                        batch.retain_mut(|mail| mail.thin_out(*unread));
-                    }
-                    *unread += batch.iter_mut().map(Mail::weight).sum::<usize>();
-                    waiting.append(batch);
-                });
-            }
+        self.for_siblings.send();
+        let network = &self.node.network;
+        let plane = &network.planes()[network.plane_of(self.index)];
+        plane.post(&mut self.for_peers);
+        if terms.own_thread.is_some() {
+            plane.write(now);
         }
     }
 }

@@ -46,6 +46,15 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(1);
 /// Between two polls the core is left to its other hardware thread, for a microsecond or two.
 const SPINS_PER_POLL: u32 = 64;
 
+/// What a turn has taken in.
+#[derive(Default)]
+pub struct Tally {
+    /// The sockets that were ready, and the pieces of mail.
+    pub inputs: usize,
+    /// The messages that those have brought. Their number does not depend on the pauses.
+    pub messages: usize,
+}
+
 /// Decides whether one worker pauses after a turn, and whether it waits by polling.
 pub struct Pacer {
     activity: Arc<WorkerActivity>,
@@ -60,7 +69,8 @@ pub struct Pacer {
     /// How many samples must pass before it is used again, and how many the next failure will cost.
     rest: u32,
     next_rest: u32,
-    polls: bool,
+    may_poll: bool,
+    last_worked: Instant,
     polling_time: Duration,
 }
 
@@ -76,18 +86,14 @@ impl Pacer {
             next_rest: RESTS.0,
             worked: Duration::ZERO,
             is_busy: false,
-            polls: false,
+            may_poll: false,
+            last_worked: Instant(0),
             polling_time: Duration::ZERO,
         }
     }
 
-    /// Counts a socket that is ready, or a piece of mail.
-    pub fn count_input(&mut self) {
-        self.inputs = self.inputs.saturating_add(1);
-    }
-
-    /// Counts the messages that those have brought. Their number does not depend on the pauses.
-    pub fn count_messages(&mut self, messages: usize) {
+    pub fn count(&mut self, Tally { inputs, messages }: Tally) {
+        self.inputs = self.inputs.saturating_add(inputs as u32);
         self.messages = self.messages.saturating_add(messages as u32);
     }
 
@@ -96,8 +102,9 @@ impl Pacer {
         self.long_interval * TURNS_PER_SYNC
     }
 
-    pub fn polls(&self) -> bool {
-        self.polls
+    /// Whether to go on looking for input, and not to sleep.
+    pub fn polls(&self, now: Instant) -> bool {
+        self.may_poll && now - self.last_worked < POLL_TIMEOUT
     }
 
     /// The processor time that has gone on polling, which is no sign of load.
@@ -105,42 +112,42 @@ impl Pacer {
         self.polling_time
     }
 
-    /// Pauses after a turn, if that is worth it.
-    pub fn end_turn(&mut self, began: Instant, ended: Instant, peers: usize) {
-        match self.pause_after(began, ended, peers) {
-            Some(pause) if self.polls && pause <= SHORT_INTERVAL => _ = self.poll(pause, || false),
+    /// Follows a round of polling that found nothing.
+    pub fn spin(&mut self, began: Instant, ended: Instant) {
+        self.polling_time += ended - began;
+        self.spin_for(Duration::ZERO);
+    }
+
+    pub fn pause(&mut self, pause: Option<Duration>) {
+        match pause {
+            Some(pause) if self.may_poll && pause <= SHORT_INTERVAL => self.spin_for(pause),
             Some(pause) => std::thread::sleep(pause),
             None => {}
         }
     }
 
-    /// If this worker polls, tries `has_input` for at most `limit`. Says whether input was found.
-    pub fn poll(&mut self, limit: Duration, mut has_input: impl FnMut() -> bool) -> bool {
-        if !self.polls || limit.is_zero() {
-            return false;
-        }
-        let (began, mut waited) = (std::time::Instant::now(), Duration::ZERO);
-        let found = loop {
-            let found = has_input();
-            if found || waited >= limit.min(POLL_TIMEOUT) {
-                break found;
-            }
+    fn spin_for(&mut self, least: Duration) {
+        let began = std::time::Instant::now();
+        self.polling_time += loop {
             (0..SPINS_PER_POLL).for_each(|_| std::hint::spin_loop());
             // One of the disk's readers may be waiting for this core.
             std::thread::yield_now();
-            waited = began.elapsed();
+            match began.elapsed() {
+                waited if waited >= least => break waited,
+                _ => {}
+            }
         };
-        self.polling_time += waited;
-        found
     }
 
-    fn pause_after(&mut self, began: Instant, ended: Instant, peers: usize) -> Option<Duration> {
+    /// Says how long to pause after a round, if that is worth it.
+    pub fn end_round(&mut self, began: Instant, ended: Instant, peers: usize) -> Option<Duration> {
+        self.last_worked = ended;
         self.worked += ended - began;
         let window = ended - self.window_began;
         if window >= SAMPLE_INTERVAL {
             self.is_busy = SHORT_INTERVAL * self.inputs >= window * BUSY_INPUTS;
             self.choose_long_interval(window, peers);
-            self.polls = self.activity.may_poll.load(Relaxed);
+            self.may_poll = self.activity.may_poll.load(Relaxed);
             self.activity.add_working_time(self.worked);
             (self.window_began, self.worked) = (ended, Duration::ZERO);
             (self.inputs, self.messages) = (0, 0);
@@ -177,8 +184,8 @@ mod tests {
         let (mut pacer, mut now) = (Pacer::new(Arc::new(WorkerActivity::new(1))), Instant(0));
         let mut turn = || {
             now = now + gap;
-            pacer.count_input();
-            pacer.pause_after(now, now, 2).is_some()
+            pacer.count(Tally { inputs: 1, messages: 0 });
+            pacer.end_round(now, now, 2).is_some()
         };
         (0..10_000).map(|_| turn()).last().unwrap()
     }
@@ -194,8 +201,8 @@ mod tests {
         let mut pacer = Pacer::new(Arc::new(WorkerActivity::new(1)));
         let turn = |millis| {
             let now = Instant(0) + Duration::from_millis(millis);
-            pacer.count_messages(messages);
-            pacer.pause_after(now, now, peers).unwrap_or_default()
+            pacer.count(Tally { inputs: 0, messages });
+            pacer.end_round(now, now, peers).unwrap_or_default()
         };
         (1..=200).map(turn).last().unwrap()
     }
@@ -216,8 +223,8 @@ mod tests {
         let (mut pacer, mut now) = (Pacer::new(Arc::new(WorkerActivity::new(1))), Instant(0));
         let (round_trip, mut paused) = (Duration::from_micros(50), Duration::ZERO);
         while now < Instant(0) + Duration::from_secs(20) {
-            pacer.count_messages(1);
-            let pause = pacer.pause_after(now, now, 10).unwrap_or_default();
+            pacer.count(Tally { inputs: 0, messages: 1 });
+            let pause = pacer.end_round(now, now, 10).unwrap_or_default();
             (now, paused) = (now + round_trip.max(pause), paused + pause);
         }
         assert!(!paused.is_zero() && paused < Duration::from_millis(600), "{paused:?}");
@@ -226,13 +233,15 @@ mod tests {
     #[test]
     fn only_a_pinned_worker_polls_and_it_does_not_poll_for_long() {
         let activity = Arc::new(WorkerActivity::new(1));
-        let (mut pacer, for_ever) = (Pacer::new(activity.clone()), Duration::MAX);
-        pacer.end_turn(Instant(0), Instant(0) + SAMPLE_INTERVAL, 2);
-        assert!(!pacer.poll(for_ever, || unreachable!()));
+        let mut pacer = Pacer::new(activity.clone());
+        let [first, second] = [1, 2].map(|samples| Instant(0) + samples * SAMPLE_INTERVAL);
+        pacer.end_round(Instant(0), first, 2);
+        assert!(!pacer.polls(first));
         activity.may_poll.store(true, Relaxed);
-        pacer.end_turn(Instant(0) + SAMPLE_INTERVAL, Instant(0) + 2 * SAMPLE_INTERVAL, 2);
-        assert!(pacer.poll(for_ever, || true));
-        assert!(!pacer.poll(for_ever, || false));
+        pacer.end_round(first, second, 2);
+        assert!(pacer.polls(second));
+        pacer.spin(second, second + POLL_TIMEOUT);
+        assert!(!pacer.polls(second + POLL_TIMEOUT));
         assert!(pacer.polling_time() >= POLL_TIMEOUT);
         assert_eq!(activity.working_time(), 2 * SAMPLE_INTERVAL);
     }

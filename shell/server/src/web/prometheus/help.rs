@@ -48,7 +48,9 @@ pub fn help(name: &str) -> &'static str {
         "pushes" => "Times that another transaction was told to finish or abort.",
         "lookups" => "Times that a reader asked how a transaction stood.",
         "elections_won" => "The elections that this node's replicas have won.",
-        "messages_relayed" => "Messages forwarded between two nodes whose own link is broken.",
+        "messages_relayed" => {
+            "Messages forwarded between two nodes that have no working link of their own."
+        }
         "reads" => "Snapshots that were read for this node's clients.",
         "values_read" => "The keys and fields that were read for this node's clients.",
         "committed" => "Final replies that a write has committed, resends included.",

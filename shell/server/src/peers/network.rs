@@ -1,0 +1,341 @@
+//! The node's switchboards, which its threads take turns to run.
+//!
+//! A thread of its own would add two wake-ups to every message. So a switchboard is behind a lock, and a
+//! worker runs it before and after each turn. One that finds it taken leaves its frames in the inbox for
+//! the holder, and never waits. One of the sleeping workers *watches* the sockets. If all of them are in
+//! long turns, the [standby](crate::worker::crew) runs it, so that no relayed frame waits for those.
+//!
+//! One thread's worth of sockets is enough for about six workers. A node with more has more *planes*, each
+//! with its own transport and connections. The first has every member, and the others have the members
+//! that are as large. A worker sends on one plane, so a group's appends keep their order.
+
+use std::{
+    io,
+    os::fd::{AsFd, BorrowedFd},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst, fence},
+    },
+    time::Duration,
+};
+
+use mio::{Poll, Registry, Waker};
+use tallyport_model::{Instant, NodeId, frame::Frame, placement::ShardMap};
+use tallyport_node::Input;
+use tallyport_transport::{Budget, Order, Settings, Transport};
+
+use super::{
+    AddressBook,
+    handshake::{AcceptedPeer, receive_budget},
+    names::Resolved,
+    switchboard::{Output, Switchboard},
+};
+use crate::{
+    config::Config,
+    mail::{Mail, Mailbags},
+    mailbox::{MAIL, Mailbox},
+    resources::memory::Shares,
+    system,
+};
+
+const WORKERS_PER_PLANE: u16 = 6;
+/// The sockets are read again before a write if they were last read this long ago. That finds answers
+/// which let links be written, and which would otherwise be taken for silence.
+const READ_AGAIN: Duration = Duration::from_micros(250);
+/// A thread runs a switchboard this many times in a row at most, for frames that others leave meanwhile.
+const MAX_RUNS: usize = 2;
+
+fn planes_for(workers: u16) -> u16 {
+    workers.div_ceil(WORKERS_PER_PLANE)
+}
+
+/// All of a node's planes.
+pub struct Network {
+    planes: Vec<Plane>,
+}
+
+/// One switchboard, and what the threads that run it tell each other. The times are the node's.
+pub struct Plane {
+    held: Mutex<Held>,
+    inbox: Arc<Inbox>,
+    /// The first plane's, for the frames that this one has no way for.
+    fallback: Option<Arc<Inbox>>,
+    poller: Registry,
+    started_at: std::time::Instant,
+    /// When it must next be written.
+    due: AtomicU64,
+    /// When the thread that watches it will wake at the latest, or zero if none does.
+    watched_until: AtomicU64,
+    /// When a worker last came by.
+    visited_at: AtomicU64,
+    relayed: AtomicU64,
+}
+
+struct Held {
+    switchboard: Switchboard,
+    post: Post,
+    mailbags: Mailbags,
+    node: NodeId,
+    read_at: Instant,
+}
+
+/// What waits for whoever runs a switchboard next.
+struct Inbox {
+    post: Mutex<Post>,
+    has_post: AtomicBool,
+    waker: Waker,
+}
+
+#[derive(Default)]
+struct Post {
+    jobs: Vec<Job>,
+    frames: Vec<Frame>,
+}
+
+enum Job {
+    Obey(Order),
+    Letter(String, Frame),
+    Accept(Box<AcceptedPeer>),
+    Resolved(Resolved),
+}
+
+impl Inbox {
+    fn add(&self, add: impl FnOnce(&mut Post)) {
+        let mut post = lock(&self.post);
+        add(&mut post);
+        self.has_post.store(true, SeqCst);
+    }
+
+    /// For a thread that will not run the switchboard itself.
+    fn add_and_wake(&self, add: impl FnOnce(&mut Post)) {
+        self.add(add);
+        self.waker.wake().expect("an eventfd takes every write");
+    }
+
+    fn give(&self, job: Job) {
+        self.add_and_wake(|post| post.jobs.push(job));
+    }
+}
+
+impl Network {
+    pub fn new(
+        config: &Config,
+        book: &Arc<AddressBook>,
+        mailboxes: &[Arc<Mailbox<Mail>>],
+        started_at: std::time::Instant,
+    ) -> io::Result<Network> {
+        let count = planes_for(config.threads);
+        let mut settings = Settings {
+            page_budget: Budget::new(Shares::of(config.memory).clients),
+            piece_budget: receive_budget(config.memory),
+            ..Settings::default()
+        };
+        if let Some(rate) = config.packet_rate {
+            settings = settings.with_packet_rate(rate / u32::from(count));
+        }
+        let mut planes = Vec::<Plane>::new();
+        for number in 0..count {
+            let poll = Poll::new()?;
+            let (poller, waker) =
+                (poll.registry().try_clone()?, Waker::new(poll.registry(), MAIL)?);
+            let inbox = Arc::new(Inbox { post: Mutex::default(), has_post: false.into(), waker });
+            let own = inbox.clone();
+            let switchboard = Switchboard::new(
+                number,
+                Transport::new(book.node, book.run, settings.clone(), system::random(), Instant(0)),
+                poll,
+                (book.clone(), config.tls().cloned()),
+                move |resolved| own.give(Job::Resolved(resolved)),
+            )?;
+            let (post, mailbags) = (Post::default(), Mailbags::new(mailboxes));
+            let held = Held { switchboard, post, mailbags, node: book.node, read_at: Instant(0) };
+            let (due, watched_until, visited_at, relayed) = Default::default();
+            planes.push(Plane {
+                held: held.into(),
+                inbox,
+                fallback: planes.first().map(|first| first.inbox.clone()),
+                poller,
+                started_at,
+                due,
+                watched_until,
+                visited_at,
+                relayed,
+            });
+        }
+        Ok(Network { planes })
+    }
+
+    pub fn planes(&self) -> &[Plane] {
+        &self.planes
+    }
+
+    /// The number of the plane on which a worker sends, and which it runs.
+    pub fn plane_of(&self, worker: u16) -> usize {
+        usize::from(worker) % self.planes.len()
+    }
+
+    /// Passes on an order, which was given under this map.
+    pub fn obey(&self, order: &Order, map: Option<&ShardMap>) {
+        self.planes[0].inbox.give(Job::Obey(order.clone()));
+        for (plane, number) in self.planes.iter().zip(0..).skip(1) {
+            let profile = |node| map.and_then(|map| map.profile(node));
+            let has_plane = |node| profile(node).is_some_and(|it| planes_for(it.workers) > number);
+            plane.inbox.give(Job::Obey(match order {
+                Order::Layout(layout) => Order::Layout(layout.among(has_plane).into()),
+                other => other.clone(),
+            }));
+        }
+    }
+
+    pub fn send_letter(&self, address: String, frame: Frame) {
+        self.planes[0].inbox.give(Job::Letter(address, frame));
+    }
+
+    /// Takes a connection that a peer dialled. It is closed if it is for a plane that this node lacks.
+    pub fn accept(&self, peer: AcceptedPeer) {
+        if let Some(plane) = self.planes.get(usize::from(peer.hello.plane.unwrap_or(0))) {
+            plane.inbox.give(Job::Accept(peer.into()));
+        }
+    }
+
+    /// How many messages this node has passed on for others.
+    pub fn relayed(&self) -> u64 {
+        self.planes.iter().map(|plane| plane.relayed.load(SeqCst)).sum()
+    }
+
+    /// Closes every connection, once the workers have ended.
+    pub fn hang_up(&self) {
+        self.planes.iter().for_each(|plane| lock(&plane.held).switchboard.hang_up());
+    }
+
+    /// The run of each node whose frames could arrive.
+    pub fn runs(&self) -> Vec<(NodeId, u64)> {
+        lock(&self.planes[0].held).switchboard.transport.runs().collect()
+    }
+}
+
+impl Plane {
+    /// Takes frames for other nodes. The caller must then [write](Plane::write).
+    pub fn post(&self, frames: &mut Vec<Frame>) {
+        if !frames.is_empty() {
+            self.inbox.add(|post| post.frames.append(frames));
+        }
+    }
+
+    /// Reads the sockets, and mails what they bring. The caller must soon [write](Plane::write).
+    /// Says whether it could, which it cannot while another thread runs the switchboard.
+    pub fn read(&self) -> bool {
+        self.run(false)
+    }
+
+    /// Does what has been posted or is due, if anything. Says whether it could.
+    pub fn write(&self, now: Instant) -> bool {
+        self.due() > now || self.run(true)
+    }
+
+    pub fn due(&self) -> Instant {
+        Instant(if self.inbox.has_post.load(SeqCst) { 0 } else { self.due.load(SeqCst) })
+    }
+
+    /// It is readable when there is something to [read](Plane::read).
+    pub fn poller(&self) -> BorrowedFd<'_> {
+        self.poller.as_fd()
+    }
+
+    /// For a worker that is about to sleep `until` then, which this may bring forward. Says whether it
+    /// must watch the [poller](Plane::poller), and [say when it stops](Plane::end_watch).
+    pub fn begin_watch(&self, until: &mut Instant) -> bool {
+        let claim = self.watched_until.compare_exchange(0, u64::MAX, SeqCst, SeqCst);
+        let due = self.due();
+        // The watcher has not seen a time that was set after it fell asleep.
+        if claim.err().is_none_or(|watched_until| due.0 < watched_until) {
+            *until = due.min(*until);
+        }
+        if claim.is_ok() {
+            self.watched_until.store(until.0.max(1), SeqCst);
+        }
+        claim.is_ok()
+    }
+
+    pub fn end_watch(&self) {
+        self.watched_until.store(0, SeqCst);
+    }
+
+    /// A worker is between two turns.
+    pub fn note_visit(&self, now: Instant) {
+        self.visited_at.store(now.0, SeqCst);
+    }
+
+    /// Whether no worker has come by for so long, though it may have been needed.
+    pub fn is_neglected(&self, patience: Duration, now: Instant) -> bool {
+        let is_awaited = (1..=self.due().0).contains(&self.watched_until.load(SeqCst));
+        !is_awaited && now - Instant(self.visited_at.load(SeqCst)) >= patience
+    }
+
+    fn run(&self, mut writes: bool) -> bool {
+        for runs in 0..MAX_RUNS {
+            // Either the holder sees what this thread has posted, or this thread sees the lock free.
+            fence(SeqCst);
+            if runs > 0 && !self.inbox.has_post.load(SeqCst) {
+                break;
+            }
+            let Ok(mut held) = self.held.try_lock() else { return runs > 0 };
+            self.run_once(&mut held, writes);
+            writes = true;
+        }
+        true
+    }
+
+    fn run_once(&self, held: &mut Held, writes: bool) {
+        let Held { switchboard, post, mailbags, node, read_at } = held;
+        let now = Instant(self.started_at.elapsed().as_nanos() as u64);
+        let mut out = |output| match output {
+            Output::Frame(frame) => mailbags.deal(frame, *node),
+            Output::News(news) if self.fallback.is_none() => {
+                mailbags.add_for_all(|| Mail::Input(Input::Links(news)))
+            }
+            Output::News(_) => {}
+            Output::Packets(counts) => mailbags.add(0, Mail::Packets(counts)),
+        };
+        if !writes || now - *read_at >= READ_AGAIN || switchboard.has_unread() {
+            *read_at = now;
+            if switchboard.read(now, &mut out) {
+                self.due.store(0, SeqCst);
+            }
+        }
+        if writes {
+            self.take_post(switchboard, post, now);
+            self.due.store(switchboard.write(now, &mut out).0, SeqCst);
+            self.relayed.store(switchboard.transport.counts().relayed, SeqCst);
+        }
+        mailbags.send();
+    }
+
+    fn take_post(&self, switchboard: &mut Switchboard, post: &mut Post, now: Instant) {
+        if !self.inbox.has_post.swap(false, SeqCst) {
+            return;
+        }
+        std::mem::swap(post, &mut lock(&self.inbox.post));
+        for job in post.jobs.drain(..) {
+            match job {
+                Job::Obey(order) => switchboard.transport.obey(order, now),
+                Job::Letter(address, frame) => switchboard.send_letter(address, &frame, now),
+                Job::Accept(peer) => switchboard.accept(*peer, now),
+                Job::Resolved(resolved) => switchboard.resolved(resolved, now),
+            }
+        }
+        let transport = &mut switchboard.transport;
+        if let Some(fallback) = &self.fallback {
+            let is_stray = |frame: &mut Frame| !transport.reaches(frame.route().to.node);
+            let mut strays = Vec::from_iter(post.frames.extract_if(.., is_stray));
+            if !strays.is_empty() {
+                fallback.add_and_wake(|post| post.frames.append(&mut strays));
+            }
+        }
+        post.frames.drain(..).for_each(|frame| transport.send(frame, now));
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic stops the node")
+}
