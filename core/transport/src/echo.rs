@@ -5,10 +5,13 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Instant, codec::Malformed};
+use tallyport_model::{Instant, codec::Malformed, transport::TokenBucket};
 
 use crate::{
-    limits::{LONGEST_RAFT_GAP, LONGEST_RIDE_WAIT, NEVER, PACKET_BYTES, PROBE_GAP, PROGRESS_GAP},
+    limits::{
+        EARLY_WRITES, LONGEST_RAFT_GAP, LONGEST_RIDE_WAIT, NEVER, PACKET_BYTES, PROBE_GAP,
+        PROGRESS_GAP,
+    },
     packet::{Answer, Head},
     round_trip::RoundTrip,
 };
@@ -28,6 +31,7 @@ pub(crate) struct Echo {
     /// When two packets cross, neither answers the other, and the end that has this writes next.
     wins_ties: bool,
     has_turn: bool,
+    early_writes: TokenBucket,
     last_write: Option<Instant>,
     /// The time and size of each write that the peer has yet to answer, and the sum of the sizes.
     unanswered: VecDeque<(Instant, usize)>,
@@ -47,6 +51,7 @@ impl Echo {
             round_trip: RoundTrip::UNKNOWN,
             wins_ties,
             has_turn: true,
+            early_writes: EARLY_WRITES,
             last_write: None,
             unanswered: VecDeque::new(),
             in_flight: 0,
@@ -93,6 +98,9 @@ impl Echo {
     /// Notes a write, and returns its answer.
     pub fn write(&mut self, asks: bool, size: usize, now: Instant) -> Answer {
         if asks {
+            if !self.has_turn {
+                self.early_writes.try_take(now);
+            }
             (self.has_turn, self.last_write) = (false, Some(now));
             self.unanswered.push_back((now, size));
             self.in_flight += size;
@@ -114,7 +122,8 @@ impl Echo {
         if has_raft {
             gap = gap.min(LONGEST_RAFT_GAP + pace.queueing / 2);
         }
-        self.last_write.map_or(Instant(0), |last| last + gap)
+        let Some(last) = self.last_write else { return Instant(0) };
+        (last + gap).min(self.early_writes.ready_at().max(last + pace.least_gap))
     }
 
     pub fn answer_due(&self) -> Instant {

@@ -62,6 +62,8 @@ pub(crate) const PACED_LINKS: usize = 20;
 /// The longest that a frame waits for the peer's answer, and the longest that Raft's does.
 pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(10);
 pub(crate) const LONGEST_RAFT_GAP: Duration = Duration::from_micros(1500);
+/// The writes that a link may make out of turn, so that a heartbeat does not hold up a quiet link's request.
+pub(crate) const EARLY_WRITES: TokenBucket = TokenBucket::new(3, Duration::from_millis(25));
 /// How long an answer, or a frame that is not urgent, waits for a packet that is written anyway.
 pub(crate) const LONGEST_RIDE_WAIT: Duration = Duration::from_millis(20);
 /// A link with nothing to say asks for an answer this often.
@@ -94,10 +96,10 @@ pub(crate) const IDLE: Duration = Duration::from_secs(10);
 /// How often timeouts are checked, and routes are brought up to date with the news.
 pub(crate) const CHORES_GAP: Duration = Duration::from_millis(100);
 
-/// So many bytes are worth a packet at once. A large frame is cut into pieces of this size.
+/// So many bytes are worth a packet at once. A large frame is cut into pieces of up to this size.
 pub(crate) const PACKET_BYTES: usize = 32 << 10;
 /// The least and the most that large frames may have unanswered on a link.
-pub(crate) const WINDOW_BYTES: (usize, usize) = (PACKET_BYTES, 8 << 20);
+pub(crate) const WINDOW_BYTES: (usize, usize) = (PACKET_BYTES / 2, 8 << 20);
 /// Small frames may go this far beyond the window.
 pub(crate) const SMALL_ALLOWANCE_BYTES: usize = 4 * PACKET_BYTES;
 /// The window shrinks while it adds more than this to the round trip.

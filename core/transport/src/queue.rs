@@ -25,7 +25,7 @@ use crate::{
     budget::Reservation,
     limits::{
         HUGE_PAGE_BYTES, LONGEST_RIDE_WAIT, PACKET_BYTES, PAGE_LIFETIME, SMALL_ALLOWANCE_BYTES,
-        Settings,
+        Settings, WINDOW_BYTES,
     },
     packet::{Item, Parcel},
 };
@@ -210,7 +210,8 @@ impl Queue {
             self.passed += usize::from(self.has_large()) * (before - self.small.bytes);
         }
         if large && self.has_large() {
-            self.fill_pieces(packet, end);
+            let room = window.saturating_sub(in_flight).max(WINDOW_BYTES.0);
+            self.fill_pieces(packet, end.min(packet.len() + room));
         }
         self.has_raft &= self.control.bytes + self.small.bytes > 0;
         if self.bytes() == 0 {

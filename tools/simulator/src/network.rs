@@ -166,6 +166,9 @@ impl Storm {
 #[derive(Debug, Clone, Copy)]
 pub enum Impairment {
     Delay(Duration),
+    /// Each message that is sent meanwhile arrives so much later, and holds up nothing else.
+    #[cfg(test)]
+    HoldUp(Duration),
     /// This share of packets is lost, and TCP sends them again.
     Loss(f64),
     Narrow(Capacity),
@@ -342,6 +345,13 @@ impl Network {
         let (choked, delay) = match self.impairments.get(&(from, to)) {
             Some(&Impairment::Narrow(capacity)) => (Some(capacity), Duration::ZERO),
             Some(&Impairment::Delay(delay)) => (None, delay),
+            #[cfg(test)]
+            Some(&Impairment::HoldUp(delay)) => {
+                return Fate {
+                    takes_links: false,
+                    strays: [Some(now + self.latency + delay), None],
+                };
+            }
             _ => (None, Duration::ZERO),
         };
         let choked = choked.or(self.storm.as_ref().and_then(|storm| storm.congestion));

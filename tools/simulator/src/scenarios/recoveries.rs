@@ -424,7 +424,7 @@ fn a_decide_that_arrives_during_a_recovery_leaves_nothing_half_applied_and_unlis
         run.cluster.trigger = Some(Kind::Prepared);
         run.pass_until(seconds(1), |run| run.cluster.trigger.is_none()).unwrap();
         let link = (trade.coordinator, trade.healthy_leader);
-        run.cluster.network.impairments.insert(link, Impairment::Delay(millis(delay)));
+        run.cluster.network.impairments.insert(link, Impairment::HoldUp(millis(delay)));
         run.cluster.trigger = Some(Kind::Decide);
         run.pass_until(seconds(1), |run| run.cluster.trigger.is_none()).unwrap();
         run.cluster.network.impairments.clear();
