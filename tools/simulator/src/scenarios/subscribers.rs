@@ -95,7 +95,8 @@ fn a_subscriber_hears_of_a_message_from_before_its_node_joined() {
 
 fn lose_publisher_after(messages: usize) {
     let (mut run, heard) = subscribed(messages);
-    run.cut(seconds(1), |_, to| to == 2);
+    // A connection, or a relay, would keep the message through a shorter cut.
+    run.cut(seconds(3), |_, to| to == 2);
     publish(&mut run);
     run.cluster.crash(0);
     run.pass(seconds(6)).unwrap();
