@@ -71,7 +71,7 @@ impl Echo {
         let answered = self.unanswered.drain(..newly);
         if let Some((written, bytes)) = answered.reduce(|sum, it| (it.0, sum.1 + it.1)) {
             let sample = (now - written).saturating_sub(head.answer.held);
-            self.round_trip.learn(sample, bytes, self.in_flight);
+            self.round_trip.learn(sample, bytes, self.in_flight, now);
             self.in_flight -= bytes;
             self.answered = (head.answer.read, now);
         }

@@ -16,7 +16,7 @@ use crate::{
     api::{Lateness, Queueing},
     limits::{
         DISTANCE_PERIOD, FULL_LINK_MS, GRACE, GRACE_MEMORY, LATENESS_MEMORY, MAX_EXCESS_OVER_PEERS,
-        MAX_QUEUE_MS, MIN_TIMED_LINKS, NOTABLE_QUEUE_MS, QUEUE_PER_DEVIATION, QUEUEING_PERIODS,
+        MAX_QUEUE_MS, MIN_TIMED_LINKS, NOTABLE_QUEUE_MS, QUEUE_PER_CHANGE, QUEUEING_PERIODS,
         USUAL_LATENESS_MS,
     },
 };
@@ -25,7 +25,7 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(crate) struct Sample {
     pub lateness: u16,
-    pub deviation: f32,
+    pub change: u16,
     /// What its peer finds of its own links.
     pub reported: u16,
 }
@@ -56,9 +56,9 @@ impl LatenessMeter {
             // mutant: grid_lateness_is_shared
             lateness = self.own_ms.min(reported[last / 7].saturating_mul(MAX_EXCESS_OVER_PEERS));
             // A queue comes and goes, and a detour does not.
-            let changes = mean(links, |it| it.deviation.min(it.lateness.into()));
-            let delay = mean(links, |it| it.lateness.into()).min(changes * QUEUE_PER_DEVIATION);
-            (queueing.delay_ms, queueing.lateness_ms) = (delay as u16, lateness);
+            let changes = mean(links, |it| it.change.min(it.lateness));
+            let delay = mean(links, |it| it.lateness).min(changes * QUEUE_PER_CHANGE);
+            (queueing.delay_ms, queueing.lateness_ms) = (delay, lateness);
             queueing.is_current = true;
             // Congestion windows gather the queue on the fullest link, where only a few peers meet it.
             if queueing.delay_ms >= USUAL_LATENESS_MS && reported[last - 1] > FULL_LINK_MS {
@@ -103,8 +103,8 @@ fn sorted(links: &[Sample], figure: impl Fn(&Sample) -> u16) -> Vec<u16> {
 }
 
 /// The mean of all but the greatest, so that no one peer counts for anything.
-fn mean(links: &[Sample], figure: impl Fn(&Sample) -> f32) -> f32 {
-    let figures = links.iter().map(|it| figure(it).min(MAX_QUEUE_MS));
-    let (sum, greatest) = figures.fold((0.0, 0.0), |(sum, most), it| (sum + it, it.max(most)));
-    (sum - greatest) / (links.len() - 1) as f32
+fn mean(links: &[Sample], figure: impl Fn(&Sample) -> u16) -> u16 {
+    let figures = links.iter().map(|it| usize::from(figure(it).min(MAX_QUEUE_MS)));
+    let (sum, greatest) = figures.fold((0, 0), |(sum, most), it| (sum + it, it.max(most)));
+    ((sum - greatest) / (links.len() - 1)) as u16
 }

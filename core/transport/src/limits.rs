@@ -132,10 +132,11 @@ pub(crate) const DISTANCE_PERIOD: Duration = Duration::from_secs(15);
 pub(crate) const QUEUEING_PERIODS: u32 = 4;
 /// The measure is at most this many times what the peers find.
 pub(crate) const MAX_EXCESS_OVER_PEERS: u16 = 4;
-/// The queueing is at most this many times the deviation of the round trips.
-pub(crate) const QUEUE_PER_DEVIATION: f32 = 16.0;
+/// The queueing is at most this many times the amount by which round trips change, over at least that time.
+pub(crate) const QUEUE_PER_CHANGE: u16 = 16;
+pub(crate) const CHANGE_SPAN: Duration = Duration::from_millis(200);
 /// No link counts for more than this in a mean, so that a few slow nodes cannot raise it far.
-pub(crate) const MAX_QUEUE_MS: f32 = 250.0;
+pub(crate) const MAX_QUEUE_MS: u16 = 250;
 /// A node whose links are later than this is taken to be behind a full one.
 pub(crate) const FULL_LINK_MS: u16 = 40;
 /// The timeouts allow for this much lateness already.

@@ -138,10 +138,10 @@ impl Link {
     /// What it adds to the node's measure of lateness, if it has lately been timed.
     pub fn sample(&self, now: Instant) -> Option<Sample> {
         let Connection { echo, peer_condition, .. } = self.connection()?;
-        let (lateness, deviation) = echo.round_trip.lateness();
+        let (lateness, change) = echo.round_trip.lateness();
         (echo.round_trip.is_timed() && now - echo.answered_at() < SAMPLE_LIFETIME).then(|| Sample {
             lateness: lateness.as_millis().try_into().unwrap_or(u16::MAX),
-            deviation: deviation.as_secs_f32() * 1000.0,
+            change: change.as_millis().try_into().unwrap_or(u16::MAX),
             reported: peer_condition.lateness_ms,
         })
     }

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use tallyport_model::Instant;
+
 use crate::limits::{
-    DOUBT, FIRST_ROUND_TRIP, LONGEST_GAP, LONGEST_RIDE_WAIT, SILENCE, WINDOW_BYTES, WINDOW_DELAY,
+    CHANGE_SPAN, DOUBT, FIRST_ROUND_TRIP, LONGEST_GAP, LONGEST_RIDE_WAIT, SILENCE, WINDOW_BYTES,
+    WINDOW_DELAY,
 };
 
 /// It includes the time that a packet waits to be read, and not the time that its answer is held.
@@ -14,6 +17,8 @@ pub(crate) struct RoundTrip {
     deviation: Duration,
     /// The least of the last period and of this one. Both are the greatest duration until it is timed.
     least: [Duration; 2],
+    /// A recent sample, when it was taken, and by how much it differed from the one that was kept before.
+    reference: (Duration, Instant, Duration),
     window: usize,
 }
 
@@ -22,15 +27,19 @@ impl RoundTrip {
         usual: FIRST_ROUND_TRIP,
         deviation: Duration::ZERO,
         least: [Duration::MAX; 2],
+        reference: (Duration::ZERO, Instant(0), Duration::ZERO),
         window: WINDOW_BYTES.0,
     };
 
     /// Takes the time of an answer to so many bytes, out of so many that were unanswered.
-    pub fn learn(&mut self, sample: Duration, answered: usize, in_flight: usize) {
+    pub fn learn(&mut self, sample: Duration, answered: usize, in_flight: usize, now: Instant) {
         let usual = if self.is_timed() { self.usual } else { sample };
         self.deviation = (self.deviation * 3 + usual.abs_diff(sample)) / 4;
         self.usual = (usual * 3 + sample) / 4;
         self.least[1] = self.least[1].min(sample);
+        if now - self.reference.1 >= CHANGE_SPAN {
+            self.reference = (sample, now, sample.abs_diff(self.reference.0));
+        }
         // mutant: grid_window_shrinks
         if sample > self.distance() + WINDOW_DELAY {
             self.window = self.window.saturating_sub(answered / 2).max(WINDOW_BYTES.0);
@@ -49,7 +58,7 @@ impl RoundTrip {
 
     /// By how much it exceeds the distance, and how much it changes.
     pub fn lateness(&self) -> (Duration, Duration) {
-        (self.usual.saturating_sub(self.distance()), self.deviation)
+        (self.usual.saturating_sub(self.distance()), self.reference.2)
     }
 
     pub fn end_period(&mut self) {
