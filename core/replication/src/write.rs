@@ -89,6 +89,11 @@ impl LogWriter {
         self.pending.is_empty() && !ctx.log().has_fresh()
     }
 
+    pub fn are_entries_written(&self, ctx: &Context) -> bool {
+        self.pending.iter().all(|write| write.last.is_none())
+            && ctx.raft.raft_log.unstable_entries().is_empty()
+    }
+
     /// Makes the next write carry the replica's record, because its [`DiskVerification`] has changed.
     pub fn mark_record_stale(&mut self) {
         self.is_record_stale = true;

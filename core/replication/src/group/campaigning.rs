@@ -38,8 +38,14 @@ impl Group {
     }
 
     pub(super) fn may_campaign(&self) -> bool {
+        self.may_take_over() && self.writer.is_all_written(&self.ctx)
+    }
+
+    /// A transferee does not wait for writes of its commit index, which on a slow disk can follow each
+    /// other for longer than the leader waits.
+    pub(super) fn may_take_over(&self) -> bool {
         self.is_electable()
-            && self.writer.is_all_written(&self.ctx)
+            && self.writer.are_entries_written(&self.ctx)
             && self.disk_status.may_support(&self.ctx, self.ctx.last())
     }
 

@@ -122,7 +122,7 @@ self.observe_raft();
             Body::RequestVote { .. } | Body::VoteResponse { .. } => {}
             Body::TimeoutNow => {
                 self.apply();
-                if self.may_campaign() {
+                if self.may_take_over() {
                     self.ctx.raft.on_timeout_now(term);
 self.observe_raft();
                     self.election_timer.await_transferee(&self.ctx);
