@@ -21,7 +21,7 @@ The first count of packets was wrong, since TCP's counters included the tunnel's
 | one lane, every 2 ms, turns 0.5 ms apart | 60 / 203 | 162 / 336 |
 
 So beyond three nodes there are only enough lanes to give each worker a link, and a busy link waits 100 µs for each link that its node has
-([`lanes.rs`](../../shell/server/src/peers/lanes.rs)). A node then writes about 10,000 packets a second to its peers, whether they are 4 or 39.
+(`lanes.rs`, which [the grid](grid.md) has since replaced). A node then writes about 10,000 packets a second to its peers, whether they are 4 or 39.
 Links that carry Raft wait 1 ms at most, and a quiet link does not wait. At 4,000 trades a second each, five machines used 6.3 packets a trade and nine used 6.1.
 The rule for 39 peers has only a unit test behind it.
 

@@ -114,4 +114,4 @@ On the peer port, the fragments of a message were gathered without a bound, and 
 | A budget for the node, closing the largest holder | Large messages that really compete would each be cut off just before their end, and the small messages on their links with them. |
 | **A budget for the node, dropping the message that does not fit** | Chosen. The link stays, senders already resend what a full queue drops, and the last message standing always fits. |
 
-Unfinished frames have a budget of their own, so that large messages cannot keep a heartbeat out ([`receive_budget.rs`](../../shell/server/src/peers/receive_budget.rs)).
+Unfinished frames have a budget of their own, so that large messages cannot keep a heartbeat out ([`budget.rs`](../../core/transport/src/budget.rs)).

@@ -12,7 +12,7 @@ Each job of a backup could fetch a whole transaction at once, so a node now coun
   [The request shows which it is](../../../core/model/src/messages/control.rs). A shard already ended a page just before a record that was too large, and sent that record only when asked from there. It now ends other pages at the end of a timestamp.
 - A leader logs a page's seal first, and [loads the page only once that is committed](../../../core/shard/src/history/queries.rs). So it holds no page while its log or its followers are slow, and a request that is sent again meanwhile makes no second copy.
   If an intent that a partial backup passed over commits during the load, the page gets a new seal and waits as before.
-- The pages of a snapshot now draw on [the links' budget for huge pages](../../../shell/server/src/peers/send_queue.rs), and a link gives up a smaller page of history after three seconds too. Only unit tests show this part. Seven backups over slow links did not fill a leader without it.
+- The pages of a snapshot now draw on [the links' budget for huge pages](../../../core/transport/src/queue.rs), and a link gives up a smaller page of history after three seconds too. Only unit tests show this part. Seven backups over slow links did not fill a leader without it.
 
 **Getting on.** A request waits for room for at most 0.8 s, so that one which starts has time to finish. Then it is refused, and the command asks again. It does not give up over such refusals while its other jobs get answers, nor over a pin that lapses meanwhile while they get pages.
 After a page that took over a second, pages go one at a time until one is prompt, so that they do not time out behind the loads of earlier ones.

@@ -20,3 +20,5 @@ Returning to the direct link after a while, with no test, would have brought the
 **What is left.** Padded pings are rationed, so a node that has more than about 16 such links at once, or that has just used up its ration on a congested network, needs over 5 seconds.
 Among 400 link monitors, 16 such links were relayed around within 2 seconds, 20 within a minute and 24 within two. `two_dozen_links_that_lose_large_packets_are_all_relayed_around_within_five_seconds` is the expected failure.
 A relay round a link that is wholly cut is chosen by small pings. If that relay loses large packets, it is replaced only once that shows, which takes another few seconds for each such relay. That has no test. The simulator reports a stall at once, and nine nodes with one good relay served within 5 seconds there.
+
+**Since [the grid](../../decisions/grid.md)** there are no pings and no ration. A link that stalls is dead, and must carry 9 KiB before it is trusted again, which ends what was left. The test is `two_dozen_links_that_lose_large_packets_are_all_gone_round`, and the simulator's connections now stall as TCP's do.

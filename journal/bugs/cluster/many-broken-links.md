@@ -40,3 +40,6 @@ Among more than 34 nodes, one that keeps sending to a dead peer now dials every 
 No bound that is the same for every size of cluster can close this. Suppose that a node may send B pings in 5 seconds, and reaches more than B others. Let its peer reach just one of those, which it does not ping in that time.
 Until then it sees exactly what it would if the peer were dead, so it acts alike and misses the relay. The peer need have nothing to send, and so no reason to search. Asking others to search only moves the pings to them.
 A larger B moves the limit, but every dead peer then costs B pings from each node that wants it, which is how [the storm](ping-storm.md) began. That stopped shards that had no broken link at all, so the bound is kept.
+
+**Since [the grid](../../decisions/grid.md)** there are no searches. Every node knows all dead links, and `two_nodes_that_share_only_one_working_peer_reach_each_other` passes among 400 nodes.
+What is open now is narrower. A node in a minority dials eight outsiders a second at random, so two halves that only one pair of strangers could join take minutes to find it. The argument above still holds for that case. `two_halves_that_only_one_pair_of_strangers_can_join_are_joined_in_time` is the expected failure.

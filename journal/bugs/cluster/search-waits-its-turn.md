@@ -1,6 +1,6 @@
 # A search for a relay waits behind those for dead nodes
 
-This bug is open: among more than 128 nodes, a broken link between two that share no shard can take over 5 seconds to relay around.
+This bug ended with the searches, which [the grid](../../decisions/grid.md) replaced. `a_link_that_breaks_as_a_third_of_the_nodes_die_is_gone_round` now guards it. Among more than 128 nodes, a broken link between two that share no shard can take over 5 seconds to relay around.
 
 **Who found it.** It is a known limit of the [design](../../decisions/background-traffic.md#what-it-costs).
 

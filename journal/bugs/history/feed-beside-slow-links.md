@@ -6,7 +6,7 @@ Pages that could no longer arrive in time held a node's whole budget for huge pa
 
 **The cause.** [The budget for huge pages](feed-leader-memory.md) had room for four of these. A page was dropped for its age only if none of it had been sent, so each slow link kept its room until the last byte had crossed.
 
-**The fix.** When a huge page has waited for three seconds, [its link drops all that it has](../../../shell/server/src/peers/send_queue.rs), and takes no other for three more. An empty last fragment tells the receiver to discard the part that has come.
+**The fix.** When a huge page has waited for three seconds, [its link drops all that it has](../../../core/transport/src/queue.rs), and takes no other for three more. An empty last fragment tells the receiver to discard the part that has come.
 
 **The tests** are `slow_links_leave_room_for_the_page_of_another` and `a_message_that_its_sender_gives_up_is_dropped_and_its_link_goes_on`.
 

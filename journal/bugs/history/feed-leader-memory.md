@@ -12,7 +12,7 @@ And each link could queue 64 MiB of answers, most of which nobody awaited any mo
 
 - The change log has [its own reader threads](../../../shell/storage/src/history_reader.rs), one for each 256 MiB of `--memory`. They wait while the workers have yet to take the large pages that they were given.
 - A leader remembers the last few [gaps before large records](../../../core/shard/src/history/scan.rs), and answers within them without a load.
-- All of a node's links share [a budget for pages of over 2 MiB](../../../shell/server/src/peers/send_queue.rs). One that does not fit is dropped, and its coordinator asks again. So is one that has waited for three seconds.
+- All of a node's links share [a budget for pages of over 2 MiB](../../../core/transport/src/queue.rs). One that does not fit is dropped, and its coordinator asks again. So is one that has waited for three seconds.
 
 **The tests.** `large_pages_of_history_are_loaded_no_faster_than_they_are_taken`, `a_large_record_is_not_loaded_for_every_page_that_comes_before_it`, `all_links_together_hold_only_so_many_huge_pages` and `a_slow_link_keeps_no_page_that_nobody_awaits`.
 

@@ -9,7 +9,7 @@
 //! | modules | what they hold |
 //! |---|---|
 //! | `run`, `setup`, `features`, `campaign` | the course of a run, what its seed draws, and running many seeds |
-//! | `cluster`, `machine`, `network`, `bandwidth`, `disk`, `cost` | the simulated shell and hardware |
+//! | `cluster`, `machine`, `network`, `bandwidth`, `disk`, `cost` | the simulated shell and hardware, with each node's real transport |
 //! | `workload`, `sessions`, `statement`, `steps` | what clients send |
 //! | `fault_kinds`, `faults` | the faults that are injected, at random or one at a time |
 //! | `history`, `check`, `feed_audit`, `budgets`, `pin_waits`, `promise` | what clients saw, and whether the promises allow it |

@@ -165,6 +165,50 @@ fn a_cell_that_is_cut_off_bridges_until_its_links_mend() {
 }
 
 #[test]
+fn two_nodes_that_share_only_one_working_peer_reach_each_other() {
+    let mut network = cluster(400);
+    (1..200).for_each(|peer| network.cut(0, peer));
+    (201..400).for_each(|peer| network.cut(1, peer));
+    network.run(ms(REPAIR_MS));
+    network.assert_delivers(&[network.pairs_with(0), network.pairs_with(1)].concat());
+}
+
+#[test]
+fn a_link_that_breaks_as_a_third_of_the_nodes_die_is_gone_round() {
+    let mut network = cluster(400);
+    (267..400).for_each(|node| network.nodes[node].health = Health::Silent);
+    network.cut(0, 1);
+    network.run(ms(REPAIR_MS));
+    assert_eq!(network.assert_delivers(&[(0, 1), (1, 0)]), 2);
+}
+
+#[test]
+fn two_dozen_links_that_lose_large_packets_are_all_gone_round() {
+    let mut network = cluster(40);
+    network.narrowed.extend((1..25).map(|peer| ((0, peer), 1500)));
+    for _ in 0..3 {
+        network.deliveries.clear();
+        (1..25).for_each(|peer| network.send(frame((0, peer), (Handling::VALUES, 0), 4000, 0)));
+        network.run(ms(REPAIR_MS));
+    }
+    assert_eq!(network.deliveries.len(), 24);
+}
+
+/// An expected failure: journal/bugs/cluster/many-broken-links.md says why.
+#[test]
+#[should_panic(expected = "the halves stay apart")]
+fn two_halves_that_only_one_pair_of_strangers_can_join_are_joined_in_time() {
+    let mut network = cluster(400);
+    let pairs = (0..200).flat_map(|node| (200..400).map(move |peer| (node, peer)));
+    pairs.filter(|&it| it != (7, 333)).for_each(|(node, peer)| network.cut(node, peer));
+    network.run(ms(5000));
+    assert!(
+        network.exchange(&[(7, 334)], Handling::QUESTION, 0).lost == 0,
+        "the halves stay apart"
+    );
+}
+
+#[test]
 fn a_node_that_is_alone_dials_eight_strangers_a_second() {
     let mut network = cluster(135);
     (1..135).for_each(|peer| network.cut(0, peer));
