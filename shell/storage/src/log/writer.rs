@@ -18,7 +18,7 @@ use tallyport_model::{
 
 use super::{
     Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest, files::TRIM_PERIODS,
-    spacing::Spacing, stamp::stamp,
+    spacing::Spacing, stamp::Stamper,
 };
 use crate::{
     Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
@@ -45,6 +45,7 @@ pub(crate) struct Writer {
     batch: LogBatch,
     secret: [u8; 16],
     trailer: Trailer,
+    stamper: Stamper,
     headers: BTreeMap<GroupId, Header>,
     /// Each owner's part of the trailer's digest.
     digests: HashMap<u64, u64>,
@@ -67,6 +68,7 @@ impl Writer {
             batch: LogBatch::default(),
             secret,
             trailer: Trailer { sync_seq, digest: 0 },
+            stamper: Stamper::default(),
             headers: BTreeMap::new(),
             digests: HashMap::default(),
             budget,
@@ -190,7 +192,8 @@ impl Writer {
         // A node saves its record before it has compared its clock with the others', which must not change that.
         let has_append = events.iter().any(|event| matches!(event, DiskEvent::Replica { .. }));
         let counts = &shared.sync_counts;
-        let count = has_append.then(|| stamp(&mut self.batch, counts, has_entries)).transpose()?;
+        let stamp = || self.stamper.stamp(&mut self.batch, counts, has_entries);
+        let count = has_append.then(stamp).transpose()?;
         let began = Instant::now();
         self.commit(&shared.log, &shared.notifier)?;
         count.into_iter().for_each(|count| counts.synced(count));
