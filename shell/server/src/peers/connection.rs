@@ -42,6 +42,8 @@ pub struct Connection {
     pub address: String,
     pub carries_letters: bool,
     pub opened_at: Instant,
+    /// When another connection took its place as a link. All that it reads is then ignored.
+    pub displaced_at: Option<Instant>,
     /// When it last read anything, or was given anything to send.
     pub used_at: Instant,
     /// Whether it is on the list of those to read, and on that of those to flush.
@@ -91,6 +93,7 @@ impl Connection {
             address,
             carries_letters: plane.is_none(),
             opened_at: now,
+            displaced_at: None,
             used_at: now,
             listed_to_read: false,
             listed_to_flush: false,
@@ -148,7 +151,7 @@ impl Connection {
             };
             book.admit(&frame)?;
             let mut payload = frame.payload;
-            if payload.is_empty() {
+            if payload.is_empty() || self.displaced_at.is_some() {
                 return Ok(());
             }
             let learned = self.gossip.1.receive(&mut payload, &book.sync_counts);

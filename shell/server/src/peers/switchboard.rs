@@ -139,7 +139,7 @@ impl Switchboard {
         sockets.list_to_read(key);
         if !sockets.connections[key].carries_letters {
             match self.transport.link_up(from, Dialler::Peer, now) {
-                true => sockets.adopt(from, key),
+                true => sockets.adopt(from, key, now),
                 false => self.close(key, LinkError::Superfluous, now),
             }
         }
@@ -238,14 +238,15 @@ impl Switchboard {
                 transport.receive(peer, packet, now).map_err(|_| LinkError::Malformed)
             }
         });
-        if let (Ok(true), Some(peer), false) = (&read, connection.peer, carries_letters) {
+        let is_link = !carries_letters && connection.displaced_at.is_none();
+        if let (Ok(true), Some(peer), true) = (&read, connection.peer, is_link) {
             transport.receive_part(peer, now);
         }
         if connection.is_readable() {
             sockets.list_to_read(key);
         }
         if let Some(peer) = greeted {
-            sockets.note_answer(peer, key);
+            sockets.note_answer(peer, key, now);
         }
         if let Err(error) = read {
             self.close(key, error, now);
@@ -282,7 +283,8 @@ impl Switchboard {
             tracing::debug!(peer = connection.address, "link closed: {error}");
             return self.transport.link_down(peer, now);
         }
-        let Some(target) = &connection.dialled else { return };
+        let is_dial = connection.displaced_at.is_none();
+        let Some(target) = connection.dialled.as_ref().filter(|_| is_dial) else { return };
         sockets.dials.remove(target);
         match *target {
             Target::Node(peer) if sockets.links.contains_key(&peer) => return,
@@ -308,7 +310,9 @@ impl Switchboard {
             }
             let has_ended = match (connection.peer, &connection.dialled) {
                 (None, _) => age >= DIAL_TIMEOUT,
-                _ if !connection.carries_letters => false,
+                _ if !connection.carries_letters => {
+                    connection.displaced_at.is_some_and(|since| now - since >= DIAL_TIMEOUT)
+                }
                 (_, Some(_)) if connection.backlog() == 0 => age >= LETTERS_LIFETIME,
                 _ => quiet >= 2 * LETTERS_LIFETIME,
             };
@@ -328,21 +332,24 @@ impl Sockets {
         self.list_to_flush(key);
     }
 
-    /// Makes this the connection that the transport uses for `peer`, and drops any earlier one.
-    fn adopt(&mut self, peer: NodeId, key: usize) {
+    /// Makes this the connection that the transport uses for `peer`.
+    ///
+    /// An earlier one is left to time out. It may be from a copy of that node, which would dial again at
+    /// once if it were closed. The two then have the link in turn, so the planner hears both and stops one.
+    fn adopt(&mut self, peer: NodeId, key: usize, now: Instant) {
         if let Some(earlier) = self.links.insert(peer, key) {
-            self.connections.remove(earlier);
+            self.connections[earlier].displaced_at = Some(now);
         }
         self.note_success(&Target::Node(peer), key);
     }
 
     /// A dial has been answered, and its connection is kept.
-    fn note_answer(&mut self, peer: NodeId, key: usize) {
+    fn note_answer(&mut self, peer: NodeId, key: usize, now: Instant) {
         let target =
             self.connections[key].dialled.clone().expect("only a dialler awaits a greeting");
         if let Target::Node(_) = target {
             self.dials.remove(&target);
-            self.adopt(peer, key);
+            self.adopt(peer, key, now);
         }
         self.note_success(&target, key);
     }

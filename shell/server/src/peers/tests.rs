@@ -182,6 +182,23 @@ fn when_both_dial_at_once_both_choose_the_same_link() {
 }
 
 #[test]
+fn a_copy_of_a_node_is_heard_although_the_original_would_dial_again_at_once() {
+    let ((mut original, mut b), mut copy) = (linked(), End::new(1, 7));
+    original.now = original.now + Duration::from_millis(200);
+    copy.learn(2, &b.address());
+    for number in 1..=20 {
+        copy.send(2, number);
+        original.turn();
+        run_until(&mut copy, &mut b, |_, b| b.received.contains(&number));
+    }
+    assert_eq!(b.connections(), [false, false]);
+    b.now = b.now + Duration::from_secs(3);
+    run_until(&mut copy, &mut b, |_, b| {
+        b.switchboard.connections().all(|it| it.displaced_at.is_none())
+    });
+}
+
+#[test]
 fn a_letter_is_answered_on_a_link_and_its_connection_ends() {
     let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
     [1, 2].into_iter().for_each(|number| a.send_letter(b.address(), number));
